@@ -21,6 +21,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 SLICED = "--time-slice 4s --time-window"
+NEWEST = "--newest --time-window 7"
 SHUFFLED = "--hops 2 --time-window 30"
 # The paced reader asks for half of this many batches a second.
 PACED = f"{SHUFFLED} --trainers 1 --edges-per-second 0 --phases waits --throughput 0.4"
@@ -176,9 +177,9 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
         figures["its MB/s"] = round(size / seconds / 1e6)
         load.wait()
     if "newest" in steps:
-        cluster.bench("newest", "--newest").wait()
+        cluster.bench("newest", NEWEST).wait()
         paced = cluster.bench("paced", PACED)
-        cluster.bench("newest-beside-paced", "--newest").wait()
+        cluster.bench("newest-beside-paced", NEWEST).wait()
         paced.wait()
     for server, fault in enumerate(["restart", "wipe"]):
         if fault in steps:

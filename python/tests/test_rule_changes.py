@@ -111,7 +111,7 @@ def test_the_default_step_is_sealed_too(cluster) -> None:
 
 def test_sealed_files_are_closed_when_the_limit_on_open_files_falls(tmp_path) -> None:
     days, ids = np.divmod(np.arange(300 * 64), 64)
-    x = np.repeat(days[:, None], 2048, axis=1).astype(np.float32)
+    x = np.repeat(days[:, None], 4096, axis=1).astype(np.float32)
     nodes, edges = {"id": ids, "t": days, "x": x}, {"src": [0], "dst": [1], "t": [300]}
     with Cluster(tmp_path, 1) as cluster:
         shoal.import_graph(cluster.address, nodes, edges, time="t", partitions=1)

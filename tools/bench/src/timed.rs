@@ -19,7 +19,7 @@ pub enum Timed {
         window_days: u32,
         /// The seeds' times lie in one day, and move on to the next after this many milliseconds.
         slice_ms: Option<u64>,
-        /// Batches are of the newest graph, and not as of a time.
+        /// Batches are as of the graph's clock.
         #[serde(default)]
         is_newest: bool,
         /// The graph keeps about this many of its latest edges, and drops idle nodes.
@@ -141,7 +141,7 @@ impl Timed {
     ) -> Option<(Vec<i64>, i64)> {
         let (days, window_days) = match self {
             Self::AsOf => (Self::DAYS, Self::DAYS),
-            Self::History { is_newest: true, .. } => return None,
+            Self::History { is_newest: true, window_days, .. } => (0, window_days.into()),
             Self::History { window_days, slice_ms: None, window_edges: None, .. } => {
                 (Self::HISTORY_DAYS, window_days.into())
             }
@@ -149,6 +149,6 @@ impl Timed {
             Self::WindowEdges(_) | Self::WindowDroppingIdle(_) => return None,
         };
         let day = self.timeline().day;
-        Some((Timeline::input_times(seed, seeds, clock, days * day), window_days * day))
+        Some((Timeline::input_times(seed, seeds, clock, (days * day).max(1)), window_days * day))
     }
 }

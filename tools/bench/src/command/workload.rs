@@ -59,8 +59,8 @@ pub struct Workload {
     time_slice: Option<humantime::Duration>,
     // This shows what readers of old data cost the others, and has no gain of its own. It is off
     // because H is about the past. Turn it on beside another run on H. See journal/disk-reads.md.
-    /// On H, sample the newest graph.
-    #[arg(long, conflicts_with_all = ["time_window", "time_slice"])]
+    /// On H, sample as of the graph's clock.
+    #[arg(long, conflicts_with = "time_slice")]
     newest: bool,
     /// How many of the fanouts 15, 10 and 5 a batch has.
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(1..=3))]
