@@ -1,9 +1,9 @@
 """Changing the window and the row step of a live graph."""
 
 import datetime
-import os
 import re
 import resource
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -116,7 +116,7 @@ def test_sealed_files_are_closed_when_the_limit_on_open_files_falls(tmp_path) ->
     with Cluster(tmp_path, 1) as cluster:
         shoal.import_graph(cluster.address, nodes, edges, time="t", partitions=1)
         pid = cluster.servers[0]["pid"]
-        eventually(lambda: len(os.listdir(f"/proc/{pid}/fd")) > 256)
+        eventually(lambda: len(list(Path(f"/proc/{pid}/fd").iterdir())) > 256)
         resource.prlimit(pid, resource.RLIMIT_NOFILE, (256, 256))
         rows = cluster.connect().features(ids[::64], input_time=days[::64]).x
         assert rows[:, 0].tolist() == list(range(300))
