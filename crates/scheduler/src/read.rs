@@ -115,6 +115,11 @@ impl Read {
         self.round.terms.evidence.lag
     }
 
+    /// How long its rounds have waited for servers.
+    pub fn waited(&self) -> Duration {
+        self.round.terms.waited
+    }
+
     /// Reads this epoch in place of the one just chosen. If it is older than the read allows, the
     /// oldest allowed one is read. Call it only between [`Next::Fetch`] and the fetch's first round.
     pub fn prefer(&mut self, epoch: Epoch, now: Instant) {

@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use foldhash::fast::FixedState;
 use shoal_protocol::Error;
@@ -32,6 +33,9 @@ const MAX_KEPT_DRAW_BYTES: usize = 32 << 20;
 
 /// To estimate the size of a batch before it is drawn, no node is taken to have more neighbors than this.
 const LIKELY_DEGREE: u32 = 25;
+
+/// A read has stalled if it waited for servers for less than its time divided by this.
+const STALLED: u32 = 4;
 
 /// The working memory of past reads, kept for the next ones.
 #[derive(Default)]
@@ -213,6 +217,29 @@ impl<'a> Reader<'a> {
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
     ) -> Result<T, Error> {
+        let (allowed, mut waited) = (self.deadline.left(), Duration::ZERO);
+        let result = self.attempt(ids, wanted, &fetch, &mut waited);
+        // A loader's batch gets a second try if its own process has used up its time. That happens when the process
+        // is paused, and when a new virtual machine first touches its memory.
+        let has_stalled = self.deadline.passed() && waited < allowed / STALLED;
+        if !(self.deadline.is_patient
+            && has_stalled
+            && matches!(result, Err(Error::Unavailable { .. })))
+        {
+            return result;
+        }
+        self.deadline = self.deadline.counted_from(Instant::now());
+        self.attempt(ids, wanted, &fetch, &mut waited)
+    }
+
+    /// One try at a read. It sets how long it has `waited` for servers.
+    fn attempt<T>(
+        &mut self,
+        ids: &Given,
+        wanted: Wanted,
+        fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
+        waited: &mut Duration,
+    ) -> Result<T, Error> {
         let workspaces = self.workspaces.idle.get();
         let mut scratch = lock(&workspaces).pop().unwrap_or_default();
         scratch.fetcher.buffers = match &self.workspaces.own_buffers {
@@ -221,7 +248,7 @@ impl<'a> Reader<'a> {
         };
         let mut session =
             Session::new(self.cluster, &self.process, self.focus, wanted, self.deadline);
-        session.role = self.role;
+        session.role = std::mem::replace(&mut self.role, Role::Alone);
         scratch.device.caches.clone_from(&self.workspaces.device_caches);
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);
@@ -247,6 +274,7 @@ impl<'a> Reader<'a> {
             };
         };
         let result = result.map_err(|error| steps.name_unknown(error));
+        *waited = steps.session.waited();
         let is_worth_keeping = steps.session.most_drawn_bytes <= MAX_KEPT_DRAW_BYTES;
         let mut idle = lock(&workspaces);
         if is_worth_keeping && idle.len() < MAX_IDLE_WORKSPACES {

@@ -224,6 +224,11 @@ impl<'a> Session<'a> {
         self.deadline.at - self.deadline.left() / 2
     }
 
+    /// How long the read has had nothing to do but wait for servers.
+    pub fn waited(&self) -> Duration {
+        self.read.waited()
+    }
+
     pub fn lag(&self) -> Lag {
         Lag { measured: self.read.lag(), suspended: self.suspended }
     }
