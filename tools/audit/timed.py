@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from contextlib import suppress
 from functools import cached_property, partial
-from time import sleep
+from time import monotonic, sleep
 from typing import Any
 
 from checker import Checker, Highest
@@ -204,16 +204,27 @@ class TimedClient(Client):
         now = {"window": self.spec.window, "row_step": self.spec.step}
 
         def step() -> None:
-            rule, serial = self.rng.choice(sorted(now)), next(self.serial)
+            rule, began = self.rng.choice(sorted(now)), monotonic()
             now[rule] = length = self.rng.choice(sorted(lengths[rule] - {now[rule]}))
             change = partial(self.graph.set_window, length, force=True)
             if rule == "row_step":
                 change = partial(self.graph.set_row_step, length)
-            sent = {"rule": rule, "length": length, "serial": serial}
-            while "error" in self.call("change", change, lambda at: {"epoch": at}, **sent)[1]:
+            sent = {"rule": rule, "length": length}
+            while (epoch := self.call("change", change, **sent)[0]) is None:
                 sleep(0.1)
+            # An attempt that ended in doubt may have made the change in an earlier epoch.
+            while self.rule_at(epoch - 1, rule) == length:
+                epoch -= 1
+            self.log(op="changed", t0=began, t1=monotonic(), epoch=epoch, **sent)
 
         self.repeat(step, 3)
+
+    def rule_at(self, epoch: int, rule: str) -> int | None:
+        with suppress(shoal.EpochExpired):
+            while True:
+                with suppress(shoal.Unavailable):
+                    return getattr(self.graph.snapshot(epoch), rule)
+        return None
 
     def founder(self):
         """Creates so many nodes that compaction reuses the slots of idle ones for new ones."""
@@ -246,22 +257,12 @@ class TimedClient(Client):
 class TimedChecker(Checker):
     @cached_property
     def commits(self) -> list[dict[str, Any]]:
-        """The acknowledged writes and the changes of rules, in the order of their epochs.
-
-        A change returns some epoch that has it. Its own is the first that follows all earlier
-        acknowledgements and has no write.
-        """
-        taken, began, changes = {e["epoch"] for e in self.order}, {}, []
-        acked = Highest((e["t1"], e["epoch"]) for e in self.order)
-        for call in self.of["change"]:
-            t0 = began.setdefault(call["serial"], call["t0"])
-            if "error" in call:
-                continue
-            free = set(range(acked.before(t0) + 1, call["epoch"] + 1)) - taken
-            if not free:
-                self.note(self.wrong, "6 a change of rules has no epoch of its own", call)
-            changes.append({**call, "t0": t0, "epoch": min(free, default=call["epoch"])})
-            taken |= free
+        """The acknowledged writes and the changes of rules, in order. A change ends its epoch."""
+        changes = self.of["changed"]
+        known = Highest((e["t1"], e["epoch"]) for e in self.order + self.answers)
+        for change in changes:
+            if known.before(change["t0"]) >= change["epoch"]:
+                self.note(self.wrong, "2 a change of rules joined an epoch already seen", change)
         return sorted(self.order + changes, key=lambda e: e["epoch"])
 
     @cached_property

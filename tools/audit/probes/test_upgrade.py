@@ -72,7 +72,7 @@ def test_o8_no_client_notices_an_upgrade(servers, tmp_path, monkeypatch, size):
             run(release, "import", "--graph", copy, *files, "--bookmarks", out / "export.json")
             run(release, "ingest", "--graph", copy, "--name", "again", "--edges", out / "edges")
             run(release, "graphs")
-            run(release, "drop", copy)
+            run(release, "drop", copy, "--force")
 
     run(OLD, "import", "--graph", "words", "--edges", tmp_path / "words.csv")
     clients = [
