@@ -80,17 +80,38 @@ impl View {
         let Subgraphs { seeds, until, window, last } = subgraphs.unwrap_or(none);
         assert!(subgraphs.is_none() || seeds.len() == nodes.len());
         assert!(until.is_empty() || until.len() == nodes.len());
+        let take = if last { Take::Last } else { Take::Uniformly { seed, seeds } };
+        self.read(
+            nodes,
+            (until, window),
+            Choice { take, fanout, room: limit, counts },
+            neighbors,
+            edges,
+        )
+    }
+
+    fn read(
+        &self,
+        nodes: &[Handle],
+        (until, window): (&[Time], Option<i64>),
+        mut choice: Choice,
+        neighbors: &mut Vec<Handle>,
+        mut edges: Option<&mut EdgeData>,
+    ) -> Result<(), ReadError> {
         let Some(lists) = self.lists() else {
-            counts.resize(counts.len() + nodes.len(), 0);
+            choice.counts.resize(choice.counts.len() + nodes.len(), 0);
             return Ok(());
         };
-        let expected = nodes.len().saturating_mul(fanout.0 as usize);
+        let is_listing = matches!(choice.take, Take::From(_)) && lists.schema.timed.is_some();
+        let expected = nodes.len().saturating_mul(choice.fanout.0 as usize);
         let waiting = self.waiting(lists, until);
         let waiting = waiting.as_deref();
-        let mut choice = Choice { seed, seeds, fanout, last, room: limit, counts };
         if !lists.shelves.is_empty() {
             let mut wholes = Wholes::new(self, lists, waiting, until, window)?;
-            let mut answer = Answer::new(&lists.schema, neighbors, edges, false);
+            if is_listing {
+                wholes = wholes.for_listing();
+            }
+            let mut answer = Answer::new(&lists.schema, neighbors, edges, is_listing);
             return self.with_slots(nodes, |slots| {
                 (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)).try_for_each(|(first, slots)| {
                     wholes.find(first, slots)?;
@@ -100,7 +121,8 @@ impl View {
                 })
             });
         }
-        let mut picks = Picks::new(lists, waiting, expected, neighbors, edges);
+        let mut picks = Picks::new(lists, waiting, expected, neighbors, edges.as_deref_mut());
+        let mut known_at = Vec::new();
         let mut spans = Spans::new(self, lists, waiting, until, window)?;
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
@@ -108,9 +130,15 @@ impl View {
                 choice.count(block.iter().map(|span| span.len))?;
                 choice.pick(first, block, &mut picks);
                 picks.read(block);
+                for span in if is_listing { block } else { &[] } {
+                    let entries = (choice.skipped()..span.len).take(choice.fanout.0 as usize);
+                    known_at.extend(entries.map(|at| span.known_at(span.first + at, waiting)));
+                }
             }
             Ok(())
-        })
+        })?;
+        edges.into_iter().for_each(|edges| edges.known_at.append(&mut known_at));
+        Ok(())
     }
 
     /// The number of entries in each node's list.
@@ -158,39 +186,27 @@ impl View {
         from: u64,
         limit: usize,
         neighbors: &mut Vec<Handle>,
-        mut edges: Option<&mut EdgeData>,
+        edges: Option<&mut EdgeData>,
     ) -> Result<u64, ReadError> {
-        let Some(lists) = self.lists() else { return Ok(0) };
-        let waiting = self.waiting(lists, &[]);
-        let waiting = waiting.as_deref();
-        let count_of = |degree: u64| degree.saturating_sub(from).min(limit as u64) as usize;
-        let mut degree = 0;
-        self.with_slots(&[node], |slots| {
-            if !lists.shelves.is_empty() {
-                let mut wholes = Wholes::new(self, lists, waiting, &[], None)?.for_listing();
-                wholes.find(0, slots)?;
-                degree = wholes.found[0].len;
-                let (mut answer, count) =
-                    (Answer::new(&lists.schema, neighbors, edges, true), count_of(degree));
-                return Ok(answer.append(&wholes, count, |picks| {
-                    picks.pick(&wholes.found, 0, 0..count, |at| from + at as u64);
-                })?);
-            }
-            let mut spans = Spans::new(self, lists, waiting, &[], None)?;
-            let block = spans.find(0, slots);
-            degree = block[0].len;
-            let count = count_of(degree);
-            let mut picks = Picks::new(lists, waiting, count, neighbors, edges.as_deref_mut());
-            let position = |at| block[0].first + from + at as u64;
-            picks.add(block, 0, count, position);
-            picks.read(block);
-            if let Some(edges) = edges.as_mut().filter(|_| lists.schema.timed.is_some()) {
-                let known_at = |position| block[0].known_at(position, waiting);
-                edges.known_at.extend((0..count).map(position).map(known_at));
-            }
-            Ok(())
-        })?;
-        Ok(degree)
+        let (mut degrees, limit) = (Vec::new(), limit.try_into().unwrap_or(u32::MAX));
+        self.degrees(&[node], &mut degrees)?;
+        self.list_all(&[node], (from, limit), usize::MAX, &mut Vec::new(), neighbors, edges)?;
+        Ok(degrees[0])
+    }
+
+    /// As [`View::list_with`] for several nodes, whose entries on disk are read together. It appends how many
+    /// each has given to `counts`. Fails if they would be more than `room` in all.
+    pub fn list_all(
+        &self,
+        nodes: &[Handle],
+        (from, limit): (u64, u32),
+        room: usize,
+        counts: &mut Vec<u32>,
+        neighbors: &mut Vec<Handle>,
+        edges: Option<&mut EdgeData>,
+    ) -> Result<(), ReadError> {
+        let choice = Choice { take: Take::From(from), fanout: Fanout(limit), room, counts };
+        self.read(nodes, (&[], None), choice, neighbors, edges)
     }
 
     fn lists(&self) -> Option<&ListsState> {
@@ -205,23 +221,39 @@ impl View {
     }
 }
 
+/// Which entries of a list to take.
+#[derive(Clone, Copy)]
+enum Take<'a> {
+    /// With each node's own seed, if there are any.
+    Uniformly {
+        seed: u64,
+        seeds: &'a [u64],
+    },
+    Last,
+    /// In order, from this position.
+    From(u64),
+}
+
 /// Chooses the entries of one request.
 struct Choice<'a> {
-    seed: u64,
-    seeds: &'a [u64],
+    take: Take<'a>,
     fanout: Fanout,
-    last: bool,
     /// How many more entries it may give.
     room: usize,
     counts: &'a mut Vec<u32>,
 }
 
 impl Choice<'_> {
+    #[inline(always)]
+    fn skipped(&self) -> u64 {
+        if let Take::From(from) = self.take { from } else { 0 }
+    }
+
     /// Appends how many entries it takes of each list of a block, given their lengths. Returns the sum.
     #[inline(always)]
     fn count(&mut self, lengths: impl Iterator<Item = u64>) -> Result<usize, ReadError> {
-        let (start, fanout) = (self.counts.len(), self.fanout.0.into());
-        self.counts.extend(lengths.map(|len| len.min(fanout) as u32));
+        let (start, fanout, skipped) = (self.counts.len(), self.fanout.0.into(), self.skipped());
+        self.counts.extend(lengths.map(|len| len.saturating_sub(skipped).min(fanout) as u32));
         let total = self.counts[start..].iter().map(|&count| count as usize).sum();
         self.room = self.room.checked_sub(total).ok_or(ReadError::TooLarge)?;
         Ok(total)
@@ -231,23 +263,24 @@ impl Choice<'_> {
     #[inline(always)]
     fn pick<L, P: Picker<L>>(&self, first: usize, block: &[L], picks: &mut P) {
         let counts = &self.counts[self.counts.len() - block.len()..];
-        // The compiler reads these with masked loads, which trap at an empty slice's address.
-        let seeds =
-            if self.seeds.is_empty() { std::slice::from_ref(&self.seed) } else { self.seeds };
-        let seed_of = |at| seeds.get(first + at).copied().unwrap_or(self.seed);
-        if self.last {
-            pick_last(block, counts, picks)
-        } else {
-            pick_uniformly(block, counts, seed_of, picks)
+        match self.take {
+            Take::Uniformly { ref seed, seeds } => {
+                // The compiler reads these with masked loads, which trap at an empty slice's address.
+                let seeds = if seeds.is_empty() { std::slice::from_ref(seed) } else { seeds };
+                let seed_of = |at| seeds.get(first + at).copied().unwrap_or(*seed);
+                pick_uniformly(block, counts, seed_of, picks);
+            }
+            Take::Last => pick_in_order(block, counts, u64::MAX, picks),
+            Take::From(from) => pick_in_order(block, counts, from, picks),
         }
     }
 }
 
-/// Picks the last entries of each list, as many as `counts` says.
-fn pick_last<L, P: Picker<L>>(block: &[L], counts: &[u32], picks: &mut P) {
+/// Picks as many consecutive entries of each list as `counts` says, from a position or as near to it as they fit.
+fn pick_in_order<L, P: Picker<L>>(block: &[L], counts: &[u32], from: u64, picks: &mut P) {
     let mut places = 0..0;
     for (at, (list, &count)) in block.iter().zip(counts).enumerate() {
-        let first = P::describe(list).1 - u64::from(count);
+        let first = from.min(P::describe(list).1 - u64::from(count));
         places = places.end..places.end + count as usize;
         picks.pick(block, at, places.clone(), |pick| first + pick as u64);
     }

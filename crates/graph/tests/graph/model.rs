@@ -483,6 +483,9 @@ impl Model {
             }
             assert!(left.is_empty());
         }
+        let mut listed = Vec::new();
+        view.list_all(nodes, (2, 9), usize::MAX, &mut Vec::new(), &mut listed, None)?;
+        assert!(listed.iter().eq(lists.iter().flat_map(|list| list.iter().skip(2).take(9))));
         if let Some(whole) = lists.first() {
             let (mut paged, mut edges, mut expected) = <(Vec<_>, EdgeData, EdgeData)>::default();
             for from in (0..whole.len() as u64 + 1).step_by(33) {

@@ -199,13 +199,7 @@ impl Answer {
             }
             Work::Lists { from, limit } => {
                 counts.clear();
-                for &node in nodes {
-                    let before = handles.len();
-                    let limit = (limit as usize).min(max_edges + 1 - before);
-                    view.list_with(node, from, limit, handles, Some(edges))?;
-                    within(max_edges, handles)?;
-                    counts.push((handles.len() - before) as u32);
-                }
+                view.list_all(nodes, (from, limit), max_edges, counts, handles, Some(edges))?;
                 reads::put_drawn(out, Fanout(limit), counts, handles);
             }
             Work::Created => {

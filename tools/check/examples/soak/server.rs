@@ -34,7 +34,7 @@ pub const USAGE_COLUMNS: &str =
 const DISK_KINDS: [&[&str]; 4] = [
     &["parts"],
     &["rows.", "versions.", "sealed"],
-    &["starts.", "neighbors.", "edge-", "members.", "past-", "segment.", "tally."],
+    &["starts.", "neighbors.", "edge-", "members.", "past-", "segment.", "tally.", "runs."],
     &["log."],
 ];
 
