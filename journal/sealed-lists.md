@@ -54,6 +54,8 @@ Segments were first complete at 16 MB. On half of H that made the narrow shelves
   The first version sorted a whole segment at once, which could take 270 MB for each of an importer's threads. It now sorts lots of two million.
 - **Stripes were left alone.** Sealing only copies, and moves the shelf's time. A merge later drops the copies as it drops expired entries. So an old graph is sealed by the same steps as a live one.
 - **An import** cannot know where a shelf's segments end until it has seen all its lists, so it spools each shelf.
+- **An export** read 1.1 GB of disk for 0.2 GB of lists, with no memory for them. We blamed the server, which listed one node at a time, but reading a chunk's lists together saved no bytes.
+  The client had asked 16,000 lists for a dozen entries each, again and again. It now asks fewer lists for more, and the export reads 0.35 GB.
 
 ## What stays in memory
 

@@ -112,14 +112,13 @@ struct Scan<'a> {
     page_nodes: usize,
     /// How many nodes have been scanned so far, or `None` once all have been.
     scanned: Option<u64>,
-    /// The *open* nodes, whose lists may have more entries than the `position` that have been read.
-    open: Vec<Handle>,
-    position: u64,
+    /// Groups of nodes whose lists may have more entries, each with how many have been read.
+    open: Vec<(Vec<Handle>, u64)>,
 }
 
 impl<'a> Scan<'a> {
     fn new(snapshot: &'a Snapshot, partition: PartitionId, page_nodes: usize) -> Self {
-        Self { snapshot, partition, page_nodes, scanned: Some(0), open: Vec::new(), position: 0 }
+        Self { snapshot, partition, page_nodes, scanned: Some(0), open: Vec::new() }
     }
 
     fn reader(&self) -> Reader<'a> {
@@ -137,15 +136,6 @@ impl<'a> Scan<'a> {
         let nodes = self.reader().scan(self.snapshot.epoch(), self.partition, from, limit)?;
         self.scanned = (nodes.len() == self.page_nodes).then_some(from + u64::from(limit));
         Ok(Some(nodes))
-    }
-
-    /// Takes the nodes that are still open, or else the next ones.
-    fn take_open(&mut self) -> Result<Option<Vec<Handle>>, Error> {
-        if self.open.is_empty() {
-            self.position = 0;
-            return self.next_nodes();
-        }
-        Ok(Some(std::mem::take(&mut self.open)))
     }
 
     /// Reads the next versions of some of the nodes that have more, or else the first versions of new
@@ -189,14 +179,22 @@ impl<'a> Scan<'a> {
         Ok(Some(page))
     }
 
-    /// Reads the next entries of every list that has more. As the short lists end, more entries are
-    /// asked of each of the others.
+    /// Reads the next entries of some lists that have more. The longer those prove to be, the more is asked
+    /// of fewer, so that a server need not read a page of its disk many times.
     fn next_edges(&mut self) -> Result<Option<EdgePage>, Error> {
-        let Some(nodes) = self.take_open()? else { return Ok(None) };
+        let (mut nodes, position) = match self.open.pop() {
+            Some(open) => open,
+            None => match self.next_nodes()? {
+                Some(nodes) => (nodes, 0),
+                None => return Ok(None),
+            },
+        };
         let (epoch, schema) = (self.snapshot.epoch(), self.snapshot.client().schema());
-        let limit = (page_entries(schema) / nodes.len().max(1)) as u32;
-        let entries = self.reader().lists(epoch, self.partition, &nodes, self.position, limit)?;
-        self.position += u64::from(limit);
+        let (room, mut open) = (page_entries(schema), Vec::new());
+        let limit = (room / nodes.len().max(1)).max(8 * position as usize).min(room);
+        let rest = nodes.split_off(nodes.len().min(room / limit));
+        let limit = limit as u32;
+        let entries = self.reader().lists(epoch, self.partition, &nodes, position, limit)?;
 
         let (widths, mut columns) = (edge_data::widths(schema), [const { Vec::new() }; 3]);
         let (mut neighbors, mut sources, mut listed_at) =
@@ -215,8 +213,10 @@ impl<'a> Scan<'a> {
                     }
                 }
             }
-            self.open.extend((count == limit).then_some(node));
+            open.extend((count == limit).then_some(node));
         }
+        let groups = [(rest, position), (open, position + u64::from(limit))];
+        self.open.extend(groups.into_iter().filter(|it| !it.0.is_empty()));
         let (ids, _) = self.reader().describe(epoch, &nodes, false)?;
         let of_sources = self.snapshot.client().table(schema.relation().source)?;
         let (src, _) = of_sources.reader(&Call::default()).describe(epoch, &sources, false)?;
