@@ -117,6 +117,8 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     assert rounds.version() == 11
     run(NEW, "upgrade", "--cluster", upgrade.cluster)
     assert rounds.version() == 12
+    # An import that was begun before goes on with the files of that version.
+    run(NEW, "import", "--cluster", upgrade.cluster, *timed.split())
     rounds.await_saves()
     rounds.check()
 

@@ -116,7 +116,8 @@ pub fn import_with_progress<'a>(
     let names =
         input.names().filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
     let build = shoal_partition::Options { format: survey.format, ..options.build.clone() };
-    let plan = Plan::new(input, partitions, &build, progress)?;
+    let mut plan = Plan::new(input, partitions, &build, progress)?;
+    survey.fingerprint.into_iter().for_each(|begun| plan.go_on_with(begun));
     let outcome = names
         .map_or(Ok(()), |names| import_names(addresses, names, options, progress))
         .and_then(|()| load(&cluster, &plan, options, progress));

@@ -30,6 +30,7 @@ pub struct Plan<'a> {
     pub(crate) scratch: Scratch,
     report: Report,
     fingerprint: u64,
+    pub(crate) seals_lists: bool,
 }
 
 impl<'a> Plan<'a> {
@@ -87,6 +88,7 @@ impl<'a> Plan<'a> {
             .timed
             .map(|it| time_options::complete(it, (input, options.format), earliest, latest));
         outline.schema.timed = timed.transpose()?;
+        let seals_lists = outline.schema.timed.is_some() && options.format >= 12;
         outline.schema.communities = layout.communities;
         for (at, ranks) in nodes.types().enumerate() {
             let table = outline.schema.node_types[at].table;
@@ -103,6 +105,7 @@ impl<'a> Plan<'a> {
             scratch,
             report,
             fingerprint: 0,
+            seals_lists,
         };
         let mut digest = Xxh3::with_seed(xxh3_64(plan.nodes.digests.as_bytes()));
         // The fingerprint includes the release, because another release may build different files from
@@ -128,7 +131,13 @@ impl<'a> Plan<'a> {
     /// A digest of every id, row and edge, and of each node's partition. Two plans with the same
     /// fingerprint build the same files.
     pub fn fingerprint(&self) -> u64 {
-        self.fingerprint
+        self.fingerprint ^ u64::from(self.seals_lists)
+    }
+
+    /// If the import with this fingerprint is the same, but was begun before the cluster could seal lists, builds
+    /// the files that it did.
+    pub fn go_on_with(&mut self, begun: u64) {
+        self.seals_lists &= begun != self.fingerprint;
     }
 
     /// The fraction of edges that are cut, each partition's load, and the nodes with the longest lists.

@@ -60,11 +60,11 @@ impl<'a> Wave<'a> {
     ) -> Result<Manifest> {
         let failed = Error::scratch(dir);
         fs::create_dir_all(dir).map_err(&failed)?;
-        let crate::Options { stripe_bytes, format, .. } = *self.plan.options;
+        let stripe_bytes = self.plan.options.stripe_bytes;
         let mut segment =
             SegmentWriter::with_stripes_of(stripe_bytes, dir, &self.schema, partition)
                 .map_err(&failed)?;
-        if format >= 12 {
+        if self.plan.seals_lists {
             segment.seal_lists();
         }
         for (at, of_type) in self.schema.node_types.iter().enumerate() {
