@@ -3,6 +3,7 @@
 import datetime
 import re
 import resource
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -120,3 +121,13 @@ def test_sealed_files_are_closed_when_the_limit_on_open_files_falls(tmp_path) ->
         resource.prlimit(pid, resource.RLIMIT_NOFILE, (256, 256))
         rows = cluster.connect().features(ids[::64], input_time=days[::64]).x
         assert rows[:, 0].tolist() == list(range(300))
+
+
+def test_a_swap_does_not_undo_a_change_in_silence(cluster) -> None:
+    graphs = [shoal.import_graph(cluster.address, NODES, EDGES, time="t", name=it) for it in "ab"]
+    graphs[0].set_row_step(5)
+    for graph in graphs:
+        graph.write(src=[1], dst=[1000], time=110, bookmark=("feed", "", "1"))
+    command = [BIN / "shoal", "swap", "--cluster", cluster.address, "a", "b"]
+    refused = subprocess.run(command, capture_output=True, text=True)
+    assert "XXX" in refused.stderr

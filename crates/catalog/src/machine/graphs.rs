@@ -214,7 +214,7 @@ impl Catalogs {
                 Ok(Outcome::Committed(ack)) => {
                     ack.epoch > before && command.commit().is_some_and(Commit::leaves_no_trace)
                 }
-                Ok(Outcome::Group(_, epoch)) => *epoch > before,
+                Ok(Outcome::Group(_, epoch) | Outcome::Rules(epoch)) => *epoch > before,
                 _ => false,
             };
             if entry.commands.iter().zip(&answers).any(is_untraced) {

@@ -4,8 +4,8 @@
 //! Which segments are in memory is part of the replica's state, so readers pay nothing for that changing.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
@@ -55,12 +55,22 @@ struct Plan {
     cold: Vec<Arc<Stored>>,
     /// Those that are being loaded.
     loading: Vec<Arc<Stored>>,
+    /// Those that have been evicted, with their sizes.
+    evicted: Vec<(Weak<Loaded>, u64)>,
 }
 
 impl Plan {
+    /// The evicted memory that slow readers still hold. It counts as used, or the budget would shrink by it and evict more.
+    fn leaving_bytes(&self) -> u64 {
+        self.evicted.iter().filter(|it| it.0.strong_count() > 0).map(|it| it.1).sum()
+    }
+
     fn has_room_for(&self, segment: &Stored, cached: u64) -> bool {
         let loading: u64 = self.loading.iter().map(|it| it.entry.bytes).sum();
-        let taken = self.memory.used_bytes + loading + cached.saturating_sub(LEAST_CACHE_BYTES);
+        let taken = self.memory.used_bytes
+            + self.leaving_bytes()
+            + loading
+            + cached.saturating_sub(LEAST_CACHE_BYTES);
         self.limit.is_none_or(|limit| taken + segment.entry.bytes <= limit)
     }
 }
@@ -81,8 +91,11 @@ fn shelves(state: &State) -> impl Iterator<Item = &Shelf> {
 impl Replica {
     /// The memory that the sealed lists use, and what they would like to.
     pub fn list_memory(&self) -> ListMemory {
-        let memory = self.sealed.plan.lock().memory;
-        ListMemory { used_bytes: memory.used_bytes + self.sealed.cache.bytes(), ..memory }
+        let (cached, plan) = (self.sealed.cache.bytes(), self.sealed.plan.lock());
+        ListMemory {
+            used_bytes: plan.memory.used_bytes + plan.leaving_bytes() + cached,
+            ..plan.memory
+        }
     }
 
     /// Sets how much memory the sealed lists may take. Until this is called there is no limit. A lower limit takes
@@ -137,10 +150,19 @@ impl Replica {
     pub(super) fn evict_lists(&self) {
         let reads: u64 = shelves(&self.state.load()).map(residency::fade).sum();
         let (chosen, bytes) = self.plan_segments();
-        self.set_memory(|it| {
-            (it.memory.is_some() && !chosen.contains(&it.stored.id)).then_some(None)
-        });
+        let is_evicted = |it: &Segment| it.memory.is_some() && !chosen.contains(&it.stored.id);
+        let weak =
+            |it: &Segment| Some((Arc::downgrade(it.memory.as_ref()?), it.stored.entry.bytes));
+        let evicted = Vec::from_iter(
+            shelves(&self.state.load())
+                .flat_map(|it| &it.segments)
+                .filter(|it| is_evicted(it))
+                .filter_map(weak),
+        );
+        self.set_memory(|it| is_evicted(it).then_some(None));
         let mut plan = self.sealed.plan.lock();
+        plan.evicted.retain(|it| it.0.strong_count() > 0);
+        plan.evicted.extend(evicted);
         plan.memory.demand = FADING * plan.memory.demand + reads as f64;
         let least = if plan.memory.demand >= 1.0 { LEAST_CACHE_BYTES } else { 0 };
         let room = plan.limit.unwrap_or(u64::MAX).saturating_sub(bytes).max(least);
