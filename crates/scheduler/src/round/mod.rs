@@ -426,9 +426,7 @@ impl Round {
     fn review_calls(&mut self, cx: &mut Context) {
         let idle = self.terms.waited;
         let mostly_done = self.planned.is_empty() && self.calls_finished >= self.calls.len();
-        let best =
-            self.calls.iter().filter(|it| it.is_at_disk).map(Call::progress).fold(0.0, f32::max);
-        let is_alone = self.calls.len() == 1;
+        let is_alone = self.pieces_left == 1;
         // If all the disks are silent, that is how long disks take.
         let silences =
             self.calls.iter().filter(|it| it.is_at_disk).map(|it| it.longest_silence(idle));
@@ -440,8 +438,8 @@ impl Round {
             let crawls =
                 || mostly_done && call.age(idle) > 2 * hedge_delay && call.progress() < CRAWLING;
             // Until some call has ended, there is nothing but the deadline to compare this one with.
-            // If the other disks are as slow, moving to one of them would only add to their reads.
-            let may_gain = !call.is_at_disk || is_alone || call.progress() < CRAWLING * best;
+            // If no other disk has finished either, moving to one of them would only add to its reads.
+            let may_gain = !call.is_at_disk || is_alone;
             let misses_deadline = || {
                 self.calls_finished == 0 && may_gain && self.terms.is_too_slow(call, &self.step, cx)
             };

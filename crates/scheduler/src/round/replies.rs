@@ -173,7 +173,9 @@ impl Round {
             cx.health.note_disk_reads(report.disk_reads);
         }
         if call.is_at_disk {
-            cx.health.observe_disk_silence(call.longest_silence(self.terms.waited));
+            // One chunk may need most of a call's reads.
+            let idle = self.terms.waited;
+            cx.health.observe_disk_silence(call.longest_silence(idle).max(call.age(idle) / 2));
         }
         cx.health.note_memory(server, report.is_short_of_memory);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
