@@ -130,4 +130,4 @@ def test_a_swap_does_not_undo_a_change_in_silence(cluster) -> None:
         graph.write(src=[1], dst=[1000], time=110, bookmark=("feed", "", "1"))
     command = [BIN / "shoal", "swap", "--cluster", cluster.address, "a", "b"]
     refused = subprocess.run(command, capture_output=True, text=True)
-    assert "XXX" in refused.stderr
+    assert '"a" has writes without a bookmark' in refused.stderr
