@@ -69,12 +69,12 @@ impl Replica {
             let all = u128::from(all) + stores.len() as u128;
             (u128::from(bytes) * (u128::from(own) + 1) / all) as u64
         };
+        // Any surplus is room to grow, which a group without a past needs too.
+        let past = (bytes - first).min(all.wanted_past_bytes);
+        let surplus = (bytes - first - past) / stores.len().max(1) as u64;
         for (own, store) in &stores {
-            let rest = match all.wanted_past_bytes {
-                0 => share(bytes - first, own.wanted_bytes, all.wanted_bytes),
-                past => share(bytes - first, own.wanted_past_bytes, past),
-            };
-            store.limit(share(first, own.wanted_bytes, all.wanted_bytes) + rest);
+            let for_past = share(past, own.wanted_past_bytes, all.wanted_past_bytes);
+            store.limit(share(first, own.wanted_bytes, all.wanted_bytes) + for_past + surplus);
         }
     }
 

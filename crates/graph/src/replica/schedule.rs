@@ -97,6 +97,13 @@ shoal_wire::oneof! {
     }
 }
 
+impl Work {
+    /// Whether it copies rows into sealed files.
+    pub fn seals_rows(&self) -> bool {
+        matches!(*self, Self::Seal { through, .. } | Self::SealSpan { through, .. } if through > Time::MIN)
+    }
+}
+
 impl Replica {
     /// Whether a checkpoint would free a useful amount of memory or disk. Rows are pruned only once a
     /// checkpoint has recorded that their epochs have expired.

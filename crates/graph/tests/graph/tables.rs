@@ -209,3 +209,23 @@ fn many_tables_survive_compaction_and_opening_while_groups_come_and_go() {
         assert!(!saved.checkpoint().manifest().files.iter().any(is_of_codes));
     }
 }
+
+#[test]
+fn the_past_of_one_group_leaves_another_room_to_grow() {
+    let (schema, mut random, mut written) = (typed_schema(false), Random(1), Written::new());
+    let (replica, _dir) = empty_replica(&schema);
+    for now in 2..40 {
+        let view = replica.view(replica.applied()).unwrap();
+        let part = random_part(&schema, &view, now, &mut random, &mut written);
+        replica.apply_at(Epoch(now as u64), now, [&part]).unwrap();
+    }
+    replica.retain(replica.applied(), &[]);
+    let table = schema.node_type().groups[0].table;
+    for work in [None, Some(Work::SealSpan { table, through: 32 })] {
+        replica.save_alone(work, &mut |_| ()).unwrap();
+    }
+    let memory = replica.row_memory();
+    replica.limit_row_memory(2 * (memory.wanted_bytes + memory.wanted_past_bytes));
+    replica.evict(replica.applied());
+    assert!(memory.wanted_past_bytes > 0 && !replica.has_evicted_rows());
+}

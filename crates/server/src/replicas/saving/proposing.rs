@@ -78,7 +78,7 @@ impl Replicas {
         // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
         let mut due = [
             replica.due_merge(self.headroom.is_memory_short()),
-            replica.due_rewrite(state.layout.uses(12)),
+            replica.due_rewrite(state.layout.uses(12)).filter(self.has_disk_for()),
         ];
         due.rotate_left(number as usize % 2);
         let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
@@ -98,6 +98,12 @@ impl Replicas {
         self.headroom.wants_rows_gone() && replica.row_memory().unsaved_bytes > 0
     }
 
+    /// Sealing copies rows long before a rewrite frees the originals. So it waits while the disk is short.
+    fn has_disk_for(&self) -> impl Fn(&Work) -> bool + Copy + use<> {
+        let is_short = self.headroom.is_disk_short();
+        move |work| !(is_short && work.seals_rows())
+    }
+
     fn has_old_writes(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
         let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
         let is_urgent = self.must_shed_log() || slot.is_lending();
@@ -115,9 +121,9 @@ impl Replicas {
     /// Frees what it can of a replica's memory and disk without an order, unless one is pending. This is for a
     /// replica that has no room to reach its next order, or whose catalog has no majority.
     pub(in crate::replicas) async fn save_alone(&self, slot: &Slot) {
-        let has_spans = self.ports.state().layout.uses(12);
+        let (has_spans, has_disk_for) = (self.ports.state().layout.uses(12), self.has_disk_for());
         let work = move |replica: &Replica| {
-            replica.due_rewrite(has_spans).or_else(|| replica.due_merge(true))
+            replica.due_rewrite(has_spans).filter(has_disk_for).or_else(|| replica.due_merge(true))
         };
         if let Some(replica) = slot.compactable().filter(|it| it.next_step().is_none())
             && (replica.unsaved_bytes() >= LEAST_ALONE_BYTES
