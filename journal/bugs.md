@@ -83,6 +83,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [export_to_s3_writes_local_folder](input-forms.md) | An export to `s3://` went to a local folder | no |
 | [export_with_early_rows_is_refused](bug-export_with_early_rows_is_refused.md) | An export with a row that was older than its node could not be imported | no |
 | [export_without_nodes_loses_its_clock](bug-export_without_nodes_loses_its_clock.md) | The export of a graph without nodes was imported without its clock | yes |
+| [upgrade_fills_disks](bug-upgrade_fills_disks.md) | Sealing the lists after `shoal upgrade` filled the disks, and stopped all writes | no |
 | [import_across_upgrade](bug-import_across_upgrade.md) | An import that was killed before `shoal upgrade` could not go on after it | no |
 | [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
 | [failed_import_drops_another_group](bug-failed_import_drops_another_group.md) | A failed import of features dropped the group of its retry | no |

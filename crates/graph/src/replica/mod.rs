@@ -80,6 +80,8 @@ pub struct Replica {
     archives: AtomicBool,
     /// Whether [`Replica::seal_lists`] has been called.
     seals_lists: AtomicBool,
+    /// See [`Replica::set_disk_short`].
+    is_disk_short: AtomicBool,
     sealed: SealedMemory,
     leftovers: Mutex<Leftovers>,
 }
@@ -247,6 +249,7 @@ impl Replica {
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
             seals_lists: false.into(),
+            is_disk_short: false.into(),
             sealed,
             leftovers: Mutex::new(leftovers),
             manifest: ArcSwap::new(manifest),

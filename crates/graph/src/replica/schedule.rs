@@ -11,11 +11,13 @@
 //! been removed.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::Replica;
 use super::groups::is_needed;
 use crate::disk::folder::Kind;
 use crate::disk::layout::Progress;
+use crate::lists::sealed::layout::{shelf_of, slots_of};
 use crate::lists::stripe::entry_bytes;
 use crate::lists::tails::{MOST_ENTRIES, MOST_EPOCHS};
 use crate::retention::Retention;
@@ -124,7 +126,9 @@ impl Replica {
     /// The work on the lists or the nodes that is due. If memory is short, so is any that would free much of it.
     pub fn due_merge(&self, is_memory_short: bool) -> Option<Work> {
         self.schedule(|it| {
-            let sealing = || self.due_shelf().or_else(|| it.mostly_sealed());
+            // Copies are freed before more are made, so that sealing a long backlog takes little disk.
+            let sealing =
+                || it.mostly_sealed(self.is_disk_short.load(Relaxed)).or_else(|| self.due_shelf());
             // Merging and sealing take turns to come first, so that neither starves.
             let seals_first = self.last_order() % 4 >= 2 && !self.is_merge_overdue();
             let first = seals_first.then(sealing).flatten();
@@ -211,16 +215,19 @@ impl<'a> Schedule<'a> {
             .then(|| self.step(oldest.stripe))
     }
 
-    /// A step for a stripe of which a quarter or more may be copies of sealed entries.
-    pub fn mostly_sealed(&self) -> Option<Work> {
-        self.find_stripe(|it| {
-            let firsts = it.lists.stripes.iter().skip(1).map(|live| live.stripe.layout.first);
-            let ends = firsts.chain([self.state.nodes[it.of_type].slot_count]);
-            it.lists.stripes.iter().zip(&*it.filled).zip(ends).position(|((live, filled), end)| {
-                let copies =
-                    it.shelves.copies_in(live.stripe.layout.files, live.stripe.layout.first..end);
-                copies.is_some_and(|copies| {
-                    4 * copies >= live.stripe.entries.count() + filled.entries
+    /// A step for a stripe with copies of sealed entries, if those may be a quarter of all the stripes of its shelves.
+    pub fn mostly_sealed(&self, is_disk_short: bool) -> Option<Work> {
+        self.find_stripe(|ListsState { lists, shelves, filled, of_type, .. }| {
+            let slots = self.state.nodes[*of_type].slot_count;
+            let ends = lists.stripes.iter().skip(1).map(|it| it.stripe.layout.first).chain([slots]);
+            lists.stripes.iter().map(|it| &it.stripe.layout).zip(ends).position(|(own, end)| {
+                shelves.copies_in(own.files, own.first..end).is_some_and(|copies| {
+                    let [first, last] =
+                        [own.first, end - 1].map(|it| slots_of(shelf_of(it), slots));
+                    let all = lists.index_of(first.start)..=lists.index_of(last.end - 1);
+                    let entries =
+                        all.map(|at| lists.stripes[at].stripe.entries.count() + filled[at].entries);
+                    is_disk_short || 4 * copies >= entries.sum()
                 })
             })
         })

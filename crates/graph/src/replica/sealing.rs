@@ -23,6 +23,12 @@ impl Replica {
         self.seals_lists.store(true, Relaxed);
     }
 
+    /// Sealing copies entries before a merge frees them. So while the disk is short, no more of it is due, and
+    /// every such merge is.
+    pub fn set_disk_short(&self, is_short: bool) {
+        self.is_disk_short.store(is_short, Relaxed);
+    }
+
     pub(super) fn due_shelf(&self) -> Option<Work> {
         let state = self.state.load();
         state.lists.iter().filter(|_| self.seals_lists.load(Relaxed)).find_map(|it| {
@@ -30,8 +36,11 @@ impl Replica {
                 (rule(&it.schema, state.layout.stripe_bytes)?, self.needs(&state, it));
             let needless =
                 it.shelves.iter().find(|it| needs.has_needless(it)).map(|it| it.layout.number);
-            let shelf =
-                needless.or_else(|| it.backlog.due(rule, state.nodes[it.of_type].slot_count))?;
+            let shelf = needless.or_else(|| {
+                it.backlog
+                    .due(rule, state.nodes[it.of_type].slot_count)
+                    .filter(|_| !self.is_disk_short.load(Relaxed))
+            })?;
             Some(Work::Shelf { table: it.table(), shelf })
         })
     }

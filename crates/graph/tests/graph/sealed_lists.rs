@@ -53,6 +53,20 @@ fn an_import_opens_without_its_history_and_an_older_one_is_sealed_once_that_is_a
 }
 
 #[test]
+fn sealing_an_older_import_takes_little_more_disk_and_none_while_that_is_short() {
+    let pair = Pair::sealing(1 << 19, timed_schema(None, false), &[1500; 100], OLD_IMPORT);
+    let (replica, before) = (&pair.replica, pair.replica.stats().disk_bytes);
+    replica.set_disk_short(true);
+    assert_eq!(replica.due_merge(false), None);
+    replica.set_disk_short(false);
+    while replica.due_merge(false).is_some() {
+        replica.merge(&mut |_| ()).unwrap();
+        assert!(replica.stats().disk_bytes < before + before / 4);
+    }
+    assert!(replica.fixed_bytes() < before / 10);
+}
+
+#[test]
 fn a_reader_that_goes_slice_by_slice_finds_the_next_one_loaded() {
     let pair = long_history();
     let room = pair.replica.list_memory().all_bytes / 3;

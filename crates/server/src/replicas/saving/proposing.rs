@@ -73,6 +73,7 @@ impl Replicas {
         let number = next_save(state, slot, &replica, None)?.number;
         let saving = *slot.saving.lock();
         if state.layout.uses(12) {
+            replica.set_disk_short(self.headroom.is_disk_short());
             replica.seal_lists();
         }
         // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
