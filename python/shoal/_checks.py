@@ -154,12 +154,16 @@ def rows(name: str, value: Any, count: int, dim: int, dtype: str) -> bytes:
         given = str(x.dtype)
     else:
         x = floats(name, value, np.float32 if dtype in TORCH_BITS else NUMPY_DTYPES[dtype])
-        given = dtype if x.dtype == NUMPY_DTYPES[dtype] else str(x.dtype)
+        # A data frame's small integers are counts or flags, and never bits.
+        holds_counts = dtype in TORCH_BITS and hasattr(value, "columns")
+        given = dtype if x.dtype == NUMPY_DTYPES[dtype] and not holds_counts else str(x.dtype)
     if count == 0 and x.size == 0:
         return b""
     if given != dtype:
         bits = np.dtype(NUMPY_DTYPES[dtype])
-        how = f"a {dtype} tensor, or its bits as {bits}" if dtype in TORCH_BITS else dtype
+        how = (
+            f"a {dtype} tensor, or its bits as {bits} in an array" if dtype in TORCH_BITS else dtype
+        )
         raise InvalidArgument(
             f"{name} holds {given}, but this graph's rows are {dtype}: pass {how}"
         )

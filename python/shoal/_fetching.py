@@ -124,6 +124,9 @@ class Fetcher:
                     f"the features named {old.name!r} were dropped and added again with another"
                     " type or other columns than this loader's batches had: make a new loader"
                 )
+        if [it.table for it in newest.values()] != [it.table for it in self.groups.values()]:
+            # That frees the old groups' caches on a device.
+            vars(self).pop("_source", None)
         self.groups = newest
         return [it.table for it in newest.values()] != [it.table for it in refused.values()]
 

@@ -1,6 +1,7 @@
 """`device_cache_bytes=`: batches that are assembled on a device equal those of a plain loader."""
 
 import copy
+import gc
 import itertools
 
 import numpy as np
@@ -126,3 +127,23 @@ def test_rows_as_of_a_time_are_exact_under_writes(server, device, sent, step, si
         assert sent[-1][0] <= (2 if step > 1 else 1) * len(np.unique(right, axis=0))
         graph.write(ids=ids, x=np.full((len(ids), 2), turn, np.float32), row_time=SPAN + turn // 9)
     assert share(sent[-6:]) < (0.2 if size > 4000 else 1)
+
+
+def test_the_cache_of_a_replaced_group_is_freed(server, device):
+    def held():
+        gc.collect()
+        return sum(
+            it.nbytes
+            for it in gc.get_objects()
+            if type(it) is torch.Tensor and it.ndim == 2 and it.layout == torch.strided
+        )
+
+    graph, limit = imported(server), 4 << 20
+    graph.add_features("e", dim=512, dtype="float32")
+    options = {"features": ["e"], "device": device, "device_cache_bytes": limit}
+    loader, before = NeighborLoader(graph, [5], batch_size=1000, **options), held()
+    for _ in range(4):
+        graph.drop_features("e")
+        graph.add_features("e", dim=512, dtype="float32")
+        assert sum(1 for _ in loader) == 3
+    assert held() - before <= limit

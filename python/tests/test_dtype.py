@@ -4,6 +4,7 @@ import warnings
 
 import ml_dtypes
 import numpy as np
+import pandas as pd
 import pytest
 import torch
 from torch_geometric.data import Data
@@ -152,3 +153,12 @@ def test_an_import_rounds_to_8_bits_only_if_asked_and_never_clamps(start_cluster
         imported(17.0)
     graph = imported(17.0, 17 + 1e-12, -464.0, np.nan, round=True)
     np.testing.assert_array_equal(graph.features([0], dtype="float32").x, [[16, 18, -448, np.nan]])
+
+
+@pytest.mark.parametrize(("dtype", "bits"), [("float8_e4m3fn", "uint8"), ("bfloat16", "uint16")])
+def test_a_frame_of_small_integers_is_not_written_as_bits(start_cluster, dtype, bits):
+    flags = pd.DataFrame({"is_new": [1, 0], "cards": [3, 1]}, dtype=bits)
+    tables = flags.assign(id=[1, 2]), {"src": [1], "dst": [2]}
+    graph = shoal.import_graph(start_cluster(1).address, *tables, features=list(flags), dtype=dtype)
+    with pytest.raises(shoal.InvalidArgument, match=f"holds {bits}"):
+        graph.write(ids=[1, 2], x=flags)

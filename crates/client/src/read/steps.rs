@@ -23,6 +23,7 @@ use crate::process::lock;
 
 /// This many seeds are looked up even if they are [known](super::known_seeds), since the replies offer the epoch.
 const ALWAYS_LOOKED_UP: usize = 8;
+const LEAST_TO_CARRY: usize = 512;
 
 /// The ids that a caller gives, in lists that each have a type.
 pub type Given<'a> = [(TableId, &'a [i64])];
@@ -128,7 +129,9 @@ impl Steps<'_> {
             && !cluster.schema.drops_idle()
             && epoch <= cluster.seen.mark().epoch;
         let mut known = looks_ahead.then(|| lock(&process.known_seeds));
-        let expected = known.as_mut().and_then(|it| it.expected.take());
+        // Only a read that needs nearly every partition anyway looks up the others' seeds.
+        let carries = count >= LEAST_TO_CARRY || cluster.options.always_teamwork;
+        let expected = known.as_mut().filter(|_| carries).and_then(|it| it.expected.take());
         let expected = expected.as_ref().map(|(nodes, ids)| (*nodes, &ids[..]));
         let Scratch { given, lists, unlocated, .. } = &mut *self.scratch;
         given.clear();

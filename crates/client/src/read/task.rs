@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::packing::UsualRow;
-use shoal_protocol::reads::{PerNode, Report, Work};
+use shoal_protocol::reads::{MAX_HEAD_BYTES, PerNode, Report, Work};
 use shoal_protocol::{Error, edge_data, handles};
 use shoal_scheduler::{Ask, Step, Stop};
 use shoal_types::{Handle, NodeId, PartitionId, Schema, TableId, Time};
@@ -190,8 +190,10 @@ impl<'a> Task<'a> {
     /// The usual rows that a call with these `asks` carries. A small call would be no smaller with them.
     pub fn usual_rows(&self, asks: &[Ask]) -> Vec<(u32, Vec<u8>)> {
         let nodes: usize = asks.iter().map(|ask| ask.nodes.len()).sum();
-        let sections =
-            (0..).zip(self.sections).filter(|_| nodes >= MIN_PACKED * self.sections.len());
+        let bytes: usize =
+            self.sections.iter().flat_map(|it| &it.usual).map(|it| it.row.len()).sum();
+        let fit = bytes <= MAX_HEAD_BYTES / 4 && nodes >= MIN_PACKED * self.sections.len();
+        let sections = (0..).zip(self.sections).filter(|_| fit);
         sections.filter_map(|(at, it)| Some((at, it.usual.as_ref()?.row.clone()))).collect()
     }
 
