@@ -12,6 +12,7 @@ So each read still confirms its own epoch, meets its own errors and keeps its ow
 - A lone batch has up to four threads receive its rows, if that many cores are idle at that moment.
 
 **The result.** On one machine with 128 servers, a batch made 127 calls in place of 271, all checked. Its CPU did not change, at 80 ms against 78, since calls over loopback are cheap and the relay copies each row once more.
+A lone batch over TLS went from 85 ms to 68, together with the other changes to that path, where a model had promised half.
 [Separate machines](separate-machines.md) are where it must pay.
 
 ## Options

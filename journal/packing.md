@@ -56,3 +56,7 @@ The default rows are random bits, and nine in ten of those round to zero in 8 bi
 ## What gained nothing that we could measure
 
 A packed chunk is half the size of a plain one, so two are now sent together. The kernel took 29.6 ms against 32.2, but everything else was 8% faster in that run too. It was kept, since it halves the system calls.
+
+## On Zen 3
+
+In [alternating runs](../benchmarks/one-machine#the-targets) on a processor without AVX-512, the bytes fell by 46% and the batches rose by only 7%. That machine has not been profiled. The AVX2 kernels explain about 50 ms of the 130 that are missing, by their speeds above.

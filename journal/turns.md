@@ -17,6 +17,8 @@ A process takes turns only while it knows nothing of the load, or has met a slow
 An earlier run of 160 gave 82% and 23 errors, most of them in the first seconds. Those came from the look-up by which a queued loader tells a slow queue from a cluster that is down.
 What takes the rest of the core was not profiled. Each of 320 waiting batches holds two connections, and hears from both twice a second.
 
+With a release build on a quiet machine, and no change to this design, [160 trainers got 90% and no error](../benchmarks/one-machine#overload). So most of that miss was the set-up. The shares are still uneven, from 2 batches to 28.
+
 ## Options
 
 | option | why not |
