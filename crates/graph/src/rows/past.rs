@@ -96,10 +96,15 @@ impl RowStore {
 
     /// Keeps the rows that a read has fetched, as far as there is room.
     pub(super) fn offer_past(&self, rows: &[PastRow]) {
-        self.load_past(rows, Some(OFFER_PATIENCE));
+        // A batch names a busy node hundreds of times, which must not use up the few frames that are free.
+        let mut distinct = rows.to_vec();
+        distinct.sort_unstable_by_key(|row| (row.end, row.key));
+        distinct.dedup_by_key(|row| (row.end, row.key));
+        self.load_past(&distinct, Some(OFFER_PATIENCE));
     }
 
-    fn load_past(&self, rows: &[PastRow], patience: Option<Duration>) {
+    /// Returns whether there was a frame for each.
+    fn load_past(&self, rows: &[PastRow], patience: Option<Duration>) -> bool {
         let (arena, work) = (&self.past.arena, &self.past.work);
         let vacant = arena.frames.take(rows.len(), arena.capacity());
         let fill = |(vacant, row): (Vacant, &PastRow)| vacant.fill(row.cell.row);
@@ -140,6 +145,7 @@ impl RowStore {
             }
             self.discard(unused);
         }
+        frames.len() == rows.len()
     }
 
     fn resize(&self, work: &mut Work, step: usize, rows: u32) -> Arc<Sealed> {
@@ -233,7 +239,9 @@ impl RowStore {
             };
             let rows = missing.iter().zip(&places).zip(buffer.chunks_exact(cell_bytes)).map(row);
             self.recycle(&mut self.ledger.lock());
-            self.load_past(&rows.collect::<Result<Vec<_>, _>>()?, None);
+            if !self.load_past(&rows.collect::<Result<Vec<_>, _>>()?, None) {
+                self.past.work.lock().has_gaps = true;
+            }
         }
         Ok((missing.len() * cell_bytes + 8 * slots.len()) as u64)
     }
@@ -249,9 +257,10 @@ impl RowStore {
         let (focus, wanted) = next.unwrap_or_default();
         // Besides the frames that are kept free, this allows for the newest rows taking more than they want.
         self.past.focus_rows.store(wanted + wanted / 4, std::sync::atomic::Ordering::Relaxed);
+        let has_gaps = std::mem::take(&mut work.has_gaps) || arena.is_over();
         match &focus {
             None => work.ahead.1 = 0,
-            Some(focus) if last.is_some_and(|last| last.covers(focus)) => {}
+            Some(focus) if !has_gaps && last.is_some_and(|last| last.covers(focus)) => {}
             Some(_) => (work.ahead.1, work.hand) = (slots, (0, 0)),
         }
         work.focus.clone_from(&focus);

@@ -36,6 +36,8 @@ pub(in crate::rows) struct Work {
     pub focus: Option<Focus>,
     /// The slot at which loading the focus goes on, round all slots, and how many are left.
     pub ahead: (u32, u32),
+    /// Whether some rows of the focus have found no frame or lost it, so that it must be loaded again.
+    pub has_gaps: bool,
     /// The step and the turn at which eviction goes on.
     pub hand: (usize, usize),
 }
