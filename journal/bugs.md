@@ -7,6 +7,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [copy_leaves_out_late_rows](bug-copy_leaves_out_late_rows.md) | The copy of an export leaves out late rows that the original takes | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 
 ## Shown impossible
@@ -46,6 +47,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [clock_move_back_silent](wrong-times.md) | Moving the clock back seemed to succeed | no |
 | [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | yes |
 | [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | yes |
+| [copy_forgets_rows_ahead](bug-copy_forgets_rows_ahead.md) | The copy of an export refused a feed of rows that was ahead of the clock | no |
 | [csv_ids_with_a_point_split_nodes](input-forms.md) | One id written as `2.0` made strings of all ids | no |
 | [csv_value_loses_a_byte_order_mark](bug-csv_value_loses_a_byte_order_mark.md) | A value of a CSV file could lose a leading byte order mark | yes |
 | [cut_off_image_answers_new_clients_stale](bug-cut_off_image_answers_new_clients_stale.md) | An image that is cut off from the other servers gives new clients old data with a false lag | no |
@@ -156,6 +158,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
 | [ingest_ignores_a_missing_time_column](bug-ingest_ignores_a_missing_time_column.md) | Rows whose column of times was missing got the clock's time | yes |
 | [ingest_ignores_column_options_on_stdin](bug-ingest_ignores_column_options_on_stdin.md) | An ingest of standard input ignored the names of its fields | yes |
+| [ingest_runs_past_an_exports_clock](bug-ingest_runs_past_an_exports_clock.md) | An ingest ran past an export's clock, and lost edges | no |
 | [ingest_skips_another_relation](bug-ingest_skips_another_relation.md) | An ingest skipped equal records of another relation | no |
 | [ingest_rounds_integers_silently](input-forms.md) | An ingest of JSON rounded large integers | no |
 | [ingest_spark_parts_rewrites_times](sorted-ingest.md) | Eight sorted files of one day kept 107 of their 800 times | no |

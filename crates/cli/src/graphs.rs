@@ -6,6 +6,7 @@ use shoal_client::admin::{Admin, ClusterStatus, GraphStatus};
 use shoal_protocol::Dialer;
 
 use crate::cluster::Cluster;
+use crate::stale_rows;
 use crate::text::table;
 
 const HEADINGS: [&str; 7] = ["graph", "state", "history", "epoch", "nodes", "edges", "dim"];
@@ -104,7 +105,16 @@ pub fn drop(DropArgs { cluster, name, force }: DropArgs) -> Result<()> {
 }
 
 pub fn swap(SwapArgs { cluster, first, second, force }: SwapArgs) -> Result<()> {
-    admin(&cluster)?.swap_graphs(&first, &second, force)?;
+    let admin = admin(&cluster)?;
+    if !force {
+        // The catalog says what is wrong with any other name.
+        let graphs = admin.status()?.graphs;
+        let is_imported = |name| graphs.iter().any(|it| &it.name == name && it.history.is_some());
+        if is_imported(&first) && is_imported(&second) {
+            stale_rows::check(&cluster, &first, &second)?;
+        }
+    }
+    admin.swap_graphs(&first, &second, force)?;
     println!(
         "Swapped {first} and {second}. Clients that are connected stay with the graph they have, so writers must connect again."
     );

@@ -29,6 +29,7 @@ mod restore;
 mod serve;
 mod server;
 mod sort;
+mod stale_rows;
 mod status;
 mod tables;
 mod text;

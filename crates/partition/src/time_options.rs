@@ -115,6 +115,8 @@ pub(crate) fn complete(
         Some(clock) if is_held => (clock, Some(last_edge)),
         clock => (clock.map_or(last_edge, |clock| clock.max(last_edge)), None),
     };
+    let last_row_ahead = input.last_row_ahead().filter(|&it| format >= 12 && it > first_clock);
+    let last_edge_ahead = last_edge_ahead.max(last_row_ahead);
     refuse_future(&rules, input, last_time.map_or(first_clock, |last| last.max(first_clock)))?;
     let span = first_time.zip(last_time).map_or(0, |(first, last)| last.saturating_sub(first));
     let max_jump = rules.max_jump.or(Some(span.max(LEAST_JUMP)));

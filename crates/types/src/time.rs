@@ -33,7 +33,8 @@ pub struct Timed {
     pub first_time: Option<Time>,
     /// The latest time of an imported edge or row.
     pub last_time: Option<Time>,
-    /// When the last imported edge became known, if that is after `first_clock`. From format version 12 on.
+    /// When the last imported edge became known, if that is after `first_clock`. A later row counts too, if it
+    /// was written ahead of the clock of the graph that was exported. From format version 12 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_edge_ahead: Option<Time>,
 }

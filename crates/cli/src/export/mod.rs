@@ -257,9 +257,11 @@ fn write(
     let clock = || Source::Snapshot(snapshot.clone()).clock(&Call::default());
     let clock = schema.timed.map(|_| clock()).transpose()?;
     let earliest = earliest_row_time(schema, clock);
+    let last_row = AtomicI64::new(Time::MIN);
     let not_too_early = |page: Result<NodePage, Error>| {
         page.map(|mut page| {
             page.time.iter_mut().for_each(|time| *time = earliest.max(*time));
+            last_row.fetch_max(page.time.iter().copied().fold(Time::MIN, Time::max), Relaxed);
             page
         })
     };
@@ -319,6 +321,14 @@ fn write(
     let last_edge = last_edge.into_inner();
     if clock.is_some_and(|clock| clock < last_edge) {
         about["last_edge_ahead"] = last_edge.into();
+    }
+    // An imported row may be far ahead, so `--max-jump` counts only from rows that were written.
+    let last_row = Some(last_row.into_inner());
+    let written = schema.timed.and_then(|it| {
+        if last_row > it.last_time { last_row } else { last_row.min(it.last_edge_ahead) }
+    });
+    if written > clock {
+        about["last_row_ahead"] = written.into();
     }
     if !is_simple {
         let tables =

@@ -82,6 +82,23 @@ impl Files {
         for group in &mut self.groups[self.skipped..] {
             self.sorted.push(SortedGroup::new(&self.source, &self.schema, group, clock)?);
         }
+        self.check_export_clock(clock)
+    }
+
+    /// Refuses an export whose records would move the graph's `clock` past its own, if that does harm. Edges
+    /// would leave the window, and the feeds that held the clock back would be late.
+    fn check_export_clock(&self, clock: Time) -> Result<()> {
+        let Self { source, schema, .. } = self;
+        let Some(exported) = source.clock() else { return Ok(()) };
+        let latest = self.groups[self.skipped..].iter().filter_map(|it| it.group.latest).max();
+        let was_held = source.last_edge_ahead().or(source.last_row_ahead()).is_some();
+        let has_window = schema.timed.is_some_and(|it| it.window.is_some());
+        ensure!(
+            latest <= Some(exported.max(clock)) || !(was_held || has_window),
+            "nothing was written: this export has records that are ahead of its clock. An ingest would move \
+             the clock to them, which expires edges and makes slower feeds late. Load it with the `shoal \
+             import` command that the export printed, without --empty"
+        );
         Ok(())
     }
 

@@ -338,10 +338,17 @@ impl Ingest {
                 if let Some(unused) = stored.filter(|_| is_refused) {
                     self.discard(&unused, &saved)?;
                 }
-                let error = match &self.registrar {
+                let is_early_edge = self.is_export && matches!(error, Error::UnknownNode { .. });
+                let mut error = match &self.registrar {
                     Some(registrar) => registrar.explain(error),
                     None => error.into(),
                 };
+                if is_early_edge {
+                    error = error.context(
+                        "the export has an edge before its node's first row. Load it with `shoal import`, or \
+                         go on with --create-missing, which creates the node at that edge",
+                    );
+                }
                 return Err(error).with_context(unwritten);
             }
         }

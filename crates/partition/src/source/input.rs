@@ -130,6 +130,11 @@ impl<'a> Input<'a> {
         self.sources().find_map(Source::awaited_export)
     }
 
+    /// See [`Source::last_row_ahead`].
+    pub(crate) fn last_row_ahead(&self) -> Option<Time> {
+        self.sources().filter_map(Source::last_row_ahead).max()
+    }
+
     /// See [`Source::last_edge_ahead`].
     pub(crate) fn last_edge_ahead(&self) -> Option<Time> {
         self.sources().filter_map(Source::last_edge_ahead).max()

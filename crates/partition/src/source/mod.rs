@@ -58,6 +58,11 @@ pub trait Source: Sync {
         None
     }
 
+    /// The same for rows that were written ahead of the clock.
+    fn last_row_ahead(&self) -> Option<Time> {
+        None
+    }
+
     /// If this is an export of a graph with times, the clock that the graph had.
     fn clock(&self) -> Option<Time> {
         None

@@ -24,6 +24,8 @@ pub(super) struct Description {
     pub clock: Option<Time>,
     /// When the last edge became known, if feeds held the clock before that.
     pub last_edge_ahead: Option<Time>,
+    /// The same for the last row that was written.
+    pub last_row_ahead: Option<Time>,
     time: Option<TimeSettings>,
     /// The string ids whose hashes collide, in an order that gives each the integer id that it had.
     #[serde(default)]

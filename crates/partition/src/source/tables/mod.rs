@@ -256,6 +256,10 @@ impl Source for Tables {
         self.description.in_unit(self.description.last_edge_ahead?, self.columns.time_unit)
     }
 
+    fn last_row_ahead(&self) -> Option<Time> {
+        self.description.in_unit(self.description.last_row_ahead?, self.columns.time_unit)
+    }
+
     fn names(&self) -> Option<&Names> {
         if let Naming::Imported(names) = &self.nodes.naming { Some(names) } else { None }
     }

@@ -1,0 +1,98 @@
+"""A copy of a graph has what the original has, or the command that would lose it refuses."""
+
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import BIN, run
+
+FEEDS = ["fast", "slow"]
+
+
+class Renewal:
+    """A graph whose clock is 100, and the commands that copy it to `next`."""
+
+    def __init__(self, cluster: Any, out: Path) -> None:
+        self.cluster, self.out = cluster, out
+        nodes = {"id": [1, 2], "t": [0, 0], "x": np.zeros((2, 1), np.float32)}
+        edges = {"src": [1] * 11, "dst": [2] * 11, "t": list(range(0, 101, 10))}
+        self.graph = shoal.import_graph(cluster.address, nodes, edges, time="t", window=60)
+        self.ingest = ["ingest", "--graph", "next", "--name", "export"]
+        self.ingest += ["--nodes", str(out / "nodes"), "--edges", str(out / "edges")]
+
+    def command(self, *words: Any) -> list[Any]:
+        return [BIN / "shoal", *words, "--cluster", self.cluster.address]
+
+    def copy(self, *more: str) -> Any:
+        advice = run(*self.command("export", "--out", self.out)).split("ADDRS")[1].split()
+        run(*self.command("import", "--graph", "next", *advice, *more))
+        return self.cluster.connect(graph="next")
+
+    def refusal(self, *words: str) -> str:
+        done = subprocess.run(self.command(*words), capture_output=True, text=True)
+        assert done.returncode != 0
+        return done.stderr
+
+
+@pytest.fixture
+def renewal(start_cluster: Any, tmp_path: Path) -> Renewal:
+    return Renewal(start_cluster(1), tmp_path / "export")
+
+
+def row(node: int, value: float, time: int | None) -> dict[str, Any]:
+    return {"ids": [node], "x": np.full((1, 1), value, np.float32), "row_time": time}
+
+
+def edge(dst: int, time: int) -> dict[str, Any]:
+    return {"src": [1], "dst": [dst], "time": time}
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_swap_does_not_take_a_row_back(renewal: Renewal) -> None:
+    renewal.graph.write(**edge(2, 105), **row(1, 1, 85), bookmark=("feed", "", "1"))
+    copy = renewal.copy()
+    for graph in (renewal.graph, copy):
+        graph.write(**edge(2, 110), **row(1, 2, 90), bookmark=("feed", "1", "2"))
+    assert "lacks the newest row" in renewal.refusal("swap", "default", "next")
+
+    copy.write(**row(1, 2, None))
+    run(*renewal.command("swap", "default", "next"))
+    assert renewal.cluster.connect().features([1]).x.item() == 2
+
+
+def test_a_feed_of_rows_goes_on_ahead_of_the_clock(renewal: Renewal) -> None:
+    renewal.graph.set_feeds(FEEDS, "1h")
+    renewal.graph.write(**row(1, 1, 120), bookmark=("fast", "", "1"))
+    copy = renewal.copy()
+    copy.set_feeds(FEEDS, "1h")
+    with pytest.raises(shoal.InvalidArgument, match="max-jump"):
+        copy.write(**row(1, 2, 151), bookmark=("fast", "1", "2"))
+    copy.write(**row(1, 2, 150), bookmark=("fast", "1", "2"))
+    assert (copy.clock, copy.features([1]).x.item()) == (100, 2)
+
+
+@pytest.mark.parametrize("record", [edge(2, 125), row(1, 1, 125)], ids=["edge", "row"])
+def test_an_ingest_does_not_run_past_a_held_clock(renewal: Renewal, record: Any) -> None:
+    renewal.graph.set_feeds(FEEDS, "1h")
+    renewal.graph.write(**record, bookmark=("fast", "", "1"))
+    renewal.copy("--empty")
+    assert "ahead of its clock" in renewal.refusal(*renewal.ingest)
+    assert renewal.cluster.connect(graph="next").num_nodes == 0
+
+
+def test_an_ingest_says_how_to_pass_an_edge_before_its_node(renewal: Renewal) -> None:
+    renewal.graph.set_feeds(FEEDS, "1h")
+    renewal.graph.write(**row(3, 1, 125), **edge(3, 125), bookmark=("fast", "", "1"))
+    renewal.graph.write(src=[1, 1], dst=[3, 3], time=[101, 125], bookmark=("slow", "", "1"))
+    renewal.copy("--empty")
+    assert "before its node's first row" in renewal.refusal(*renewal.ingest)
+
+    run(*renewal.command(*renewal.ingest, "--create-missing"))
+    for at in (110, 126):
+        graphs = renewal.graph, renewal.cluster.connect(graph="next")
+        old, new = (it.sample([1], [-1], input_time=at, time_window=20) for it in graphs)
+        assert (new.time.tolist(), new.x.tolist()) == (old.time.tolist(), old.x.tolist())
