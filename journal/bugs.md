@@ -24,6 +24,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [acknowledged_write_outgrows_memory](bug-acknowledged_write_outgrows_memory.md) | Replicas acknowledged a write that they could not apply | yes |
 | [frame_written_as_bits](bug-frame_written_as_bits.md) | A frame of small integers was written as bits | no |
 | [device_cache_outgrows_its_size](bug-device_cache_outgrows_its_size.md) | A device's cache outgrew its size | no |
+| [step_change_alters_old_epoch](bug-step_change_alters_old_epoch.md) | A new row step changed what a pinned epoch answered | no |
 | [acknowledged_write_outgrows_the_disk](bug-acknowledged_write_outgrows_the_disk.md) | Replicas acknowledged a write that they could not save | yes |
 | [advice_for_a_distributed_sampler_loses_half](bug-advice_for_a_distributed_sampler_loses_half.md) | A `DistributedSampler`'s share was split again | no |
 | [alias_becomes_a_phantom_server](bug-alias_becomes_a_phantom_server.md) | Another name for a server became a second server | yes |

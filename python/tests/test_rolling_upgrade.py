@@ -132,3 +132,11 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     upgrade.start(upgrade.old, 0)
     assert upgrade.processes.pop(0).wait(PATIENCE) == 1
     assert "has format version 12" in upgrade.log(0)
+
+
+def test_a_backfill_of_unknown_times_prevents_a_new_step(rounds: Rounds) -> None:
+    rounds.restart(NEW, *ALL)
+    run(NEW, "upgrade", "--cluster", rounds.upgrade.cluster)
+    with pytest.raises(shoal.InvalidArgument, match="under format version 11"):
+        shoal.connect(rounds.upgrade.cluster, graph="typed").set_row_step(7)
+    shoal.connect(rounds.upgrade.cluster, graph="sealed").set_row_step(7)

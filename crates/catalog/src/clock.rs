@@ -71,11 +71,14 @@ pub(crate) struct Clock {
     period: crate::Time,
     /// The latest time of the rows that were given to a hidden group.
     backfilled: Option<Time>,
+    /// That covers the groups which were hidden from this epoch on. Version 11 kept no such record.
+    pub backfills_from: Option<shoal_types::Epoch>,
 }
 shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
-        8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled
+        8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
+        21: backfills_from
     }
 }
 

@@ -70,6 +70,11 @@ impl Catalog {
             }
         }
         self.check_schema(&schema)?;
+        if let (GroupChange::Hide(..), Some(clock)) = (change, &mut self.clock)
+            && self.state.layout.uses(12)
+        {
+            clock.backfills_from.get_or_insert(epoch);
+        }
         self.edit().graph.iter_mut().for_each(|graph| graph.schema = schema.clone());
         Ok(Outcome::Group(table, epoch))
     }

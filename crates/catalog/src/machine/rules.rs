@@ -1,6 +1,6 @@
 //! Changes a graph's window and its `--row-step`. Each change is an epoch, which the schema records.
 
-use shoal_types::{Epoch, RuleChange};
+use shoal_types::{Epoch, Group, RuleChange};
 
 use super::Catalog;
 use crate::{Outcome, Refusal, Verdict};
@@ -9,7 +9,7 @@ impl Catalog {
     /// Changes the rules at the end of `epoch`, whose clock must be final.
     pub(super) fn change_rules(&mut self, change: &RuleChange, epoch: Epoch) -> Verdict {
         let clock = self.require_clock()?;
-        let times = [clock.now(), clock.latest_of_all()];
+        let (times, recorded_from) = ([clock.now(), clock.latest_of_all()], clock.backfills_from);
         if self.is_swapped_out {
             return Err(Refusal::SwappedOut);
         }
@@ -17,6 +17,18 @@ impl Catalog {
         let new = old.with_rule_change(change, epoch, times).map_err(Refusal::Invalid)?;
         if new == *old {
             return Ok(Outcome::Rules(old.changed().max(self.state.newest())));
+        }
+        // A new step must begin after every row, or earlier epochs would change.
+        let is_unrecorded = |it: &&Group| {
+            it.shown.is_some() && recorded_from.is_none_or(|from| it.added < Some(from))
+        };
+        if let Some(Group { name, .. }) = old.groups().map(|it| it.1).find(is_unrecorded)
+            && change.row_step.is_some()
+        {
+            return Err(Refusal::Invalid(format!(
+                "the features named {name:?} were imported under format version 11, which did not record how late their \
+                 rows are: export the graph, and import it with the new --row-step"
+            )));
         }
         self.edit().graph.iter_mut().for_each(|graph| graph.schema = new.clone());
         Ok(Outcome::Rules(epoch))
