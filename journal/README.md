@@ -51,6 +51,8 @@ in the history, at the commit that its entry names.
 | [sealed-lists](sealed-lists.md), [sealed-draws](sealed-draws.md) | Old entries of lists lie in segments by time, which each range of nodes cuts for itself. |
 | [sealed-rows](sealed-rows.md) | Old versions of rows lie in files for the step in which they ended, and are found by bitmaps. |
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
+| [disk-reads](disk-reads.md) | Draws go in the order of the disk, to one replica, and are hedged late. |
+| [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |

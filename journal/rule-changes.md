@@ -24,3 +24,12 @@ unless the schema that it has just offered has the epoch's rules. Clients of for
 Its first run with types reported 972 violations. They were the checker's: it knew relations by their middle names, and two are called `pays`.
 Its second run reported two reads of rows that should have expired. The oracle took the earliest of the relations' horizons for the rows', and the service takes the horizon of the longest window. Those differ after a short window has become the longest.
 No document said which was meant, and the service's keeps more, so that is now documented and the oracle has it.
+
+## Found afterwards
+
+| bug | fix |
+| --- | --- |
+| An export named the shortest step, so after a change from 7 to 30 its copy lost versions. | It names their greatest common divisor. |
+| A swap undid a change that was made after the export. | The change counts as a write without a bookmark. |
+| A first window lowered a `--max-jump` that had been turned off. | It stays off. |
+| A change of the step alters earlier epochs, if a group was backfilled before version 12 with rows after the clock's step. | **Open.** The catalog does not know those rows' times. |

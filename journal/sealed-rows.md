@@ -62,3 +62,11 @@ An import does not make spans. The servers do, after the first write.
 ## Not done
 
 An import still counts versions in 32 bits, so an export with more than 4 billion of them cannot be imported. A span's ends are read as a replica opens, which at 180 days of the default step is about 20 GB a replica.
+
+## Found afterwards
+
+| bug | fix |
+| --- | --- |
+| Sealed files kept their descriptors when the limit was lowered, and left none for the catalog. | They give them back. |
+| A group without a past got none of the spare memory if another had one. It seemed short, so all readers were dropped. | The surplus is divided equally. |
+| Sealing a large backlog copied it before any rewrite freed it, and filled the disks. | Sealing waits while the disk is short. |
