@@ -19,7 +19,7 @@ These are half of H, on a machine with a load of 120 to 300. The counts mean mor
 | memory | 30-day slices: batches/s, reads each, failed | shuffled: the same | changes |
 | --- | --- | --- | --- |
 | 560 MiB | 0, none, 11 | 0.20, 136,000, 3 | |
-| 560 MiB | 0.8, 16,800, 0 | 0.32, 36,000, 0 | **Draws are sent in the order of their handles.** A hop had read each page about a dozen times, since the cache was smaller than the slice. **Chunks of fanout 10 fit their reservation.** They had been drawn twice. **Patience follows the disks.** |
+| 560 MiB | 0.8, 16,800, 0 | 0.32, 36,000, 0 | **Draws are sent in the order of their handles.** By estimate a hop had read each page a dozen times, since the cache was smaller than the slice. **Chunks of fanout 10 fit their reservation.** They had been drawn twice. **Patience follows the disks.** |
 | 500 MiB | 3.3, 4,400, 0 | 0.80, 90,000, 0 | **Reads are joined over gaps of 8 KiB, not 32.** Any saturated disk had counted as one with a quota, and a batch read 3 GB. It now reads 0.9. **Unsealed old versions give way:** the newest rows' claim fell from 155 MiB to 69. **Evicted pages' buffers are used again.** |
 
 On the whole of H:
@@ -38,7 +38,7 @@ On the whole of H:
 | --- | --- |
 | Loading no unsealed old version at a restart | A slice needs those of quiet nodes, so it was no longer loaded ahead. |
 | Sorting a piece on the server | *Reasoned about.* Chunks are answered in order, so it would have to hold the whole answer. |
-| Hits of `c^0.38` in `shoal plan`, for a cache of a share `c` | That is an ideal cache. It would have predicted about 80,000 reads on H, and plain `c` predicted 124,000. There were 119,000. |
+| Hits of `c^0.38` in `shoal plan`, for a cache of a share `c` | That is an ideal cache. Plain `c` predicted 124,000 reads on H, and there were 118,000 to 121,000. |
 
 ## Left to do
 
