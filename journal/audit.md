@@ -1,8 +1,10 @@
-# Seven independent audits
+# Eight independent audits
 
 Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
 the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [tools/audit](../tools/audit).
 Each later one reviewed and extended them. Since the fifth, the faults are caused by [the same injector](checker.md#one-injector) as those of `shoal check`.
+
+[The eighth](#the-eighth-audit) found no wrong content and no lost write. Two of its findings are open.
 
 [The seventh](#the-seventh-audit) checked 612,914 answers through 593 faults, up to `b5fca72b`. None was wrong, and it found one bug, in `/ready`.
 
@@ -15,6 +17,65 @@ make audit                                                              # everyt
 ```
 
 Everything takes about twenty minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
+
+## The eighth audit
+
+It followed format 12: sealed lists, sealed rows under the default step, changes of rules, tellers, packing and rows in 8 bits. Its 84 runs checked 492,561 answers and 310,969 acknowledged writes through 699 faults.
+**No answer differed from what its epoch held, and no acknowledged write was lost,** except those that a restore or a forced swap gives up. Fourteen runs failed. [Every run](../benchmarks/faults/audit-0eab1044.json) is kept, with its seed, build and load.
+
+The builds were `26cd78fa`, `1d4f86bc` and, for the last 55 runs, `0eab1044`. **The machine was again not quiet.** It has 32 cores, and during those runs the load was between 57 and 383. Most folders were in memory.
+
+### The scenarios that the eighth added
+
+The models are from the documents. Only the sizes at which sealing and packing begin, and the name of the lists' files, were taken from the source.
+
+| scenario | what it adds | what shows that it was reached |
+| --- | --- | --- |
+| `lists` | Sealed lists and rows are damaged, copied, and read on servers of 96 MiB | Reads without features went to the disk, and writes made new sealed files |
+| `rules`, `rules-feeds` | The window or the row step changes every three seconds, also with feeds and `--drop-idle` | 153 changes |
+| `unborn` | Edges that are earlier than their node's first row | 149,782 neighbors had to be zeros |
+| `tellers`, `tellers-one`, `tellers-tree` | Batches of 128 seeds or more on 9 and 36 servers, while voters are cut off, paused, killed and rolled back | Batches were answered while the clients could reach no voter |
+| `packed`, `eight-bits` | Wide rows of usual values, and of values one bit away from those | 303 answers without a cache took under 80% of their bytes |
+| `upgrade` | From `84c61b27`, one server at a time, partly back, and on, with old and new clients | Lists and rows were sealed afterwards |
+
+### The runs of the eighth that failed
+
+| runs | what failed | whose fault | what was done |
+| --- | --- | --- | --- |
+| `lists` 9801 and 9902, `upgrade` 9801 and 9905, `rules` 9804 and 9911 | **With 96 MiB a server and one server paused, writes waited up to 4.6 s, and some were refused as overloaded.** The limit is 3 s | Shoal's. It showed at loads of 39 to 233 | **Open** |
+| `traps` 9906 | **Two reads lacked a write that was acknowledged 0.2 s before they began.** Their new clients waited 4.7 s for two killed voters, and then got the older epoch that the third had | Shoal's, by the audit's rule. The bytes were right and the `lag` of 4.97 s was true, so promise 3 holds as written | **Open,** and the rule is unchanged. `84c61b27` gave six such answers in eight plays of `replace_both`, which are not in the totals |
+| `rules-feeds` 9801, `rules` 9802 | A change of rules shared its epoch with earlier writes. Every answer was right | The document's, which promised an epoch of its own | It now says that a change ends an epoch, and the checker demands that |
+| `churn-cuts` 9901 | 545 reads and 143 writes succeeded while two voters were cut off | The test's. With its timer of 20 s one voter was replaced, as [documented](../docs/faults.md#two-replicas-of-a-partition), and all those calls ended after the copy began | `churn-outage` now plays that fault with the same load and rule, and without the timer. It passed with that seed. `churn-cuts` plays `outlive` there, and was not run again |
+| `packed` 9801, `upgrade` 9801 | A key seemed to be accepted with other contents, eight times | The new test's. In all eight, both rows had only usual values and were equal | An altered write now differs in exactly one bit |
+| `tellers` 9801 | `readers_trap` could make no write | The new test's. All other servers were readers, so it cut two voters off from the catalog | It plays `trap` there, and the same seed passed |
+| `waves` 9915, `types` 9916 | Neither finished within 480 s. In `types`, **two writes waited over 3 s,** and one took 7.4 s, which is past its deadline | Not known. The load was 174 to 380 | Both records were whole, and were judged afterwards. No answer was wrong |
+| the probe of upgrades, twice | A drop was refused | The probe's, which was older than that guard | It forces the drop, and passed |
+
+### The review of changed tests
+
+Every change to an existing test or checker from `84c61b27` to `70ec9382` was read. **Three made a test weaker, and all three were undone.**
+
+- Two scripts that hold the refusal of a large write to 3 s had been replaced by tests without real time. They are expected failures again.
+- The graph's model had begun to use the product's arithmetic of row steps. It has its own again, though it still takes the time of a change of step from the product.
+- `make soak` had gone from eight servers to three, with a third of the faults.
+
+These were accepted. No other limit, timing, load or seed was eased.
+
+| the change | why |
+| --- | --- |
+| A reader may be five steps from a voter, not three. A replica waits at least 6 s for its rows, not 11. Prefetching goes deeper, and 8-bit rows can be stored | Each follows a documented change of design |
+| Three tests of full memory have more nodes, with the same limits | Sealed lists leave memory, so the old graphs no longer filled it |
+| The oracles give zeros before a first row, a recreated node its new row, and typed rows the longest window's horizon | Each agrees with the documents |
+| The new `check --long-history` writes 200 rows at once, not 60 MB | [Such a write](../docs/memory.md#large-writes-and-many-at-once) cannot fit its servers of 256 MiB |
+| The simulator's judge counts the voters that a teller relays | That is the design. Its tellers are ideal, so only real clusters test them |
+| The test of prices does not count evicted code as heap | Its limits are the same |
+
+### What the eighth did not check
+
+- **Any change after `0eab1044`.** Several fixes to sealing, to the division of memory and to renewals came later.
+- Limits on time on a quiet machine.
+- Six of the 43 probes at `0eab1044`. Five were skipped, and one had not ended after twelve minutes. The other 37 passed.
+- Separate machines, a GPU, tellers with times or types, changes of rules with types, and sealing on a disk that is nearly full. Other testers found [bugs](bugs.md) that these runs did not reach.
 
 ## The seventh audit
 

@@ -164,7 +164,7 @@ LATER = {
         "cluster": {"routed": True, "replace_after": 20},
         "cast": CHURN + NEWS,
         "faults": "cut:servers cut:both fold cut:clients cut:outbound replace:command cut:inbound "
-        "flap trap:wipe two_gone:cut storm",
+        "flap trap:wipe outlive:cut storm",
     },
     "leaders": {
         "partitions": 5,
@@ -179,6 +179,12 @@ LATER = {
         "cast": [*NEWS, ("herald1", "herald", "local"), ("rewriter", "rewriter", "bare")],
         "faults": "rest absent:leader pause:leader absent pause absent pause:leader rolling",
     },
+}
+# With the short timer of "churn-cuts", one of two lost voters is replaced, which ends the outage.
+LATER["churn-outage"] = {
+    **LATER["churn-cuts"],
+    "cluster": {"routed": True},
+    "faults": "flap trap:wipe two_gone:cut",
 }
 TIMED = CAST[:7] + CAST[8:9]
 WANDERERS = [*CAST[:7], ("roomy0", "reader", "roomy"), ("roomy1", "reader", "roomy")]
