@@ -29,7 +29,7 @@ On the whole of H:
 | A server read its free memory and then its own size. An eviction in between looked like another program growing, and it dropped everything. | 320 MiB were suddenly promised. | It did not recur. |
 | Segments of the longest lists were at least 16 MB, and so spanned months. | A 7-day slice of half of H wanted 182 MiB. | At 4 MB, all of H wants about as much. |
 | Evicted segments that slow readers still held counted as someone else's memory, so more were evicted. | The budget fell by 130 MiB for 12 s. | The dip became about 40. |
-| A row that a batch named 200 times took 200 free frames when it missed, and loading ahead then found none and gave up. Sorting had made this worse. | 10,000 reads a second on a server whose slice fitted | 900 a second |
+| A row that a batch named 200 times took 200 free frames when it missed, and loading ahead then found none and gave up. Sorting had made this worse. | 10,000 reads a second on a server whose slice fitted | 900 a second. Slices of 7 days went from 14 batches/s to 28, and from 1,500 reads each to 165. |
 | Calls at a disk were hedged for their deadline. | 0.8 hedges a batch | 0.6, within the noise |
 
 ## Not chosen
