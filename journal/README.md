@@ -36,6 +36,7 @@ in the history, at the commit that its entry names.
 | [budget](budget.md) | A write's memory and disk are reserved before they are used. |
 | [write-cost](write-cost.md) | Small writes meet at one gateway, and share their calls. |
 | [wide-writes](wide-writes.md) | In a large cluster several gateways call through relays, and mirrors feed each other differences. |
+| [feeding-readers](feeding-readers.md) | A voter feeds one reader, large writes meet at gateways too, and where the CPU of writes goes. |
 | [write-overload](write-overload.md) | A busy gateway is waited for, and a write has one reservation. |
 | [small-writes](small-writes.md) | A writer that waits for each acknowledgement gets shorter timers. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
@@ -75,7 +76,8 @@ in the history, at the commit that its entry names.
 | [gpu-cache](gpu-cache.md) | A GPU keeps hot rows, and assembles each batch itself. |
 | [convoys](convoys.md) | On wide clusters a process's batches share their calls, and a lone batch takes its rows on several threads. |
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
-| [separate-machines](separate-machines.md) | What 248 machines gave, and why their voters are the limit. |
+| [separate-machines](separate-machines.md) | What 248 machines gave, before and after their voters were relieved. |
+| [tellers](tellers.md) | In a large cluster, one roll call of the voters confirms many batches. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
 | [slowest-trainer](slowest-trainer.md) | The oldest batch gets most of each link, and a host whose trainers are behind serves less. |
 | [ranks](ranks.md) | Each rank has the same seeds in every pass. What needs one pass on all ranks takes it from `set_epoch` or `in_step`. |

@@ -25,3 +25,13 @@ misses the 400 ms that a heartbeat has. Any further work keeps it there, and an 
 
 A server of a large cluster now opens a fifth as many. Whether that ends the delay on two cores is not known: on a machine that had only 1.3 cores to give them, the
 servers had lost their leader before the pause began. With all cores, a write succeeded 1.1 s after the pause.
+
+## A second round
+
+Timers that tick together took an idle server from 138 wakes a second to 110. Loops that sleep while they have nothing to do took it to 88, and from 9 ms of CPU to 6.
+
+From 32 servers to 512, a batch's calls went from 66 to 71, and the pairs that stop every batch stayed at 24. Idle sends a second went from 4 to 11 on a plain server, from 159 to 444 on a follower, and from 337 to 512 on the leader.
+But **the members' bytes grew 35 to 44 times**, to 1.5 MB a second. The machine was overloaded, and leaders stepped down 43 times. Each time, every mirror found its parent stale and went to the members.
+
+A mirror now waits for a parent that is stale but answers. The 512 were not run again. With 192 servers on two cores, the longest gap in writes after the pause went from 14.6 s to 1.7.
+Those are single runs under different loads, and the second also had the idler loops.

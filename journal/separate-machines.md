@@ -34,3 +34,16 @@ One read of 19,252 failed at a cold start on 248, in its own process. With the l
 With [tellers](tellers.md) and [one reader below each voter](feeding-readers.md), does a zone's death still fail reads on 248 machines, and do a million edges a second get through? One machine shows that a voter's
 calls and bytes have fallen. It cannot show whether what is left fits a core that also carries the network, or what 243 trainers do when they all lose servers at once.
 A voter's share of the writes no longer depends on the cluster's size, so 72 machines, the fewest with tellers, answer most of that and come first.
+
+## The second answer
+
+No read fails, and the million gets through. [benchmarks/full-size/scaling](../benchmarks/full-size/scaling) has the figures. The runs took 156 core-hours.
+
+- **64 of those hours gave no number that could be checked.** One fetch shares 64 MiB among all machines, and the conductor's logs outgrew their share. We had given the machines back before we noticed. Fetch the conductor's by themselves.
+- **Loans differ by half.** 64 machines made 172 batches a second in that one and 116 in the next. `84c61b27` made 160 and 113 on the same machines, unchecked, the latter while other machines were being added.
+- **A cold start can still fail a read.** In the lost loan three failed on 216 machines, each having spent its time in its own process. We think that a new virtual machine is slow to touch its memory for the first time.
+  A loader's batch now gets a second try if it waited for servers for under a quarter of its time. After that, one read failed on 64 machines with the same message, and none in the five larger runs. We do not know whether both its tries stalled,
+  or whether its time went before the first began, which that rule does not cover.
+- **With a zone killed, the p99 of writes is 1.5 s.** Each write then waits for the slower of two voters that also have trainers beside them, which may be why.
+
+Three copies with [convoys](convoys.md), and 1,000 machines, were not tried.

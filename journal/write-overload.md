@@ -32,7 +32,8 @@ said that it had no backlog, and its writers sent second copies elsewhere.
 Read threads were already five steps nicer than those of writes. That does nothing about a trainer in another process, whose threads each get as much of a core as the one that carries every write. The runtime's threads
 now take a nice value of -10 if they may, as root or with the unit's `LimitNICE`. We chose that over a real-time class, with which a bug could freeze the machine. It has no effect between control groups, which share by weight.
 
-Nothing puts writes first on the *link*, except that reads keep few bytes in flight. We considered the bulk type of service for sockets that send rows, which `pfifo_fast` sends last. But that order is strict, so a trainer's
+On the *link*, the sockets of writes and of the catalog have a higher `SO_PRIORITY`. With reads filling a link of 400 Mbit/s (`tbf` over `pfifo_fast`), that alone took a write's median from 333 to 14 ms and its p99 from 539 to 141.
+Reads made 5.7 batches a second either way. It does nothing under a queue that ignores priorities, or in a switch. We did not give rows the *lowest* priority instead, since that order is strict, and a trainer's own traffic could then starve reads.
 own traffic could then starve reads. The opposite mark on gRPC would also favor the copying of replicas. It needs a mark for each lane, and a measurement on separate machines.
 
 ## What is left
