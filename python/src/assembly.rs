@@ -2,14 +2,10 @@
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
-use shoal_client::Assembly;
-
-use crate::results::Buffer;
 
 /// It holds nothing once it has been settled.
 #[pyclass(module = "shoal._native")]
-pub struct Loan(Option<shoal_client::Loan>);
+pub struct Loan(pub Option<shoal_client::Loan>);
 
 #[pymethods]
 impl Loan {
@@ -31,14 +27,4 @@ impl Loan {
     fn settle(&mut self) {
         self.0.take().into_iter().for_each(shoal_client::Loan::settle);
     }
-}
-
-/// The fields of `shoal._scattered.Scattered`, but for the rows.
-pub fn fields(py: Python, assembly: Assembly) -> PyResult<Bound<PyDict>> {
-    let fields = PyDict::new(py);
-    fields.set_item("sources", Buffer::new(assembly.sources))?;
-    fields.set_item("moves", Buffer::new(assembly.moves))?;
-    fields.set_item("lengths", assembly.lengths)?;
-    fields.set_item("loan", assembly.loan.map(|loan| Loan(Some(loan))))?;
-    Ok(fields)
 }

@@ -7,9 +7,11 @@ use std::time::Duration;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict};
-use shoal_client::{BatchEdges, BatchNodes, Epoch, Lag, Stats, TypedBatch};
+use shoal_client::{Assembly, BatchEdges, BatchNodes, Epoch, Lag, Stats, TypedBatch};
 use shoal_digest::Parts;
 use shoal_types::TableId;
+
+use crate::assembly::Loan;
 
 /// Bytes that NumPy can wrap in an array without copying. The array, and any tensor over it, keeps them
 /// alive.
@@ -114,7 +116,7 @@ fn nodes(py: Python, nodes: BatchNodes) -> PyResult<Bound<PyDict>> {
     let fields = PyDict::new(py);
     fields.set_item("n_id", Buffer::new(nodes.n_id))?;
     fields.set_item("features", features(nodes.features))?;
-    let assemblies = nodes.assemblies.into_iter().map(|it| crate::assembly::fields(py, it));
+    let assemblies = nodes.assemblies.into_iter().map(|it| scattered(py, it));
     fields.set_item("assemblies", assemblies.collect::<PyResult<Vec<_>>>()?)?;
     fields.set_item("batch", nodes.batch.map(Buffer::new))?;
     fields.set_item("num_sampled_nodes", nodes.num_sampled_nodes)?;
@@ -166,4 +168,14 @@ fn seconds(lag: Lag) -> f64 {
         Duration::MAX => f64::INFINITY,
         known => known.as_secs_f64(),
     }
+}
+
+/// The fields of `shoal._scattered.Scattered`, but for the rows.
+fn scattered(py: Python, assembly: Assembly) -> PyResult<Bound<PyDict>> {
+    let fields = PyDict::new(py);
+    fields.set_item("sources", Buffer::new(assembly.sources))?;
+    fields.set_item("moves", Buffer::new(assembly.moves))?;
+    fields.set_item("lengths", assembly.lengths)?;
+    fields.set_item("loan", assembly.loan.map(|loan| Loan(Some(loan))))?;
+    Ok(fields)
 }
