@@ -39,3 +39,13 @@ A step of a search takes 160, and reading a pick took 100 before the columns had
 | Blocks of 64 nodes, to stay in the first cache | A tenth slower on M. |
 | Working out the next guess only for searches that go on | The same. |
 | A separate loop for lists with nothing sealed; `extend` in place of `push` | The same. |
+
+## All of timed M
+
+On a machine of its own, with `targets.sh` and in turn, 92b43ea9 made 41.7, 50.9 and 50.8 batches a second on the same host, and 0a047371 made 60.7, 57.9 and 64.9. **That is 0.84, a regression.** Under TLS it was 1.01.
+
+On another such machine, 92b43ea9 made 58.6 and 59.6, and the same code with sealing turned off made 68.7 and 58.5. The last of those runs waited most for its host's CPUs.
+In their profiles, the two largest functions for rows had 20.9% of all CPU with sealing and 22.5% without. So sealing costs about 7%, and the rest of the regression is noise or unexplained.
+
+About half of the 7% is upkeep, which we had not thought of: 8.4 and 9.1% of the CPU, against 4.5 and 6.6. Checking stripes in memory took 2.4%, probably because each step checks whole stripes and their tails twice,
+however few lists its shelf has. Sealing all of a stripe's shelves in one step should save most of that.
