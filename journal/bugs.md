@@ -7,6 +7,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [lone_server_waits_after_a_cut_log](bug-lone_server_waits_after_a_cut_log.md) | A lone server whose log lost its end can wait for `shoal restore` | no |
 | [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB can outgrow it while it catches up | no |
 | [copy_leaves_out_late_rows](bug-copy_leaves_out_late_rows.md) | The copy of an export leaves out late rows that the original takes | no |
