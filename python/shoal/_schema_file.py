@@ -18,6 +18,7 @@ OF_EDGES = (
     "time",
     "edge_attr",
     "edge_id",
+    "weight",
     "window",
     "directed",
     "repeats",

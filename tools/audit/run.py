@@ -20,6 +20,8 @@ from collections import Counter
 from pathlib import Path
 
 import consumers
+import edits
+import edits_model
 import histories
 import races
 import timed
@@ -49,6 +51,7 @@ KINDS = {
     "histories": (histories.Histories, histories.HistoryChecker, histories.corruptions),
     "consumers": (consumers.Consumers, consumers.ConsumerChecker, consumers.corruptions),
     "typed": (typed.TypedScenario, typed.TypedChecker, typed.corruptions),
+    "edits": (edits.Edits, edits_model.EditChecker, edits_model.corruptions),
 }
 
 

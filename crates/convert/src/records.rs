@@ -22,11 +22,17 @@ pub fn recode(mut file: &[u8]) -> Option<Vec<u8>> {
         let (times, ids) = (numbers(times).collect(), numbers(ids).collect());
         let mut new = Record::new(old.epoch, old.clock);
         new.nodes[TableId::NODES] =
-            NodeChanges { created, created_at: Vec::new(), named, active_ids, active_slots };
+            NodeChanges { created, named, active_ids, active_slots, ..NodeChanges::default() };
         new.lists[TableId::LISTS].appended = NewEntries {
             lists: narrow_numbers(old.lists).collect(),
             neighbors: handles(old.neighbors)?,
-            edges: EdgeData { times, attrs: attrs.to_vec(), ids, known_at: Vec::new() },
+            edges: EdgeData {
+                times,
+                attrs: attrs.to_vec(),
+                ids,
+                known_at: Vec::new(),
+                ..EdgeData::default()
+            },
         };
         recoded.extend(new.encode());
     }

@@ -34,6 +34,7 @@ pub mod draw;
 mod edge_data;
 mod envelope;
 mod error;
+mod former_bars;
 mod lists;
 mod machine;
 mod nodes;
@@ -48,6 +49,7 @@ mod row_times;
 mod rows;
 mod sections;
 mod segment;
+mod sieve;
 mod state;
 mod view;
 

@@ -16,6 +16,7 @@ mod faults;
 mod judge;
 mod load;
 pub mod record;
+mod remains;
 mod report;
 mod timed;
 mod trial;

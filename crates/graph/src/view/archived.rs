@@ -18,9 +18,11 @@ impl View {
         let mut in_memory = Vec::with_capacity(ids.len());
         self.locate_in_memory(epoch, ids, |found| in_memory.push(found));
         let missing = ids.iter().zip(&in_memory).filter(|(_, found)| found.is_none());
-        let archived = self.state.archive.handles(missing.map(|(&id, _)| id), epoch)?;
+        let archived =
+            self.state.archive.handles(missing.map(|(&id, _)| id), epoch, &self.nodes().erased)?;
         for (id, found) in ids.iter().zip(in_memory) {
-            each(found.or_else(|| Some((*archived.get(id)?, Time::MAX))));
+            let archived = archived.get(id).filter(|&&node| !self.is_erased(node));
+            each(found.or(archived.map(|&node| (node, Time::MAX))));
         }
         Ok(())
     }
@@ -31,6 +33,7 @@ impl View {
         nodes: &[Handle],
         each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
+        self.first_erased(nodes).map_or(Ok(()), |at| Err(ReadError::Unknown(at)))?;
         let schema = &self.state.schema;
         let archived_row = |node: Handle| {
             let row = schema.owners().place(node).1;

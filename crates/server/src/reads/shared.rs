@@ -11,6 +11,7 @@ use super::admission::{Admission, Gauge};
 use super::closer::Closer;
 use super::destinations::Destinations;
 use super::holdings::Graphs;
+use super::lines::Lines;
 use super::link::Link;
 use super::turns::Turns;
 use crate::keys::Keys;
@@ -23,6 +24,7 @@ pub struct Shared {
     pub graphs: Arc<dyn Graphs>,
     pub keys: Keys,
     pub admission: Admission,
+    pub lines: Lines,
     /// The calls that are running or waiting for their turn.
     pub calls: Gauge,
     pub turns: Turns,

@@ -4,6 +4,7 @@ mod got;
 mod machine;
 mod pool;
 mod python;
+mod scorer;
 mod session;
 mod trainer;
 mod usage;

@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use shoal_types::PartitionId;
 
-use crate::record::Import;
+use crate::record::{Contents, Import};
 
 /// The first this many imported nodes are *hot*. They get half of all reads and writes, so that caches
 /// hold their rows while they are rewritten.
@@ -17,13 +17,21 @@ const RECENT: usize = 16;
 pub struct Nodes<'a> {
     pub import: &'a Import,
     imported: Vec<i64>,
+    /// The ends of each imported edge, by its id.
+    edges: Vec<(i64, i64)>,
     /// The nodes that acknowledged writes have created, oldest first.
     written: RwLock<Vec<i64>>,
 }
 
 impl<'a> Nodes<'a> {
     pub fn new(import: &'a Import) -> anyhow::Result<Self> {
-        Ok(Self { import, imported: import.contents()?.ids, written: RwLock::default() })
+        let Contents { src, dst, ids: imported, .. } = import.contents()?;
+        Ok(Self {
+            import,
+            imported,
+            edges: src.into_iter().zip(dst).collect(),
+            written: RwLock::default(),
+        })
     }
 
     /// Records the node that an acknowledged write created, if it created one. `ids` are the nodes that
@@ -44,7 +52,13 @@ impl<'a> Nodes<'a> {
         &self.imported[HOT..]
     }
 
-    /// A node that exists.
+    /// The ends and the id of an imported edge.
+    pub fn any_edge(&self, random: &mut impl Rng) -> (i64, i64, i64) {
+        let id = random.random_range(..self.edges.len());
+        (self.edges[id].0, self.edges[id].1, id as i64)
+    }
+
+    /// A node that exists, unless it has just been erased.
     pub fn any(&self, random: &mut impl Rng) -> i64 {
         let written = self.written.read();
         let among = match random.random_range(0..20) {

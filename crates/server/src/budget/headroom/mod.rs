@@ -29,7 +29,7 @@ use shoal_protocol::Resource::{self, Disk, Memory};
 use tokio::time::Instant;
 
 use self::promise::Ledger;
-pub(crate) use self::promise::{Promise, Purpose};
+pub(crate) use self::promise::{ALLOWANCE_BYTES, Promise, Purpose};
 use super::merging;
 pub(crate) use crate::shortage::Shortage;
 use crate::vitals::{Cause, Trouble};
@@ -40,6 +40,8 @@ pub(crate) const AFTER_MISFIT: Duration = Duration::from_secs(300);
 pub(crate) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
 /// A write that found too little room counts as a shortage for this long.
 const AFTER_REFUSAL: Duration = Duration::from_secs(10);
+/// Less free memory than this is short, even while the graphs are too small to have a reserve.
+const SHORT_MEMORY_BYTES: u64 = 48 << 20;
 /// What a write of ordinary size may need.
 const ORDINARY_BYTES: u64 = 64 << 20;
 
@@ -193,9 +195,10 @@ impl Headroom {
         self.0.lock().disk.is_short()
     }
 
-    /// Whether memory is so short that the replicas should compact their lists early.
+    /// Whether memory is so short that the replicas should save and compact early.
     pub(crate) fn is_memory_short(&self) -> bool {
-        self.0.lock().memory.is_short()
+        let memory = self.0.lock().memory;
+        memory.is_short() || memory.free < SHORT_MEMORY_BYTES
     }
 
     /// The memory that writes may still take before they are refused.
