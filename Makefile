@@ -15,7 +15,6 @@ OUT := $(TARGET)/$(patsubst dev,debug,$(PROFILE))
 PYTEST = $(BIN)/pytest --numprocesses $(WORKERS) --maxschedchunk 1 $(TEST_OPTIONS)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
-WEED := $(CACHE)/seaweedfs
 
 .PHONY: build demo test test-rust test-python test-programs test-old-releases test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit pressure planted soak lint lint-rust lint-python format plots wheel clean help
 .DEFAULT_GOAL := build
@@ -29,7 +28,7 @@ demo: build ## Start five servers, stream writes, feed Python trainers, and chec
 	$(BIN)/shoal bench --size S --label demo --python $(BIN)/python --phases throughput,waits --duration 10s
 	@echo; echo "The servers and their data are gone. To train on a graph of your own: docs/guide.md"
 
-test: build test-programs .venv/.test .venv/.torch .venv/.weed ## Run every test, in one pool of WORKERS
+test: build test-programs .venv/.test .venv/.torch ## Run every test, in one pool of WORKERS
 	SHOAL_RUST_TESTS=$(abspath $(TARGET)/test-programs.json) $(PYTEST)
 	cargo test --doc
 
@@ -52,7 +51,7 @@ simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted b
 	cargo run --release --package shoal-simulator -- storm --seeds 10000
 	$(PYTHON) tools/simulator/variants.py planted
 
-test-python: build .venv/.test .venv/.torch .venv/.weed ## Run only the Python tests
+test-python: build .venv/.test .venv/.torch ## Run only the Python tests
 	$(PYTEST)
 
 test-old-releases: build .venv/.test ## Build the earlier releases from git, and upgrade their clusters in place
@@ -82,13 +81,11 @@ simulate: ## Put the catalog's Raft group through 10,000 simulated storms, or SE
 
 # A cluster under this load wants about four cores to keep its time limits.
 JOBS ?= $(shell echo $$((($(CORES) + 3) / 4)))
-faults: build ## Inflict 1232 faults on 88 real clusters, JOBS at a time, and check every promise
+faults: build ## Inflict 952 faults on 68 real clusters, JOBS at a time, and check every promise
 	$(BIN)/shoal check --seeds 50 --faults 14 --servers 5,3,5,7 \
 		--jobs $(JOBS) --json benchmarks/faults/one-machine.json
 	$(BIN)/shoal check --time --seeds 12 --faults 14 --servers 5,3,5,7 --jobs $(JOBS)
 	$(BIN)/shoal check --long-history --seeds 6 --faults 14 --servers 5,3 --jobs $(JOBS)
-	for kind in '' --time --typed '--typed --time' --long-history; do \
-		$(BIN)/shoal check --edits $$kind --seeds 4 --faults 14 --servers 5,3 --jobs $(JOBS) || exit; done
 
 faults-quick: build ## Inflict eight faults, with no slack on any limit on time. It needs eight idle cores
 	$(BIN)/shoal check --seed 1 --faults 8 --only kill,stop,pause,cut,cut-inbound,power-loss,wipe,full-disk
@@ -166,14 +163,6 @@ help: ## List these targets
 
 .venv/.test: python/requirements/test.txt .venv/.run
 	$(PIP) install --requirement $<
-	touch $@
-
-# The tests of object stores need SeaweedFS, and are skipped without it. So this may fail, and is tried only once.
-.venv/.weed: .venv/.run
-	command -v weed >/dev/null || test -x "$(WEED)/bin/weed" || \
-		timeout --kill-after 5 180 micromamba create --yes --quiet --prefix "$(WEED)" --channel conda-forge seaweedfs=4.18 \
-			</dev/null >/dev/null 2>&1 || echo "SeaweedFS could not be installed, so the tests of S3 will be skipped."
-	! test -x "$(WEED)/bin/weed" || ln -sf "$(WEED)/bin/weed" $(BIN)/weed
 	touch $@
 
 .venv/.torch: python/requirements/lightning.txt $(TORCH)/complete .venv/.run

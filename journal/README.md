@@ -46,9 +46,6 @@ in the history, at the commit that its entry names.
 | [identical-files](identical-files.md) | The log orders saves, so a damaged page can come from any replica. |
 | [stripes](stripes.md) | Lists are compacted a stripe at a time, with times and edge data beside them, and a window. |
 | [births](births.md) | A written node gets an ordinary handle beside its neighbors, and can be dropped when idle. |
-| [removing](removing.md) | A removed entry keeps its place, and a draw passes over its hole. |
-| [erasing](erasing.md) | An erasure hides at once, and each server then purges its files in steps. |
-| [weights](weights.md) | A weighted pick is a point among exact running sums. |
 | [races](races.md) | The commit settles whether a write's nodes exist, so that a large write need not win a race. |
 | [storage-layout](storage-layout.md), [compaction](compaction.md) | The first design: one base and one delta, read without locks and folded whole. |
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
@@ -56,7 +53,6 @@ in the history, at the commit that its entry names.
 | [sealed-rows](sealed-rows.md) | Old versions of rows lie in files for the step in which they ended, and are found by bitmaps. |
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
 | [disk-reads](disk-reads.md) | Draws go in the order of the disk, to one replica, and are hedged late. |
-| [memory-cases](memory-cases.md) | The cases that the manual's page on memory leaves out. |
 | [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
@@ -82,7 +78,6 @@ in the history, at the commit that its entry names.
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
 | [separate-machines](separate-machines.md) | What 248 machines gave, before and after their voters were relieved. |
 | [tellers](tellers.md) | In a large cluster, one roll call of the voters confirms many batches. |
-| [scoring](scoring.md) | Urgent reads get threads of their own, and the kernel puts them first. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
 | [slowest-trainer](slowest-trainer.md) | The oldest batch gets most of each link, and a host whose trainers are behind serves less. |
 | [ranks](ranks.md) | Each rank has the same seeds in every pass. What needs one pass on all ranks takes it from `set_epoch` or `in_step`. |
@@ -100,7 +95,6 @@ in the history, at the commit that its entry names.
 | [narrow-rows](narrow-rows.md) | The servers convert rows to 16 or 8 bits as they gather them. |
 | [packing](packing.md) | Rows cross the network without the values that are usual in their columns. |
 | [row-path](row-path.md) | Prefetching on the servers, look-ups in the cache, and one round for all groups. |
-| [memory-roofline](memory-roofline.md), [fixed-costs](fixed-costs.md) | Rows move at the speed of memory, so the gains were in searches, sealing and the calls of writes. |
 | [halos](halos.md), [shared-randomness](shared-randomness.md) | Two ways to save bytes that were built, measured and removed. |
 | [full-size](full-size.md) | What showed only with 64 servers and 200 trainers. |
 
@@ -110,12 +104,10 @@ in the history, at the commit that its entry names.
 | [import](import.md) | Every step of an import is a pure function, so that it can be resumed and split. |
 | [types](types.md) | Many types in one partition, one call for a hop along all relations, and edges without times in a graph that has them. |
 | [feature-groups](feature-groups.md) | Groups that are added to a live graph, cost nothing until written, and can be given their past. |
-| [staged-import](staged-import.md) | An import is stages of tasks on shards of the nodes, so that the servers' machines can share it. |
 | [typed-import](typed-import.md) | Types and groups on the way in and out: one partitioning, a table for each group, and one form of batch in Python. |
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |
 | [export-and-ingest](export-and-ingest.md) | An export reads as a trainer does, and an ingest keeps its place in the catalog. |
-| [backups](backups.md) | One process copies checkpoints and the log of writes, and a restore is an import. |
 | [forks](forks.md) | When two histories meet, one gives way only if it loses nothing. Otherwise both stop. |
 | [swaps](swaps.md) | A swap or a drop is refused unless bookmarks prove that no write is lost. |
 | [history](history.md) | A restore begins a new history, and clients, caches and replicas all check which one they are in. |

@@ -1,36 +1,25 @@
-# The copy of an export left out late rows, and dropped nodes too soon
+# The copy of an export leaves out late rows that the original takes
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A tester of feeds and renewals.
 
 **How it showed.** A feed's rows ran 20 behind its edges. On the copy its next rows were superseded, the swap passed, and the node's newest row went back.
-With `--drop-idle`, the copy also dropped a node and its row up to a window before the original did.
 
-**Cause.** An export had what reads see, but not all that decides what later writes do. We went through the state of a replica and of the catalog:
+**Cause.** A row is judged by the latest `row_time` that its node was given, its bar (`graph/src/row_times.rs`). An export has only when each row became known, so the copy takes that for the bar. The bookmark moves all the same.
 
-| state | what the copy did without it | now |
-| --- | --- | --- |
-| A node's *bar*, the latest `row_time` that it was given | It took the time at which the row became known, and superseded late rows. | `shoal_row_time` |
-| When a node was last active | It missed superseded rows, dropped groups and edges of relations with shorter windows. It counted rows of `import_features`, which make no node active. | `shoal_last_active` |
-| The declared feeds | The first feed to catch up made the others late. | `export.json` |
-| How far each feed had got | The clock waits until each has written once. That makes nothing late. | left out |
-| Former windows and row steps | See "What to know" in docs/window.md. | left out |
-| Write keys and pins | The copy is another history, and says so. | left out |
+**What is fixed.** `shoal swap` compares the rows (`cli/src/stale_rows.rs`), and refuses if a node would go back to its exported row. It names the nodes.
 
-**Options for the bars.**
+**What is open.** The copy still leaves the row out, and says so in `ack.superseded`. If the node then gets a row that is taken, the swap passes without the version between.
+A restore has no swap to check it. Groups whose type or width differs are not compared, nor are rows that the old graph takes during the comparison.
 
 | option | why, or why not |
 | --- | --- |
-| Compare the rows at the swap. | This was the first fix. It read every version in both graphs, missed a version that a later one had replaced, and did nothing for a restore. |
-| Give an export's rows no bar. | A backfill would overwrite current features in the copy. |
+| Export the bars, and import them. | This is the whole fix. It needs a read that returns them, a column, and a place in the import's upload and segments. |
+| Give an export's rows no bar. | A backfill would then overwrite current features in the copy. |
 | Export a row under its `row_time`. | Reads as of a time would see it before it was known. |
-| Export the newest bars. | They are those of a later epoch than the export's, so the copy would supersede the very rows that its feed sends next. |
-| **Export the bars of the epoch.** | A replica now keeps each replaced bar for as long as its epoch can be read (`graph/src/former_bars.rs`), at 16 bytes for each late row. |
+| **Compare at the swap.** | It changes no format. |
 
-Activity changes with every edge, so its past is not kept. The export has the newest value, but no later than its clock. The copy then never drops a node sooner than the exported epoch would have,
-nor later than the original does, and with the same writes both agree. A write cannot set it, so an ingest refuses an export whose records do not explain it. That check does not cover graphs with types, whose tables are ingested one at a time.
+**Test.** `regressions/test_copies_of_late_and_early_records.py`: `test_a_swap_does_not_take_a_row_back`. The rest is `known_bugs/1-lost-data/copy_leaves_out_late_rows.py`.
 
-An export from before format 13 still lacks the bars. Its copy is marked by a bookmark, and its swap needs `--force`.
-
-**Test.** `regressions/test_copies_of_late_and_early_records.py`.
+**Cost.** The swap of a graph with times reads every version of every row in both graphs, and holds two digests for each node that was written since the export. It was not measured.

@@ -10,7 +10,7 @@
 
 **Fix.** A server whose data is in another folder that exists is left alone.
 
-**Test.** `python/tests/regressions/test_whole_exports.py::test_stopping_a_copy_of_a_local_cluster_leaves_the_original_running`.
+**Test.** `python/tests/regressions/test_backups.py::test_stopping_a_copy_of_a_local_cluster_leaves_the_original_running`.
 
 **Cost.** None.
 

@@ -5,5 +5,3 @@
 **Fix.** A new account gets no neighbors and features of zero.
 
 **Test.** `python/tests/test_examples.py`.
-
-The script that found this imports a graph without types, which the example no longer takes, and so reaches no verdict.

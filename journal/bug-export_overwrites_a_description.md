@@ -10,7 +10,7 @@
 
 **Fix.** An export refuses a folder that has any of the three.
 
-**Test.** `python/tests/regressions/test_whole_exports.py`: `test_an_export_does_not_replace_an_earlier_description`. Without the fix the file is replaced.
+**Test.** `python/tests/regressions/test_backups.py`: `test_an_export_does_not_replace_an_earlier_description`. Without the fix the file is replaced.
 
 **Cost.** A script that reuses a folder must remove `export.json` too.
 

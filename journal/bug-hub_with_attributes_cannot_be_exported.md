@@ -10,7 +10,7 @@
 
 **Fix.** A page asks for 4 MiB of entries (`client/src/scan.rs`).
 
-**Test.** `python/tests/regressions/test_whole_exports.py`: `test_a_hub_with_wide_attributes_is_exported`. Without the fix the export fails.
+**Test.** `python/tests/regressions/test_backups.py`: `test_a_hub_with_wide_attributes_is_exported`. Without the fix the export fails.
 
 **Cost.** An export of edges with data makes more and smaller calls.
 

@@ -10,7 +10,7 @@
 
 **Fix.** Every call of an ingest, and an export's first calls, go through `patiently` (`cli/src/patience.rs`).
 
-**Test.** `python/tests/regressions/test_whole_exports.py`: `test_an_ingest_waits_for_a_cluster_that_is_away_at_its_start`. Without the fix the ingest fails.
+**Test.** `python/tests/regressions/test_backups.py`: `test_an_ingest_waits_for_a_cluster_that_is_away_at_its_start`. Without the fix the ingest fails.
 
 **Cost.** With a wrong address the command prints its error and tries again until `--patience` has passed.
 

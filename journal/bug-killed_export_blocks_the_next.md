@@ -10,7 +10,7 @@
 
 **Fix.** The edges are moved last, and an export that finds them still under `unfinished` takes the rest back.
 
-**Test.** `python/tests/regressions/test_whole_exports.py`: `test_an_export_that_was_killed_between_its_tables_is_replaced`. Without the fix the export is refused.
+**Test.** `python/tests/regressions/test_backups.py`: `test_an_export_that_was_killed_between_its_tables_is_replaced`. Without the fix the export is refused.
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@ The import then stops, and says what leaving the option out means.
 
 A cluster at format version 8 cannot list bookmarks and cannot be renewed. Its export warns, and prints the command as before.
 
-**Test.** `python/tests/regressions/test_whole_exports.py`: `test_an_export_waits_for_the_catalog_to_list_the_bookmarks` and
+**Test.** `python/tests/regressions/test_backups.py`: `test_an_export_waits_for_the_catalog_to_list_the_bookmarks` and
 `test_the_printed_import_stops_if_bookmarks_were_not_recorded`. Without the fix the graph has 99 edges too many, and the import succeeds.
 
 **Cost.** An export of a cluster whose catalog is lost takes a minute longer. After such an export, or one with a reader's token, the operator must take

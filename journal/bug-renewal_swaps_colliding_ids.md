@@ -11,7 +11,7 @@
 **Fix.** `export.json` lists the colliding strings in the order that gives each its id, including a holder that is no node. An import, with or without
 `--empty`, gives them their ids first.
 
-**Test.** `python/tests/regressions/test_whole_exports.py`: `test_colliding_strings_keep_their_integers`. Without the fix the ids differ.
+**Test.** `python/tests/regressions/test_backups.py`: `test_colliding_strings_keep_their_integers`. Without the fix the ids differ.
 
 **Cost.** `export.json` has a new field, and must stay beside the tables.
 

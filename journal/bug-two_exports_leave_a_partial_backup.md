@@ -11,7 +11,7 @@
 **Fix.** An export locks its folder (`cli/src/export/folder.rs`). An import or ingest of a folder `nodes` or `edges` compares its rows with the counts in the
 `export.json` beside it, which also covers a file system without locks and a copy that lost a file.
 
-**Test.** `python/tests/regressions/test_whole_exports.py`: `test_a_second_export_leaves_the_folder_of_a_running_one_alone` and
+**Test.** `python/tests/regressions/test_backups.py`: `test_a_second_export_leaves_the_folder_of_a_running_one_alone` and
 `test_an_export_that_has_lost_a_file_is_refused`. Without the fix the second export and the import succeed.
 
 **Cost.** Whoever changes an export's tables on purpose must correct the counts.

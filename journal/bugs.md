@@ -7,16 +7,10 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [removal_without_times_changes_the_past](bug-removal_without_times_changes_the_past.md) | Removing an edge without a time changes reads as of earlier times | no |
-| [erased_node_fails_replays_before_it_existed](bug-erased_node_fails_replays_before_it_existed.md) | An erased node fails replays from before it existed | no |
-| [resent_write_stores_an_erased_string](bug-resent_write_stores_an_erased_string.md) | A write that is sent again stores an erased string again | no |
-| [erased_string_seed_is_unknown](bug-erased_string_seed_is_unknown.md) | A replay whose string seed was erased raises `UnknownNode` | no |
-| [read_fails_with_anothers_partitions](bug-read_fails_with_anothers_partitions.md) | A small read failed for partitions that only another read needed | no |
-| [interrupted_restore_keeps_erased_nodes](bug-interrupted_restore_keeps_erased_nodes.md) | An interrupted restore keeps erased nodes | no |
-| [ingest_refuses_idle_exports](bug-ingest_refuses_idle_exports.md) | An ingest refuses ordinary exports of a graph with `--drop-idle` | no |
-| [restart_sometimes_stops_writes](bug-restart_sometimes_stops_writes.md) | A nearly full server can refuse writes after a restart | no |
-| [server_died_under_shuffled_history](bug-server_died_under_shuffled_history.md) | A server died once while its disk was saturated by reads of history | no |
-| [small_servers_make_writes_wait](bug-small_servers_make_writes_wait.md) | Servers of 96 MiB make writes wait while one is away | no |
+| [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
+| [lone_server_waits_after_a_cut_log](bug-lone_server_waits_after_a_cut_log.md) | A lone server whose log lost its end can wait for `shoal restore` | no |
+| [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB can outgrow it while it catches up | no |
+| [copy_leaves_out_late_rows](bug-copy_leaves_out_late_rows.md) | The copy of an export leaves out late rows that the original takes | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 
 ## Shown impossible
@@ -30,11 +24,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB can outgrow it while it catches up | no |
-| [lone_server_waits_after_a_cut_log](bug-lone_server_waits_after_a_cut_log.md) | A lone server whose log lost its end can wait for `shoal restore` | no |
-| [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [acknowledged_write_outgrows_memory](bug-acknowledged_write_outgrows_memory.md) | Replicas acknowledged a write that they could not apply | yes |
-| [name_leads_to_another_server](bug-name_leads_to_another_server.md) | Servers that exchanged IP addresses never became ready | no |
 | [frame_written_as_bits](bug-frame_written_as_bits.md) | A frame of small integers was written as bits | no |
 | [device_cache_outgrows_its_size](bug-device_cache_outgrows_its_size.md) | A device's cache outgrew its size | no |
 | [step_change_alters_old_epoch](bug-step_change_alters_old_epoch.md) | A new row step changed what a pinned epoch answered | no |
@@ -62,7 +52,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | yes |
 | [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | yes |
 | [copy_forgets_rows_ahead](bug-copy_forgets_rows_ahead.md) | The copy of an export refused a feed of rows that was ahead of the clock | no |
-| [copy_leaves_out_late_rows](bug-copy_leaves_out_late_rows.md) | The copy of an export left out late rows, and dropped nodes too soon | no |
 | [csv_ids_with_a_point_split_nodes](input-forms.md) | One id written as `2.0` made strings of all ids | no |
 | [csv_value_loses_a_byte_order_mark](bug-csv_value_loses_a_byte_order_mark.md) | A value of a CSV file could lose a leading byte order mark | yes |
 | [cut_off_image_answers_new_clients_stale](bug-cut_off_image_answers_new_clients_stale.md) | An image that is cut off from the other servers gives new clients old data with a false lag | no |
@@ -141,7 +130,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [healthy_while_large_writes_find_no_disk](bug-healthy_while_large_writes_find_no_disk.md) | The status was healthy while large writes were refused for lack of disk | yes |
 | [healthy_while_reads_are_stale](bug-healthy_while_reads_are_stale.md) | The status was healthy while a server's reads were stale | yes |
 | [healthy_while_slow_syncs_fail_every_write](bug-healthy_while_slow_syncs_fail_every_write.md) | The status was healthy while slow syncs failed every write | yes |
-| [healthy_before_a_wiped_member_has_its_seat](bug-healthy_before_a_wiped_member_has_its_seat.md) | The status was healthy just after a member had lost its disk | no |
 | [healthy_with_a_single_replica](bug-healthy_with_a_single_replica.md) | The status was healthy while partitions had one replica | yes |
 | [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | yes |
 | [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |

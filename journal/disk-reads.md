@@ -32,34 +32,6 @@ On the whole of H:
 | A row that a batch named 200 times took 200 free frames when it missed, and loading ahead then found none and gave up. Sorting had made this worse. | 10,000 reads a second on a server whose slice fitted | 900 a second. Slices of 7 days went from 14 batches/s to 28, and from 1,500 reads each to 165. |
 | Calls at a disk were hedged for their deadline. | 0.8 hedges a batch | 0.6, within the noise |
 
-## On a machine of its own
-
-These runs of all of H lasted 14 s each, with a trace of the budget. Their batches were not checked. The machine's 32 cores waited for their host for a third of the time that they wanted to run.
-
-| run | batches/s | reads/s | what the trace showed |
-| --- | --- | --- | --- |
-| 7-day slices | 28.2 | 28,000 | Each keeper had its whole slice in memory. The other replicas were being read too, and had none. |
-| the same, without the first two changes below | 26.7 | 32,000 | |
-| the newest graph | 30.5 | 3,500 | Each server held the newest lists of all three partitions, 258 MiB, though it was the keeper of one. |
-| the same, beside a paced reader | 29.9 | 20,000 | |
-| shuffled times, straight afterwards | under 0.1 | 35,000, where the disk did 162,000 | Those lists still held all the memory. A third of the CPU went on switching threads, and a seventh on interrupting other cores. |
-
-| change | why | its gain by itself |
-| --- | --- | --- |
-| History gives way to passing buffers only slowly. | The budget followed every buffer. | With the next, 6% in one pair, which is within the noise. |
-| Pages reuse the memory of earlier calls. | Each freed page was a call to the kernel. | 35,000 reads/s on 6.1 cores, against 21,000 on 10.5. |
-| A keeper may be silent for as long as a peer's disk would take. | A hedge of milliseconds cost thousands of reads. | Not measured. |
-| Stray reads claim no memory for the newest lists, and a claim ends half a minute after its reader. | It had lasted over three minutes. | Not measured. |
-| One delay halves the waves once, and a fast disk's never fall under 64 reads. | Every wave under way halved them, which by our reading left single reads. | Not measured. |
-| The allocator keeps freed memory for 200 ms while history fills a server. | It gave back every buffer at once. | Not measured. |
-
-Joining reads over 2 KiB in place of 8, and reading one page ahead in place of four, were tried during the collapse, and so showed nothing.
-
-`shoal plan` had counted each read as one of 4 KiB. By the roofline above, a read costs as much as 6.7 KB, and a shuffled batch's average 7.5 KB. So the plan now counts bytes too.
-It follows that such a batch can reach only about three quarters of the disk's rate for 4 KiB.
-
-Each run of the benchmark used to begin its times where the import ended. So the writes of later runs were all late, and stayed in memory with the clock's time. They now go on from the clock.
-
 ## Not chosen
 
 | option | why not |

@@ -97,10 +97,3 @@ The slowest 1% at half load was 622 ms, against 369 ms for the first version on 
 
 Three runs were lost to our own mistakes. The machines' script let one run's servers wait for the next run's conductor, which cost four minutes and one trainer's log. The import for 256 servers was
 stopped too early. And `shoal bench --timed` refuses a graph that has a window, which we learned only on the machines.
-
-## The third time
-
-**The question.** L had not been run on 64 machines since types, readers, sealed history and the staged import were added. Is this release as fast there as `0a047371`, alone, at a barrier and with a zone dead?
-One machine cannot say, since the network is the limit at that size.
-
-**It is still open.** Only the imports were made before the machines had to go back. On 64 servers of four cores, this release took 65 s and `0a047371` 239 s, from starting the servers until they were healthy. No batch was read.

@@ -33,8 +33,5 @@ Timers that tick together took an idle server from 138 wakes a second to 110. Lo
 From 32 servers to 512, a batch's calls went from 66 to 71, and the pairs that stop every batch stayed at 24. Idle sends a second went from 4 to 11 on a plain server, from 159 to 444 on a follower, and from 337 to 512 on the leader.
 But **the members' bytes grew 35 to 44 times**, to 1.5 MB a second. The machine was overloaded, and leaders stepped down 43 times. Each time, every mirror found its parent stale and went to the members.
 
-A mirror now waits for a parent that is stale but answers. With 192 servers on two cores, the longest gap in writes after the pause went from 14.6 s to 1.7.
+A mirror now waits for a parent that is stale but answers. The 512 were not run again. With 192 servers on two cores, the longest gap in writes after the pause went from 14.6 s to 1.7.
 Those are single runs under different loads, and the second also had the idler loops.
-
-On a quiet machine of 32 cores, at `120c5874`, going from 32 servers to 512 took the leader's idle bytes from 33 to 36 KB a second, and a follower's from 31 to 48. No leader stepped down.
-The mean of the other servers went from 0.18 to 3.1, since more of them feed mirrors. That is one run of each size, with every sync replaced by a sleep of 1 ms. It does not show what an overloaded machine would do.

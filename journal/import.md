@@ -6,8 +6,6 @@
 
 **The result.** A billion edges take 202 s and 2.1 GiB on 8 cores. An import can be resumed, or split over machines, with no shared state.
 
-[staged-import.md](staged-import.md) describes what has since replaced the steps below. The fingerprint and the upload have stayed.
-
 ## Background
 
 DistDGL took 136 s and 39 GB to prepare M, with the assignment given. We wanted L, ten times that, on

@@ -6,8 +6,6 @@
 
 **The result.** It needs 8 bytes a node. On graph M it cuts 30.7% of the edges, where the in-memory KaMinPar cuts 30.3%. On graphs with a dense core, our stricter balance costs up to half as many cut edges again.
 
-Its passes now run in shards: see [staged-import.md](staged-import.md).
-
 ## Background
 
 An in-memory partitioner needs the graph in memory, tens of bytes an edge, and we have 40 billion

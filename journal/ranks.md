@@ -41,9 +41,6 @@ Then `python/tests/fuzz_ranks/fuzz.py` played 334 new scripts in each mode, on t
 No ranks overlapped, and no plain shuffled loop with looks raised. Most scripts that raise save in mid-pass without `set_epoch`. The wrong one is 703187 on two ranks, of the third kind below.
 The fuzzer calls it a hang, because a loop is empty where the script wants to save. We aimed for none in the last three columns, and missed.
 
-Another 2,004 scripts, with seeds from 9,102,000 up, had no wrong result and no hang. 1,438 were right and 553 raised for lack of `set_epoch`. Eight repeated a short loop, and five raised despite `set_epoch`, all of them hostile scripts
-that saved a state beside a look. Those are the first two kinds below.
-
 The model does not suffer. On the whole graph of `examples/fraud`, with four ranks and eight passes:
 
 | test AUC with the seed | 0 | 1 | 2 | 3 | 4 | mean |

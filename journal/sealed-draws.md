@@ -49,5 +49,3 @@ In their profiles, the two largest functions for rows had 20.9% of all CPU with 
 
 About half of the 7% is upkeep, which we had not thought of: 8.4 and 9.1% of the CPU, against 4.5 and 6.6. Checking stripes in memory took 2.4%, probably because each step checks whole stripes and their tails twice,
 however few lists its shelf has. Sealing all of a stripe's shelves in one step should save most of that.
-
-[fixed-costs.md](fixed-costs.md) has the rest of the explanation, and what was done.

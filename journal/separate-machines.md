@@ -47,50 +47,3 @@ No read fails, and the million gets through. [benchmarks/full-size/scaling](../b
 - **With a zone killed, the p99 of writes is 1.5 s.** Each write then waits for the slower of two voters that also have trainers beside them, which may be why.
 
 Three copies with [convoys](convoys.md), and 1,000 machines, were not tried.
-
-## Reading for the last causes
-
-These changes come from reading the code and the reports. What each gains on separate machines was not measured by itself.
-
-**The faults above began with the warm-up,** 15 s before the measured time. So 1.5 s is the p99 of writes while a zone *is* dead, and the runs with a paused leader timed no election, which is why their worst write took 0.8 s.
-Failed reads are counted from the start, so those figures stand.
-
-**Cold starts.** A read got its second try if it had waited for under a quarter of the time that it had *when it began*. A batch whose process stood still while it asked for its turn began with little time, and so failed
-having waited 205 ms of five seconds. Time that the process loses in those queues no longer counts. A batch also gets three tries, as long as each spends most of its time in the process.
-We thought of trying again whenever servers were still answering, and did not: under overload that repeats whole batches.
-
-**Writes with a zone dead** wait for the slowest of about 16 voters, where they had waited for the second of each three. Those voters also serve rows, and their one core carries that traffic too.
-Giving voters no rows at all had lost 8% in the simulator. Now they get none only while a peer is silent, and only where ten readers can stand in.
-
-**Writes while the leader dies.** An election takes 0.8 to 1 s. A gateway then heard of it from its mirror, and each level of the tree retried only every 125 to 375 ms. A gateway with a write waiting now asks the members itself.
-
-**The members' bytes.** Two costs were left. A stream's first message had the whole roster if anything in it had changed, and mirrors change streams just when servers fall silent, so that grew with the square.
-Servers now remember the last layouts that they sent. And a mirror whose parent failed went straight to a member. It now tries another mirror first.
-
-## The third question
-
-With three copies and no readers, do convoys give 248 machines 2.3 times the batches of 64? One machine shows that the calls have fallen, but there a call costs too little to matter. The same loan repeats the default layout and a zone's death on the
-newer code, this time with the fault inside the measured phase. The earlier faults fired as the warm-up began, so the run with a paused leader measured no pause.
-
-## The third answer
-
-No. [benchmarks/full-size/scaling](../benchmarks/full-size/scaling) has the figures. The runs took 75 core-hours.
-
-- **Convoys took three copies from 1.14 times to 1.9 times.** A batch made 365 calls in place of 599, as predicted for pairs. The benchmark's trainers have only two batches in flight, so no convoy is longer.
-  Each write still has a part for each of 248 partitions, and every machine is a busy voter, so writes took up to 13 s.
-- **No read failed at four cold starts** with readers or on 64 machines. That is too few to prove the fix, since about one start in three had failed a read.
-- **The zone was not killed.** We had copied the script from before it knew of a delay, and noticed only afterwards, from the servers' unchanged memory. That run counts as a second plain one.
-- **One import of five hung** while it partitioned, for over three minutes, and then took 50 s when run again. We have no stack. The importer has since been rewritten, but for its call of METIS.
-
-These are the runs of the first two loans.
-
-| loan | machines | run | batches/s | their p99, s | calls | p99 of writes, s | reads that failed |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| first | 64 | `0a047371` | no number (118): writes fell behind | 1.5 | 170 | 11.7 | 4 |
-| | 64 | `338911dd` | no number (149) | 1.3 | 69 | 0.40 | 1 |
-| | 64 | the same, `--no-readers` | no number (122) | 1.4 | 171 | 0.51 | 1 |
-| second | 64 | `d8250fa9` | 124 | 1.4 | 69 | 0.69 | 0 |
-| | 248 | the same | **455** | 1.6 | 74 | 0.65 | 1 |
-| | 248 | the leader paused for 10 s | 446 | 1.6 | 74 | 0.68 | 0 |
-| | 248 | one zone's servers killed | 199 | 2.0 | 72 | 2.5 | **2,541** |
-| | 248 | `--no-readers` | no number (139): writes fell behind | 4.8 | 599 | 10.3 | **447** |

@@ -18,7 +18,7 @@ If no replica answers in time, the write is reported as in doubt, and sending it
 **What failed.** The gateway first asked the partitions to which its own attempt had given rows. In 2 of 100 simulated histories a key that was sent again got 0 in place of 1, because
 its node had been dropped and would have been created elsewhere. It now asks all partitions unless the log shows that its own attempt was the one committed.
 
-**Left alone at first.** An export had each row's stored time only, which was [a bug](bug-copy_leaves_out_late_rows.md).
+**Left alone.** An export has each row's stored time only, so in a copy the bar of a late row is the time at which it became known.
 
 ## Nodes that were created without a row
 

@@ -84,8 +84,3 @@ So the cipher gains about 4% of a batch on such processors, and nothing on Zen 3
 | Rustls 0.24 | By its source it would save three of the four copies, or about 5% of a batch. It is still a preview, and a payments firm should not run a preview of its TLS. Take it when it is released. |
 | The unbuffered interface | It saves the receiver a copy and costs the sender one. |
 | BoringSSL | *Reasoned about.* It has both widths of VAES and one copy, but every build would need CMake, Clang and a C++ compiler. |
-
-## The unbuffered interface, for the client alone
-
-We had weighed that interface for both ends together. But the client receives nearly all the bytes, so it now uses it, and the server keeps the ordinary one. Rustls still makes and checks every record.
-In one profile each on the Xeon, the client's copies fell from 1.02 to 0.69 times the benchmark's digest, or about 3 ms for 100 MB. The price is a second small driver, and a buffer of up to 128 KiB for each connection that has carried rows.

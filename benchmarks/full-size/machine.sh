@@ -26,10 +26,9 @@
 #
 #   FROM        a COPY to start from, so that no run sees another's writes. The run's logs then get
 #               the folder logs/LABEL, and each such folder must be checked by itself.
-#   FAULT       a phase's number, an action, a zone or a machine, and perhaps a delay in seconds, as in
-#               "2 KILL zone-1 15". From that long after the start of that phase or its warm-up, the
-#               servers there are killed (KILL), paused (STOP), or paused for 200 ms in every second
-#               (STUTTER) or for 18 ms in every 20 (CRAWL).
+#   FAULT       a phase's number, an action, and a zone or a machine, as in "2 KILL zone-1". From the
+#               start of that phase, the servers there are killed (KILL), paused (STOP), or paused
+#               for 200 ms in every second (STUTTER) or for 18 ms in every 20 (CRAWL).
 #
 # Each run also leaves LABEL.NAME.cpu among its logs: the time and the first line of /proc/stat, every
 # second. That shows how busy the machine was, and how much time its hypervisor took.
@@ -37,7 +36,7 @@ set -u
 read -ra hosts <<<"$HOSTS"
 port=${PORT:-7400} per_host=${SERVERS_PER_HOST:-1} trainers_here=${TRAINERS_HERE:-0}
 conductor=$CONDUCTOR:$((port + 90)) logs=$WORK/logs
-read -r fault_phase fault_action fault_place fault_delay <<<"${FAULT:-}"
+read -r fault_phase fault_action fault_place <<<"${FAULT:-}"
 mkdir -p "$logs"
 ulimit -n "$(ulimit -Hn)"
 
@@ -86,7 +85,6 @@ is_on() {
 announce_fault() {
     [ -n "$fault_phase" ] || exec sleep infinity
     until [ "$(grep -c 'measured for' "$logs/$1.conductor")" -ge "$fault_phase" ]; do sleep 0.05; done
-    sleep "${fault_delay:-0}"
     exec "$SHOAL" bench tcp-source --listen "0.0.0.0:$faulty"
 }
 

@@ -25,20 +25,7 @@ NEWEST = "--newest --time-window 7"
 SHUFFLED = "--hops 2 --time-window 30"
 # The paced reader asks for half of this many batches a second.
 PACED = f"{SHUFFLED} --trainers 1 --edges-per-second 0 --phases waits --throughput 0.4"
-# These steps are one run each. The window of the last is the whole history.
-RUNS = {
-    "sliced-7": f"{SLICED} 7",
-    "sliced-30": f"{SLICED} 30",
-    "newest": NEWEST,
-    "no-window": "--newest --time-window 180",
-}
-# Runs whose batches come from disk last this many times as long.
-SLOW = 3
-# `ample` lifts the limit on memory, and `tight` sets it again.
-STEPS = (
-    "sliced-7,sliced-30,shuffled,newest,beside,newest,beside,no-window,restart,wipe,"
-    "sliced-7,ample,sliced-7,sliced-30,sliced-7,tight,sliced-7"
-)
+STEPS = ["sliced-7", "sliced-30", "shuffled", "newest", "restart", "wipe", "ample"]
 
 
 class Group:
@@ -91,10 +78,6 @@ class Cluster:
             group.path.rmdir()
 
     def limit(self, memory: int) -> None:
-        # The kernel takes no limit below what is in use, so the servers are told of it first.
-        for server in self.servers.values():
-            resource.prlimit(server.pid, resource.RLIMIT_RSS, (memory, resource.RLIM_INFINITY))
-        time.sleep(self.options.warm_up if self.servers else 0)
         for group in self.groups:
             group.limit.write_text(str(memory))
 
@@ -119,27 +102,26 @@ class Cluster:
                         files[inode] = os.open(Path(folder, name), os.O_RDONLY | os.O_DIRECT)
         return [it for it in files.values() if os.fstat(it).st_size >= 4096]
 
-    def bench(self, label: str, words: str, length: int = 1) -> subprocess.Popen[bytes]:
-        ends = [it.poll() for it in self.servers.values()]
-        assert ends == [None] * 3, f"a server has died: {ends}"
+    def bench(self, label: str, words: str) -> subprocess.Popen[bytes]:
+        assert all(it.poll() is None for it in self.servers.values()), "a server has died"
         phases = "" if "--phases" in words else "--phases throughput"
         words += f" --size H {self.graph} --cluster {self.address} {phases} --sockets-only"
-        words += f" --warm-up {self.options.warm_up}s --duration {length * self.options.seconds}s"
+        words += f" --warm-up {self.options.warm_up}s --duration {self.options.seconds}s"
         words += f" --timeout 30s --label {label} --logs {self.folder / 'logs'} --check-later"
         self.benches.append(subprocess.Popen(self.shoal(f"bench {words}")))
         return self.benches[-1]
 
 
-def random_reads(files: list[int], size: int, depth: int = 128, seconds: float = 3) -> float:
-    """Random direct reads a second, with so many under way. The calls are x86-64's."""
+def random_reads(files: list[int], depth: int = 128, seconds: float = 3) -> float:
+    """Random direct reads of 4 KiB a second, with so many under way. The calls are x86-64's."""
     call, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
-    pages = {it: max(0, os.fstat(it).st_size - size) >> 12 for it in files}
-    memory, events = mmap.mmap(-1, depth * size), ctypes.create_string_buffer(32 * depth)
+    pages = {it: os.fstat(it).st_size >> 12 for it in files}
+    memory, events = mmap.mmap(-1, depth << 12), ctypes.create_string_buffer(32 * depth)
     start, count = ctypes.addressof(ctypes.c_char.from_buffer(memory)), 1 << 19
     requests = ctypes.create_string_buffer(64 * count)
     for at, file in enumerate(random.choices(files, list(pages.values()), k=count)):
-        place, offset = start + at % depth * size, random.randrange(pages[file]) << 12
-        struct.pack_into("<20xIQQq", requests, 64 * at, file, place, size, offset)
+        place, offset = start + (at % depth << 12), random.randrange(pages[file]) << 12
+        struct.pack_into("<20xIQQq", requests, 64 * at, file, place, 4096, offset)
     first = ctypes.addressof(requests)
     pointers = (ctypes.c_ulong * count)(*range(first, first + 64 * count, 64))
     assert call(206, depth, ctypes.byref(context)) == 0
@@ -152,11 +134,10 @@ def random_reads(files: list[int], size: int, depth: int = 128, seconds: float =
     return rate
 
 
-def disk_reads(files: list[int], size: int) -> int:
+def disk_reads(files: list[int]) -> int:
     """The most reads a second that one, three or six processes get from the files."""
     with ProcessPoolExecutor(6, multiprocessing.get_context("fork")) as pool:
-        rates = (pool.map(random_reads, [files] * count, [size] * count) for count in (1, 3, 6))
-        return round(max(map(sum, rates)))
+        return round(max(sum(pool.map(random_reads, [files] * count)) for count in (1, 3, 6)))
 
 
 def disk_counts(folder: Path) -> tuple[int, int]:
@@ -165,37 +146,6 @@ def disk_counts(folder: Path) -> tuple[int, int]:
     path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     counts = path.read_text().split() if path.exists() else "000"
     return int(counts[0]), 512 * int(counts[2])
-
-
-def predict(cluster: Cluster, disk_reads: int) -> dict[str, float]:
-    """What `shoal plan` expects of shuffled times, if the servers share such a disk."""
-    divisor = cluster.options.divisor
-    words = f"plan --nodes {100e3 / divisor} --edges {104.4e6 / divisor} --dim 256 --edge-attr 2"
-    words += f" --edges-per-second {6.71 / divisor} --rows-per-second {0.174 / divisor}"
-    words += f" --row-step 1d --servers 3 --server-memory {cluster.options.memory}MiB"
-    words += f" --trainers 4 --batch-nodes 130000 --disk-reads {disk_reads // 3} --json"
-    history = json.loads(subprocess.check_output(cluster.shoal(words)))["history"]
-    return {
-        f"predicted {it}": round(history[f"shuffled_{it}"], 2) for it in ("reads", "batches_per_s")
-    }
-
-
-def measure_shuffled(cluster: Cluster, label: str) -> dict[str, float]:
-    files, options = cluster.sealed_files(), cluster.options
-    most = disk_reads(files, 4096)
-    figures = predict(cluster, most)
-    load = cluster.bench(label, SHUFFLED, SLOW)
-    time.sleep(options.warm_up + 2)
-    before = disk_counts(cluster.folder)
-    time.sleep(seconds := SLOW * options.seconds - 4)
-    reads, size = (b - a for a, b in zip(before, disk_counts(cluster.folder), strict=True))
-    load.wait()
-    mean = 512 * round(size / reads / 512) if reads else 4096
-    return figures | {
-        "reads/s of 4 KiB that the disk can do": most,
-        f"of {mean} bytes": disk_reads(files, mean),
-        "its reads/s when shuffled, which have that mean": round(reads / seconds),
-    }
 
 
 def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
@@ -212,28 +162,40 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
     files = cluster.sealed_files()
     data = sum(os.fstat(it).st_size for it in files)
     figures: dict[str, float] = {"sealed data over memory": round(data / (options.memory << 20), 1)}
-    for number, step in enumerate(options.steps.split(",")):
-        label = f"{number:02}-{step}"
-        if step in ("ample", "tight"):
-            cluster.limit(2 * data + (1 << 30) if step == "ample" else options.memory << 20)
-            time.sleep(3 * options.warm_up if step == "ample" else 0)
-        elif step == "shuffled":
-            figures |= measure_shuffled(cluster, label)
-        elif step == "beside":
-            paced = cluster.bench(f"{number:02}-paced", PACED)
-            cluster.bench(label, NEWEST).wait()
-            paced.wait()
-        elif step in ("restart", "wipe"):
-            load, server = cluster.bench(label, RUNS["sliced-7"]), int(step == "wipe")
+    steps = options.steps.split(",")
+    sliced = [days for days in (7, 30) if f"sliced-{days}" in steps]
+    for days in sliced:
+        cluster.bench(f"sliced-{days}", f"{SLICED} {days}").wait()
+    if "shuffled" in steps:
+        figures["reads/s that the disk can do"] = disk_reads(files)
+        load = cluster.bench("shuffled", SHUFFLED)
+        time.sleep(options.warm_up + 2)
+        before = disk_counts(cluster.folder)
+        time.sleep(seconds := options.seconds - 4)
+        reads, size = (b - a for a, b in zip(before, disk_counts(cluster.folder), strict=True))
+        figures["its reads/s when shuffled"] = round(reads / seconds)
+        figures["its MB/s"] = round(size / seconds / 1e6)
+        load.wait()
+    if "newest" in steps:
+        cluster.bench("newest", NEWEST).wait()
+        paced = cluster.bench("paced", PACED)
+        cluster.bench("newest-beside-paced", NEWEST).wait()
+        paced.wait()
+    for server, fault in enumerate(["restart", "wipe"]):
+        if fault in steps:
+            load = cluster.bench(fault, f"{SLICED} 7")
             time.sleep(options.warm_up)
             cluster.kill(server)
-            if step == "wipe":
+            if fault == "wipe":
                 shutil.rmtree(cluster.folder / str(server))
             cluster.start(server)
-            figures[f"seconds until ready after a {step}"] = cluster.wait_until_ready(server)
+            figures[f"seconds until ready after a {fault}"] = cluster.wait_until_ready(server)
             load.wait()
-        else:
-            cluster.bench(label, RUNS[step], SLOW if step == "no-window" else 1).wait()
+    if "ample" in steps:
+        cluster.limit(2 * data + (1 << 30))
+        time.sleep(3 * options.warm_up)
+        for days in sliced:
+            cluster.bench(f"ample-{days}", f"{SLICED} {days}").wait()
     return figures
 
 
@@ -242,7 +204,7 @@ def main() -> None:
     parser.add_argument("shoal", help="the `shoal` program")
     parser.add_argument("folder", type=Path, help="a new folder for the servers' data")
     parser.add_argument("out", type=Path, help="a new folder for the reports")
-    parser.add_argument("--steps", default=STEPS)
+    parser.add_argument("--steps", default=",".join(STEPS))
     parser.add_argument("--memory", type=int, default=750, help="MiB for each server")
     parser.add_argument("--divisor", type=int, default=1, help="of the nodes and edges")
     parser.add_argument("--seconds", type=int, default=30, help="for each figure")

@@ -25,4 +25,4 @@ END
 chmod +x "$python"
 
 taskset -c "${CORES:-0-15}" .venv/bin/shoal bench --size "${SIZE:-M}" --seed "${SEED:-71}" --trainers 1 --python "$python" \
-    --phases throughput --warm-up 4s --duration 8s --label "${LABEL:-one-trainer-$1}" "${options[@]}" "${@:2}"
+    --phases throughput --warm-up 4s --duration 8s --label "one-trainer-$1" "${options[@]}" "${@:2}"

@@ -9,7 +9,6 @@ import torch
 import torch.nn.functional as F
 from data import CODES, FEATURES, node_rows, read_amlsim, simulate
 from torch import nn
-from torch_geometric.data import HeteroData
 from torch_geometric.nn import GINEConv, HeteroConv
 
 import shoal
@@ -17,7 +16,7 @@ from shoal.torch import LinkNeighborLoader, NeighborLoader
 
 FANOUTS, WIDTH = [10, 5], 32
 GROUPS = ["x", "codes"]
-# How many of each day's payments are also written and scored one at a time, as a service would.
+# How many of each day's payments are also scored one at a time, to see how long that takes.
 TIMED_EACH_DAY = 30
 
 
@@ -95,26 +94,15 @@ def score(model, graph, payments, with_time):
 
 
 def score_one(model, graph, payment):
-    """What a service does as a payment arrives: it writes it, and then samples its two ends."""
-    payer, _, payee = pays = graph.edge_types[0]
-    edge = {"src": [payment.src], "dst": [payment.dst], "edge_attr": [payment.log_amount]}
-    ack = graph.write(edges={pays: edge | {"time": payment.day}}, create_missing=True)
+    """What a service does as a payment arrives: it reads the graph as of just before it."""
 
     def embed(node_type, node):
-        # As in training, the model sees the graph as of just before the payment.
-        options = {"input_time": payment.day - 1, "features": GROUPS, "min_epoch": ack.epoch}
-        try:
-            batch = graph.sample((node_type, [node]), FANOUTS, **options)
-        except shoal.UnknownNode:
-            # A node that is new has no past, and so an embedding of zeros.
-            return torch.zeros(1, WIDTH)
-        parts = {it: batch[it].features for it in graph.node_types} | {
-            it: {"edge_index": batch[it].edge_index, "edge_attr": batch[it].edge_attr}
-            for it in graph.edge_types
-        }
-        tensors = {it: {name: torch.tensor(own[name]) for name in own} for it, own in parts.items()}
-        return model.encode(HeteroData(tensors))[node_type][:1]
+        options = {"input_time": payment.day - 1, "features": GROUPS, "skip_unknown": True}
+        data = NeighborLoader(graph, FANOUTS, (node_type, [node]), **options)([0])
+        # A node that is new has no past, and so an embedding of zeros.
+        return torch.zeros(1, WIDTH) if data.skipped else model.encode(data)[node_type][:1]
 
+    payer, _, payee = graph.edge_types[0]
     ends = embed(payer, payment.src), embed(payee, payment.dst)
     return model(*ends, torch.tensor([payment.log_amount])).item()
 
@@ -129,8 +117,8 @@ def write_embeddings(model, graph):
             graph.write(nodes={name: {"ids": data[name].n_id[seeds], "features": features}})
 
 
-def serve(graph, scorer, models, payments, rows):
-    """Scores each day's payments as they arrive, and writes them and the rows that they changed."""
+def serve(graph, models, payments, rows):
+    """Scores each day's payments as they arrive, and then writes them and the rows they changed."""
     scores, seconds = {with_time: [] for with_time in models}, []
     for day in range(payments["day"].min(), payments["day"].max() + 1):
         today = payments[payments["day"] == day]
@@ -138,10 +126,9 @@ def serve(graph, scorer, models, payments, rows):
             scores[with_time] += [score(model, graph, today, with_time)] if len(today) else []
         for payment in today.head(TIMED_EACH_DAY).itertuples():
             began = time.perf_counter()
-            score_one(models[True], scorer, payment)
+            score_one(models[True], graph, payment)
             seconds.append(time.perf_counter() - began)
-        rest = today[TIMED_EACH_DAY:]
-        edges = {"src": rest["src"], "dst": rest["dst"], "edge_attr": rest["log_amount"]}
+        edges = {"src": today["src"], "dst": today["dst"], "edge_attr": today["log_amount"]}
         changed = {name: own[own["day"] == day] for name, own in rows.items()}
         nodes = {
             name: {"ids": it["id"], "x": it[FEATURES], "row_time": day}
@@ -189,8 +176,7 @@ def main():
         )
         models = {it: train(graph, training, it, args.passes, args.seed) for it in (False, True)}
         tested = {it: score(model, graph, testing, it) for it, model in models.items()}
-        scorer = shoal.connect(cluster.address, timeout=60, priority="high")
-        served, seconds = serve(graph, scorer, models, future, rows)
+        served, seconds = serve(graph, models, future, rows)
         write_embeddings(models[True], graph)
         print(f"features: {graph.feature_names}")
 
@@ -203,7 +189,7 @@ def main():
         print(f"{name:17}  {precision[0]:10.3f}  {precision[1]:10.3f}")
     print(f"{'guessing':17}  {testing['fraud'].mean():10.3f}  {future['fraud'].mean():10.3f}")
     p50, p99 = 1000 * np.percentile(seconds, [50, 99])
-    print(f"one payment takes {p50:.1f} ms to write and score, and {p99:.1f} ms at p99")
+    print(f"one payment takes {p50:.1f} ms to score, and {p99:.1f} ms at p99 (of {len(seconds)})")
 
 
 if __name__ == "__main__":

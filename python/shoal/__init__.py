@@ -11,7 +11,6 @@ from .cluster import LocalCluster, local
 from .errors import (
     ClampWarning,
     EpochExpired,
-    Erased,
     Error,
     InvalidArgument,
     LagWarning,
@@ -28,15 +27,13 @@ from .graph import Graph, Snapshot, connect
 from .history import History
 from .importing import import_features, import_graph
 from .loader import Loader
-from .results import Ack, Batch, Erasure, LoaderBatch, Rows, TypedBatch, TypedLoaderBatch
+from .results import Ack, Batch, LoaderBatch, Rows, TypedBatch, TypedLoaderBatch
 
 __all__ = [
     "Ack",
     "Batch",
     "ClampWarning",
     "EpochExpired",
-    "Erased",
-    "Erasure",
     "Error",
     "Graph",
     "History",

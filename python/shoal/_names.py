@@ -76,14 +76,6 @@ class Names:
         """Converts nodes that must exist to ids, for a write."""
         return self._surely(lambda: self.ids(name, value, deadline), deadline)
 
-    def ids_if_known(self, name: str, value: Any, deadline: Deadline) -> Ids:
-        """Converts nodes to ids, for a write. An unknown string gets one that no node has."""
-        ids = self.ids(name, value, deadline, lenient=True)
-        if not self.exist or NO_ID not in ids:
-            return ids
-        self.catch_up(deadline)
-        return self.ids(name, value, deadline, lenient=True)
-
     def hints(self, name: str, value: Any, deadline: Deadline) -> Any:
         """Placement hints, with any strings converted to ids. Unknown strings are ignored."""
         if not self.exist or (strings := _strings(name, value)) is None:

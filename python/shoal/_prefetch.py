@@ -22,8 +22,6 @@ WAIT_SECONDS = 0.001
 STALE_SECONDS = 1.0
 # If the cluster is the limit, more batches in flight would only each take longer.
 MOST_IF_STALE = 8
-# Batches finish out of order, so it takes more than one for each core to keep the cores busy.
-PER_CORE = 2
 
 
 class Depth:
@@ -49,7 +47,7 @@ class Depth:
         elif is_stale:
             self.batches -= 1
         fit = self._bytes // max(batch_bytes, 1)
-        self.batches = max(LEAST, min(self.batches, MOST, PER_CORE * self._cores, fit))
+        self.batches = max(LEAST, min(self.batches, MOST, self._cores, fit))
 
 
 def _local_ranks() -> int:

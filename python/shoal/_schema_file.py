@@ -18,7 +18,6 @@ OF_EDGES = (
     "time",
     "edge_attr",
     "edge_id",
-    "weight",
     "window",
     "directed",
     "repeats",

@@ -14,7 +14,6 @@ from .reader import Reader
 
 NODE_COLUMNS = ("ids", "x", "features", "row_time", "row_known_at", "near")
 EDGE_COLUMNS = ("src", "dst", "time", "edge_attr", "e_id", "known_at", "src_near", "dst_near")
-REMOVAL_COLUMNS = ("src", "dst", "e_id")
 
 Columns = Mapping[str, Any]
 
@@ -145,24 +144,6 @@ class Sections:
             node_type = of.name
         ids = self._graph._names_of[node_type].hints(name, near, self._deadline)
         return {name: _times.int64s(name, ids, count).tobytes(), f"{name}_type": node_type}
-
-
-def removals(graph: Reader, remove: Any, deadline: Deadline) -> list[Any]:
-    """The edges that a write removes: each relation, with its columns."""
-    if remove is not None and not graph._schema.is_typed:
-        remove = {None: remove}
-    found = []
-    for key, given in _sections("remove", remove, REMOVAL_COLUMNS):
-        relation, e_id = graph._schema.relation(key).key, given.get("e_id")
-        if given.get("src") is None or given.get("dst") is None:
-            raise InvalidArgument("remove needs the src and the dst of each edge")
-        src, dst = (
-            graph._names_of[node_type].ids_if_known(end, given[end], deadline)
-            for end, node_type in [("src", relation[0]), ("dst", relation[2])]
-        )
-        ids = b"" if e_id is None else _times.int64s("e_id", e_id, len(src)).tobytes()
-        found.append((relation, [src.tobytes(), dst.tobytes(), ids]))
-    return found
 
 
 def _in_order(name: str, value: Any, columns: list[str]) -> Any:

@@ -13,19 +13,18 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
-from ._names import NO_ID, Names
+from ._names import Names
 from ._schema import Schema
-from ._writes import Sections, removals
+from ._writes import Sections
 from .errors import Error, InvalidArgument, LateWarning, Unavailable, warn
 from .history import Stamped, unstamp
 from .reader import Reader, view
-from .results import Ack, Erasure
+from .results import Ack
 
 # `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
 REPR_SECONDS = 0.5
 # Part of the refusal of rows that were encoded for a group which has been replaced.
 RESHAPED = "were dropped and added again"
-UNNAMED = "a string id of this write has just been erased"
 # Python shows the same warning only once for each line of code. This message holds no numbers, so
 # that it stays the same and is not repeated for every write.
 LATE_MESSAGE = (
@@ -55,7 +54,6 @@ def connect(
     token: str | None = None,
     tls_ca: str | os.PathLike[str] | None = None,
     same_host: bool = True,
-    priority: str = "normal",
 ) -> "Graph":
     """Connects to a cluster.
 
@@ -75,8 +73,6 @@ def connect(
         token: The access token, if the cluster asks for one. By default `SHOAL_TOKEN`.
         tls_ca: The PEM file of the servers' authority. By default `SHOAL_TLS_CA`.
         same_host: False uses sockets even to a server on this machine.
-        priority: `"high"` has this connection's reads and writes go ahead of trainers', for
-            scoring. `"low"` is for bulk work. The token may cap it.
     """
     if isinstance(addresses, list | tuple):
         addresses = ",".join(_checks.text("an address", address) for address in addresses)
@@ -93,7 +89,6 @@ def connect(
         "token": None if token is None else _checks.text("token", token),
         "tls_ca": None if tls_ca is None else _checks.text("tls_ca", tls_ca),
         "same_host": _checks.flag("same_host", same_host),
-        "priority": _checks.text("priority", priority),
     }
     min_epoch, mark = unstamp(min_epoch, history)
     min_epoch = 0 if min_epoch is None else _checks.integer("min_epoch", min_epoch)
@@ -114,8 +109,6 @@ class Graph(Reader):
     """Whether edges are directed, so that a node samples only the nodes that point to it."""
 
     def __init__(self, settings: dict[str, Any], min_epoch: int, saved: str | None = None) -> None:
-        # The pickles of earlier releases have no priority.
-        settings = {"priority": "normal", **settings}
         self._settings = settings
         self._client = _native.Client(settings, min_epoch, saved)
         self._source = self._client.source()
@@ -162,7 +155,6 @@ class Graph(Reader):
         features: Mapping[str, ArrayLike] | None = None,
         nodes: Mapping[str, Mapping[str, Any]] | None = None,
         edges: Mapping[Any, Mapping[str, Any]] | None = None,
-        remove: Mapping[Any, Any] | None = None,
         time: Any = None,
         edge_attr: ArrayLike | None = None,
         e_id: ArrayLike | None = None,
@@ -184,7 +176,7 @@ class Graph(Reader):
         bookmark: tuple[str, str | bytes, str | bytes] | None = None,
         timeout: float | None = None,
     ) -> Ack:
-        """Changes edges and rows, all in one epoch or not at all. Returns once it is durable.
+        """Adds edges and sets rows, all in one epoch or not at all. Returns once it is durable.
 
         Args:
             src, dst: The ends of the new edges. They must exist, or be among `ids`.
@@ -195,9 +187,6 @@ class Graph(Reader):
             nodes, edges: On a graph with types, these hold the arguments that have a value for each
                 node or edge: `nodes={"account": dict(ids=i, x=x)}, edges={PAYS: dict(src=a,
                 dst=m)}`. A relation's reverse is filled by itself.
-            remove: Edges to remove before the new ones are added: `dict(src=a, dst=b, e_id=e)`, or
-                on a graph with types one such dict for each relation. Without `e_id`, all edges
-                between the two ends go. Removing what is not there does nothing.
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
                 keeps its time, even if that is before the graph's clock: see `Ack.late`.
                 An array of attributes must be float32.
@@ -260,52 +249,25 @@ class Graph(Reader):
             "key": None if key is None else _checks.text("key", key),
             "create_missing": create_missing,
             "encoded_for": sections.encoded_for,
-            "remove": removals(self, remove, deadline),
             "bookmark": None if bookmark is None else _checks.bookmark(bookmark),
             "edges_before": None if edges_before is None else _edge_counts(edges_before, count),
         }
 
         def send() -> tuple[Any, bool]:
-            parts, has_refreshed = (rows, links), False
-            while True:
-                try:
-                    return self._client.write(*parts, options, deadline.left())
-                except InvalidArgument as error:
-                    if UNNAMED in str(error):
-                        next(it for it in self._names_of.values() if it.exist).catch_up(deadline)
-                    elif RESHAPED in str(error) and not has_refreshed:
-                        self._refresh(deadline.left())
-                        has_refreshed = True
-                    else:
-                        raise
-                sections.encoded_for.clear()
-                parts = sections.nodes(), sections.edges(create_missing)
+            try:
+                return self._client.write(rows, links, options, deadline.left())
+            except InvalidArgument as error:
+                if RESHAPED not in str(error):
+                    raise
+            self._refresh(deadline.left())
+            sections.encoded_for.clear()
+            return self._client.write(sections.nodes(), links, options, deadline.left())
 
         fields, is_very_late = self._explaining(send, sections.given_ids(), deadline)
         ack = Ack(*fields, history=self.history)
         if is_very_late or (ack.superseded and not sections.dates_rows()):
             warn(LateWarning(SUPERSEDED_MESSAGE if ack.superseded else LATE_MESSAGE))
         return ack
-
-    def erase(self, ids: Any, *, timeout: float = 600) -> Erasure:
-        """Destroys nodes in every epoch and pin, with their rows, their edges and their string ids.
-
-        It returns once no running server's files hold them, and needs the admin token. See
-        `docs/erasing.md`.
-
-        Args:
-            ids: The nodes, or `(type, ids)`. Ids that no node has are ignored.
-            timeout: Seconds. After that it raises `WriteInDoubt`, and can be called again.
-        """
-        deadline = self._names.deadline(timeout)
-        of, given = self._schema.split("ids", ids)
-        names = self._names_of[of.name]
-        known = names.ids_if_known("ids", given, deadline)
-        known = known[known != NO_ID] if names.exist else known
-        erasure = Erasure(*self._client.erase(of.name, known.tobytes(), deadline.left()))
-        if names.exist:
-            names.catch_up(deadline)
-        return erasure
 
     def add_features(
         self,
@@ -526,8 +488,7 @@ class Snapshot(Reader, Stamped):
             start = 0
             while len(page := view(self._snapshot.ids(table, partition, start, timeout), np.int64)):
                 start += len(page)
-                if len(page := page[page >= 0]):
-                    yield page
+                yield page
 
     def pin(self, name: str, *, timeout: float | None = None) -> "Snapshot":
         """Keeps this epoch readable, as `graph.snapshot(name)`, until `graph.unpin(name)`."""

@@ -81,7 +81,7 @@ def import_graph(
             types, it leaves out each relation's reverse.
         token, tls_ca: As for `connect`.
         **options: Any other option of `shoal import`, such as `dtype="bfloat16"`,
-            `repeats="merge"`, `weight="amount"` or `partitions=8`.
+            `repeats="merge"` or `partitions=8`.
     """
     if edges is None:
         raise InvalidArgument("edges is required: pass a table with the columns src and dst")

@@ -42,8 +42,6 @@ class Loader:
         time_window, temporal_strategy, disjoint, induced, features: As for `Graph.sample`. On a
             graph with types, `time_window` defaults to half the shortest window among the
             relations that are sampled.
-        weight_attr: As for `Graph.sample`.
-        allow_erased: As for `Graph.sample`, but only `skip_unknown` leaves out a seed.
         skip_unknown: Leaves out of a batch the seeds that the graph does not have, or did not have
             yet at their time. `skipped` counts them, on each batch and on the loader.
         labels: One label for each entry of `input_nodes`.
@@ -77,7 +75,6 @@ class Loader:
         input_time: Any = None,
         time_window: Any = None,
         temporal_strategy: str = "uniform",
-        weight_attr: str | None = None,
         # This keeps the seeds' neighborhoods apart. The gain was not measured. It is off, as in
         # PyG, because seeds that share nodes make a smaller batch. Turn it on for a model that
         # needs one subgraph for each seed. See journal/time.md.
@@ -86,9 +83,6 @@ class Loader:
         # as in PyG, because it reads every node's whole list. Turn it on for a model that is deeper
         # than its sample. See journal/typed-import.md.
         induced: bool = False,
-        # This lets a pin be trained on after an erasure. It is off because the batch then has other
-        # bytes than it had. Turn it on if a few missing nodes do no harm. See journal/erasing.md.
-        allow_erased: bool = False,
         # This lets a pass go on past seeds that do not exist. The gain was not measured. It is off
         # because it would hide wrong ids. Turn it on if seeds can go idle, or can be newer than
         # their times. See journal/bug-padding_hides_a_real_seed.md.
@@ -145,10 +139,6 @@ class Loader:
         groups = graph._with_groups(features, None, list, graph._names.deadline(timeout))
         sampling = {
             "fanouts": by_relation,
-            "allow_erased": _checks.flag("allow_erased", allow_erased),
-            "weight_attr": None
-            if weight_attr is None
-            else _checks.text("weight_attr", weight_attr),
             "timeout": timeout,
             **_times.sampling(
                 input_time is not None,

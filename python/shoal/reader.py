@@ -12,7 +12,7 @@ from ._names import Deadline, Names
 from ._scattered import Scattered
 from ._schema import EdgeType, Group, Relation, Schema, UnknownGroup
 from .errors import Error, InvalidArgument
-from .history import History, unstamp
+from .history import History
 from .results import Batch, Rows, TypedBatch, batch_of
 
 T = TypeVar("T")
@@ -28,7 +28,6 @@ REFRESH_SECONDS = 2.0
 
 SAMPLER = "floyd-mix-1"
 DISJOINT_SAMPLER = "floyd-mix-timed-1"
-WEIGHTED_SAMPLER = "weighted-mix-1"
 
 
 class Reader:
@@ -123,7 +122,6 @@ class Reader:
         input_time: Any = None,
         time_window: Any = None,
         temporal_strategy: str = "uniform",
-        weight_attr: str | None = None,
         # This keeps the seeds' neighborhoods apart. The gain was not measured. It is off, as in
         # PyG, because seeds that share nodes make a smaller batch. Turn it on for a model that
         # needs one subgraph for each seed. See journal/time.md.
@@ -132,9 +130,6 @@ class Reader:
         # as in PyG, because it reads every node's whole list. Turn it on for a model that is deeper
         # than its sample. See journal/typed-import.md.
         induced: bool = False,
-        # This lets a pin be trained on after an erasure. It is off because the batch then has other
-        # bytes than it had. Turn it on if a few missing nodes do no harm. See journal/erasing.md.
-        allow_erased: bool = False,
         features: Features = True,
         # On 64 machines, 16-bit rows gave 1.86 times the batches, and on one machine 1.09 times.
         # The examples' scores moved by less than 0.001. It is off because it rounds the stored
@@ -142,7 +137,6 @@ class Reader:
         # benchmarks/full-size and benchmarks/one-machine.
         dtype: Any = None,
         sampler: str | None = None,
-        min_epoch: int | str | None = None,
         timeout: float | None = None,
     ) -> Any:
         """Draws a `Batch`, or a `TypedBatch` of a graph with types, all of it at one epoch.
@@ -158,12 +152,8 @@ class Reader:
             time_window: Leaves out edges that are more than this much older than the seed's time.
                 With timestamps, give a `timedelta` or a text such as `"30d"`.
             temporal_strategy: `"uniform"`, or `"last"` to take each node's latest edges.
-            weight_attr: Draws neighbors in proportion to this attribute of their edges, which must
-                have been imported as their `weight`. An edge of weight 0 is never drawn.
             disjoint: Gives each seed a subgraph of its own even without times.
             induced: Gives every edge among the batch's nodes, in place of those that were drawn.
-            allow_erased: Leaves out the nodes that were erased after a snapshot's epoch, in place
-                of raising `Erased`. `batch.erased` counts them.
             features: The names of the groups to fetch, or a dict of them by node type. True means
                 `x`, and False none.
             dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type, which halves
@@ -171,28 +161,20 @@ class Reader:
                 clamps to ±448. By default, rows come as they are stored.
             sampler: The name of the sampling algorithm. A name means the same algorithm in every
                 release. See `docs/draw.md`.
-            min_epoch: Read this epoch or a later one, such as that of a write which another process
-                made. A `stamp` also checks the history.
             timeout: Seconds, in place of the connection's.
         """
         deadline = self._names.deadline(timeout)
-        self._reach(min_epoch, deadline)
         lists = seeds.items() if isinstance(seeds, Mapping) else [seeds]
         named = [self._schema.split("seeds", it) for it in lists]
         ids = [(of.table, self._names_of[of.name].ids("seeds", it, deadline)) for of, it in named]
         has_times = input_time is not None
         sampling = {
             "fanouts": self._schema.fanouts(fanouts),
-            "allow_erased": _checks.flag("allow_erased", allow_erased),
-            "weight_attr": None
-            if weight_attr is None
-            else _checks.text("weight_attr", weight_attr),
             **_times.sampling(
                 has_times, time_window, temporal_strategy, disjoint, induced, self.time_unit
             ),
         }
         only = DISJOINT_SAMPLER if sampling["disjoint"] else SAMPLER
-        only = only if weight_attr is None else WEIGHTED_SAMPLER
         if sampler is not None and _checks.text("sampler", sampler) != only:
             raise InvalidArgument(f"there is no sampler {sampler!r} for this batch: only {only!r}")
         times = self._input_time(input_time, sum(len(own) for _, own in ids))
@@ -215,15 +197,13 @@ class Reader:
         features: Features = True,
         input_time: Any = None,
         dtype: Any = None,
-        min_epoch: int | str | None = None,
         timeout: float | None = None,
     ) -> Rows:
         """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given.
 
-        `features` and `min_epoch` are as for `sample`.
+        `features` names the groups, as for `sample`.
         """
         deadline = self._names.deadline(timeout)
-        self._reach(min_epoch, deadline)
         of, given = self._schema.split("ids", ids)
         ids = self._names_of[of.name].ids("ids", given, deadline)
         times, dtype = self._input_time(input_time, len(ids)), _checks.dtype(dtype)
@@ -296,15 +276,6 @@ class Reader:
     def horizon(self) -> Any:
         """Where the window begins, which no edge is older than. None without a window."""
         return self._by_relation(self._source.horizons()) if self._has_time else self.window
-
-    def _reach(self, min_epoch: Any, deadline: Deadline) -> None:
-        """Makes sure that the next read is of this epoch or a later one."""
-        if min_epoch is not None:
-            epoch, mark = unstamp(min_epoch, None)
-            epoch = _checks.integer("min_epoch", epoch)
-            if self._epoch is not None and self._epoch < epoch:
-                raise InvalidArgument(f"min_epoch is {epoch}, and this is epoch {self._epoch}")
-            self._client.reach(epoch, mark, deadline.left())
 
     def _by_relation(self, values: list[int | None]) -> Any:
         return self._schema.by_type(dict(zip(self._schema.relations, values, strict=True)))

@@ -64,8 +64,6 @@ class Drawn(Stamped):
     """The history that `epoch` belongs to. `stamp` holds both, for saving."""
     seed: int
     """The random seed. With the epoch, the seed nodes and the fanouts, it replays this batch."""
-    erased: int
-    """About how many erased nodes `allow_erased` has left out."""
     lag: float
     """How stale the result may be. It includes every write that was acknowledged more than `lag`
     seconds before you received it."""
@@ -223,13 +221,3 @@ class Ack(Stamped):
     """How many of its rows were left out, because their nodes had rows with a later `row_time`."""
     history: History = field(kw_only=True)
     """The history that `epoch` belongs to. `stamp` holds both, for saving."""
-
-
-@dataclass(frozen=True)
-class Erasure:
-    """The acknowledgement that no running server has some nodes any more."""
-
-    epoch: int
-    """The first epoch whose draws do not count their edges."""
-    away: list[str]
-    """The addresses of the other servers. Each erases the nodes before it answers again."""

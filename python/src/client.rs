@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{At, Bookmark, Call, Epoch, Error, Options, PartitionId};
+use shoal_client::{
+    At, Bookmark, Call, Epoch, Error, Options, PartitionId, Subgraphs, TimeRules, TypedSample,
+};
 use shoal_types::{Column, ColumnSet, Dtype, TableId};
 
 use crate::call::{self, call, duration};
@@ -37,7 +39,6 @@ from_dictionary! {
         tls_ca: Option<PathBuf>,
         same_host: bool,
         share_cache: bool,
-        priority: String,
     }
 }
 
@@ -80,7 +81,6 @@ impl Client {
             tls_ca: settings.tls_ca,
             same_host: settings.same_host,
             share_cache: settings.share_cache,
-            priority: parse(&settings.priority)?,
             ..Options::default()
         };
         let saved = saved.map(parse).transpose()?;
@@ -135,18 +135,6 @@ impl Client {
         call(py, timeout, |call| self.0.drop_features(node_type, name, call)).map(|it| it.0)
     }
 
-    fn erase(
-        &self,
-        py: Python,
-        node_type: &str,
-        ids: &[u8],
-        timeout: f64,
-    ) -> PyResult<(u64, Vec<String>)> {
-        let ids = crate::call::ids(ids);
-        call(py, Some(timeout), |call| self.0.erase(node_type, &ids, call))
-            .map(|it| (it.epoch.0, it.away))
-    }
-
     fn change_rules(
         &self,
         py: Python,
@@ -190,15 +178,6 @@ impl Client {
 
     fn advance_to(&self, epoch: u64) {
         self.0.advance_to(Epoch(epoch));
-    }
-
-    fn reach(&self, py: Python, epoch: u64, saved: Option<&str>, timeout: f64) -> PyResult<()> {
-        let saved = saved.map(parse).transpose()?;
-        call(py, Some(timeout), |call| {
-            let rest = rest_of(call, self.0.options());
-            saved.map_or(Ok(()), |saved| self.0.check_mark(saved, call))?;
-            self.0.reach(Epoch(epoch), &rest())
-        })
     }
 
     /// Commits a write. Besides the acknowledgement, it returns whether some time in the write was more
@@ -372,9 +351,21 @@ impl Source {
     ) -> PyResult<Bound<'py, PyDict>> {
         let (ids, times) = (call::ids(ids), times.map(call::ids));
         let (groups, nodes) = (Vec::from_iter(groups.into_iter().map(TableId)), TableId(nodes));
-        let read = |call: &Call| self.0.groups((nodes, &ids), groups, times.as_deref(), call);
-        let (features, epoch, lag) = call(py, timeout, read)?;
-        results::rows(py, features, epoch, lag)
+        if let [group] = groups[..] {
+            let rows = call(py, timeout, |call| match &times {
+                Some(times) => self.0.table(group)?.features_as_of(&ids, times, call),
+                None => self.0.table(group)?.features(&ids, call),
+            })?;
+            return results::rows(py, vec![(group, rows.x)], rows.epoch, rows.lag);
+        }
+        let subgraphs = times
+            .as_deref()
+            .map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, TimeRules::default()));
+        let sample =
+            TypedSample { seeds: vec![(nodes, &ids)], groups, subgraphs, ..Default::default() };
+        let batch = call(py, timeout, |call| self.0.sample_typed(&sample, call))?;
+        let features = batch.nodes.into_iter().flat_map(|it| it.features).collect();
+        results::rows(py, features, batch.epoch, batch.lag)
     }
 
     /// Each node's community. Communities are numbered over the whole graph, with those of partition 0

@@ -14,8 +14,6 @@ from_dictionary! {
         fanouts: Vec<(u32, Vec<i32>)>,
         groups: Vec<u32>,
         induced: bool,
-        allow_erased: bool,
-        weight_attr: Option<String>,
         disjoint: bool,
         time_window: Option<i64>,
         last: bool,
@@ -41,8 +39,6 @@ impl Sampling {
                 .collect(),
             groups: self.groups.iter().copied().map(TableId).collect(),
             induced: self.induced,
-            allow_erased: self.allow_erased,
-            weight_attr: self.weight_attr.clone(),
             disjoint: self.disjoint,
             time_rules: TimeRules {
                 window: self.time_window,

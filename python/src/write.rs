@@ -2,7 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use shoal_client::{Removals, Write, WriteEdges, WriteNodes};
+use shoal_client::{Write, WriteEdges, WriteNodes};
 use shoal_types::Group;
 
 use crate::call;
@@ -56,8 +56,6 @@ from_dictionary! {
         pub bookmark: Option<(String, Vec<u8>, Vec<u8>)>,
         edges_before: Option<Vec<u32>>,
         encoded_for: Vec<u32>,
-        /// For some relations, the `src`, `dst` and `e_id` of the edges to remove.
-        remove: Vec<([String; 3], [Ints; 3])>,
     }
 }
 
@@ -74,14 +72,7 @@ pub fn with<T>(
     options: &Options,
     send: impl FnOnce(&Write) -> T,
 ) -> T {
-    let remove = &Vec::from_iter(options.remove.iter().map(|(names, [src, dst, e_id])| Removals {
-        edge_type: names.each_ref().map(String::as_str).into(),
-        src: &src.0,
-        dst: &dst.0,
-        e_id: &e_id.0,
-    }));
     let mut write = Write {
-        remove,
         create_missing: options.create_missing,
         edges_before: options.edges_before.as_deref(),
         encoded_for: &options.encoded_for,

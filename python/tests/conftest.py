@@ -1,17 +1,14 @@
 """The clusters and the graph that tests share."""
 
-import importlib
 import itertools
 import os
-import sys
 from contextlib import ExitStack
 
 import numpy as np
 import pytest
 
-from cluster import ROOT, Cluster, run
+from cluster import Cluster
 from reference import Reference, write_parquet
-from s3_server import WEED, S3Server
 
 # Tests run side by side, and PyTorch would start a thread a core in each.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
@@ -60,19 +57,6 @@ def start_cluster(tmp_path_factory):
 
 
 @pytest.fixture
-def s3(tmp_path_factory):
-    if not WEED:
-        pytest.skip("needs SeaweedFS's `weed`, which `make test` installs if there is micromamba")
-    server = S3Server(tmp_path_factory.mktemp("s3"))
-    server.start()
-    try:
-        server.wait()
-        yield server
-    finally:
-        server.kill()
-
-
-@pytest.fixture
 def own_cluster(start_cluster, files):
     """Three servers, each with a replica of every partition."""
     return start_cluster(3).load(files, "--partitions", 4)
@@ -84,13 +68,3 @@ def bfloat16_graph(start_cluster, tmp_path):
     bits = np.array([[1, 2, 3], [4, 5, 6]], np.float32).view(np.uint32) >> 16
     files = write_parquet(tmp_path, [0, 1], bits.astype(np.uint16), [0], [1])
     return start_cluster(1).load(files).connect()
-
-
-@pytest.fixture
-def generated(tmp_path, monkeypatch):
-    """The gRPC messages and services, as any Python program would generate them."""
-    protos = ROOT / "crates/protocol/proto"
-    outputs = [f"--python_out={tmp_path}", f"--grpc_python_out={tmp_path}"]
-    run(sys.executable, "-m", "grpc_tools.protoc", f"-I{protos}", *outputs, "graph.proto")
-    monkeypatch.syspath_prepend(tmp_path)
-    return map(importlib.import_module, ["graph_pb2", "graph_pb2_grpc"])

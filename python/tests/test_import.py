@@ -1,8 +1,10 @@
 """`shoal import`, given the files that pyarrow really writes: good ones, bad ones, and on S3."""
 
 import json
+import os
 import re
 import resource
+import socket
 import subprocess
 from pathlib import Path
 
@@ -12,7 +14,7 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 
-from cluster import BIN, Cluster, run
+from cluster import BIN, Cluster, eventually, free_ports, run
 
 IDS = [10, 20, 30, 40]
 X = np.array([[1, 2], [3, np.nan], [5, 6], [-0.0, np.inf]], np.float32)
@@ -182,8 +184,48 @@ def test_too_little_memory_is_refused_with_what_would_do(empty_cluster, tmp_path
     assert "4 nodes need" in refusal(empty_cluster, write(tmp_path), "--memory", "1MiB")
 
 
+@pytest.fixture
+def s3(tmp_path):
+    """A SeaweedFS server that checks signatures: a way to upload, and a client's environment."""
+    first, keys = free_ports(8), {"AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "secret"}
+    kinds = [
+        f"{part}.port{grpc}"
+        for part in ("s3", "master", "volume", "filer")
+        for grpc in ("", ".grpc")
+    ]
+    ports = [f"-{kind}={port}" for port, kind in enumerate(kinds, first)]
+    quiet = [
+        "-ip=127.0.0.1",
+        "-ip.bind=127.0.0.1",
+        "-master.telemetry=false",
+        "-s3.port.iceberg=0",
+        "-s3.port.lance=0",
+    ]
+    serve = [BIN / "weed", "server", "-s3", f"-dir={tmp_path}", *quiet, *ports]
+    url = f"http://127.0.0.1:{first}"
+    env = {name: value for name, value in os.environ.items() if "AWS_" not in name} | keys
+
+    def listens():
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", first)) == 0
+
+    with subprocess.Popen(serve, cwd=tmp_path, env=env) as server:
+        try:
+            eventually(listens)
+            store = pyarrow.fs.S3FileSystem(
+                access_key="tester",
+                secret_key="secret",
+                region="us-east-1",
+                endpoint_override=url,
+                allow_bucket_creation=True,
+            )
+            yield store, env | {"AWS_ENDPOINT_URL": url, "AWS_ALLOW_HTTP": "true"}
+        finally:
+            server.kill()
+
+
 def test_from_s3(start_cluster, tmp_path, s3):
-    store, env = s3.files, s3.env
+    store, env = s3
     # Files of many row groups, and larger than what is fetched at a time.
     size = ["--nodes", 50_000, "--edges", 1_200_000, "--dim", 64, "--seed", 3]
     run(BIN / "shoal", "generate", "payments", *size, "--out", tmp_path / "graph")
@@ -204,34 +246,3 @@ def test_from_s3(start_cluster, tmp_path, s3):
     assert (report["nodes"], report["edges"], report["built"]) == (50_000, 1_200_000, 1)
     # A cluster takes a second import only if every id, row and edge is as in the first.
     assert json.loads(run(*command, "--generate", "payments", *size))["built"] == 0
-
-
-@pytest.mark.parametrize("kind", [["--with-types"], ["--with-times", "all"]])
-def test_an_export_to_s3_is_imported_by_the_servers(start_cluster, tmp_path, s3, kind):
-    cluster, size = start_cluster(3), ["--nodes", 2000, "--edges", 30_000, "--rows", "normal"]
-
-    def shoal(*words):
-        argv = list(map(str, [BIN / "shoal", *words, "--cluster", cluster.address]))
-        done = subprocess.run(
-            argv, env=s3.env, cwd=tmp_path, capture_output=True, text=True, timeout=300
-        )
-        return done.returncode, done.stdout + done.stderr
-
-    s3.files.create_dir("bucket")
-    assert shoal("import", "--generate", "payments", *size, *kind)[0] == 0
-    code, said = shoal("export", "--out", "s3://bucket/out/")
-    assert code == 0, said
-    assert "exists: remove it" in shoal("export", "--out", "s3://bucket/out")[1]
-    assert "cannot open" in shoal("export", "--out", "s3:/bucket/out")[1]
-    assert not (tmp_path / "s3:").exists()
-    printed = next(it for it in said.splitlines() if it.startswith("shoal import")).split()[4:]
-    code, said = shoal("import", *printed, "--graph", "copy", "--workers", "servers")
-    assert code == 0, said
-
-    def tables(name):
-        assert shoal("export", "--graph", name, "--out", name)[0] == 0
-        folders = sorted({it.parent for it in (tmp_path / name).rglob("*.parquet")})
-        return [sorted(map(str, pq.read_table(it).to_pylist())) for it in folders]
-
-    assert len(first := tables("default")) > 1
-    assert tables("copy") == first

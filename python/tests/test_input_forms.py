@@ -221,7 +221,7 @@ def test_json_that_prints_float32_values_needs_no_rounding(address: str, load: L
     assert np.array_equal(graph.features([1]).x, x[:1])
 
 
-@pytest.mark.parametrize("command", ["keys --out", "up --dir"])
+@pytest.mark.parametrize("command", ["export --cluster 127.0.0.1:1 --out", "up --dir"])
 def test_a_url_is_not_a_local_folder(tmp_path: Path, command: str) -> None:
     argv = [BIN / "shoal", *command.split(), "s3://lake/backup"]
     assert "not a URL" in subprocess.run(argv, cwd=tmp_path, capture_output=True, text=True).stderr

@@ -18,8 +18,8 @@ GIB = 2**30
     [
         (64, 512 * GIB, "", GIB // 8, 32),
         (96, 512 * GIB, "", 1000, 64),
-        (6, 512 * GIB, "", GIB // 8, 12),
-        (40, 512 * GIB, "8", GIB // 8, 10),
+        (6, 512 * GIB, "", GIB // 8, 6),
+        (40, 512 * GIB, "8", GIB // 8, 5),
         (64, 512 * GIB, "", GIB, 4),
         (64, 48 * GIB, "2", GIB, 3),
         (1, GIB, "nonsense", GIB, 2),
@@ -64,4 +64,4 @@ def test_a_pass_is_the_same_while_its_depth_changes(graph, reference, monkeypatc
         if len(depths) == 10:
             monkeypatch.setattr(_prefetch, "WAIT_SECONDS", np.inf)
             monkeypatch.setattr(_prefetch, "STALE_SECONDS", 0)
-    assert depths[:19] == [2, 3, 4, 5, 6, 7, 8, 9, 10, 10, 9, 8, 7, 6, 5, 4, 3, 2, 2]
+    assert depths[:14] == [2, 3, 4, 5, 5, 5, 5, 5, 5, 5, 4, 3, 2, 2]

@@ -116,7 +116,7 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     rounds.restart(NEW, 0)
     assert rounds.version() == 11
     run(NEW, "upgrade", "--cluster", upgrade.cluster)
-    assert rounds.version() == 13
+    assert rounds.version() == 12
     # An import that was begun before goes on with the files of that version.
     run(NEW, "import", "--cluster", upgrade.cluster, *timed.split())
     rounds.await_saves()
@@ -131,7 +131,7 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     upgrade.kill(0)
     upgrade.start(upgrade.old, 0)
     assert upgrade.processes.pop(0).wait(PATIENCE) == 1
-    assert "has format version 13" in upgrade.log(0)
+    assert "has format version 12" in upgrade.log(0)
 
 
 def test_a_backfill_of_unknown_times_prevents_a_new_step(rounds: Rounds) -> None:

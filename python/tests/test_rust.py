@@ -15,6 +15,10 @@ from cluster import run
 
 # The tests of these packages wait for real processes. All others only compute, and give way.
 RUN_PROCESSES = {"cli", "injector"}
+# These fail only in some runs. See journal/bugs.md.
+OPEN_BUGS = {
+    "small_memory::a_server_catches_up_with_three_times_its_memory_and_serves_more_rows_than_fit"
+}
 
 
 def rust_tests() -> Iterator[Any]:
@@ -25,7 +29,10 @@ def rust_tests() -> Iterator[Any]:
             for listed in run(program, "--list", "--format=terse", cwd=package).splitlines():
                 name = listed.removesuffix(": test")
                 label = f"{package.name}/{built['target']['name']}/{name}"
-                yield pytest.param(program, package, name, id=label)
+                marks = [pytest.mark.xfail(reason="an open bug", strict=False)] * (
+                    name in OPEN_BUGS
+                )
+                yield pytest.param(program, package, name, id=label, marks=marks)
 
 
 @pytest.mark.timeout(3600)

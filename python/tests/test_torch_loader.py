@@ -68,6 +68,7 @@ def test_state_transform_and_harmless_arguments(graph):
         {"replace": True},
         {"time_attr": "t"},
         {"input_time": torch.zeros(2)},
+        {"weight_attr": "amount"},
         {"subgraph_type": "indirect"},
         {"batch_sampler": [[0]]},
         {"bath_size": 2},
@@ -78,11 +79,6 @@ def test_state_transform_and_harmless_arguments(graph):
 def test_what_is_not_supported_is_refused(graph, option):
     with pytest.raises(shoal.InvalidArgument, match=next(iter(option))):
         NeighborLoader(graph, [2], [1, 2], **option)
-
-
-def test_a_weight_that_the_graph_lacks_is_refused(graph):
-    with pytest.raises(shoal.InvalidArgument, match="weight"):
-        next(iter(NeighborLoader(graph, [2], [1, 2], weight_attr="amount")))
 
 
 def test_bfloat16_is_a_real_type_here(bfloat16_graph):

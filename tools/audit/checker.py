@@ -149,7 +149,11 @@ class Checker:
             while applied < len(self.order) and self.order[applied]["epoch"] <= read["epoch"]:
                 model.apply(self.intents[self.order[applied]["key"]])
                 applied += 1
-            want, nodes = self.expected(model, read)
+            if read["op"] == "rows":
+                want, nodes = model.x(read["ids"]), read["ids"]
+            else:
+                question = read["ids"], read["fanouts"], read["seed"], read["features"]
+                want, nodes = model.sample(*question)
             self.touched[id(read)] = self.owners(nodes, read["epoch"])
             if want != read["got"]:
                 what = "1 the final graph" if read.get("final") else "2 an answer"
@@ -168,12 +172,6 @@ class Checker:
                     self.counts[name] += value
             if read.get("final") and applied < len(self.order):
                 self.note(self.wrong, "1 the final graph lacks acknowledged writes", read)
-
-    def expected(self, model, read):
-        """What a read should have got from the model's epoch, and the nodes in that."""
-        if read["op"] == "rows":
-            return model.x(read["ids"]), read["ids"]
-        return model.sample(read["ids"], read["fanouts"], read["seed"], read["features"])
 
     def count_answer(self, read: dict) -> None:
         stats = read.get("stats", {})

@@ -26,9 +26,6 @@ SETTINGS = {
     "bare": {"same_host": False, "cache_bytes": 0},
     "local": {},
     "roomy": {"same_host": False, "cache_bytes": 48 << 20},
-    "high": {"same_host": False, "priority": "high"},
-    "low": {"same_host": False, "priority": "low"},
-    "copy": {"graph": "copy"},
 }
 
 

@@ -529,40 +529,8 @@ if "SHOAL_OLD_RELEASES" in os.environ:
         "rollback:image switch:new:4 upgrade rest wipe restart_all rest on_disk:pause "
         "sealed_anew:segment sealed_anew:sealed-ends",
     }
-EDITORS = [
-    *CAST,
-    ("scorer", "scorer", "high"),
-    ("bulk", "writer", "low"),
-    ("caller", "caller", "bare"),
-]
-EDITED = {"kind": "edits", "cluster": {"routed": True}, "cast": EDITORS}
-EDITS = {
-    "edits": {
-        **EDITED,
-        "corrupt": True,
-        "partitions": 5,
-        "faults": "erase:kill:leader restore:new erase:restart_all unerase:image cut:servers "
-        "restore:end erase:two_gone:cut restore:earlier storm",
-    },
-    "edits-readers": {
-        **EDITED,
-        "size": 9,
-        "partitions": 3,
-        "spec": {"directed": True, "dim": 32},
-        "faults": "erase:cut:servers:reader trap:image erase:pause:leader restore:end "
-        "erase:absent restore:earlier erase:storm restore:new",
-    },
-    "edits-three": {
-        **EDITED,
-        "size": 3,
-        "partitions": 2,
-        "spec": {"dim": 64, "nodes": 10_000, "edges": 100_000},
-        "faults": "erase:wipe:leader restore:new unerase:copy erase:flip:running erase:rolling "
-        "restore:end restart_all restore:earlier restore:new",
-    },
-}
-SCENARIOS.update(LATER | LAST | RACES | CONSUMERS | READERS | RELAYS | BATCHES | LONG | EDITS)
-SHIFTS = [{}, LATER, LAST, RACES, CONSUMERS, READERS, RELAYS, BATCHES, LONG, EDITS]
+SCENARIOS.update(LATER | LAST | RACES | CONSUMERS | READERS | RELAYS | BATCHES | LONG)
+SHIFTS = [{}, LATER, LAST, RACES, CONSUMERS, READERS, RELAYS, BATCHES, LONG]
 
 
 def shift_of(name):

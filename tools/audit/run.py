@@ -20,8 +20,6 @@ from collections import Counter
 from pathlib import Path
 
 import consumers
-import edits
-import edits_model
 import histories
 import races
 import timed
@@ -51,7 +49,6 @@ KINDS = {
     "histories": (histories.Histories, histories.HistoryChecker, histories.corruptions),
     "consumers": (consumers.Consumers, consumers.ConsumerChecker, consumers.corruptions),
     "typed": (typed.TypedScenario, typed.TypedChecker, typed.corruptions),
-    "edits": (edits.Edits, edits_model.EditChecker, edits_model.corruptions),
 }
 
 

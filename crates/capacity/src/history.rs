@@ -19,11 +19,6 @@ const ROWS_A_NODE: f64 = 1.0;
 const PAGES_A_NODE: f64 = 0.8;
 /// A row or a page shares the read of another that begins within about this many bytes.
 const NEAR_BYTES: f64 = 12e3;
-/// A page, which is also the size of the reads that a disk is rated for, and about the gap within a shared read.
-const PAGE_BYTES: f64 = 4096.0;
-const SECTOR_BYTES: f64 = 512.0;
-/// A read takes a disk as long as this many more bytes would.
-const READ_BYTES: f64 = 6.7e3;
 /// A server's CPU time for one small read.
 const DISK_READ_S: f64 = 6e-6;
 
@@ -105,11 +100,7 @@ impl History {
         let sampled = load.batch_nodes.unwrap_or(Batch::MOST_NODES);
         let misses = sampled * (ROWS_A_NODE + PAGES_A_NODE) * (1.0 - hits);
         let reads = misses / (1.0 + misses * NEAR_BYTES / (servers * all_bytes));
-        let node_bytes = ROWS_A_NODE * (graph.row_bytes + SECTOR_BYTES) + PAGES_A_NODE * PAGE_BYTES;
-        let bytes = sampled * node_bytes * (1.0 - hits) + (misses - reads) * PAGE_BYTES;
-        let slowdown = (READ_BYTES + (bytes / reads).max(PAGE_BYTES)) / (READ_BYTES + PAGE_BYTES);
-        let reads_per_s =
-            (past.disk_reads_per_s / slowdown).min(scenario.servers.cores / DISK_READ_S);
+        let reads_per_s = past.disk_reads_per_s.min(scenario.servers.cores / DISK_READ_S);
         Self {
             versions_per_day: per_s * DAY_S,
             days,

@@ -3,7 +3,7 @@
 //! A gateway chooses a partition for each node that its write creates, and the catalog assigns that
 //! partition's next row numbers of the node's type when it commits the write. Which nodes are new is decided in `races`.
 
-use shoal_types::{Handle, PartitionId, Schema, Settlement, TableId};
+use shoal_types::{Handle, PartitionId, Schema, TableId};
 
 use crate::{ImportedPartition, Refusal};
 
@@ -19,23 +19,6 @@ impl Register {
     pub fn new(types: usize, partitions: &[ImportedPartition]) -> Self {
         let of_type = |at| partitions.iter().map(move |it| it.nodes.get(at).copied().unwrap_or(0));
         Self { rows: (0..types).flat_map(of_type).collect() }
-    }
-
-    /// Every count, with its place.
-    pub fn all(&self) -> impl Iterator<Item = (u32, u64)> {
-        (0..).zip(self.rows.iter().copied())
-    }
-
-    /// The same for the counts that a write has changed.
-    pub fn after(&self, write: &Settlement, schema: &Schema) -> impl Iterator<Item = (u32, u64)> {
-        let places = write.first_rows.iter().filter_map(|it| place(write.table, it.0, schema));
-        places.map(|at| (at as u32, self.rows[at]))
-    }
-
-    pub fn set(&mut self, counts: impl IntoIterator<Item = (u32, u64)>) {
-        for (at, count) in counts {
-            self.rows.get_mut(at as usize).into_iter().for_each(|rows| *rows = count);
-        }
     }
 
     /// Checks that each partition has enough row numbers left for its new nodes of a type.

@@ -43,7 +43,7 @@ pub struct WriteTimes {
 }
 shoal_wire::message! { WriteTimes { 1: earliest, 2: latest, 3: first_row_after_edge } }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy)]
 struct Feed {
     /// The latest time that it has written.
     reached: Option<Time>,
@@ -52,7 +52,7 @@ struct Feed {
 }
 shoal_wire::message! { Feed { 1: reached, 2: active } }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Default)]
 pub(crate) struct Clock {
     now: Time,
     /// The latest time that has been written, or that the clock was moved to.
@@ -89,44 +89,6 @@ impl Clock {
 
     pub fn now(&self) -> Time {
         self.now
-    }
-
-    /// The clock, and the latest time that has been written.
-    pub fn times(&self) -> (Time, Time) {
-        (self.now, self.latest)
-    }
-
-    /// The latest time that each feed has written.
-    pub fn reached(&self) -> impl Iterator<Item = (&String, Time)> {
-        self.feeds.iter().filter_map(|(name, feed)| Some((name, feed.reached?)))
-    }
-
-    /// The feeds' names, and how soon they are idle.
-    pub fn settings(&self) -> (Vec<&String>, Duration) {
-        (self.feeds.keys().collect(), self.idle_after)
-    }
-
-    /// A copy for a backup, without the count of the writes that are ahead.
-    pub fn without_ahead(&self) -> Self {
-        Self { feeds: self.feeds.clone(), ahead: BTreeMap::new(), ahead_edges: 0, ..*self }
-    }
-
-    /// Goes back to earlier [times](Clock::times), when the feeds had `reached` these.
-    pub fn rewound(
-        mut self,
-        (now, latest): (Time, Time),
-        reached: &BTreeMap<String, Time>,
-    ) -> Self {
-        self.feeds
-            .iter_mut()
-            .for_each(|(name, feed)| feed.reached = feed.reached.min(reached.get(name).copied()));
-        Self { now, latest, ..self }
-    }
-
-    /// Goes on in another catalog, whose time is `at`.
-    pub fn resume(&mut self, at: crate::Time) {
-        self.keep_feeds_until(at);
-        self.period = at;
     }
 
     /// No edge or row that has been written is later than this.

@@ -13,7 +13,6 @@ use shoal_protocol::status::ClockStatus;
 use shoal_protocol::version::Versions;
 use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, PartitionId, Position, Schema, TableId};
 
-use crate::backups::{Key, Page, PageRequest, Resumption};
 use crate::{
     BookmarkMove, ClusterId, Digest, Graph, Homes, Incarnation, Listing, Move, PartitionSet,
     Receipt, Refusal, Standing, Unsettled, WriteId, WriteTimes,
@@ -155,17 +154,6 @@ pub enum Command {
         /// The pin's name.
         name: String,
         /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
-        nonce: u64,
-    },
-    /// Makes or forgets a pin, for a caller that may forget only its own.
-    OwnPin {
-        /// The pin's name.
-        name: String,
-        /// The epoch to keep, or none to forget the pin.
-        epoch: Option<Epoch>,
-        /// Stands for the caller's token.
-        owner: u64,
-        /// As in [`Command::Pin`].
         nonce: u64,
     },
     /// Orders the replicas of some partitions to [save](crate::Saves) the newest epoch. A save whose number has
@@ -330,23 +318,6 @@ pub enum Command {
     },
     /// Says that a hidden group is about to get rows up to this time. Those do not move the clock.
     NoteBackfill(shoal_types::Time),
-    /// Reads the log for a backup.
-    ReadPage(PageRequest),
-    /// Reads some of the keys of the writes up to this one, ending with its own.
-    ReadKeys(Position),
-    /// Makes an unfinished import go on from the epoch of a backup.
-    Resume(Box<Resumption>),
-    /// Gives such an import the keys of its last writes, in order.
-    ImportKeys(Vec<Key>),
-    /// A server says up to which [erasure](crate::Erasures) its files have been purged.
-    Purged {
-        /// The server that reports this.
-        by: Receipt,
-        /// The epoch of that erasure.
-        epoch: Epoch,
-    },
-    /// Says that the string ids of the erasure in this epoch have been erased too.
-    Unnamed(Epoch),
 }
 shoal_wire::oneof! {
     Command {
@@ -358,7 +329,6 @@ shoal_wire::oneof! {
         12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
         15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce },
         17: Unpin { 1: name, 2: nonce }, 18: Checkpointed { 1: by, 2: checkpoints },
-        152: OwnPin { 1: name, 2: epoch, 3: owner, 4: nonce },
         82: SetMemory { 1: by, 2: bytes },
         80: SetReaders { 1: server, 2: partitions }, 81: Offer { 1: by, 2: places, 3: ready },
         40: Save { 1: by, 2: saves },
@@ -372,8 +342,6 @@ shoal_wire::oneof! {
         52: ReadClock, 53: PauseFeeds,
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce },
         71: ChangeRules { 1: change, 2: nonce }, 72: NoteBackfill(1: it),
-        100: ReadPage(1: it), 101: ReadKeys(1: it), 102: Resume(1: it), 103: ImportKeys(1: it),
-        110: Purged { 1: by, 2: epoch }, 111: Unnamed(1: it),
     }
 }
 
@@ -430,8 +398,6 @@ pub struct Commit {
     pub rows: u64,
     /// Whether writers are waiting to send more, so that the leader should make epochs more often.
     pub urgent: bool,
-    /// Whether it is a small write of high priority, for which the leader makes an epoch almost at once.
-    pub express: bool,
     /// The bookmark that it moves, if any.
     pub bookmark: Option<BookmarkMove>,
     /// Its times, if the writer gave any.
@@ -439,18 +405,11 @@ pub struct Commit {
     /// The groups of features that it writes, each with whether it is being [backfilled](shoal_types::Group::shown).
     /// The write is refused if that has changed, or the group has been dropped.
     pub groups: Vec<(TableId, bool)>,
-    /// Whether it removes edges.
-    pub removes: bool,
-    /// The last erasure that its nodes are known to have outlasted. It is refused if there has been another.
-    pub after_erasure: Epoch,
-    /// Set if it erases the nodes that it lists. It then says whether they have string ids.
-    pub erases: Option<bool>,
 }
 shoal_wire::message! {
     Commit {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
-        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups, 30: removes,
-        31: after_erasure, 32: erases, 52: express
+        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups
     }
 }
 
@@ -519,16 +478,11 @@ pub enum Outcome {
     Group(TableId, Epoch),
     /// An epoch that has the rules that were asked for.
     Rules(Epoch),
-    /// What a backup has asked for.
-    Page(Box<Page>),
-    /// The keys of some writes, oldest first.
-    Keys(Vec<Key>),
 }
 shoal_wire::oneof! {
     Outcome {
         1: Done, 2: Added(1: it), 3: Started { 1: incarnation, 2: epoch }, 4: Placed(1: it),
         5: Committed(1: it), 6: Clock(1: it), 7: Bookmark(1: it), 8: Homes(1: it),
         9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it), 30: Group(1: a, 2: b), 31: Rules(1: it),
-        100: Page(1: it), 101: Keys(1: it),
     }
 }

@@ -36,12 +36,6 @@ pub struct Cursor {
 }
 shoal_wire::message! { Cursor { 1: revision, 2: leader, 3: newest, 4: layout, 5: base } }
 
-impl Cursor {
-    pub(crate) fn has(&self, layout: &Layout) -> bool {
-        (self.layout, self.leader) == (layout.version, layout.leader())
-    }
-}
-
 /// The difference between a mirror's state and a member's.
 #[derive(Clone, Debug)]
 pub struct Update {
@@ -61,12 +55,11 @@ pub struct Update {
     records: Vec<Arc<EpochRecord>>,
     newest: Epoch,
     saves: (u64, Vec<Arc<SaveRecord>>),
-    backup: Option<crate::backups::Saved>,
 }
 shoal_wire::message! {
     Update {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: base,
-        9: last_cut, 10: records, 11: newest, 12: moved, 15: saves, 16: last_change, 100: backup
+        9: last_cut, 10: records, 11: newest, 12: moved, 15: saves, 16: last_change
     }
 }
 
@@ -147,7 +140,6 @@ impl State {
             base: self.log.base,
             last_cut: needs_table.then(|| self.log.last_cut.clone()),
             records: self.log.after(cursor.newest).take_while(fits).cloned().collect(),
-            backup: self.backup,
             saves: self.saves.update_for(cursor.revision),
             newest: self.newest(),
         })
@@ -174,9 +166,7 @@ impl State {
             records,
             newest,
             saves,
-            backup,
         } = update;
-        self.backup = backup;
         self.saves.absorb(saves);
         (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
         (self.nodes, self.edges, self.last_change) = (nodes, edges, last_change);

@@ -40,18 +40,11 @@ pub struct Layout {
     pub graph: Option<Graph>,
     /// The epochs that are kept by name.
     pub pins: BTreeMap<String, Epoch>,
-    /// The [owner](crate::Command::OwnPin) of each pin that has one.
-    pub pin_owners: BTreeMap<String, u64>,
-    /// If the graph comes from a backup, the epoch that its imported files are at.
-    pub restored_epoch: Option<Epoch>,
-    /// Set once any node has been erased.
-    pub erasures: Option<crate::Erasures>,
 }
 shoal_wire::message! {
     Layout {
         1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
-        8: servers, 9: graph, 10: pins, 15: overruled, 30: erasures, 52: pin_owners,
-        100: restored_epoch
+        8: servers, 9: graph, 10: pins, 15: overruled
     }
 }
 

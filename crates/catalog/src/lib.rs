@@ -12,12 +12,10 @@
 //! which replicas should move next; it only suggests commands, and the state machine checks them like
 //! any other.
 
-pub mod backups;
 mod births;
 mod bookmarks;
 mod clock;
 mod command;
-mod erasures;
 mod feed;
 mod first_placement;
 pub mod histories;
@@ -45,7 +43,6 @@ mod withdrawals;
 pub use bookmarks::BookmarkMove;
 pub use clock::WriteTimes;
 pub use command::{Ack, Command, Commit, Entry, GroupChange, ImportedPartition, Outcome, Verdict};
-pub use erasures::{Erasure, Erasures};
 pub use feed::{Cursor, Update};
 pub use ids::{ClusterId, Digest, Incarnation, Receipt, Time, WriteId};
 pub use layout::{Graph, Layout, Server};
@@ -60,4 +57,4 @@ pub use sets::{PartitionSet, Receipts};
 pub use shoal_protocol::status::Standing;
 pub use sources::Sources;
 pub use state::State;
-pub use states::{Cursors, Fingerprints, Layouts, PerCatalog, States, Updates};
+pub use states::{Cursors, Fingerprints, PerCatalog, States, Updates};

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shoal_types::{Epoch, Node, PartitionId, Position, Settlement};
+use shoal_types::{Epoch, PartitionId, Position, Settlement};
 
 use crate::{PartitionSet, State, Time, WriteId};
 
@@ -33,10 +33,8 @@ pub struct WriteRecord {
     /// The row numbers of the write's new nodes, and the handles of those that it was ready to create
     /// but that existed already, for each type that has any.
     pub nodes: Vec<Settlement>,
-    /// If it is an erasure, the epoch of the one before, and its nodes.
-    pub erased: Option<(Epoch, Arc<Vec<Node>>)>,
 }
-shoal_wire::message! { WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes, 30: erased } }
+shoal_wire::message! { WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes } }
 
 /// One epoch after the import.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -262,8 +262,6 @@ impl Arbiter {
                     *counts.entry((node.table, home)).or_default() += 1;
                     Some(Handle::unborn(home, place))
                 }
-                // An end of an edge that the write would have removed.
-                (Fate::Missing, None) if node.found.is_none() => None,
                 _ => return None,
             };
             ruling.active.extend(handle.map(|handle| (node.node(), handle)));

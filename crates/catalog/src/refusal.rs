@@ -72,20 +72,12 @@ pub enum Refusal {
         "nothing was written: the features named {0:?} have just been changed: send the write again"
     )]
     GroupChanged(String),
-    /// The pin was not made by this caller, who may change only its own.
-    #[error(
-        "the pin {0:?} was made with another token: use another name, or a token with the write right"
-    )]
-    AnothersPin(String),
-    /// Nodes have been erased, last in this epoch, since the gateway looked up those of the write.
-    #[error("nothing was written: nodes were erased meanwhile: send the write again")]
-    Erased(Epoch),
 }
 shoal_wire::oneof! {
     Refusal {
         1: NotDurable(1: it), 2: Fenced, 3: NodesChanged, 4: NoMoreRows(1: it), 5: KeyReused,
         6: Bookmark(1: it), 7: Time(1: it), 8: NoGraph, 9: AlreadyImported, 10: Expired(1: it),
         11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 25: SwappedOut, 20: Ahead(1: it),
-        30: GroupChanged(1: it), 52: AnothersPin(1: it), 110: Erased(1: it),
+        30: GroupChanged(1: it),
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use shoal_types::GraphId;
 
 use crate::feed::MAX_BYTES;
-use crate::{Cursor, Layout, State, Update};
+use crate::{Cursor, State, Update};
 
 /// One value for the root catalog and one for each graph's catalog, all as of the same entry.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -29,21 +29,6 @@ pub type Updates = PerCatalog<Update>;
 /// A [hash](State::fingerprint) of each state.
 pub type Fingerprints = PerCatalog<u64>;
 
-/// The layout of each catalog.
-pub type Layouts = PerCatalog<Arc<Layout>>;
-
-impl Layouts {
-    /// The version of each, the root's first.
-    pub fn versions(&self) -> impl Iterator<Item = u64> {
-        [&self.root].into_iter().chain(self.graphs.values()).map(|it| it.version)
-    }
-
-    /// Whether a mirror at `cursors` has every one of these.
-    pub fn are_those_of(&self, cursors: &Cursors) -> bool {
-        cursors.root.has(&self.root) && self.graphs.iter().all(|(&id, it)| cursors.of(id).has(it))
-    }
-}
-
 impl Cursors {
     fn of(&self, graph: GraphId) -> Cursor {
         self.graphs.get(&graph).copied().unwrap_or_else(|| State::default().cursor())
@@ -51,11 +36,11 @@ impl Cursors {
 }
 
 impl Updates {
-    /// Shortens the updates for a mirror that has these layouts. See [`Update::leave_out`].
-    pub fn leave_out(&mut self, known: &Layouts) {
-        self.root.leave_out(&known.root);
+    /// Shortens the updates for a mirror that has the layouts of these states. See [`Update::leave_out`].
+    pub fn leave_out(&mut self, known: &States) {
+        self.root.leave_out(&known.root.layout);
         for (id, update) in &mut self.graphs {
-            known.graphs.get(id).inspect(|known| update.leave_out(known));
+            known.graphs.get(id).inspect(|known| update.leave_out(&known.layout));
         }
     }
 
@@ -71,12 +56,6 @@ impl States {
     pub fn cursors(&self) -> Cursors {
         let graphs = self.graphs.iter().map(|(&id, state)| (id, state.cursor()));
         Cursors { root: self.root.cursor(), graphs: graphs.collect() }
-    }
-
-    /// Their layouts.
-    pub fn layouts(&self) -> Layouts {
-        let graphs = self.graphs.iter().map(|(&id, state)| (id, state.layout.clone()));
-        Layouts { root: self.root.layout.clone(), graphs: graphs.collect() }
     }
 
     /// What members compare, to find out whether their states are the same.

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use shoal_client::{At, Bookmark, Call, Client, Epoch, Options, Write};
+use shoal_client::{Bookmark, Call, Client, Options, Write};
 use shoal_import::source::{DESCRIPTION, Origin};
 use shoal_protocol::bookmarks::writes_of;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -22,10 +22,6 @@ use crate::patience::patiently;
 const AGAIN: &str = "the graph lacks some of its bookmarks: run this again before you write to it";
 /// The name of the bookmark that says which export's bookmarks an empty graph is waiting for.
 const AWAITED: &str = "the bookmarks of an export, once it is ingested";
-
-/// The name of the bookmark that marks the copy of an export that [lacked last times](Origin::lacks_last_times).
-/// It holds the exported history. The catalog's proof passes over names that begin like this one.
-pub const INEXACT: &str = "files of ingest or import without last times";
 
 /// The value of each bookmark, by its name.
 #[derive(Default)]
@@ -138,29 +134,11 @@ impl Export {
         Ok(())
     }
 
-    /// Declares its feeds on its import, unless that has been written to since.
-    pub fn declare_feeds(&self, cluster: &str, graph: &str, patience: Duration) -> Result<()> {
-        let Some(feeds) = &self.origin.feeds else { return Ok(()) };
-        let declare = || {
-            let options = Options { graph: graph.into(), timeout: patience, ..Options::default() };
-            let (client, call) = (Client::connect(cluster, options)?, Call::default());
-            client.catch_up(&call)?;
-            if client.snapshot(At::Newest, &call)?.epoch() > Epoch::IMPORT {
-                return Ok(());
-            }
-            client.set_feeds(&feeds.names, Duration::from_millis(feeds.idle_after_ms), &call)
-        };
-        declare().context("the graph lacks its feeds: run this again before you write to it")
-    }
-
     fn bookmarks(&self, with_proof: bool) -> Result<Bookmarks> {
         let Origin { bookmarks, writes, .. } = &self.origin;
         let all = bookmarks.iter().chain(writes.iter().filter(|_| with_proof)).flatten();
         let decode = |(name, value): (&String, _)| Ok((name.clone(), hex::decode(value)?));
-        let inexact = self.origin.history.clone().filter(|_| self.origin.lacks_last_times());
-        let all = all.filter(|it| it.0 != AWAITED && it.0 != INEXACT).map(decode);
-        let all =
-            all.chain(inexact.map(|it| Ok((INEXACT.into(), it.into())))).collect::<Result<_>>();
+        let all = all.filter(|it| it.0 != AWAITED).map(decode).collect::<Result<_>>();
         all.map(Bookmarks).context("the export's bookmarks are damaged")
     }
 

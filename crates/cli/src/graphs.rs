@@ -3,11 +3,10 @@
 use anyhow::Result;
 use indicatif::HumanCount;
 use shoal_client::admin::{Admin, ClusterStatus, GraphStatus};
-use shoal_client::{Call, Client, Options};
 use shoal_protocol::Dialer;
 
-use crate::bookmarks::INEXACT;
 use crate::cluster::Cluster;
+use crate::stale_rows;
 use crate::text::table;
 
 const HEADINGS: [&str; 7] = ["graph", "state", "history", "epoch", "nodes", "edges", "dim"];
@@ -108,28 +107,16 @@ pub fn drop(DropArgs { cluster, name, force }: DropArgs) -> Result<()> {
 pub fn swap(SwapArgs { cluster, first, second, force }: SwapArgs) -> Result<()> {
     let admin = admin(&cluster)?;
     if !force {
-        refuse_inexact_copy(&cluster, &admin.status()?, [&first, &second])?;
+        // The catalog says what is wrong with any other name.
+        let graphs = admin.status()?.graphs;
+        let is_imported = |name| graphs.iter().any(|it| &it.name == name && it.history.is_some());
+        if is_imported(&first) && is_imported(&second) {
+            stale_rows::check(&cluster, &first, &second)?;
+        }
     }
     admin.swap_graphs(&first, &second, force)?;
     println!(
         "Swapped {first} and {second}. Clients that are connected stay with the graph they have, so writers must connect again."
-    );
-    Ok(())
-}
-
-/// Fails if the second graph may have left out rows that the first took, which the catalog's proof cannot see.
-fn refuse_inexact_copy(cluster: &Cluster, status: &ClusterStatus, names: [&str; 2]) -> Result<()> {
-    let history = |name| status.graphs.iter().find(|it| it.name == name)?.history.as_ref();
-    // The catalog says what is wrong with any other name.
-    let [Some(original), Some(_)] = names.map(history) else { return Ok(()) };
-    let options = Options { graph: names[1].into(), cache_bytes: Some(0), ..Options::default() };
-    let copied =
-        Client::connect(&cluster.addresses, options)?.bookmark(INEXACT, &Call::default())?;
-    anyhow::ensure!(
-        copied != original.as_bytes(),
-        "nothing was swapped: {} is from an export made before format version 13, and so may lack late rows. \
-         Run `shoal upgrade` and start again, or add --force if no row has been late",
-        names[1]
     );
     Ok(())
 }

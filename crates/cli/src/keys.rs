@@ -18,7 +18,7 @@ pub fn run(Args { out }: Args) -> anyhow::Result<()> {
     })?;
     println!(
         "Copy {dir}/server to every server, and start each with --keys and the path of its copy.\n\
-         Give each client {dir}/ca.pem and one of read.token, pin.token, write.token and admin.token:\n\n    \
+         Give each client {dir}/ca.pem and one of read.token, write.token and admin.token:\n\n    \
          export SHOAL_TLS_CA={dir}/ca.pem SHOAL_TOKEN=$(cat {dir}/admin.token)"
     );
     Ok(())

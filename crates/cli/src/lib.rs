@@ -8,21 +8,18 @@
 #[macro_use]
 extern crate anstream;
 
-mod backup;
 mod bookmarks;
 mod clock;
 mod cluster;
 mod columns;
 mod companion;
 mod down;
-mod erase;
 mod export;
 mod generate;
 mod generator;
 mod graphs;
 mod import;
 mod import_features;
-mod import_worker;
 mod ingest;
 mod keys;
 pub mod logging;
@@ -32,6 +29,7 @@ mod restore;
 mod serve;
 mod server;
 mod sort;
+mod stale_rows;
 mod status;
 mod tables;
 mod text;
@@ -65,21 +63,14 @@ enum Command {
     Down(down::Args),
     /// Load a graph into a cluster.
     Import(import::Args),
-    /// Run some of an import's tasks. Only a server starts this.
-    #[command(hide = true)]
-    ImportWorker(import_worker::Args),
     /// Give a live graph a new group of features, with its past.
     ImportFeatures(import_features::Args),
     /// Stream files or standard input into a live graph, each record exactly once.
     Ingest(ingest::Args),
-    /// Copy a running graph to a folder or an object store.
-    Backup(backup::Args),
-    /// Write one epoch as Parquet, for other programs or for another import.
+    /// Write one epoch as Parquet: a backup, or the input of another import.
     Export(export::Args),
     /// Show a graph's clock, or move it on after a gap in the writes.
     Clock(clock::Args),
-    /// Destroy nodes, with their rows, edges and string ids, in every epoch.
-    Erase(erase::Args),
     /// Show or change how much of its past a graph keeps.
     Window(window::Args),
     /// List a cluster's graphs.
@@ -103,7 +94,7 @@ enum Command {
     Status(status::Args),
     /// Add, drain, replace or remove a server.
     Server(server::Args),
-    /// Make a graph of a backup, or go on after most of the catalog's disks were lost.
+    /// Start a new history after most of the catalog's disks were lost or rolled back.
     Restore(restore::Args),
     /// Begin to use the formats of a new release, once every server runs it.
     Upgrade(upgrade::Args),
@@ -118,13 +109,10 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Import(args) => import::run(args),
-            Self::ImportWorker(args) => import_worker::run(args),
             Self::ImportFeatures(args) => import_features::run(args),
             Self::Ingest(args) => ingest::run(args),
-            Self::Backup(args) => backup::run(args),
             Self::Export(args) => export::run(args),
             Self::Clock(args) => clock::run(args),
-            Self::Erase(args) => erase::run(args),
             Self::Window(args) => window::run(args),
             Self::Graphs(args) => graphs::list(args),
             Self::Drop(args) => graphs::drop(args),
@@ -173,9 +161,6 @@ pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitC
         let after = args.iter().position(|arg| arg == "import").map_or(args.len(), |at| at + 1);
         args.splice(after..after, flags.into_iter().map(OsString::from));
         parsed = parse(&args);
-        if let Ok(Cli { command: Command::Import(import), .. }) = &mut parsed {
-            import.words = args.split_off(after);
-        }
     }
     let cli = match parsed {
         Ok(cli) => cli,

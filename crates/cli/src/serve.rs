@@ -93,7 +93,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         listen,
         advertise,
         data,
-        zone: zone.filter(|name| !name.is_empty()),
+        zone,
         cluster: addresses(&list),
         cluster_name: cluster_name.unwrap_or_default(),
         retention,
@@ -111,7 +111,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     abort_when_out_of_memory();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers())
-        .on_thread_start(shoal_protocol::priority::go_ahead)
+        .on_thread_start(shoal_server::be_prompt)
         .enable_all()
         .build()?;
     let ending = runtime.block_on(async {

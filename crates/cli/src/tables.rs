@@ -18,7 +18,7 @@ use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use shoal_client::{Call, EdgePage, Names, NodePage};
-use shoal_import::source::{FIRST_ROW, KNOWN_AT, LAST_ACTIVE, REMOVED_AT, ROW_TIME};
+use shoal_import::source::{FIRST_ROW, KNOWN_AT};
 use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit};
 
 /// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
@@ -54,17 +54,11 @@ pub fn node_page(page: NodePage, schema: &Schema) -> Result<RecordBatch> {
     with_columns(&nodes(page.ids, &page.x, schema.dim(), schema.dtype())?, [time])
 }
 
-/// Like [`node_page`]. If rows have times, it adds columns that say whether each row is its node's
-/// first, and what [its last times](NodePage::last_times) are.
+/// Like [`node_page`]. If rows have times, it adds a column that says whether each row is its node's
+/// first.
 pub fn version_page(mut page: NodePage, schema: &Schema) -> Result<RecordBatch> {
     let is_first: ArrayRef = Arc::new(BooleanArray::from(std::mem::take(&mut page.is_first)));
-    let last = |at: usize, unit| times(page.last_times.iter().map(|it| it[at]).collect(), unit);
-    let more = [
-        schema.timed.map(|_| (FIRST_ROW, is_first)),
-        schema.timed.map(|it| (ROW_TIME, last(0, it.unit))),
-        schema.timed.filter(|it| it.drop_idle).map(|it| (LAST_ACTIVE, last(1, it.unit))),
-    ];
-    with_columns(&node_page(page, schema)?, more)
+    with_columns(&node_page(page, schema)?, [schema.timed.map(|_| (FIRST_ROW, is_first))])
 }
 
 /// A page of a graph's edges, with whatever data it keeps about them.
@@ -78,18 +72,11 @@ pub fn edge_page(page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
     with_columns(&edges(page.src, page.dst)?, more)
 }
 
-/// Like [`edge_page`]. If edges have times, it adds a column that says when each became known, and if the graph
-/// has removals, one that says when it was removed.
+/// Like [`edge_page`]. If edges have times, it adds a column that says when each became known.
 pub fn known_edge_page(mut page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
     let known_at = std::mem::take(&mut page.known_at);
     let known_at = schema.timed.map(|timed| (KNOWN_AT, times(known_at, timed.unit)));
-    let removed_at =
-        page.removed_at.drain(..).map(|it| if it == Time::MAX { Time::MIN } else { it });
-    let removed_at = schema
-        .timed
-        .filter(|_| schema.has_removals)
-        .map(|timed| (REMOVED_AT, times(removed_at.collect(), timed.unit)));
-    with_columns(&edge_page(page, schema)?, [known_at, removed_at])
+    with_columns(&edge_page(page, schema)?, [known_at])
 }
 
 fn with_columns<'a>(
@@ -99,9 +86,8 @@ fn with_columns<'a>(
     let fields = table.schema_ref().fields().iter().zip(table.columns());
     let own =
         fields.map(|(field, column)| (field.name().clone(), column.clone(), field.is_nullable()));
-    let more = more.into_iter().flatten().map(|(name, column)| {
-        (name.to_owned(), column, [TIME, REMOVED_AT, ROW_TIME, LAST_ACTIVE].contains(&name))
-    });
+    let more =
+        more.into_iter().flatten().map(|(name, column)| (name.to_owned(), column, name == TIME));
     Ok(RecordBatch::try_from_iter_with_nullable(own.chain(more))?)
 }
 
@@ -212,7 +198,6 @@ pub fn import_flags(schema: &Schema) -> String {
         schema.names().map(|table| format!("name-bytes {}", table.width)),
         (schema.attr_dim() > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
         schema.edge_ids().then(|| format!("edge-id {}", EDGE_ID)),
-        schema.relation().weight.as_ref().map(|it| format!("weight {it}")),
     ];
     let time_flags = schema.timed.into_iter().flat_map(|timed| {
         [

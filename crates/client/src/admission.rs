@@ -10,10 +10,10 @@
 //! they will ever ask for. A process's first batch therefore goes alone, and fills the cache for the rest.
 //!
 //! A loader's batch is *patient*. While it waits, here or for the cluster's [turn](shoal_protocol::turns),
-//! its time starts afresh at every sign that the cluster works, and whenever its own process has stood still.
+//! its time starts afresh at every sign that the cluster works.
 
 use std::num::NonZero;
-use std::sync::{Condvar, Mutex};
+use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
@@ -33,8 +33,6 @@ const GAIN: f32 = 0.125;
 /// A batch waits for the process's first batch for at most this share of its timeout, and at most this
 /// long. A patient one waits for as long as the first gets answers.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
-/// The process has stood still if a wait of one tick took longer by the timeout divided by this.
-const STALL_DIVISOR: u32 = 8;
 const COMPANY_LASTS: Duration = Duration::from_secs(2);
 
 /// One process's large batches.
@@ -121,7 +119,7 @@ impl Admission {
                 return Ok(None);
             }
             let wait = Deadline::TICK.min(patience.left());
-            self.tick(deadline.timeout, || drop(self.freed.wait_timeout(state, wait)));
+            drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
             deadline.check_interrupted()?;
         }
     }
@@ -146,15 +144,6 @@ impl Admission {
     /// Notes a sign that the cluster works.
     pub fn note_progress(&self) {
         lock(&self.state).progress = Some(Instant::now());
-    }
-
-    /// Runs `wait`, which lasts at most a [tick](Deadline::TICK), for a batch that has this timeout.
-    pub fn tick<T>(&self, timeout: Duration, wait: impl FnOnce() -> T) -> T {
-        let (began, outcome) = (Instant::now(), wait());
-        if began.elapsed() > Deadline::TICK + timeout / STALL_DIVISOR {
-            self.note_progress();
-        }
-        outcome
     }
 
     /// A patient deadline, counted from the last sign that the cluster works.
@@ -188,7 +177,7 @@ impl Admission {
                 return Ok(Admitted { admission: self, shape, counted, began, was_queued: false });
             }
             let wait = Deadline::TICK.min(deadline.left());
-            self.tick(deadline.timeout, || drop(self.freed.wait_timeout(state, wait)));
+            drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
             deadline.check_interrupted()?;
         }
     }
@@ -307,15 +296,6 @@ mod tests {
         admission.ramp_up(LARGE_BATCH, &Deadline::new(&call, &Options::default()).patient())?;
         assert!(began.elapsed() >= answered_until);
         Ok(())
-    }
-
-    #[test]
-    fn a_patient_batch_is_not_charged_for_a_pause_of_its_process_before_its_first_call() {
-        let (admission, timeout) = (Admission::default(), Duration::from_millis(100));
-        let deadline = within(timeout);
-        admission.tick(timeout, || std::thread::sleep(timeout));
-        assert!(admission.renewed(deadline.patient()).began >= deadline.at);
-        assert!(admission.renewed(deadline).passed());
     }
 
     #[test]

@@ -278,21 +278,6 @@ impl<T: Element> DerefMut for Buffer<T> {
     }
 }
 
-impl AsRef<[u8]> for Buffer<u8> {
-    fn as_ref(&self) -> &[u8] {
-        self
-    }
-}
-
-impl<T: Element> From<&[T]> for Buffer<T> {
-    fn from(values: &[T]) -> Self {
-        let memory = Memory::Heap(vec![0; size_of_val(values).div_ceil(size_of::<u64>())]);
-        let mut copy = Self { memory, len: values.len(), element: PhantomData };
-        copy.copy_from_slice(values);
-        copy
-    }
-}
-
 impl<T> fmt::Debug for Buffer<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Buffer").field("len", &self.len).finish_non_exhaustive()

@@ -1,22 +1,21 @@
 //! The client, which remembers the newest epoch that it has seen so that its reads never go back.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use shoal_protocol::{Error, ServerId};
 use shoal_scheduler::Location;
-use shoal_types::{Dtype, Epoch, GraphId, Handle, PartitionId, Schema, TableId};
+use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema, TableId};
 
 use crate::cluster::Cluster;
 use crate::focus::Focus;
 use crate::freshness::Answer;
-use crate::net::{Proof, discover};
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::read::{Reader, Wanted, Workspaces};
 use crate::{
-    Batch, Call, HistoryId, Mark, Names, Options, Rows, Sample, TypedBatch, TypedSample, history,
+    Batch, Call, HistoryId, Mark, Options, Rows, Sample, TypedBatch, TypedSample, history,
 };
 
 /// How long a read may spend on making sure that a node is unknown.
@@ -30,8 +29,6 @@ pub struct Client {
     /// The newest epoch that this client has seen or written to.
     min_epoch: Arc<AtomicU64>,
     pub(crate) focus: Focus,
-    /// The table of string ids, once a gRPC message has needed it.
-    pub(crate) names: Arc<OnceLock<Names>>,
 }
 
 impl Client {
@@ -46,25 +43,11 @@ impl Client {
         let deadline = Deadline::new(call, &options);
         let cluster = Arc::new(Cluster::connect(addresses, options, deadline)?);
         Ok(Self {
-            focus: Focus {
-                schema: cluster.schema.clone(),
-                table: None,
-                dtype: None,
-                memory_bytes: usize::MAX,
-            },
+            focus: Focus { schema: cluster.schema.clone(), table: None, dtype: None },
             cluster,
             workspaces: Arc::default(),
-            names: Arc::default(),
             min_epoch: Arc::new(min_epoch.0.into()),
         })
-    }
-
-    /// The id of the graph that has the name in `options`. It fails rather than guess.
-    pub fn find_graph(addresses: &str, options: &Options, call: &Call) -> Result<GraphId, Error> {
-        let (dialer, deadline) = (options.dialer()?, Deadline::new(call, options));
-        let found =
-            discover(addresses, options, &Default::default(), &dialer, Proof::Certain, deadline);
-        Ok(found?.schema.graph)
     }
 
     /// A client that shares this one's connections, but keeps its own record of the newest epoch seen.
@@ -80,13 +63,6 @@ impl Client {
     #[must_use]
     pub fn with_dtype(&self, dtype: Dtype) -> Self {
         Self { focus: Focus { dtype: Some(dtype), ..self.focus.clone() }, ..self.clone() }
-    }
-
-    /// The same client, whose reads fail as [too large](Error::too_large) before they take about this much memory.
-    /// A quarter of it is for the rows.
-    #[must_use]
-    pub fn with_memory(&self, memory_bytes: usize) -> Self {
-        Self { focus: Focus { memory_bytes, ..self.focus.clone() }, ..self.clone() }
     }
 
     /// The same client, whose reads that name no table are about this one. Its [schema](Self::schema) is what
@@ -171,27 +147,6 @@ impl Client {
         self.min_epoch.fetch_max(epoch.0, Ordering::SeqCst);
     }
 
-    /// As [`Client::advance_to`], for an epoch that came from elsewhere. One that does not exist is refused, since
-    /// every later read would wait for it.
-    pub fn reach(&self, epoch: Epoch, call: &Call) -> Result<(), Error> {
-        let deadline = self.deadline(call);
-        let probe = |deadline| self.reader_until(deadline).probe(Wanted::Newest(epoch));
-        if epoch > self.seen().max(self.mark().epoch)
-            && probe(deadline.share(2).within(SECOND_LOOK)).is_err()
-        {
-            // Replicas may lag, so only the catalog can say that an epoch does not exist.
-            if let Some(newest) =
-                self.cluster.resolve(None, deadline.share(2)).ok().filter(|&it| it < epoch)
-            {
-                let problem = format!("min_epoch is {epoch}, and the newest epoch is {newest}");
-                return Err(Error::InvalidArgument(problem));
-            }
-            probe(deadline)?;
-        }
-        self.advance_to(epoch);
-        Ok(())
-    }
-
     /// Samples a batch from the newest epoch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
         self.sample_typed(&self.typed(sample)?, call).map(TypedBatch::plain)
@@ -219,7 +174,7 @@ impl Client {
     }
 
     /// The request for a graph without types, with this client's group.
-    pub fn typed<'a>(&self, sample: &Sample<'a>) -> Result<TypedSample<'a>, Error> {
+    pub(crate) fn typed<'a>(&self, sample: &Sample<'a>) -> Result<TypedSample<'a>, Error> {
         let Sample { seeds, fanouts, seed, features, subgraphs } = *sample;
         let schema = self.cluster.newest_schema.load();
         let nodes = schema.type_named("").map_err(Error::InvalidArgument)?.table;
@@ -229,7 +184,7 @@ impl Client {
             seed,
             groups: Vec::from_iter(features.then(|| self.focus.group(&schema)).transpose()?),
             subgraphs,
-            ..TypedSample::default()
+            induced: false,
         })
     }
 

@@ -9,7 +9,6 @@ use arc_swap::ArcSwap;
 use shoal_protocol::history::{Claim, Mark};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
-use shoal_protocol::urgency::Urgency;
 use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
 use shoal_types::{Epoch, Schema};
@@ -18,14 +17,12 @@ use crate::admission::Admission;
 use crate::buffer::Pool;
 use crate::caching::Caches;
 use crate::channels::Channels;
-use crate::freshness::Lag;
 use crate::history::Seen;
 use crate::net::{self, Connections, Found, Proof};
 use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
-use crate::read::{Depot, KnownSeeds, Shuttles};
+use crate::read::{Depot, KnownSeeds};
 use crate::write_router::WriteRouter;
-use shoal_protocol::limits::ERASURE_NOTICE;
 
 /// A call spends at most this long on asking for a newer map, and at most a quarter of its time.
 const MAP_PATIENCE: Duration = Duration::from_secs(2);
@@ -58,7 +55,6 @@ pub struct Process {
     pub health: Mutex<Health>,
     pub admission: Admission,
     pub depot: Depot,
-    pub shuttles: Shuttles,
     pub known_seeds: Mutex<KnownSeeds>,
     pub buffers: Arc<Pool>,
     pub caches: Caches,
@@ -68,14 +64,12 @@ pub struct Process {
     pub budget: shoal_protocol::hedging::Budget,
     /// When an acknowledgement last made this process ask for a newer map.
     asked_for_map: Mutex<Option<Instant>>,
-    /// When the latest read that has ended was begun. The client knows of every erasure before then.
-    pub heard: Mutex<Option<Instant>>,
 }
 
 impl Cluster {
     /// Finds the graph through any one of the addresses, and then connects to every server.
     pub fn connect(addresses: &str, options: Options, deadline: Deadline) -> Result<Self, Error> {
-        let dialer = options.dialer()?;
+        let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
         let per_process = PerProcess::<Process>::default();
         let process = per_process.get();
         let Found { schema, map, proof } = net::discover(
@@ -148,26 +142,6 @@ impl Cluster {
         self.is_guess.swap(false, Ordering::Relaxed)
     }
 
-    /// The last erasure that it has heard of.
-    pub fn erased(&self) -> Epoch {
-        self.newest_schema.load().erased
-    }
-
-    /// Whether an answer that has waited for its caller may hold a node whose erasure has ended meanwhile.
-    pub fn may_be_erased(&self, Lag { began, erased, .. }: Lag, deadline: Deadline) -> bool {
-        if began.elapsed() < ERASURE_NOTICE {
-            return false;
-        }
-        let process = self.process.get();
-        if lock(&process.heard).is_none_or(|it| it.elapsed() >= ERASURE_NOTICE) {
-            let (map, asked) = (self.map.load_full(), Instant::now());
-            let has_answered = self
-                .ask_for_map(&Vec::from_iter(map.servers.values().map(String::as_str)), deadline);
-            *lock(&process.heard) = Some(if has_answered { asked } else { Instant::now() });
-        }
-        self.erased() > erased
-    }
-
     /// Whether a batch reaches so many servers that batches should share their calls.
     pub fn is_wide(&self) -> bool {
         let servers = self.map.load().servers.len().min(self.schema.partitions as usize);
@@ -189,9 +163,8 @@ impl Cluster {
             sections: Vec::new(),
             changes_since: Vec::new(),
             usual_rows: Vec::new(),
-            urgency: Urgency { priority: Some(self.options.priority), ..Urgency::default() },
+            urgency: Default::default(),
             knows_rule_changes: true,
-            erased: Some(self.erased()),
         }
     }
 
@@ -219,15 +192,15 @@ impl Cluster {
     }
 
     fn is_own(&self, schema: &Schema) -> bool {
-        *schema == self.schema || schema.unchanging() == self.schema.unchanging()
+        *schema == self.schema || schema.at(Epoch::IMPORT) == self.schema.at(Epoch::IMPORT)
     }
 
     /// Takes note of the groups that have been added or dropped.
     pub fn offer_schema(&self, offered: &Schema) {
-        if offered.is_later_than(&self.newest_schema.load()) && self.is_own(offered) {
+        if offered.changed() > self.newest_schema.load().changed() && self.is_own(offered) {
             let offered = Arc::new(offered.clone());
             self.newest_schema.rcu(|known| {
-                Arc::clone(if offered.is_later_than(known) { &offered } else { known })
+                Arc::clone(if offered.changed() > known.changed() { &offered } else { known })
             });
         }
     }

@@ -13,14 +13,12 @@ pub struct Focus {
     pub table: Option<TableId>,
     /// The type that rows of floats are read in, if it is not their own.
     pub dtype: Option<Dtype>,
-    /// See [`Client::with_memory`](crate::Client::with_memory).
-    pub memory_bytes: usize,
 }
 
 impl Focus {
     /// The same, looking at a table of the `whole` schema.
     pub fn on(&self, table: TableId, whole: &Schema) -> Result<Self, Error> {
-        Ok(Self { schema: only(whole, table)?, table: Some(table), ..*self })
+        Ok(Self { schema: only(whole, table)?, table: Some(table), dtype: self.dtype })
     }
 
     /// The type in which rows that are stored as this one are read.

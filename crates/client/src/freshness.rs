@@ -1,6 +1,6 @@
 //! Which epoch an answer is from, and how far that may be behind the writes.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shoal_protocol::suspension;
 use shoal_types::Epoch;
@@ -11,23 +11,9 @@ pub struct Lag {
     pub(crate) measured: shoal_scheduler::Lag,
     /// How long this machine had been suspended in all when the read began.
     pub(crate) suspended: Duration,
-    /// When that was, and the last erasure that the client knew of then.
-    pub(crate) began: Instant,
-    pub(crate) erased: Epoch,
 }
 
 impl Lag {
-    /// The lag that a server has given, in seconds, in its reply to a gRPC call that was made at `asked`.
-    pub fn reported(asked: std::time::Instant, seconds: f64) -> Self {
-        let lag = Duration::try_from_secs_f64(seconds).ok();
-        Self {
-            measured: shoal_scheduler::Lag::reported(asked, lag),
-            suspended: suspension::total(),
-            began: asked,
-            erased: Epoch::default(),
-        }
-    }
-
     /// The epoch includes every write that was acknowledged more than this long ago. It is
     /// [`Duration::MAX`] if no server knew.
     pub fn now(self) -> Duration {

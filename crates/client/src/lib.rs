@@ -26,7 +26,6 @@
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
 //! | the reads that a client and a snapshot both offer | `source` |
 //! | reads and writes of types and of named features | `typed`, `focus`, `features` |
-//! | what gRPC's `Sample` and `Features` mean | `messages` |
 //! | string ids | `names` |
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
@@ -40,13 +39,11 @@ mod channels;
 mod client;
 mod cluster;
 mod control;
-mod erasing;
 mod features;
 mod focus;
 mod freshness;
 mod history;
 mod loader;
-mod messages;
 mod names;
 mod net;
 mod options;
@@ -67,7 +64,6 @@ mod write_router;
 pub use batch::{Batch, EdgeValues, Rows, Sample, Stats, Subgraphs, TimeRules};
 pub use buffer::Buffer;
 pub use client::Client;
-pub use erasing::Erasure;
 pub use features::FeatureImport;
 pub use freshness::Lag;
 pub use loader::{Loader, Recipe, TypedRecipe};
@@ -79,13 +75,11 @@ pub use scan::{EdgePage, NodePage};
 pub use shoal_cache::Loan;
 pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};
-pub use shoal_protocol::{Error, Full, Lack, Priority, Resource, ServerId};
+pub use shoal_protocol::{Error, Full, Lack, Resource, ServerId};
 pub use shoal_types::{
     Dtype, Epoch, PartitionId, Position, Schema, TableId, Time, TimeUnit, Timed,
 };
 pub use snapshot::{At, Snapshot};
 pub use source::Source;
-pub use typed::{
-    BatchEdges, BatchNodes, Removals, TypedBatch, TypedSample, WriteEdges, WriteNodes,
-};
+pub use typed::{BatchEdges, BatchNodes, TypedBatch, TypedSample, WriteEdges, WriteNodes};
 pub use write::{Ack, Bookmark, Write};

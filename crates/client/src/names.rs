@@ -9,11 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use shoal_protocol::Error;
+use shoal_types::PartitionId;
 use shoal_types::names::{NameTable, candidate};
-use shoal_types::{PartitionId, TableId};
 
 use crate::options::Deadline;
-use crate::read::Wanted;
 use crate::{At, Call, Client, Options, Write};
 
 /// The most rows, in bytes, that one call to the table reads or writes.
@@ -62,8 +61,7 @@ impl Client {
             addresses.sort_unstable();
             addresses.dedup();
         }
-        let Options { timeout, token, tls_ca, uses_environment, priority, same_host, .. } =
-            self.options().clone();
+        let Options { timeout, token, tls_ca, same_host, .. } = self.options().clone();
         let (companion_of, cache_bytes) = (Some(self.history()), Some(0));
         let options = Options {
             graph: self.options().graph.clone(),
@@ -71,8 +69,6 @@ impl Client {
             timeout,
             token,
             tls_ca,
-            uses_environment,
-            priority,
             same_host,
             cache_bytes,
             ..Options::default()
@@ -122,12 +118,6 @@ impl Names {
             }
         }
         Ok(displaced)
-    }
-
-    /// Whether all these ids have had a name that was erased.
-    pub fn are_erased(&self, ids: &[i64], call: &Call) -> Result<bool, Error> {
-        let erased = self.erased_among(ids, self.client.deadline(call))?;
-        Ok(ids.iter().all(|id| erased.contains(id)))
     }
 
     /// Fails if a name is too long to be given an id.
@@ -220,46 +210,23 @@ impl Names {
 
     /// Follows each name's candidates, until one holds that name or is free.
     fn search(&self, names: &[&str], deadline: Deadline, call: &Call) -> Result<Vec<Found>, Error> {
-        let (mut found, mut open) = (vec![None; names.len()], Vec::from_iter(0..names.len()));
+        let (mut found, mut open) =
+            (vec![Found::Free(0); names.len()], Vec::from_iter(0..names.len()));
         for attempt in 0.. {
             if open.is_empty() {
                 break;
             }
             let candidates = Vec::from_iter(open.iter().map(|&at| candidate(names[at], attempt)));
             let held = self.read(&candidates, deadline, call)?;
-            let free = candidates.iter().copied().filter(|id| !held.contains_key(id));
-            let erased = self.erased_among(&Vec::from_iter(free), deadline)?;
             for (at, id) in std::mem::take(&mut open).into_iter().zip(candidates) {
                 match held.get(&id) {
-                    None => {
-                        found[at].get_or_insert(Found::Free(id));
-                        // The name that had this id may have displaced the one that is sought.
-                        open.extend(erased.contains(&id).then_some(at));
-                    }
-                    Some(name) if **name == *names[at].as_bytes() => {
-                        found[at] = Some(Found::Id(id))
-                    }
+                    None => found[at] = Found::Free(id),
+                    Some(name) if **name == *names[at].as_bytes() => found[at] = Found::Id(id),
                     Some(_) => open.push(at),
                 }
             }
         }
-        Ok(found.into_iter().flatten().collect())
-    }
-
-    /// Those of some free ids that have had a name.
-    fn erased_among(&self, ids: &[i64], deadline: Deadline) -> Result<HashSet<i64>, Error> {
-        let mut erased = HashSet::new();
-        for ids in
-            ids.chunks(PAGE_BYTES / size_of::<i64>()).filter(|_| self.client.cluster.erased().0 > 0)
-        {
-            let wanted = Wanted::Newest(self.client.seen());
-            let handles =
-                self.client.reader_until(deadline).locate(&[(TableId::NODES, ids)], wanted)?;
-            erased.extend(
-                ids.iter().zip(handles).filter(|it| it.1.blank_among().is_some()).map(|it| it.0),
-            );
-        }
-        Ok(erased)
+        Ok(found)
     }
 
     /// The names of those of `ids` that have one.

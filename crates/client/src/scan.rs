@@ -4,9 +4,8 @@
 //! nothing on a server in between. No page is large, however long a list is. A scan that may outlast
 //! the retention time needs its epoch pinned.
 
-use foldhash::HashSet;
 use shoal_protocol::{Error, edge_data};
-use shoal_types::{Epoch, Handle, PartitionId, Schema, Time};
+use shoal_types::{Handle, PartitionId, Schema, Time};
 
 use crate::read::Reader;
 use crate::{Call, Snapshot};
@@ -28,10 +27,6 @@ pub struct NodePage {
     /// In a graph with times, whether each row is the first that its node has. A node's rows come
     /// oldest first, and only its first two can have the same time.
     pub is_first: Vec<bool>,
-    /// If they were asked for, two times for each row, which decide what later writes do. The first is the latest
-    /// `row_time` that its node was given, or the row's own time if that is earlier. The second is when its node
-    /// was last active, and is at most the later of the row's time and the clock.
-    pub last_times: Vec<[Time; 2]>,
 }
 
 /// Some edges.
@@ -45,8 +40,6 @@ pub struct EdgePage {
     pub time: Vec<Time>,
     /// When each became known, if the graph has times.
     pub known_at: Vec<Time>,
-    /// In such a graph, the clock at which each was removed, or [`Time::MAX`]. Reads as of earlier times still see it.
-    pub removed_at: Vec<Time>,
     /// Their attributes, as little-endian float32.
     pub edge_attr: Vec<u8>,
     /// Their ids, if the graph has any.
@@ -56,61 +49,25 @@ pub struct EdgePage {
 impl Snapshot {
     /// A partition's nodes, in at least one page. The first error is the last item.
     pub fn nodes(&self, partition: PartitionId) -> impl Iterator<Item = Result<NodePage, Error>> {
-        self.nodes_with(partition, None)
-    }
-
-    /// As [`Snapshot::nodes`]. Given the epoch's `clock`, it fills [`NodePage::last_times`], which needs format 13.
-    pub fn nodes_with(
-        &self,
-        partition: PartitionId,
-        clock: Option<Time>,
-    ) -> impl Iterator<Item = Result<NodePage, Error>> {
         let size = PAGE_BYTES.div_ceil(self.client().schema().row_bytes().max(1)).min(PAGE_NODES);
         let mut scan = Scan::new(self, partition, size);
-        let is_timed = self.client().schema().timed.is_some();
+        let mut open = Vec::new();
         until_error(move || {
-            scan.page(|it| if is_timed { it.next_versions(clock) } else { it.next_rows() })
+            if self.client().schema().timed.is_some() {
+                return scan.next_versions(&mut open);
+            }
+            let Some(nodes) = scan.next_nodes()? else { return Ok(None) };
+            let (ids, x) = scan.reader().describe(self.epoch(), &nodes, scan.has_rows())?;
+            Ok(Some(NodePage { ids: ids.to_vec(), x: x.to_vec(), ..NodePage::default() }))
         })
     }
 
-    /// One page of a partition's ids, beginning with its `from`th node. It is empty past the end. An erased
-    /// node may leave a negative number in its place.
+    /// One page of a partition's ids, beginning with its `from`th node. It is empty past the end.
     pub fn ids(&self, partition: PartitionId, from: u64, call: &Call) -> Result<Vec<i64>, Error> {
         check_partition(self, partition)?;
         let reader = || self.client().reader(call);
-        loop {
-            let erased = self.client().cluster.erased();
-            let places = reader().scan(self.epoch(), partition, from, PAGE_NODES as u32)?;
-            let nodes = Vec::from_iter(places.iter().copied().filter(is_there));
-            match reader().describe(self.epoch(), &nodes, false) {
-                Err(Error::Erased { .. }) if self.client().cluster.erased() > erased => {}
-                described => {
-                    let mut ids = described?.0.to_vec().into_iter();
-                    return Ok(places
-                        .iter()
-                        .map(|it| is_there(it).then(|| ids.next()).flatten().unwrap_or(-1))
-                        .collect());
-                }
-            }
-        }
-    }
-
-    /// When each node of a page of [`Snapshot::ids`] was last active, as of this epoch or a later one. It needs
-    /// format 13.
-    pub fn last_active(
-        &self,
-        partition: PartitionId,
-        from: u64,
-        call: &Call,
-    ) -> Result<Vec<Time>, Error> {
-        check_partition(self, partition)?;
-        let reader = || self.client().reader(call);
-        let places = reader().scan(self.epoch(), partition, from, PAGE_NODES as u32)?;
-        let nodes = Vec::from_iter(places.iter().copied().filter(is_there));
-        let mut times = reader().last_times(self.epoch(), partition, &nodes, false)?.into_iter();
-        let time_of =
-            |it| is_there(it).then(|| times.next()).flatten().map_or(Time::MAX, |it| it[1]);
-        Ok(places.iter().map(time_of).collect())
+        let nodes = reader().scan(self.epoch(), partition, from, PAGE_NODES as u32)?;
+        Ok(reader().describe(self.epoch(), &nodes, false)?.0.to_vec())
     }
 
     /// A partition's share of the edges, in at least one page. Every edge is in one partition's share.
@@ -118,17 +75,13 @@ impl Snapshot {
     pub fn edges(&self, partition: PartitionId) -> impl Iterator<Item = Result<EdgePage, Error>> {
         let mut scan =
             Scan::new(self, partition, page_entries(self.client().schema()).min(PAGE_NODES));
-        until_error(move || scan.page(Scan::next_edges))
+        until_error(move || scan.next_edges())
     }
 }
 
 /// The most list entries that one page asks for. It is fewer if edges have more data.
 fn page_entries(schema: &Schema) -> usize {
     PAGE_BYTES.div_ceil(size_of::<u32>() + edge_data::widths(schema).iter().sum::<usize>())
-}
-
-fn is_there(node: &Handle) -> bool {
-    node.blank_among().is_none()
 }
 
 fn check_partition(snapshot: &Snapshot, partition: PartitionId) -> Result<(), Error> {
@@ -147,14 +100,12 @@ fn until_error<T>(
     })
 }
 
-/// The nodes whose rows may have more than `position` versions, each with its id and its last times.
-#[derive(Clone)]
+/// The nodes whose rows may have more than `position` versions, each with its id.
 struct OpenRows {
-    nodes: Vec<(Handle, i64, Option<[Time; 2]>)>,
+    nodes: Vec<(Handle, i64)>,
     position: usize,
 }
 
-#[derive(Clone)]
 struct Scan<'a> {
     snapshot: &'a Snapshot,
     partition: PartitionId,
@@ -163,49 +114,11 @@ struct Scan<'a> {
     scanned: Option<u64>,
     /// Groups of nodes whose lists may have more entries, each with how many have been read.
     open: Vec<(Vec<Handle>, u64)>,
-    open_rows: Vec<OpenRows>,
-    /// Where the page of nodes begins that those are from, and the last erasure that was known before it was read.
-    page: (u64, Epoch),
 }
 
 impl<'a> Scan<'a> {
     fn new(snapshot: &'a Snapshot, partition: PartitionId, page_nodes: usize) -> Self {
-        Self {
-            snapshot,
-            partition,
-            page_nodes,
-            scanned: Some(0),
-            open: Vec::new(),
-            open_rows: Vec::new(),
-            page: Default::default(),
-        }
-    }
-
-    /// Reads a page. If some of its nodes are erased meanwhile, it is read again without them.
-    fn page<T>(&mut self, next: impl Fn(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
-        loop {
-            let before = self.clone();
-            let (outcome, erased) = (next(self), self.snapshot.client().cluster.erased());
-            if !matches!(outcome, Err(Error::Erased { .. })) || erased == self.page.1 {
-                return outcome;
-            }
-            *self = Self { page: (before.page.0, erased), ..before };
-            let left = self.reader().scan(
-                self.snapshot.epoch(),
-                self.partition,
-                self.page.0,
-                self.page_nodes as u32,
-            )?;
-            let left = HashSet::from_iter(left);
-            self.open.iter_mut().for_each(|(nodes, _)| nodes.retain(|it| left.contains(it)));
-            self.open_rows.iter_mut().for_each(|rows| rows.nodes.retain(|it| left.contains(&it.0)));
-        }
-    }
-
-    fn next_rows(&mut self) -> Result<Option<NodePage>, Error> {
-        let Some(nodes) = self.next_nodes()? else { return Ok(None) };
-        let (ids, x) = self.reader().describe(self.snapshot.epoch(), &nodes, self.has_rows())?;
-        Ok(Some(NodePage { ids: ids.to_vec(), x: x.to_vec(), ..NodePage::default() }))
+        Self { snapshot, partition, page_nodes, scanned: Some(0), open: Vec::new() }
     }
 
     fn reader(&self) -> Reader<'a> {
@@ -220,10 +133,9 @@ impl<'a> Scan<'a> {
         let Some(from) = self.scanned else { return Ok(None) };
         check_partition(self.snapshot, self.partition)?;
         let limit = self.page_nodes as u32;
-        self.page = (from, self.snapshot.client().cluster.erased());
         let nodes = self.reader().scan(self.snapshot.epoch(), self.partition, from, limit)?;
         self.scanned = (nodes.len() == self.page_nodes).then_some(from + u64::from(limit));
-        Ok(Some(nodes.into_iter().filter(is_there).collect()))
+        Ok(Some(nodes))
     }
 
     /// Reads the next versions of some of the nodes that have more, or else the first versions of new
@@ -231,27 +143,22 @@ impl<'a> Scan<'a> {
     ///
     /// A server must count its way past the versions that it skips. So each request asks for as many
     /// versions as all the earlier ones together, and for correspondingly fewer nodes.
-    fn next_versions(&mut self, clock: Option<Time>) -> Result<Option<NodePage>, Error> {
+    fn next_versions(&mut self, open: &mut Vec<OpenRows>) -> Result<Option<NodePage>, Error> {
         let epoch = self.snapshot.epoch();
-        let OpenRows { nodes: mut rest, position } = match self.open_rows.pop() {
+        let OpenRows { nodes: mut rest, position } = match open.pop() {
             Some(rows) => rows,
             None => {
                 let Some(nodes) = self.next_nodes()? else { return Ok(None) };
                 let (ids, _) = self.reader().describe(epoch, &nodes, false)?;
-                let last =
-                    clock.map(|_| self.reader().last_times(epoch, self.partition, &nodes, true));
-                let mut last = last.transpose()?.into_iter().flatten();
-                let nodes =
-                    nodes.into_iter().zip(ids.to_vec()).map(|(node, id)| (node, id, last.next()));
-                OpenRows { nodes: nodes.collect(), position: 0 }
+                OpenRows { nodes: nodes.into_iter().zip(ids.to_vec()).collect(), position: 0 }
             }
         };
         // Asking for two versions at first shows that most nodes have only one.
         let page_versions = 2 * self.page_nodes;
         let limit = position.clamp(2, page_versions);
         let asked = rest.split_off(rest.len().saturating_sub(page_versions / limit));
-        self.open_rows.extend((!rest.is_empty()).then_some(OpenRows { nodes: rest, position }));
-        let nodes = Vec::from_iter(asked.iter().map(|it| it.0));
+        open.extend((!rest.is_empty()).then_some(OpenRows { nodes: rest, position }));
+        let nodes = Vec::from_iter(asked.iter().map(|&(node, _)| node));
         let versions =
             self.reader().versions(epoch, self.partition, &nodes, position as u64, limit as u32)?;
 
@@ -259,22 +166,16 @@ impl<'a> Scan<'a> {
         let mut records =
             versions.records.chunks_exact(record_bytes).filter_map(<[u8]>::split_first_chunk);
         let (mut page, mut nodes) = (NodePage::default(), Vec::new());
-        for (&(node, id, last), &count) in asked.iter().zip(&versions.counts) {
+        for (&(node, id), &count) in asked.iter().zip(&versions.counts) {
             for (place, (time, row)) in (position..).zip(records.by_ref().take(count as usize)) {
                 page.ids.push(id);
-                let time = Time::from_le_bytes(*time);
-                page.time.push(time);
-                let bounded = |([given, active], clock): ([Time; 2], Time)| {
-                    [time.min(given), time.max(clock).min(active)]
-                };
-                page.last_times.extend(last.zip(clock).map(bounded));
+                page.time.push(Time::from_le_bytes(*time));
                 page.is_first.push(place == 0);
                 page.x.extend_from_slice(row);
             }
-            nodes.extend((count as usize == limit).then_some((node, id, last)));
+            nodes.extend((count as usize == limit).then_some((node, id)));
         }
-        self.open_rows
-            .extend((!nodes.is_empty()).then_some(OpenRows { nodes, position: position + limit }));
+        open.extend((!nodes.is_empty()).then_some(OpenRows { nodes, position: position + limit }));
         Ok(Some(page))
     }
 
@@ -298,14 +199,11 @@ impl<'a> Scan<'a> {
         let (widths, mut columns) = (edge_data::widths(schema), [const { Vec::new() }; 3]);
         let (mut neighbors, mut sources, mut listed_at) =
             (entries.neighbors.iter().enumerate(), vec![], vec![]);
-        let (mut known_at, mut removed_at) = (Vec::new(), Vec::new());
+        let mut known_at = Vec::new();
         for (place, (&node, &count)) in nodes.iter().zip(&entries.counts).enumerate() {
             // An undirected edge is listed at both ends, and taken from the one with the lesser handle.
             for (entry, &neighbor) in neighbors.by_ref().take(count as usize) {
-                let was_seen =
-                    entries.removed_at.get(entry).is_none_or(|&it| it > entries.known_at[entry]);
-                if was_seen && is_there(&neighbor) && (schema.directed() || node <= neighbor) {
-                    removed_at.extend(entries.removed_at.get(entry));
+                if schema.directed() || node <= neighbor {
                     sources.push(neighbor);
                     listed_at.push(place);
                     known_at.extend(entries.known_at.get(entry));
@@ -326,6 +224,6 @@ impl<'a> Scan<'a> {
         let [time, edge_attr, e_id] = columns;
         let [time, e_id] = [time, e_id]
             .map(|bytes| bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect());
-        Ok(Some(EdgePage { src: src.to_vec(), dst, time, known_at, removed_at, edge_attr, e_id }))
+        Ok(Some(EdgePage { src: src.to_vec(), dst, time, known_at, edge_attr, e_id }))
     }
 }

@@ -3,23 +3,19 @@
 use std::time::Duration;
 
 use shoal_protocol::Error;
-use shoal_types::{Dtype, Epoch, PartitionId, TableId, Time};
+use shoal_types::{Dtype, PartitionId, TableId, Time};
 
-use crate::batch::{Batch, Rows, Sample, Subgraphs};
-use crate::buffer::Buffer;
+use crate::batch::{Batch, Rows, Sample};
 use crate::client::Client;
-use crate::freshness::{Answer, Lag};
+use crate::freshness::Answer;
 use crate::options::Call;
-use crate::read::{ROWS_ALONE, Reader, Wanted};
+use crate::read::{Reader, Wanted};
 use crate::snapshot::Snapshot;
 use crate::typed::{TypedBatch, TypedSample};
 
 /// How long the first partition may take to tell the clock before the next is asked. Each later one
 /// gets longer, in case it is the link that is slow.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
-
-/// Some groups of features, each with its rows.
-pub type GroupRows = Vec<(TableId, Buffer<u8>)>;
 
 /// The live graph or a snapshot, for code that reads from either.
 #[derive(Clone)]
@@ -61,7 +57,7 @@ impl Source {
 
     /// Samples a batch of any types and groups.
     pub fn sample_typed(&self, sample: &TypedSample, call: &Call) -> Result<TypedBatch, Error> {
-        self.read(call, |reader, wanted| reader.replay(sample, wanted))
+        self.read(call, |reader, wanted| reader.sample(sample, wanted))
     }
 
     /// The same source, looking at one table. See [`Client::table`].
@@ -83,28 +79,6 @@ impl Source {
     /// Fetches the row that each node had at its time. An id may be given more than once.
     pub fn features_as_of(&self, ids: &[i64], times: &[Time], call: &Call) -> Result<Rows, Error> {
         self.read(call, |reader, wanted| reader.features_as_of(ids, times, wanted))
-    }
-
-    /// The rows that nodes of one type have in each of some groups, perhaps as of their `times`, all at one epoch.
-    pub fn groups(
-        &self,
-        (nodes, ids): (TableId, &[i64]),
-        groups: Vec<TableId>,
-        times: Option<&[Time]>,
-        call: &Call,
-    ) -> Result<(GroupRows, Epoch, Lag), Error> {
-        if let [group] = groups[..] {
-            let rows = match times {
-                Some(times) => self.table(group)?.features_as_of(ids, times, call),
-                None => self.table(group)?.features(ids, call),
-            }?;
-            return Ok((vec![(group, rows.x)], rows.epoch, rows.lag));
-        }
-        let subgraphs = times.map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, ROWS_ALONE));
-        let sample =
-            TypedSample { seeds: vec![(nodes, ids)], groups, subgraphs, ..Default::default() };
-        let batch = self.sample_typed(&sample, call)?;
-        Ok((batch.nodes.into_iter().flat_map(|it| it.features).collect(), batch.epoch, batch.lag))
     }
 
     /// The time of each node's first row. It is [`Time::MIN`] if that row had no time, or is no later than
@@ -139,7 +113,7 @@ impl Source {
         Ok(schema.relations.iter().map(|it| horizon(schema.only(it.table)?)).collect())
     }
 
-    fn epoch_and_clock(&self, call: &Call) -> Result<(Epoch, Time), Error> {
+    fn epoch_and_clock(&self, call: &Call) -> Result<(shoal_types::Epoch, Time), Error> {
         let (client, deadline) = (self.client(), self.client().deadline(call));
         let partitions = client.schema().partitions;
         let ask_in_turn = |_: Reader, wanted| {
@@ -169,7 +143,7 @@ impl Source {
         }
     }
 
-    pub(crate) fn read<T: Answer>(
+    fn read<T: Answer>(
         &self,
         call: &Call,
         read: impl Fn(Reader, Wanted) -> Result<T, Error>,

@@ -28,11 +28,6 @@ pub struct TypedSample<'a> {
     /// Whether the batch has every edge among its nodes, in place of those that were sampled. The seeds must
     /// share one subgraph.
     pub induced: bool,
-    /// Whether a batch of an earlier epoch leaves out the nodes that have been erased since, in place of failing. It is off
-    /// because the batch then has other bytes than it had. Turn it on to go on training on a pin. See journal/erasing.md.
-    pub allow_erased: bool,
-    /// The name of the weight that every sampled relation has, if neighbors are to be drawn in proportion to that.
-    pub weight_attr: Option<&'a str>,
 }
 
 /// A sampled subgraph, exact at one epoch.
@@ -46,8 +41,6 @@ pub struct TypedBatch {
     pub epoch: Epoch,
     /// The random seed of the sampling.
     pub seed: u64,
-    /// About how many erased nodes it has left out.
-    pub erased: u64,
     /// How far behind the writes `epoch` is.
     pub lag: Lag,
     /// What it cost.
@@ -106,7 +99,7 @@ impl TypedBatch {
 
     /// The batch of a graph without types, with the last of its groups.
     pub fn plain(self) -> Batch {
-        let Self { mut nodes, mut edges, epoch, seed, lag, stats, .. } = self;
+        let Self { mut nodes, mut edges, epoch, seed, lag, stats } = self;
         let BatchNodes { n_id, mut features, batch, num_sampled_nodes, .. } = nodes.remove(0);
         let BatchEdges { edge_index, values: edges, num_sampled_edges, .. } = edges.remove(0);
         let x = features.pop().map(|(_, rows)| rows);
@@ -167,27 +160,6 @@ pub struct WriteEdges<'a> {
     pub near: [&'a [i64]; 2],
     /// The types of the nodes in `near`. An empty one stands for that of the end itself.
     pub near_types: [&'a str; 2],
-}
-
-/// Edges of one relation that a write removes.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Removals<'a> {
-    /// As in [`WriteEdges`].
-    pub edge_type: (&'a str, &'a str, &'a str),
-    /// Where each edge starts. In an undirected graph, the ends match in either order.
-    pub src: &'a [i64],
-    /// Where each edge ends.
-    pub dst: &'a [i64],
-    /// Each edge's id. If this is empty, all edges between the two ends are removed.
-    pub e_id: &'a [i64],
-}
-
-impl Removals<'_> {
-    pub(crate) fn encoded(&self) -> proto::Removals {
-        let [src_type, relation, dst_type] = <[&str; 3]>::from(self.edge_type).map(str::to_owned);
-        let [src, dst, e_id] = [self.src, self.dst, self.e_id].map(<[i64]>::to_vec);
-        proto::Removals { src_type, relation, dst_type, src, dst, e_id }
-    }
 }
 
 impl WriteNodes<'_> {

@@ -17,7 +17,7 @@ use crate::process::lock;
 use crate::progress::Failed;
 use crate::snapshot::checked_name;
 use crate::write_router::Trip;
-use crate::{Call, Client, Mark, Removals, WriteEdges, WriteNodes};
+use crate::{Call, Client, Mark, WriteEdges, WriteNodes};
 
 /// The longest that a refusal is held back while its call is withdrawn.
 const WITHDRAWAL: Duration = Duration::from_secs(2);
@@ -78,8 +78,6 @@ pub struct Write<'a> {
     /// Edges by relation. They come after those of `src` and `dst`, in this order. A relation may be here
     /// more than once, and so may a type in `nodes`.
     pub edges: &'a [WriteEdges<'a>],
-    /// Edges to remove, before any are added. Removing what is not there does nothing.
-    pub remove: &'a [Removals<'a>],
     /// The tables of the groups that the rows were encoded for. The write is refused if one of them has since been
     /// replaced by a group with another type or other columns. If the rows of the two have the same size, every
     /// write of the new group needs this.
@@ -223,24 +221,6 @@ impl Client {
         nodes.owner(&ends, &call).err().filter(|error| matches!(error, Error::UnknownNode { .. }))
     }
 
-    /// Refuses some `work` unless the cluster uses a format version. An older server would pass over it in silence.
-    pub(crate) fn require_format(
-        &self,
-        format: u8,
-        work: &str,
-        deadline: Deadline,
-    ) -> Result<(), Error> {
-        let is_used = || self.cluster.map.load().format >= format;
-        if !is_used() {
-            self.cluster.ask_for_map(
-                &Vec::from_iter(self.addresses().iter().map(String::as_str)),
-                deadline,
-            );
-        }
-        let problem = || format!("{work} needs format version {format}: run `shoal upgrade`");
-        is_used().then_some(()).ok_or_else(|| Error::InvalidArgument(problem()))
-    }
-
     /// Whether the catalog has promised that no copy of this call was or will be committed.
     fn withdraw(&self, key: &str, call: u64, deadline: Deadline) -> bool {
         let request = proto::WithdrawRequest { key: key.to_owned(), call };
@@ -258,9 +238,6 @@ impl Client {
     ) -> Result<Ack, Error> {
         // The time that it takes to copy a large write counts too.
         let deadline = self.deadline(call);
-        if !write.remove.is_empty() {
-            self.require_format(13, "removing edges", deadline)?;
-        }
         let random = random()?;
         let key = write
             .key
@@ -287,7 +264,6 @@ impl Client {
             ids_have_names: write.ids_have_names,
             nodes: write.nodes.iter().map(WriteNodes::encoded).collect(),
             edges: write.edges.iter().map(WriteEdges::encoded).collect(),
-            remove: write.remove.iter().map(Removals::encoded).collect(),
             sequence: write.edges_before.map(|it| proto::Sequence { edges_before: it.to_vec() }),
             bookmark,
             backfill,
@@ -299,11 +275,8 @@ impl Client {
         // A node that does not exist yet may need a string id, or a row of zeros that is one too many.
         let needs_nodes = write.create_missing
             || (self.cluster.schema.names().is_some() && !write.ids_have_names);
-        let is_conditional = has_times
-            || request.bookmark.is_some()
-            || needs_nodes
-            || !write.nodes.is_empty()
-            || !write.remove.is_empty();
+        let is_conditional =
+            has_times || request.bookmark.is_some() || needs_nodes || !write.nodes.is_empty();
         // The write may be sent through a second server while the first still has it. The key keeps it
         // from being committed twice.
         let (process, sent) = (self.cluster.process.get(), Instant::now());

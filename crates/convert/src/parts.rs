@@ -82,8 +82,6 @@ fn recode(part: &[u8]) -> Option<Part> {
         };
     let mut new = Part::default();
     new.nodes[TableId::NODES] = NodesPart {
-        erased: Vec::new(),
-        erased_ids: Vec::new(),
         created: numbers(old.created).map(NodeId).collect(),
         named: old.named,
         active_ids: old.active_ids,
@@ -108,9 +106,7 @@ fn recode(part: &[u8]) -> Option<Part> {
             attrs: attrs.to_vec(),
             ids,
             known_at,
-            ..EdgeData::default()
         },
-        ..ListsPart::default()
     };
     Some(new)
 }
@@ -153,7 +149,7 @@ mod tests {
         for (clock, time) in [(3, 5), (7, 7)] {
             let mut part = recode(&old_part()).unwrap();
             part.stamp(clock, &schema);
-            let ListsPart { entries, edges, .. } = &part.lists[TableId::LISTS];
+            let ListsPart { entries, edges } = &part.lists[TableId::LISTS];
             assert_eq!(entries, &[(Handle(1), Handle(1 << 35))]);
             assert_eq!([&edges.times[..], edges.known()], [[time]; 2]);
             assert_eq!(part.rows[TableId::ROWS].row_times, [9, 9]);

@@ -22,17 +22,11 @@ pub fn recode(mut file: &[u8]) -> Option<Vec<u8>> {
         let (times, ids) = (numbers(times).collect(), numbers(ids).collect());
         let mut new = Record::new(old.epoch, old.clock);
         new.nodes[TableId::NODES] =
-            NodeChanges { created, named, active_ids, active_slots, ..NodeChanges::default() };
+            NodeChanges { created, created_at: Vec::new(), named, active_ids, active_slots };
         new.lists[TableId::LISTS].appended = NewEntries {
             lists: narrow_numbers(old.lists).collect(),
             neighbors: handles(old.neighbors)?,
-            edges: EdgeData {
-                times,
-                attrs: attrs.to_vec(),
-                ids,
-                known_at: Vec::new(),
-                ..EdgeData::default()
-            },
+            edges: EdgeData { times, attrs: attrs.to_vec(), ids, known_at: Vec::new() },
         };
         recoded.extend(new.encode());
     }

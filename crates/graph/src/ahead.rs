@@ -7,9 +7,6 @@
 //! It belongs to every epoch from its commit on all the same. A read therefore takes each list to go on with
 //! the entries that were waiting at the read's epoch, in the order in which they are appended later. They
 //! are kept for as long as such an epoch can be read. A graph without feeds has none.
-//!
-//! A waiting entry has no lasting position, so it cannot have a [hole](crate::lists::holes). If it is removed or erased,
-//! it is marked as *hidden* here until it is appended.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -18,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
-use imbl::{OrdMap, Vector};
+use imbl::Vector;
 use parking_lot::Mutex;
 
 use crate::edge_data::EdgeData;
@@ -76,9 +73,9 @@ impl NewEntries {
         self.edges.known().partition_point(|&known| known <= clock)
     }
 
-    pub(crate) fn gather(entries: &[Origin], schema: &Schema) -> Self {
+    fn gather(entries: &[(&Self, usize)], schema: &Schema) -> Self {
         let mut all = Self::default();
-        for &(_, from, at) in entries {
+        for &(from, at) in entries {
             all.lists.push(from.lists[at]);
             all.neighbors.push(from.neighbors[at]);
             all.edges.push_from(&from.edges, at, schema);
@@ -86,9 +83,6 @@ impl NewEntries {
         all
     }
 }
-
-/// Where an entry is: the epoch that committed it unless it is new, that epoch's entries, and its place among them.
-pub(crate) type Origin<'a> = (Option<Epoch>, &'a NewEntries, usize);
 
 /// The entries that one epoch committed ahead of its clock, in order of time.
 #[derive(Clone)]
@@ -112,10 +106,6 @@ impl Run {
 #[derive(Clone, Default)]
 pub(crate) struct Ahead {
     runs: Vector<Run>,
-    /// For each hidden entry, by the epoch that committed it and its place there, the first epoch that lacks it.
-    hidden: OrdMap<(Epoch, u32), Epoch>,
-    /// The digests of those, combined by XOR.
-    hidden_checksum: u64,
     bytes: u64,
     indexed: Arc<Mutex<VecDeque<(Epoch, Lazy)>>>,
 }
@@ -132,61 +122,19 @@ impl Ahead {
         clock: RangeInclusive<Time>,
         schema: &Schema,
     ) -> [NewEntries; 2] {
-        let is_due =
-            |run: &Run| run.entries.count_by(*clock.start()) < run.entries.count_by(*clock.end());
-        let any_due = clock.start() < clock.end() && self.beyond(*clock.start()).any(is_due);
-        if !any_due && new.edges.known().iter().chain([clock.end()]).is_sorted() {
+        let ((before, after), mut all) = (clock.into_inner(), Vec::new());
+        for Run { entries, .. } in self.beyond(before).take_while(|_| before < after) {
+            all.extend(
+                (entries.count_by(before)..entries.count_by(after)).map(|at| (&**entries, at)),
+            );
+        }
+        if all.is_empty() && new.edges.known().iter().chain([&after]).is_sorted() {
             return [new, NewEntries::default()];
         }
-        let (all, due) = self.in_order(&new, clock);
+        all.extend((0..new.lists.len()).map(|at| (&new, at)));
+        all.sort_by_key(|&(from, at)| from.edges.known()[at]);
+        let due = all.partition_point(|&(from, at)| from.edges.known()[at] <= after);
         [&all[..due], &all[due..]].map(|entries| NewEntries::gather(entries, schema))
-    }
-
-    /// Where the entries of [`Ahead::sort_out`] come from, and how many of them are appended.
-    pub fn in_order<'a>(
-        &'a self,
-        new: &'a NewEntries,
-        clock: RangeInclusive<Time>,
-    ) -> (Vec<Origin<'a>>, usize) {
-        let ((before, after), mut all) = (clock.into_inner(), Vec::new());
-        for Run { epoch, entries, .. } in self.beyond(before).take_while(|_| before < after) {
-            let due = entries.count_by(before)..entries.count_by(after);
-            all.extend(due.map(|at| (Some(*epoch), &**entries, at)));
-        }
-        all.extend((0..new.lists.len()).map(|at| (None, new, at)));
-        all.sort_by_key(|&(_, from, at)| from.edges.known()[at]);
-        let due = all.partition_point(|&(_, from, at)| from.edges.known()[at] <= after);
-        (all, due)
-    }
-
-    /// Hides an entry from `epoch` on.
-    pub fn hide(&mut self, entry: (Epoch, u32), epoch: Epoch) {
-        self.hidden.insert(entry, epoch);
-        self.hidden_checksum ^= FixedState::default().hash_one((entry, epoch));
-    }
-
-    /// Whether an `epoch` lacks an entry that `run` committed.
-    pub fn hides(&self, run: Epoch, at: usize, epoch: Epoch) -> bool {
-        self.hidden.get(&(run, at as u32)).is_some_and(|&from| from <= epoch)
-    }
-
-    /// All that [`Ahead::hide`] has been told, and that is still needed.
-    pub fn hidden(&self) -> impl Iterator<Item = ((Epoch, u32), Epoch)> {
-        self.hidden.iter().map(|(&entry, &epoch)| (entry, epoch))
-    }
-
-    /// The slot and the neighbor of every hidden entry that is later than `clock`.
-    pub fn hidden_after(&self, clock: Time) -> impl Iterator<Item = (u32, Handle)> {
-        self.hidden.keys().filter_map(move |&(run, at)| {
-            let run = self.runs.binary_search_by_key(&run, |it| it.epoch).ok()?;
-            let (entries, at) = (&self.runs[run].entries, at as usize);
-            (*entries.edges.known().get(at)? > clock)
-                .then(|| (entries.lists[at], entries.neighbors[at]))
-        })
-    }
-
-    fn hidden_digest(&self) -> u64 {
-        self.hidden().fold(0, |all, it| all ^ FixedState::default().hash_one(it))
     }
 
     /// Adds the entries that must wait from `epoch` on.
@@ -198,27 +146,11 @@ impl Ahead {
         self.runs.push_back(Run { checksum: run.digest(), ..run });
     }
 
-    /// Changes the entries in any way that leaves their order and their lists as they are.
-    pub fn change_all(&mut self, change: impl Fn(&mut NewEntries)) {
-        (self.bytes, self.indexed) = Default::default();
-        for mut run in std::mem::take(&mut self.runs) {
-            // Any damage must still show.
-            self.hidden_checksum ^= run.checksum ^ run.digest();
-            change(Arc::make_mut(&mut run.entries));
-            self.push(run.epoch, run.entries);
-        }
-    }
-
     /// Forgets the entries that wait at no readable epoch. `clock_from` gives the clock of the first readable
     /// epoch at or after the one that it is given.
     pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time) {
         let needed = self.runs.iter().filter(|run| clock_from(run.epoch) < run.latest);
         self.runs = needed.cloned().collect();
-        let has_run = |run| self.runs.binary_search_by_key(&run, |it| it.epoch).is_ok();
-        let (hidden, before) =
-            (self.hidden().filter(|it| has_run(it.0.0)).collect(), self.hidden_digest());
-        self.hidden = hidden;
-        self.hidden_checksum ^= before ^ self.hidden_digest();
         self.bytes = self.runs.iter().map(|run| run.entries.bytes()).sum();
         self.indexed = Arc::default();
     }
@@ -237,8 +169,8 @@ impl Ahead {
         let _oldest = Vec::from_iter(indexed.iter().skip(kept).cloned());
         indexed.truncate(kept);
         drop(indexed);
-        let is_shown = |run, at| !self.hides(run, at, epoch);
-        Some(lazy.get_or_init(|| Arc::new(Waiting::new(runs(), clock, is_shown))).clone())
+        let runs = || runs().map(|run| run.entries.clone()).collect();
+        Some(lazy.get_or_init(|| Arc::new(Waiting::new(runs(), clock))).clone())
     }
 
     /// How many entries are later than `clock`.
@@ -248,10 +180,11 @@ impl Ahead {
             .sum()
     }
 
-    /// Every entry that is later than `clock`, hidden or not.
-    pub fn later(&self, clock: Time) -> impl Iterator<Item = Origin<'_>> {
-        self.beyond(clock).flat_map(move |Run { epoch, entries, .. }| {
-            (entries.count_by(clock)..entries.lists.len()).map(|at| (Some(*epoch), &**entries, at))
+    /// The slot and the neighbor of every entry that is later than `clock`.
+    pub fn later_than(&self, clock: Time) -> impl Iterator<Item = (u32, Handle)> {
+        self.beyond(clock).flat_map(move |Run { entries, .. }| {
+            let all = entries.lists.iter().copied().zip(entries.neighbors.iter().copied());
+            all.skip(entries.count_by(clock))
         })
     }
 
@@ -264,7 +197,6 @@ impl Ahead {
     pub fn is_intact(&self) -> bool {
         self.indexed.lock().clear();
         self.runs.iter().all(|run| run.digest() == run.checksum)
-            && self.hidden_digest() == self.hidden_checksum
     }
 
     /// The memory that the entries take.
@@ -289,17 +221,11 @@ pub(crate) struct Waiting {
 }
 
 impl Waiting {
-    fn new<'a>(
-        all: impl Iterator<Item = &'a Run>,
-        clock: Time,
-        is_shown: impl Fn(Epoch, usize) -> bool,
-    ) -> Self {
-        let (mut runs, mut entries) = (Vec::new(), Vec::new());
-        for (number, Run { epoch, entries: run, .. }) in (0..).zip(all) {
+    fn new(runs: Vec<Arc<NewEntries>>, clock: Time) -> Self {
+        let mut entries = Vec::new();
+        for (number, run) in (0..).zip(&runs) {
             let entry = |at: usize| (run.lists[at], run.edges.known()[at], number, at as u32);
-            let waiting = run.count_by(clock)..run.lists.len();
-            entries.extend(waiting.filter(|&at| is_shown(*epoch, at)).map(entry));
-            runs.push(run.clone());
+            entries.extend((run.count_by(clock)..run.lists.len()).map(entry));
         }
         entries.sort_unstable();
         let mut end = 0;

@@ -49,54 +49,6 @@ fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
     }
 }
 
-/// The random numbers of the draw by weight, which is named `weighted-mix-1`.
-pub(crate) struct Points(u64);
-
-impl Points {
-    #[inline(always)]
-    pub fn new(seed: u64, id: NodeId) -> Self {
-        Self(mix(mix(seed.wrapping_add(GOLDEN)) ^ id.0 as u64))
-    }
-
-    /// The next point within this much weight.
-    #[inline(always)]
-    pub fn below(&mut self, weight: u128) -> u128 {
-        self.0 = self.0.wrapping_add(GOLDEN);
-        let random = u128::from(mix(self.0));
-        random * (weight >> 64) + ((random * u128::from(weight as u64)) >> 64)
-    }
-
-    /// Appends the positions that are drawn from a list with these weights. It makes them a Fenwick tree.
-    pub fn draw_among(&mut self, mut weights: Vec<u128>, fanout: Fanout, out: &mut Vec<u64>) {
-        if fanout == Fanout::ALL {
-            return out.extend((0..).zip(weights).filter(|it| it.1 > 0).map(|it| it.0));
-        }
-        let (mut left, len): (u128, _) = (weights.iter().sum(), weights.len());
-        (0..len)
-            .filter(|at| at | (at + 1) < len)
-            .for_each(|at| weights[at | (at + 1)] += weights[at]);
-        for _ in 0..fanout.0 {
-            if left == 0 {
-                return;
-            }
-            let (mut point, mut position, mut weight) = (self.below(left), 0, left);
-            for step in (0..=len.ilog2()).rev().map(|bit| 1 << bit) {
-                match weights.get(position + step - 1) {
-                    Some(&sum) if sum <= point => {
-                        (point, position, weight) = (point - sum, position + step, weight - sum)
-                    }
-                    Some(&sum) => weight = sum,
-                    None => {}
-                }
-            }
-            let sums = std::iter::successors(Some(position), |at| Some(at | (at + 1)));
-            sums.take_while(|&at| at < len).for_each(|at| weights[at] -= weight);
-            left -= weight;
-            out.push(position as u64);
-        }
-    }
-}
-
 /// How many lists [`fill_side_by_side`] draws from at once.
 pub(crate) const LANES: usize = 16;
 

@@ -16,10 +16,8 @@ pub struct EdgeData {
     /// When each edge became known, which is never before its time. It may be empty if no edge is
     /// *late*, which is to say that each became known at its own time.
     pub known_at: Vec<Time>,
-    /// The clock at which each edge was removed, or [`Time::MAX`]. Only imports and listings have it, and it may be empty.
-    pub removed_at: Vec<Time>,
 }
-columns! { EdgeData { 1: times, 2: attrs, 3: ids, 4: known_at, 5: removed_at; } }
+columns! { EdgeData { 1: times, 2: attrs, 3: ids, 4: known_at; } }
 
 impl EdgeData {
     /// When each edge became known. That orders the lists, and decides which reads see an edge.
@@ -61,7 +59,6 @@ impl EdgeData {
     pub(crate) fn fits(&self, entries: usize, schema: &Schema) -> bool {
         self.times.len() == if schema.timed.is_some() { entries } else { 0 }
             && self.known().len() == self.times.len()
-            && [0, self.times.len()].contains(&self.removed_at.len())
             && self.ids.len() == if schema.edge_ids() { entries } else { 0 }
             && Some(self.attrs.len()) == entries.checked_mul(schema.attr_bytes())
     }
@@ -127,7 +124,6 @@ impl EdgeData {
         self.attrs.clear();
         self.ids.clear();
         self.known_at.clear();
-        self.removed_at.clear();
     }
 
     /// The size of all its values.

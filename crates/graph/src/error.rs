@@ -147,9 +147,6 @@ pub enum ReadError {
     /// The request needs entries that have left the graph's window.
     #[error("the request reaches below the graph's horizon")]
     TimeExpired,
-    /// A draw by weight needs the weights of entries that have been erased since its epoch.
-    #[error("the draw needs weights that have been erased")]
-    Erased,
     /// The answer would have come from damaged bytes.
     #[error(transparent)]
     Damaged(#[from] Damage),

@@ -34,7 +34,6 @@ pub mod draw;
 mod edge_data;
 mod envelope;
 mod error;
-mod former_bars;
 mod lists;
 mod machine;
 mod nodes;
@@ -49,7 +48,6 @@ mod row_times;
 mod rows;
 mod sections;
 mod segment;
-mod sieve;
 mod state;
 mod view;
 

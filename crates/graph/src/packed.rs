@@ -85,7 +85,7 @@ macro_rules! numbers {
         }
     )*};
 }
-numbers!(u8, u32, u64, i64, NodeId);
+numbers!(u8, u32, i64, NodeId);
 
 macro_rules! pairs {
     ($(($first:ty, $second:ty)),*) => {$(

@@ -13,7 +13,7 @@ use crate::{Group, Handle, NodeId, PartitionId, Schema, TableId, Time};
 const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 4 };
 
 /// What one write changes in one partition, with a section for each table that it touches. Its nodes take
-/// effect first, then its rows, then its removals, and then its entries.
+/// effect first, then its rows, and then its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Part {
     /// For each type of node.
@@ -28,10 +28,8 @@ pub struct Part {
     pub is_backfill: bool,
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
-    /// The graph's clock just before the write, once it has been [stamped](Part::stamp).
-    pub clock: Option<Time>,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill; position, clock } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill; position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.
@@ -52,11 +50,6 @@ pub struct NodesPart {
     /// In such a graph: this partition's nodes that are an end of an edge whose time their lists do not get, each
     /// with that time. The source of a directed edge is one.
     pub active_sources: Vec<(Handle, Time)>,
-    /// The ids that the write erases, in order. Every partition is told of them all. Such a write does nothing else, and is
-    /// the last of its epoch.
-    pub erased_ids: Vec<NodeId>,
-    /// Every handle that those have had, in order.
-    pub erased: Vec<Handle>,
     /// More `active_ids`, each of which counts only if the node with that handle is new.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
     /// More `active_ids`, each of which counts only if the node turns out to exist already.
@@ -64,8 +57,7 @@ pub struct NodesPart {
 }
 columns! {
     NodesPart {
-        1: created, 2: named, 3: active_ids, 4: active_sources, 7: erased_ids, 8: erased;
-        5: active_if_new, 6: active_if_existing
+        1: created, 2: named, 3: active_ids, 4: active_sources; 5: active_if_new, 6: active_if_existing
     }
 }
 
@@ -88,7 +80,7 @@ pub struct RowsPart {
 }
 columns! { RowsPart { 1: nodes, 2: rows, 3: row_times, 4: given_row_times; 5: if_existing } }
 
-/// The entries that a write removes from the lists of one relation, and those that it appends.
+/// The entries that a write appends to the lists of one relation.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ListsPart {
     /// The new entries, in the order of the write's edges. Each is a node of this partition, and the
@@ -97,14 +89,8 @@ pub struct ListsPart {
     /// The time, attributes and id of each of `entries`. One whose time is [`Time::MIN`] has none of its
     /// own, and gets its `known_at`.
     pub edges: EdgeData,
-    /// Nodes of this partition, each with a neighbor whose entries are all removed from its list.
-    pub removed: Vec<(Handle, Handle)>,
-    /// The same, but only for the entries that have an id. Those are in `removed_ids`.
-    pub removed_by_id: Vec<(Handle, Handle)>,
-    /// One for each of `removed_by_id`.
-    pub removed_ids: Vec<i64>,
 }
-columns! { ListsPart { 1: entries, 3: removed, 4: removed_by_id, 5: removed_ids; 2: edges } }
+columns! { ListsPart { 1: entries; 2: edges } }
 
 impl NodesPart {
     /// The bytes that a write's parts have for its `new` nodes, and for naming `mentioned` ones.
@@ -138,7 +124,7 @@ impl ListsPart {
 pub(crate) enum Outline {
     Nodes { created: u64, named: u64, active: u64 },
     Rows(u64),
-    Lists { entries: u64, removals: u64 },
+    Lists(u64),
 }
 
 macro_rules! plain_parts {
@@ -167,7 +153,6 @@ impl Part {
         let fits_lists = |(table, it): (_, &ListsPart)| {
             let own = schema.relation_of(table).and_then(|_| schema.only(table));
             own.is_some_and(|own| it.edges.fits(it.entries.len(), &own))
-                && it.removed_by_id.len() == it.removed_ids.len()
         };
         let fits_rows = |(table, it): (_, &RowsPart)| {
             let width =
@@ -177,20 +162,6 @@ impl Part {
         self.nodes.iter().all(|(table, it)| is_type(table) && it.is_sound())
             && self.rows.iter().all(fits_rows)
             && self.lists.iter().all(fits_lists)
-    }
-
-    /// The part as a replica applies it, given its write's position, its settlements and the clock before it.
-    #[must_use]
-    pub fn committed(
-        mut self,
-        (position, nodes, clock): (Position, &[Settlement], Option<Time>),
-        partition: PartitionId,
-        schema: &Schema,
-    ) -> Self {
-        self.position = position;
-        self.place(nodes, partition, schema);
-        clock.into_iter().for_each(|clock| self.stamp(clock, schema));
-        self
     }
 
     /// Until the commit, the write's new nodes have placeholders for handles. This replaces those by
@@ -218,8 +189,7 @@ impl Part {
         for (table, lists) in self.lists.iter_mut() {
             let (target, source) =
                 (of(table), of(schema.relation_of(table).map_or(table, |it| it.source)));
-            let ListsPart { entries, removed, removed_by_id, .. } = lists;
-            for (list, neighbor) in entries.iter_mut().chain(removed).chain(removed_by_id) {
+            for (list, neighbor) in &mut lists.entries {
                 settle(target, list);
                 settle(source, neighbor);
             }
@@ -229,7 +199,6 @@ impl Part {
     /// Makes every edge and row known no earlier than `clock`, the clock just before this write. Then
     /// sorts the entries by when they became known, with ties in the write's order.
     pub fn stamp(&mut self, clock: Time, schema: &Schema) {
-        self.clock = Some(clock);
         if self.is_backfill {
             return;
         }
@@ -267,11 +236,7 @@ impl Part {
                         + count::<Vec<(Handle, Time)>>(section.bytes, 4),
                 },
                 2 => Outline::Rows(count::<Vec<Handle>>(section.bytes, 1)),
-                3 => {
-                    let [entries, all, by_id] =
-                        [1, 3, 4].map(|tag| count::<Vec<(Handle, Handle)>>(section.bytes, tag));
-                    Outline::Lists { entries, removals: all + by_id }
-                }
+                3 => Outline::Lists(count::<Vec<(Handle, Handle)>>(section.bytes, 1)),
                 _ => return None,
             };
             Some((table_of(section.bytes).ok()?, outline))
@@ -282,8 +247,6 @@ impl Part {
 impl NodesPart {
     fn is_sound(&self) -> bool {
         self.created.iter().all(|id| id.0 >= 0)
-            && self.erased.is_sorted_by(Handle::lt)
-            && (self.erased.is_empty() || !self.erased_ids.is_empty())
             && self.named.iter().all(|&(id, handle)| id.0 >= 0 && handle <= Handle::MAX)
     }
 
@@ -357,8 +320,6 @@ mod tests {
         let (node, id, mut part) = (Handle::MAX, NodeId(1 << 40), Part::default());
         for (table, count) in [(TableId(7), 3), (TableId(0), 2)] {
             part.nodes[table] = NodesPart {
-                erased: vec![Handle(4)],
-                erased_ids: vec![NodeId(4)],
                 created: vec![id; count],
                 named: vec![(id, node); 5],
                 active_ids: vec![(id, -1); 6],
@@ -374,19 +335,13 @@ mod tests {
                 if_existing: vec![(node, None), (node, Some(0))],
             };
             part.lists[table].entries = vec![(node, Handle(1)); count];
-            part.lists[table].edges = EdgeData {
-                times: vec![1],
-                attrs: vec![2; 8],
-                ids: vec![3],
-                known_at: vec![5],
-                ..EdgeData::default()
-            };
+            part.lists[table].edges =
+                EdgeData { times: vec![1], attrs: vec![2; 8], ids: vec![3], known_at: vec![5] };
         }
         let bytes = part.encode();
         assert_eq!(Part::decode(&bytes), Ok(part));
         let nodes = [2, 3].map(|created| Outline::Nodes { created, named: 5, active: 13 });
-        let lists = [2, 3].map(|entries| Outline::Lists { entries, removals: 0 });
-        let expected = [nodes, [2, 3].map(Outline::Rows), lists];
+        let expected = [nodes, [2, 3].map(Outline::Rows), [2, 3].map(Outline::Lists)];
         let (tables, outlines): (Vec<_>, Vec<_>) = Part::outline(&bytes).unzip();
         assert_eq!(tables, [0, 7].map(TableId).repeat(3));
         assert_eq!(outlines, expected.as_flattened());

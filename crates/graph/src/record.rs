@@ -9,7 +9,6 @@ use std::sync::Arc;
 use foldhash::quality::FixedState;
 
 use crate::ahead::NewEntries;
-use crate::lists::holes::change::NewHoles;
 use crate::packed::{columns, framed};
 use crate::sections::{Sections, sections};
 use crate::{Epoch, Handle, NodeId, Schema, TableId, Time, row_times};
@@ -47,12 +46,8 @@ pub struct NodeChanges {
     pub active_ids: Vec<(NodeId, Time)>,
     /// In such a graph, the slots that got a row or were an edge's source, and when.
     pub active_slots: Vec<(u32, Time)>,
-    /// The nodes that were erased, in any partition, in order.
-    pub erased: Vec<Handle>,
-    /// The ids that were erased, whether or not any node had them. It is not empty if `erased` is not.
-    pub erased_ids: Vec<NodeId>,
 }
-columns! { NodeChanges { 1: created, 2: named, 3: active_ids, 4: active_slots, 5: created_at, 6: erased, 7: erased_ids; } }
+columns! { NodeChanges { 1: created, 2: named, 3: active_ids, 4: active_slots, 5: created_at; } }
 
 /// What an epoch changed in the lists of one relation.
 #[derive(Default, Hash)]
@@ -61,22 +56,8 @@ pub struct ListChanges {
     pub appended: NewEntries,
     /// The entries that must [wait](crate::ahead) for the clock.
     pub(crate) ahead: Arc<NewEntries>,
-    /// The waiting entries that were removed or erased, each as the epoch that committed it and its place there.
-    pub(crate) hidden_ahead: Vec<(Epoch, u32)>,
-    pub(crate) holes: Option<NewHoles>,
 }
-shoal_wire::message! { ListChanges { 1: appended, 2: ahead, 3: hidden_ahead, 4: holes } }
-
-impl ListChanges {
-    /// What it costs to replay, in units of one entry. It is zero if nothing has changed.
-    pub(crate) fn weight(&self) -> usize {
-        self.appended.lists.len() + self.ahead.lists.len() + self.hiding_bytes() as usize / 8
-    }
-
-    fn hiding_bytes(&self) -> u64 {
-        size_of_val(&self.hidden_ahead[..]) as u64 + self.holes.as_ref().map_or(0, NewHoles::bytes)
-    }
-}
+shoal_wire::message! { ListChanges { 1: appended, 2: ahead } }
 
 impl Record {
     /// An epoch that has changed nothing so far.
@@ -107,12 +88,10 @@ impl Record {
     /// What it costs to replay, in units of one entry.
     pub(crate) fn weight(&self) -> u64 {
         let of_nodes = self.nodes.values().map(|it| {
-            4 * (it.created.len() + it.named.len() + it.erased_ids.len())
-                + it.active_ids.len()
-                + it.active_slots.len()
+            4 * (it.created.len() + it.named.len()) + it.active_ids.len() + it.active_slots.len()
         });
         let of_rows = self.rows.values().map(row_times::Changes::count);
-        let of_lists = self.lists.values().map(ListChanges::weight);
+        let of_lists = self.lists.values().map(|it| it.appended.lists.len() + it.ahead.lists.len());
         16 + of_nodes.chain(of_rows).chain(of_lists).sum::<usize>() as u64
     }
 
@@ -126,16 +105,10 @@ impl Record {
         let of_nodes = self.nodes.values().map(|it| {
             let pairs =
                 it.created.len() + it.named.len() + it.active_ids.len() + it.active_slots.len();
-            (size_of_val(it)
-                + 16 * pairs
-                + 8 * (it.created_at.len() + it.erased.len() + it.erased_ids.len()))
-                as u64
+            (size_of_val(it) + 16 * pairs + 8 * it.created_at.len()) as u64
         });
         let of_rows = self.rows.values().map(|it| (size_of_val(it) + 24 * it.count()) as u64);
-        let of_lists = self
-            .lists
-            .values()
-            .map(|it| it.appended.bytes() + it.ahead.bytes() + it.hiding_bytes());
+        let of_lists = self.lists.values().map(|it| it.appended.bytes() + it.ahead.bytes());
         size_of::<Self>() as u64 + of_nodes.chain(of_rows).chain(of_lists).sum::<u64>()
     }
 
@@ -149,10 +122,7 @@ impl Record {
         let fits = |(table, it): (_, &ListChanges)| {
             schema.relation_of(table).zip(schema.only(table)).is_some_and(|(relation, own)| {
                 let slots = slots_of(relation.target);
-                let mut holes = it.holes.iter().flat_map(|it| it.iter(own.timed.is_some()));
-                it.appended.fits(slots, &own)
-                    && it.ahead.fits(slots, &own)
-                    && holes.all(|it| it.slot < slots)
+                it.appended.fits(slots, &own) && it.ahead.fits(slots, &own)
             })
         };
         self.nodes.iter().all(has_slots)

@@ -13,8 +13,7 @@ use foldhash::quality::FixedState;
 use imbl::OrdMap;
 use shoal_types::Position;
 
-use crate::former_bars::{FormerBars, Run};
-use crate::{Epoch, Time};
+use crate::Time;
 
 /// For how many writes the number of superseded rows is kept, to acknowledge them again. Writes that had
 /// none take no place.
@@ -38,24 +37,14 @@ pub(crate) struct Changes {
     bars: Vec<(u32, Option<Time>)>,
     /// The writes that had superseded rows, and how many.
     superseded: Vec<(Position, u64)>,
-}
-shoal_wire::message! { Changes { 1: bars, 2: superseded } }
-
-/// One item of a saved table.
-#[derive(Default)]
-pub(crate) struct Piece {
-    bars: Vec<(u32, Option<Time>)>,
-    superseded: Vec<(Position, u64)>,
-    /// Whole words of [`RowTimes::unbarred`].
+    /// Whole words of [`RowTimes::unbarred`]. Only a saved table has these.
     unbarred: Vec<(u32, u64)>,
-    /// From format 13 on.
-    former: Option<Run>,
 }
-shoal_wire::message! { Piece { 1: bars, 2: superseded, 3: unbarred, 4: former } }
+shoal_wire::message! { Changes { 1: bars, 2: superseded, 3: unbarred } }
 
 impl Changes {
     pub fn count(&self) -> usize {
-        self.bars.len() + self.superseded.len()
+        self.bars.len() + self.superseded.len() + self.unbarred.len()
     }
 }
 
@@ -68,10 +57,9 @@ pub(crate) struct RowTimes {
     superseded: OrdMap<Position, u64>,
     /// The digests of the items of all three, combined by XOR.
     checksum: u64,
-    pub former: FormerBars,
 }
 
-pub(crate) fn digest(item: impl Hash) -> u64 {
+fn digest(item: impl Hash) -> u64 {
     FixedState::default().hash_one(item)
 }
 
@@ -125,47 +113,18 @@ impl RowTimes {
         old.into_iter().chain(new).for_each(|word| self.checksum ^= digest((word, at)));
     }
 
-    /// The bar that each slot had at a readable epoch, or `Time::MAX` if that was the time of its newest version.
-    pub fn bars_at(&self, epoch: Epoch, slots: &[u32]) -> Vec<Time> {
-        let mut bars = Vec::from_iter(slots.iter().map(|&slot| self.present(slot)));
-        bars.sort_unstable();
-        bars.dedup();
-        self.former.undo(epoch, &mut bars);
-        slots.iter().map(|&slot| bars[bars.partition_point(|it| it.0 < slot)].1).collect()
-    }
-
-    fn present(&self, slot: u32) -> (u32, Time) {
-        (slot, self.bar(slot).unwrap_or(Time::MAX))
-    }
-
-    pub fn apply(&mut self, epoch: Epoch, changes: &Changes) {
-        if !changes.bars.is_empty() {
-            let former = Vec::from_iter(changes.bars.iter().map(|it| self.present(it.0)));
-            self.former.push((epoch, former.into()));
+    pub fn apply(&mut self, changes: &Changes) {
+        changes.unbarred.iter().for_each(|&(at, word)| self.set_word(at, word));
+        for &(slot, bar) in &changes.bars {
+            let (at, bit) = (slot / u64::BITS, 1 << (slot % u64::BITS));
+            self.set_word(at, self.word(at) & !bit | if bar == Some(Time::MIN) { bit } else { 0 });
+            let bar = bar.filter(|&bar| bar != Time::MIN);
+            let old = match bar {
+                Some(bar) => self.bars.insert(slot, bar),
+                None => self.bars.remove(&slot),
+            };
+            old.into_iter().chain(bar).for_each(|bar| self.checksum ^= digest((slot, bar)));
         }
-        self.change(changes);
-    }
-
-    pub fn load(&mut self, Piece { bars, superseded, unbarred, former }: Piece) {
-        unbarred.into_iter().for_each(|(at, word)| self.set_word(at, word));
-        former.into_iter().for_each(|run| self.former.push(run));
-        self.change(&Changes { bars, superseded });
-    }
-
-    /// Gives a slot its bar, or `None` if that is the time of its newest version.
-    pub fn set_bar(&mut self, slot: u32, bar: Option<Time>) {
-        let (at, bit) = (slot / u64::BITS, 1 << (slot % u64::BITS));
-        self.set_word(at, self.word(at) & !bit | if bar == Some(Time::MIN) { bit } else { 0 });
-        let bar = bar.filter(|&bar| bar != Time::MIN);
-        let old = match bar {
-            Some(bar) => self.bars.insert(slot, bar),
-            None => self.bars.remove(&slot),
-        };
-        old.into_iter().chain(bar).for_each(|bar| self.checksum ^= digest((slot, bar)));
-    }
-
-    fn change(&mut self, changes: &Changes) {
-        changes.bars.iter().for_each(|&(slot, bar)| self.set_bar(slot, bar));
         for &(write, count) in &changes.superseded {
             self.superseded.insert(write, count);
             self.checksum ^= digest((write, count));
@@ -178,22 +137,18 @@ impl RowTimes {
         }
     }
 
-    /// What [`RowTimes::load`] needs to make this of an empty one.
-    pub fn pieces(&self) -> impl Iterator<Item = Piece> {
+    /// The changes that make this of an empty one, in pieces of bounded size.
+    pub fn pieces(&self) -> impl Iterator<Item = Changes> {
         const ITEMS: usize = 1 << 14;
         let mut bars = self.bars.iter().map(|(&slot, &bar)| (slot, Some(bar))).fuse();
         let mut counts = self.superseded.iter().map(|(&write, &count)| (write, count)).fuse();
         let mut words = self.unbarred.iter().map(|(&at, &word)| (at, word)).fuse();
-        let next = move || Piece {
-            former: None,
+        let next = move || Changes {
             bars: bars.by_ref().take(ITEMS).collect(),
             superseded: counts.by_ref().take(ITEMS).collect(),
             unbarred: words.by_ref().take(ITEMS).collect(),
         };
-        let has_items = |it: &Piece| it.bars.len() + it.superseded.len() + it.unbarred.len() > 0;
-        let former =
-            self.former.runs().map(|run| Piece { former: Some(run.clone()), ..Piece::default() });
-        std::iter::repeat_with(next).take_while(has_items).chain(former)
+        std::iter::repeat_with(next).take_while(|piece| piece.count() > 0)
     }
 
     /// How many rows of a write were superseded.
@@ -205,52 +160,31 @@ impl RowTimes {
     pub fn is_intact(&self) -> bool {
         let digests = self.bars.iter().map(digest).chain(self.superseded.iter().map(digest));
         let words = self.unbarred.iter().map(|(at, word)| digest((word, at)));
-        digests.chain(words).fold(0, |sum, it| sum ^ it) == self.checksum && self.former.is_intact()
+        digests.chain(words).fold(0, |sum, it| sum ^ it) == self.checksum
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
         (self.bars.len() + self.unbarred.len() + self.superseded.len()) as u64 * Self::ITEM_BYTES
-            + self.former.bytes()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::retention::Retention;
 
     #[test]
     fn nodes_without_a_bar_take_under_a_byte_each_and_survive_a_save() {
         let change = |bars| Changes { bars, ..Changes::default() };
         let (mut times, mut loaded) = (RowTimes::default(), RowTimes::default());
-        times.change(&change(Vec::from_iter((0..10_000).map(|slot| (slot, Some(Time::MIN))))));
-        times.change(&change(vec![(64, Some(5)), (65, None), (66, Some(7))]));
-        times.change(&change(vec![(66, Some(Time::MIN))]));
-        times.pieces().for_each(|piece| loaded.load(piece));
+        times.apply(&change(Vec::from_iter((0..10_000).map(|slot| (slot, Some(Time::MIN))))));
+        times.apply(&change(vec![(64, Some(5)), (65, None), (66, Some(7))]));
+        times.apply(&change(vec![(66, Some(Time::MIN))]));
+        times.pieces().for_each(|piece| loaded.apply(&piece));
         for it in [times, loaded] {
             let bars = [63, 64, 65, 66, 10_000].map(|slot| it.bar(slot));
             assert_eq!(bars, [Some(Time::MIN), Some(5), None, Some(Time::MIN), None]);
             assert!(it.is_intact() && it.bytes() < 10_000);
         }
-    }
-
-    #[test]
-    fn a_kept_epoch_keeps_its_bars_through_a_save() {
-        let (mut times, mut loaded) = (RowTimes::default(), RowTimes::default());
-        for epoch in 2..20 {
-            let bars = vec![(epoch as u32 % 3, Some(epoch as Time).filter(|it| it % 5 != 0))];
-            times.apply(Epoch(epoch), &Changes { bars, ..Changes::default() });
-        }
-        let all = |it: &RowTimes| [4, 9, 16, 19].map(|at| it.bars_at(Epoch(at), &[2, 0, 1, 2]));
-        let expected = [[2, 3, 4, 2], [8, 9, 7, 8], [14, Time::MAX, 16, 14], [17, 18, 19, 17]];
-        assert_eq!(all(&times), expected);
-        times.former.keep(&Retention::new(Epoch(12), [4, 5, 9].map(Epoch)));
-        times.former.keep(&Retention::new(Epoch(16), [4, 9].map(Epoch)));
-        times.pieces().for_each(|piece| loaded.load(piece));
-        assert_eq!(all(&loaded), expected);
-        assert!(times.is_intact() && times.bytes() == loaded.bytes());
-        loaded.former.keep(&Retention::new(Epoch(19), []));
-        assert_eq!(loaded.former.bytes(), 0);
     }
 }

@@ -1,6 +1,5 @@
 //! Building an imported partition, in memory that does not depend on its size.
 
-use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -11,7 +10,6 @@ use crate::ahead::{Ahead, NewEntries};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
 use crate::disk::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use crate::lists::count::EntryCount;
-use crate::lists::holes::{self, Hole};
 use crate::lists::merge::width_for;
 use crate::lists::sealed::layout::{ShelfLayout, shelf_of};
 use crate::lists::sealed::rule::Rule;
@@ -25,7 +23,6 @@ use crate::nodes::imported::ImportedDirectory;
 use crate::nodes::life::Life;
 use crate::nodes::timeline::Moment;
 use crate::retention::Retention;
-use crate::row_times::RowTimes;
 use crate::rows::RowsWriter;
 use crate::sections::Sections;
 use crate::{
@@ -54,7 +51,7 @@ struct NodesStream {
     ids: FileWriter,
     created: CreatedWriter,
     count: u32,
-    activity: Box<dyn Fn(NodeId, Handle) -> Option<Time> + Send>,
+    activity: Arc<Vec<Time>>,
     /// No node of the type has a greater handle.
     largest: Handle,
 }
@@ -62,7 +59,6 @@ struct NodesStream {
 struct RowsStream {
     table: TableId,
     writer: RowsWriter,
-    times: RowTimes,
     count: u32,
 }
 
@@ -82,8 +78,6 @@ struct ListsStream {
     spool: Spool,
     shelves: Vec<ShelfLayout>,
     sorted: Vec<Handle>,
-    /// The slots and the holes of the lists that the writer has yet to get.
-    holes: VecDeque<(u32, Vec<Hole>)>,
 }
 
 impl ListsStream {
@@ -110,17 +104,12 @@ impl Importer for ListsStream {
     }
 
     fn push_unsealed(&mut self, neighbors: &[Handle], edges: &EdgeData) -> io::Result<()> {
-        let Self { schema, set, writer, sorted, holes, .. } = self;
+        let Self { schema, set, writer, sorted, .. } = self;
         writer.begin_list(|| {
             set.serial += 1;
             set.clone()
         })?;
         writer.push(neighbors.iter().copied(), edges)?;
-        if holes.front().is_some_and(|it| it.0 == writer.slot())
-            && let Some((_, holes)) = holes.pop_front()
-        {
-            writer.push_holes(&holes)?;
-        }
         edges.known().first().into_iter().for_each(|&time| writer.note_oldest(time));
         if schema.repeats() == Repeats::Merge {
             neighbors.clone_into(sorted);
@@ -175,12 +164,12 @@ impl SegmentWriter {
                 ids: set.create(ids),
                 created: CreatedWriter::new(set.create(created)),
                 count: 0,
-                activity: Box::new(|_, _| None),
+                activity: Arc::default(),
                 largest: Handle::imported(Handle::MAX_INDEX),
             });
         let rows = schema.groups().map(|(_, group)| {
             let writer = RowsWriter::new(&only(group.table)?, set.of_table(group.table));
-            Ok(RowsStream { table: group.table, writer, times: RowTimes::default(), count: 0 })
+            Ok(RowsStream { table: group.table, writer, count: 0 })
         });
         let lists = schema.relations.iter().map(|relation| {
             let (own, set) = (only(relation.table)?, set.of_table(relation.table));
@@ -206,7 +195,6 @@ impl SegmentWriter {
                 spool,
                 shelves,
                 sorted,
-                holes: VecDeque::new(),
             })
         });
         Ok(Self {
@@ -240,15 +228,11 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// For a graph that drops idle nodes: tells the time of the latest row or edge of the nodes of a type that are
-    /// added from now on, also to the directory. A node that it leaves out counts as active at the import's clock.
-    /// An end of an edge without a time is never idle, and has [`Time::MAX`].
-    pub fn set_activity_of(
-        &mut self,
-        nodes: TableId,
-        time_of: impl Fn(NodeId, Handle) -> Option<Time> + Send + 'static,
-    ) -> io::Result<()> {
-        self.type_index(nodes).map(|at| self.nodes[at].activity = Box::new(time_of))
+    /// For a graph that drops idle nodes: the time of the latest row or edge of every node of a type,
+    /// by handle. Call it first. A node that it leaves out counts as active at the import's clock. An end of
+    /// an edge without a time is never idle, and has [`Time::MAX`].
+    pub fn set_activity_of(&mut self, nodes: TableId, times: Arc<Vec<Time>>) -> io::Result<()> {
+        self.type_index(nodes).map(|at| self.nodes[at].activity = times)
     }
 
     /// Adds the next node of a type. In a graph with times it exists from `created` on.
@@ -277,15 +261,6 @@ impl SegmentWriter {
         rows.writer.push(id, versions).map(|()| rows.count += 1)
     }
 
-    /// Says that the latest `row_time` of the rows that were just added is before the time of their last version.
-    /// It is [`Time::MIN`] if none was given one.
-    pub fn set_row_time_of(&mut self, group: TableId, latest: Time) -> io::Result<()> {
-        let rows = self.rows.iter_mut().find(|rows| rows.table == group).ok_or_else(no_table)?;
-        require(rows.count > 0, "no row has been added")?;
-        rows.times.set_bar(rows.count - 1, Some(latest));
-        Ok(())
-    }
-
     /// Adds the list of the next node of a relation's target. `neighbors` has handles of its source, in the
     /// order of their ids or, with times, in that order. `edges` has their times, attributes and ids.
     pub fn push_list_of(
@@ -302,18 +277,11 @@ impl SegmentWriter {
         let own = schema.owners().handle(self.partition, slot.into());
         require(neighbors.iter().max() <= Some(&largest), "a neighbor's handle is too large")?;
         require(edges.fits(neighbors.len(), schema), "a list's edge data do not fit the schema")?;
-        schema
-            .check_weights(&edges.attrs)
-            .map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
         let last = self.schema.timed.and_then(|it| it.last_edge_ahead).unwrap_or(clock);
         let times = edges.known().iter().copied().chain([last]);
         require(times.is_sorted(), "a list is not in order of time, or is ahead of the clock")?;
         let self_loops = neighbors.iter().filter(|&&neighbor| neighbor == own).count() as u64;
         lists.entries += EntryCount { entries: neighbors.len() as u64, self_loops };
-        let holes = holes::imported(own, neighbors, edges);
-        let is_past = |it: &Hole| it.known_at.max(it.removed_at) <= clock && schema.has_removals;
-        require(holes.iter().all(is_past), "an edge is removed ahead of the clock")?;
-        lists.holes.extend((!holes.is_empty()).then_some((slot, holes)));
         let due = lists.ahead.take_later(clock, (slot, neighbors, edges), schema);
         let (neighbors, edges) = due.as_ref().map_or((neighbors, edges), |it| (it.0, &it.1));
         if lists.rule.is_none() {
@@ -360,9 +328,9 @@ impl SegmentWriter {
         self.set_largest_handle_of(self.schema.node_type().table, largest)
     }
 
-    /// See [`SegmentWriter::set_activity_of`]. The times are by handle.
+    /// See [`SegmentWriter::set_activity_of`].
     pub fn set_activity(&mut self, times: Arc<Vec<Time>>) {
-        self.nodes[0].activity = Box::new(move |_, node| times.get(node.0 as usize).copied());
+        self.nodes[0].activity = times;
     }
 
     /// Adds the next node, with a row that is older than every edge.
@@ -402,8 +370,7 @@ impl SegmentWriter {
     pub fn finish(self) -> io::Result<Manifest> {
         let (epoch, clock) = (Epoch::IMPORT, self.clock());
         let Self { schema, partition, set, mut files, stripe_bytes, .. } = self;
-        let (progress, mut serial) =
-            (Progress { epoch, logged: 0, clock, purged: Epoch::default() }, 0);
+        let (progress, mut serial) = (Progress { epoch, logged: 0, clock }, 0);
         let (mut nodes, mut lists) = (Sections::default(), Sections::default());
         for (own, stream) in schema.node_types.iter().zip(self.nodes) {
             stream.ids.finish(&mut files)?;
@@ -436,8 +403,6 @@ impl SegmentWriter {
         }
         for ((own, _), stream) in schema.groups().zip(self.rows) {
             require(nodes[own.table].slots == stream.count, "there are not as many rows as nodes")?;
-            let file = set.of_table(stream.table).create(Kind::RowTimes);
-            save_items(stream.times.pieces(), file, &mut files, &mut |_| ())?;
             serial = serial.max(stream.writer.finish(&mut files)?);
         }
         let layout = Layout {
@@ -448,7 +413,6 @@ impl SegmentWriter {
             lists,
             nodes_saved: progress,
             dropped_before: Time::MIN,
-            purge: Default::default(),
         };
         let save = crate::SaveMark::default();
         files.sort_by_cached_key(FileEntry::table);
@@ -470,7 +434,7 @@ impl SegmentWriter {
     }
 
     fn life(&self, of_type: usize, id: NodeId, handle: Handle) -> Life {
-        let active = (self.nodes[of_type].activity)(id, handle);
+        let active = self.nodes[of_type].activity.get(handle.0 as usize).copied();
         Life { id, handle, born: Epoch::IMPORT, active: active.unwrap_or(self.clock()) }
     }
 }

@@ -38,9 +38,6 @@ pub(crate) struct State {
     pub readable: Arc<Readable>,
     /// The description of the stripes in `lists`, as the last step of compaction wrote it.
     pub layout: Arc<Layout>,
-    /// What was erased by this epoch is being taken out of the files. It is shared by all states that have the same, so that
-    /// a purge can wait for the readers of those before it.
-    pub purging: Arc<Epoch>,
     /// How many slots hold no node.
     pub vacant: u64,
     /// The memory taken by the records of what has changed since the last checkpoint.
@@ -62,8 +59,6 @@ pub(crate) struct ListsState {
     pub entries: EntryCount,
     /// Those that the epoch holds, without the ones that have left the window or are sealed.
     pub held: EntryCount,
-    /// The entries in its window that have holes.
-    pub holes: EntryCount,
     /// How far each stripe's tails are filled.
     pub filled: Arc<[Filled]>,
     /// The memory that the tails' entries take.
@@ -109,17 +104,6 @@ impl State {
         let mut held = lists.held;
         held += lists.shelves.count_since(self.horizon_of(lists));
         held
-    }
-
-    /// Those of them that are not hidden.
-    pub fn shown(&self, lists: &ListsState) -> EntryCount {
-        let (nodes, mut hidden) = (&self.nodes[lists.of_type], lists.holes);
-        for (slot, neighbor) in nodes.ahead[lists.table()].hidden_after(nodes.timeline.last().clock)
-        {
-            hidden +=
-                EntryCount { entries: 1, self_loops: (nodes.handle(slot) == neighbor).into() };
-        }
-        self.held(lists).without(hidden)
     }
 
     /// The place of a relation in `lists`.

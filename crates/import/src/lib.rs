@@ -1,6 +1,6 @@
 //! Loads a graph into a cluster.
 //!
-//! [`shoal_partition`] reads, checks and partitions the whole input before the catalog hears of it,
+//! [`shoal_partition`] reads, checks and partitions the whole input before the cluster hears of it,
 //! so bad input changes nothing. Then, in rounds, the importer asks which replicas lack which
 //! partitions, builds those, and sends each as soon as it is built. One catalog entry commits the
 //! graph, which until then no one can see.
@@ -8,43 +8,65 @@
 //! The importer keeps no record of what it has sent: the servers know, and the plan's fingerprint
 //! tells them that a second run is the same import. So a killed importer, a killed server and a lost
 //! disk are all repaired by one more round, and several importers can each take a [`Share`].
-//!
-//! A large import runs on the servers' machines (`crew`). A worker that is killed is started again, and finds its
-//! files. If those are lost, the import starts over on the other machines, and still skips what was sent.
 
 mod cluster;
-mod crew;
 mod error;
-mod options;
-mod partitions;
 mod share;
 mod sizing;
 mod upload;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::Serialize;
 use shoal_partition::source::{Input, Names};
-use shoal_partition::{Crew, Job, Partitioner, Plan, Progress, Report, Scratch, Silent, Site};
+use shoal_partition::{Partitioner, Plan, Progress, Report, Silent};
+use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_types::PartitionId;
 
 use crate::cluster::{Cluster, Placement};
-use crate::crew::hiring::Hiring;
-use crate::crew::servers::Servers;
 use crate::upload::Uploader;
 
-pub use crew::session::{Loan, Session};
 pub use error::Error;
-pub use options::{Invocation, Options, Workers};
-pub use partitions::Partitions;
 pub use share::Share;
 pub use shoal_partition::{self as partition, source};
 
 /// The most rounds of sending. A further round is needed only when a server has lost what it was sent.
 const MAX_ROUNDS: usize = 5;
-/// How often an import starts over after it has lost temporary files.
-const MAX_NEW_STARTS: usize = 3;
+
+/// How to import.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The name that the graph gets in the cluster.
+    pub graph: String,
+    /// How many partitions to make. By default, that follows the graph's size and the servers' memory.
+    pub partitions: Option<u32>,
+    /// The settings that shape the graph, and the resources that building it may use.
+    pub build: shoal_partition::Options,
+    /// The partitions that this importer builds and sends.
+    pub share: Share,
+    /// How long to go on trying when the cluster, or most of a partition's replicas, do not answer.
+    pub patience: Duration,
+    /// Makes the connections.
+    pub dialer: Dialer,
+    /// The value of each bookmark that the graph is to have from the moment it appears.
+    pub bookmarks: BTreeMap<String, Vec<u8>>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            graph: shoal_protocol::limits::DEFAULT_GRAPH.to_owned(),
+            partitions: None,
+            build: shoal_partition::Options::default(),
+            share: Share::ALL,
+            patience: Duration::from_secs(60),
+            dialer: Dialer::default(),
+            bookmarks: BTreeMap::new(),
+        }
+    }
+}
 
 /// What an import has done.
 #[derive(Clone, Debug, Serialize)]
@@ -94,68 +116,17 @@ pub fn import_with_progress<'a>(
     let names =
         input.names().filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
     let build = shoal_partition::Options { format: survey.format, ..options.build.clone() };
-    let job = Job::new(input.clone(), partitions, &build)?;
-    let scratch = Scratch::open(&build.scratch, job.identity())?;
-    let hiring = Hiring {
-        cluster: &cluster,
-        survey: &survey,
-        input: &input,
-        job: &job,
-        partitions,
-        scratch: &scratch,
-    };
-    let outcome = insist(&hiring, |servers| {
-        let site = Site { job: &job, scratch: &scratch, crew: servers.map(|it| it as &dyn Crew) };
-        let mut plan = Plan::new(site, progress)?;
-        survey.fingerprint.into_iter().for_each(|begun| plan.go_on_with(begun));
-        names.map_or(Ok(()), |names| import_names(addresses, names, options, progress))?;
-        let (placement, built, has_set_bookmarks) = load(&cluster, &plan, servers)?;
-        Ok(conclude(&plan, &placement, built, has_set_bookmarks))
-    });
-    if outcome.as_ref().is_err_and(Error::may_pass) && job.identity().is_some() {
-        progress.note(&format!("the work done so far is kept in {}", scratch.keep().display()));
+    let mut plan = Plan::new(input, partitions, &build, progress)?;
+    survey.fingerprint.into_iter().for_each(|begun| plan.go_on_with(begun));
+    let outcome = names
+        .map_or(Ok(()), |names| import_names(addresses, names, options, progress))
+        .and_then(|()| load(&cluster, &plan, options, progress));
+    if outcome.as_ref().is_err_and(Error::may_pass)
+        && let Some(dir) = plan.suspend()
+    {
+        progress.note(&format!("the work done so far is kept in {}", dir.display()));
     }
     outcome
-}
-
-/// Makes attempts at the import, each with the workers that are left, for as long as a new start could help.
-fn insist(
-    hiring: &Hiring<'_>,
-    attempt: impl Fn(Option<&Servers<'_>>) -> Result<Imported, Error>,
-) -> Result<Imported, Error> {
-    let (mut unfit, mut starts, Cluster { options, progress, .. }) =
-        (Vec::new(), 0, hiring.cluster);
-    loop {
-        let servers = hiring.hire(&unfit)?;
-        let outcome = attempt(servers.as_ref());
-        let may_move_here = servers.is_some() && options.workers == Workers::Auto;
-        match &outcome {
-            Err(lost @ Error::Build(shoal_partition::Error::Lost(_)))
-                if starts < MAX_NEW_STARTS =>
-            {
-                progress.note(&format!("starting over, since {lost}"));
-            }
-            // What the workers themselves have taken may be all that the graph lacks.
-            Err(Error::Full(_) | Error::Build(shoal_partition::Error::Lost(_)))
-                if may_move_here =>
-            {
-                progress.note(
-                    "starting over on this machine, since the servers cannot spare their workers",
-                );
-                unfit.clone_from(&hiring.survey.workers);
-            }
-            Err(Error::Unavailable(_)) => return outcome,
-            _ => {
-                if servers.map(Servers::dismiss).is_some() {
-                    hiring.scratch.clear().ok();
-                }
-                return outcome;
-            }
-        }
-        unfit.extend(servers.into_iter().flat_map(Servers::dismiss));
-        hiring.scratch.clear()?;
-        starts += 1;
-    }
 }
 
 /// Imports the table of a graph's string ids, which must be there before the graph appears.
@@ -178,13 +149,8 @@ fn import_names(
     };
     let graph = format!("{COMPANION_PREFIX}{}", options.graph);
     progress.note("importing the string ids");
-    let own = Options {
-        graph: graph.clone(),
-        build,
-        bookmarks: BTreeMap::new(),
-        invocation: None,
-        ..options.clone()
-    };
+    let own =
+        Options { graph: graph.clone(), build, bookmarks: BTreeMap::new(), ..options.clone() };
     match import(addresses, names, &own) {
         Err(Error::Refused(why)) => Err(Error::Refused(format!(
             "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {}`, or `shoal drop {graph}` if there is no such graph",
@@ -194,28 +160,12 @@ fn import_names(
     }
 }
 
-/// Whether the cluster has a finished graph of the name in the options.
-pub fn exists(addresses: &str, options: &Options, progress: &dyn Progress) -> Result<bool, Error> {
-    Ok(Cluster::new(addresses, options, progress)?.survey()?.committed)
-}
-
-/// Imports partitions that need no planning.
-pub fn install(
-    addresses: &str,
-    graph: &dyn Partitions,
-    options: &Options,
-    progress: &dyn Progress,
-) -> Result<(), Error> {
-    load(&Cluster::new(addresses, options, progress)?, graph, None).map(drop)
-}
-
-/// Returns where the partitions are, how many were built, and whether the bookmarks were set.
 fn load(
     cluster: &Cluster<'_>,
-    plan: &dyn Partitions,
-    servers: Option<&Servers<'_>>,
-) -> Result<(Placement, usize, bool), Error> {
-    let Cluster { options, progress, .. } = *cluster;
+    plan: &Plan<'_>,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<Imported, Error> {
     let mut placement = cluster.begin(plan)?;
     let has_set_bookmarks = cluster.set_bookmarks(placement.graph)?;
     let (mut built, mut refusal) = (0, None);
@@ -225,9 +175,8 @@ fn load(
     let mut wanted = mine(placement.lacking(|replicas| replicas));
     for _ in 0..MAX_ROUNDS {
         if !placement.committed {
-            servers.iter().for_each(|it| it.deliver_to(&placement));
             let uploader = Uploader::new(cluster, &placement);
-            match plan.build(placement.graph, &wanted, progress, &|built| uploader.send(built)) {
+            match plan.build(placement.graph, &wanted, progress, |built| uploader.send(built)) {
                 // Another importer may have committed the graph, or a replica may have moved, so ask
                 // again.
                 Err(error @ Error::Refused(_)) => refusal = Some(error),
@@ -253,7 +202,7 @@ fn load(
         }
         let is_others_turn = !lacking.is_empty() && mine(lacking.clone()).is_empty();
         if placement.committed || is_others_turn {
-            return Ok((placement, built, has_set_bookmarks));
+            return Ok(conclude(plan, &placement, built, has_set_bookmarks));
         }
         wanted = mine(lacking);
     }

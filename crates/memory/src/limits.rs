@@ -29,14 +29,8 @@ impl Memory {
     /// Requests need a little of it, compaction needs a second copy of the lists that it is rewriting,
     /// and the rest is for the writes that are under way.
     pub fn write_reserve_bytes(self, fixed_bytes: u64) -> u64 {
-        let reserve =
-            self.request_reserve_bytes() + (fixed_bytes / 2).min(96 << 20) + fixed_bytes / 8;
+        let reserve = (32 << 20) + (fixed_bytes / 2).min(96 << 20) + fixed_bytes / 8;
         reserve.min(self.total_bytes / 2)
-    }
-
-    /// The part of [that](Self::write_reserve_bytes) which is for requests.
-    pub fn request_reserve_bytes(self) -> u64 {
-        (self.total_bytes / 8).min(32 << 20)
     }
 
     /// Whether half of what feature rows leave free has been taken.

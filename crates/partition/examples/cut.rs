@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use serde_json::json;
 use shoal_generated::Generated;
 use shoal_partition::source::{Source, Tables};
-use shoal_partition::{Balanced, Job, Options, Plan, Progress, Scratch, Site, Step};
+use shoal_partition::{Balanced, Options, Plan, Progress, Step};
 use shoal_workload::{Graph, Node, Spec};
 
 /// How many edges [`planted_cut`] samples, which is enough to be right to a hundredth of a percent.
@@ -59,9 +59,7 @@ fn main() -> anyhow::Result<()> {
     };
     let (partitions, clock) = (args[0].parse()?, Clock::default());
     let options = Options { balanced, memory_bytes: 16 << 30, ..Options::default() };
-    let (job, scratch) =
-        (&Job::new(&*source, partitions, &options)?, &Scratch::open(&options.scratch, None)?);
-    let plan = Plan::new(Site { job, scratch, crew: None }, &clock)?;
+    let plan = Plan::new(&*source, partitions, &options, &clock)?;
     let seconds = clock.0.lock().last().map(|(_, start)| start.elapsed().as_secs_f32());
     let report = plan.report();
     let line = json!({

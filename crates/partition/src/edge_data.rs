@@ -1,35 +1,44 @@
 //! Checks the times, attributes and ids of edges, and sorts the neighbor lists that have them.
 
-use serde::{Deserialize, Serialize};
 use shoal_graph::EdgeData;
-use shoal_types::{Handle, Time, Timed, mix};
+use shoal_types::{Time, Timed, format_time, mix};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::packed::{Width, sortable, take_sortable};
-use crate::source::{EdgeColumns, EdgeRun};
+use crate::nodes::Nodes;
+use crate::source::{EdgeColumns, EdgeRun, Input};
 use crate::{Error, Result};
 
-/// A summary of the times, attributes and ids of a slice of edges. An import reads the slice once to check it and
+/// A summary of all edges' times, attributes and ids. An import reads the edges once to check them and
 /// again to build the partitions, and compares the two summaries to notice if the input has changed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
 pub(crate) struct Summary {
-    pub edges: u64,
-    /// A digest whose sum over the slices does not depend on the order of the edges.
-    pub digest: u64,
-    /// A digest that does depend on it.
-    order: u64,
-    pub earliest_time: Option<Time>,
-    /// When the last edge became known, or was removed.
-    pub latest_time: Option<Time>,
+    /// A digest that does not depend on the order of the edges or on how they are split into runs.
+    digest: u64,
+    pub earliest_time: Time,
+    /// When the last edge became known.
+    pub latest_time: Time,
 }
 
 impl Summary {
-    /// Checks the data of a run of edges, and adds it to the summary. `salt` tells their relation from the
-    /// others.
-    pub fn add(&mut self, run: &EdgeRun<'_>, columns: EdgeColumns, salt: u64) -> Result<()> {
+    pub const EMPTY: Self = Self { digest: 0, earliest_time: Time::MAX, latest_time: Time::MIN };
+
+    /// Checks the data of a run of edges, and adds it to the summary. `ends` holds the ranks of the
+    /// edges' two ends, and `salt` tells their relation from the others.
+    pub fn add(
+        &mut self,
+        run: &EdgeRun<'_>,
+        ends: &[Vec<u32>; 2],
+        (columns, salt): (EdgeColumns, u64),
+        nodes: &Nodes,
+        input: &Input<'_>,
+    ) -> Result<()> {
+        if !(columns.time || columns.ids || columns.attr_dim > 0 || input.is_typed()) {
+            return Ok(());
+        }
         let EdgeData { times, attrs, ids, .. } = run.data;
         let known = run.data.known();
-        let removed = |at| run.data.removed_at.get(at).filter(|&&it| it < Time::MAX);
         let (edges, attr_bytes) = (run.src.len(), columns.attr_dim as usize * size_of::<f32>());
         let wanted = [columns.time.into(), attr_bytes, columns.ids.into()].map(|each| each * edges);
         if [times.len(), attrs.len(), ids.len()] != wanted || known.len() != times.len() {
@@ -40,91 +49,101 @@ impl Summary {
             if !Timed::is_valid(time) {
                 return Err(Error::input(run.place.after(at), "the time is missing", "Give one"));
             }
-            self.earliest_time = Some(self.earliest_time.map_or(time, |it| it.min(time)));
-            self.latest_time = self.latest_time.max(Some(known[at])).max(removed(at).copied());
+            // An export, which has `known_at`, may hold an edge that a slow feed wrote before its node's first row.
+            let mut ranks = ends.iter().map(|ranks| ranks[at]).filter(|_| !columns.known_at);
+            if let Some(rank) = ranks.find(|&rank| known[at] < nodes.first_time(rank)) {
+                let node = input.format_node(nodes.type_of(rank), nodes.ids[rank as usize]);
+                let [time, first] =
+                    [time, nodes.first_time(rank)].map(|it| format_time(it, columns.time_unit));
+                let problem =
+                    format!("the edge's time is {time}, and {node} has no row before {first}");
+                let remedy = "Give the node a row that is as early as its first edge";
+                return Err(Error::input(run.place.after(at), problem, remedy));
+            }
+            self.earliest_time = self.earliest_time.min(time);
+            self.latest_time = self.latest_time.max(known[at]);
         }
         for at in 0..edges {
             let late = known.get(at).filter(|&&known| known != times[at]);
-            let numbers =
-                [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at), late, removed(at)];
+            let numbers = [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at), late];
             let seed = numbers.into_iter().flatten().fold(salt, |seed, &it| mix(!seed ^ it as u64));
             let digest = xxh3_64_with_seed(&attrs[at * attr_bytes..][..attr_bytes], seed);
             self.digest = self.digest.wrapping_add(digest);
-            self.order = self.order.wrapping_add(self.digest);
         }
-        self.edges += edges as u64;
         Ok(())
+    }
+
+    /// Combines the summaries of two sets of edges.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            digest: self.digest.wrapping_add(other.digest),
+            earliest_time: self.earliest_time.min(other.earliest_time),
+            latest_time: self.latest_time.max(other.latest_time),
+        }
     }
 }
 
-/// The format of a neighbor list's entry in a temporary file: its `known_at`, its time, its neighbor's id, its own
-/// id, its attributes, when it was removed and its neighbor's handle. Fields that the input does not have are left
-/// out. Entries that are sorted by their bytes are in the order of their list.
+/// The format of a neighbor list's entry in a temporary file: its `known_at`, its time, its neighbor's rank,
+/// its id and its attributes. Fields that the input does not have are left out.
 #[derive(Clone, Copy)]
 pub(crate) struct EntryFormat {
     known_bytes: usize,
     time_bytes: usize,
     id_bytes: usize,
     attr_bytes: usize,
-    removed_bytes: usize,
-    handles: Width,
 }
 
+/// An entry, with its fields in the order that decides its place in a list.
+type Entry<'a> = (Option<[Time; 2]>, u32, Option<i64>, &'a [u8]);
+
 impl EntryFormat {
-    pub fn of(columns: EdgeColumns, handles: Width) -> Self {
+    pub fn of(columns: EdgeColumns) -> Self {
         Self {
             known_bytes: if columns.known_at { size_of::<Time>() } else { 0 },
             time_bytes: if columns.time { size_of::<Time>() } else { 0 },
             id_bytes: if columns.ids { size_of::<i64>() } else { 0 },
             attr_bytes: columns.attr_dim as usize * size_of::<f32>(),
-            removed_bytes: if columns.removed_at { size_of::<Time>() } else { 0 },
-            handles,
         }
     }
 
     pub fn bytes(self) -> usize {
-        let of_neighbor = size_of::<i64>() + self.handles.bytes();
-        self.known_bytes
-            + self.time_bytes
-            + of_neighbor
-            + self.id_bytes
-            + self.attr_bytes
-            + self.removed_bytes
+        self.known_bytes + self.time_bytes + size_of::<u32>() + self.id_bytes + self.attr_bytes
     }
 
-    /// Appends the entry for one of the edges of `data`. `neighbor` is an id and a handle.
+    /// Appends the entry for one of the edges of `data`.
     #[inline]
-    pub fn put(self, out: &mut Vec<u8>, data: &EdgeData, edge: usize, neighbor: (i64, Handle)) {
+    pub fn put(self, out: &mut Vec<u8>, data: &EdgeData, edge: usize, neighbor: u32) {
         if self.known_bytes > 0 {
-            out.extend(sortable(data.known()[edge]));
+            out.extend_from_slice(data.known()[edge].as_bytes());
         }
-        if self.time_bytes > 0 {
-            out.extend(sortable(data.times[edge]));
-        }
-        out.extend(sortable(neighbor.0));
-        if self.id_bytes > 0 {
-            out.extend(sortable(data.ids[edge]));
-        }
+        out.extend_from_slice(data.times.get(edge).map_or(&[], IntoBytes::as_bytes));
+        out.extend_from_slice(neighbor.as_bytes());
+        out.extend_from_slice(data.ids.get(edge).map_or(&[], IntoBytes::as_bytes));
         out.extend_from_slice(&data.attrs[edge * self.attr_bytes..][..self.attr_bytes]);
-        if self.removed_bytes > 0 {
-            out.extend(sortable(data.removed_at.get(edge).copied().unwrap_or(Time::MAX)));
-        }
-        self.handles.push(out, neighbor.1.0);
     }
 
-    /// Decodes an entry: appends its data, and returns its neighbor.
-    #[inline]
-    pub fn take(self, mut entry: &[u8], data: &mut EdgeData) -> Handle {
-        let mut field = |bytes: usize| (bytes > 0).then(|| take_sortable(&mut entry));
-        let (known_at, time) = (field(self.known_bytes), field(self.time_bytes));
-        if let Some(time) = time {
-            data.push_time(time, known_at.unwrap_or(time));
+    /// Sorts the encoded `entries` of one list, and decodes them into `neighbors` and `data`, which are
+    /// cleared first.
+    pub fn sort(self, entries: &[u8], neighbors: &mut Vec<u32>, data: &mut EdgeData) {
+        let mut sorted: Vec<Entry> =
+            entries.chunks_exact(self.bytes()).map(|it| self.take(it)).collect();
+        sorted.sort_unstable();
+        neighbors.clear();
+        data.clear();
+        for (times, neighbor, id, attrs) in sorted {
+            times.into_iter().for_each(|[known_at, time]| data.push_time(time, known_at));
+            neighbors.push(neighbor);
+            data.ids.extend(id);
+            data.attrs.extend_from_slice(attrs);
         }
-        let _neighbor_id = field(size_of::<i64>());
-        data.ids.extend(field(self.id_bytes));
-        let (attrs, mut rest) = entry.split_at(self.attr_bytes);
-        data.attrs.extend_from_slice(attrs);
-        data.removed_at.extend((self.removed_bytes > 0).then(|| take_sortable(&mut rest)));
-        Handle(self.handles.read(rest, 0))
+    }
+
+    fn take(self, entry: &[u8]) -> Entry<'_> {
+        let (times, rest) = entry.split_at(self.known_bytes + self.time_bytes);
+        let times = times.first_chunk().zip(times.last_chunk());
+        let times = times.map(|(known_at, time)| [*known_at, *time].map(Time::from_le_bytes));
+        let (neighbor, rest) = u32::read_from_prefix(rest).expect("an entry has a neighbor");
+        let (id, attrs) = rest.split_at(self.id_bytes);
+        (times, neighbor, i64::read_from_bytes(id).ok(), attrs)
     }
 }

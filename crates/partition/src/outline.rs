@@ -1,8 +1,6 @@
 //! The tables that an input becomes. They follow from its columns, before any row has been read.
 
-use std::ops::RangeInclusive;
-
-use shoal_types::{GraphId, Group, Relation, Repeats, Schema, Timed, Weight};
+use shoal_types::{GraphId, Group, Relation, Repeats, Schema, Timed};
 
 use crate::source::{EdgeColumns, Features, Input, RelationInput, Source};
 use crate::{Error, Options, Result};
@@ -30,19 +28,10 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    /// The schema's relations that list these edges.
-    pub fn lists(self) -> RangeInclusive<usize> {
-        self.forward..=self.backward.unwrap_or(self.forward)
-    }
-
-    /// The entries that an edge between these nodes makes. Each is a relation of the schema, the node
+    /// The entries that an edge between these ranks makes. Each is a relation of the schema, the node
     /// whose list it is in, and the neighbor.
     #[inline]
-    pub fn entries<N: Copy + PartialEq>(
-        self,
-        src: N,
-        dst: N,
-    ) -> impl Iterator<Item = (usize, N, N)> {
+    pub fn entries(self, src: u32, dst: u32) -> impl Iterator<Item = (usize, u32, u32)> {
         let backward = self.backward.filter(|&it| it != self.forward || src != dst);
         std::iter::once((self.forward, dst, src)).chain(backward.map(|it| (it, src, dst)))
     }
@@ -74,13 +63,11 @@ impl<'a> Outline<'a> {
             let [source, target] = ends.map(|at| schema.node_types[at].table);
             let is_directed = relation.options.directed.unwrap_or(options.directed);
             let (forward, repeats) = (schema.relations.len(), repeats_of(relation, options)?);
-            schema.has_removals |= columns.removed_at;
             let longest = schema.timed.and_then(|timed: Timed| timed.window);
             let table = schema.add_relation(Relation {
                 directed: is_directed || is_typed,
                 repeats,
                 attributes: relation.edges.attributes(),
-                weight: weight_of(relation, options)?,
                 edge_ids: columns.ids,
                 window: window.flatten().filter(|&own| Some(own) != longest),
                 is_untimed: schema.timed.is_some() && !columns.time,
@@ -94,13 +81,6 @@ impl<'a> Outline<'a> {
             let refuses_mirroring =
                 source == target && !is_directed && repeats == Repeats::Keep && !is_chosen;
             routes.push(Route { ends, forward, backward, refuses_mirroring });
-        }
-        if let Some(name) = options
-            .weight
-            .as_ref()
-            .filter(|_| schema.relations.iter().all(|it| it.weight.is_none()))
-        {
-            return Err(no_weight(name));
         }
         schema
             .check()
@@ -117,24 +97,6 @@ impl<'a> Outline<'a> {
     pub fn target_of(&self, lists: usize) -> usize {
         self.schema.type_index(self.schema.relations[lists].target).expect("the schema was checked")
     }
-}
-
-/// A weight that was chosen for all relations is for those that have it.
-fn weight_of(relation: &RelationInput<'_>, options: &Options) -> Result<Option<Weight>> {
-    let find = |name: &String| Weight::among(&relation.edges.attributes(), name);
-    match &relation.options.weight {
-        Some(own) if own.is_empty() => Ok(None),
-        Some(own) => find(own).map(Some).ok_or_else(|| relation.blame(no_weight(own))),
-        None => Ok(options.weight.as_ref().and_then(find)),
-    }
-}
-
-fn no_weight(name: &str) -> Error {
-    Error::input(
-        "--weight",
-        format!("the edges have no attribute {name:?} of one number"),
-        "Name its column in --edge-attr too",
-    )
 }
 
 fn repeats_of(relation: &RelationInput<'_>, options: &Options) -> Result<Repeats> {

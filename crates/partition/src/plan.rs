@@ -1,98 +1,131 @@
 //! A graph that has been checked, sorted and partitioned, and whose partitions can now be built.
 
-use shoal_types::{GraphId, NodeId, PartitionId, Schema};
-use xxhash_rust::xxh3::Xxh3;
+use std::path::PathBuf;
 
-use crate::assign::{Weights, given};
-use crate::build::segment::{Blueprint, Built};
-use crate::edge_data::Summary;
-use crate::job::Job;
-use crate::layout::buckets::Layout;
-use crate::layout::enlist::{Enlisted, Homes};
-use crate::layout::number::{Members, Numbered};
-use crate::report::{Count, HUBS, Hub, PartitionReport};
-use crate::runner::{Runner, Site};
-use crate::sizes::Sizes;
-use crate::sort::nodes::RowsRead;
-use crate::steps::needs::Needs;
-use crate::steps::partitioning::find_homes;
-use crate::steps::sorting::Findings;
-use crate::task::{Set, Task};
-use crate::worker::Stage;
-use crate::{Error, Partitioner, Progress, Report, Result, Step, time_options};
+use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema, Time};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use zerocopy::IntoBytes;
 
-/// A community has at least about this many nodes, which is enough for the seeds of a few batches.
-const MIN_COMMUNITY_NODES: u64 = 4096;
-/// The least size of a bucket of rows or lists, and what each shard or slice should add to it, to be worth a read.
-const MIN_BUCKET_BYTES: u64 = 8 << 20;
-const PIECE_BYTES: u64 = 64 << 10;
+use crate::adjacency::{self, Adjacency};
+use crate::assign::{self, Assignment, Weights};
+use crate::budget::Budget;
+use crate::layout::Layout;
+use crate::more_rows::MoreRows;
+use crate::nodes::Nodes;
+use crate::outline::Outline;
+use crate::scratch::Scratch;
+use crate::source::Input;
+use crate::{Error, Options, Partitioner, Progress, Report, Result, time_options};
 
 /// Everything that an import has computed before it builds the partitions' files.
 pub struct Plan<'a> {
-    site: Site<'a>,
-    schema: Schema,
-    found: Findings,
-    layout: Layout,
-    /// For each partition, the size of its files, and that of the records which must wait on disk for it.
-    bytes: Vec<[u64; 2]>,
+    pub(crate) outline: Outline<'a>,
+    pub(crate) options: &'a Options,
+    pub(crate) budget: Budget,
+    pub(crate) nodes: Nodes,
+    /// For each type, its further tables of features.
+    pub(crate) more_rows: Vec<Vec<MoreRows>>,
+    pub(crate) graph: Adjacency,
+    pub(crate) layout: Layout,
+    pub(crate) scratch: Scratch,
     report: Report,
     fingerprint: u64,
-    seals_lists: bool,
+    pub(crate) seals_lists: bool,
 }
 
 impl<'a> Plan<'a> {
     /// Reads the whole input, and fails if anything is wrong with it.
-    pub fn new(site: Site<'a>, progress: &dyn Progress) -> Result<Self> {
-        let (job, runner) = (site.job, &mut Runner::new(site, progress));
-        let found = Findings::gather(runner)?;
-        let (schema, needs) = (complete_schema(job, &found)?, found.needs);
-        let weights =
-            Weights::new([needs.nodes, needs.neighbors, found.sum(|it| it.entries)], job.options);
-
-        let homes = find_homes(runner, weights, needs.passing())?;
-        let enlisted: Vec<Enlisted> =
-            runner.shards(Stage::Enlist(homes.clone(), weights), needs.passing())?;
-        if let Partitioner::Given(name) = &job.options.partitioner {
-            given::check(job, name, &Vec::from_iter(enlisted.iter().map(|it| it.flaws)))?;
+    pub fn new(
+        input: impl Into<Input<'a>>,
+        partitions: u32,
+        options: &'a Options,
+        progress: &dyn Progress,
+    ) -> Result<Self> {
+        let input = input.into();
+        check_size(&input, partitions, options)?;
+        let mut outline = Outline::new(input, partitions, options)?;
+        let Outline { input, schema, .. } = &outline;
+        let [nodes, edges] = input.size();
+        let assigning_bytes = assign::memory_bytes(&options.partitioner, edges);
+        let targets =
+            (0..schema.relations.len()).map(|at| &input.node_types[outline.target_of(at)]);
+        let lists = targets.map(|it| it.nodes.shape().nodes).chain([nodes]);
+        // A further table has a count for each node, and is sorted by itself first.
+        let more = input.node_types.iter().flat_map(|it| &it.more).map(|it| it.shape().nodes * 9);
+        let lists = lists.filter(|_| input.is_typed()).chain(more).sum();
+        let budget =
+            Budget::new(options.memory_bytes, [nodes, lists], partitions, assigning_bytes)?;
+        if let Partitioner::Given(name) = &options.partitioner {
+            // Open it now, so that a mistyped name is reported before the edges are sorted.
+            assign::open_given(name, input)?;
         }
-        runner.spent.extend([Set::Assigned, Set::Closeness]);
-        if let Homes::Found { pass, .. } = homes {
-            runner.spent.push(Set::Labels(pass));
-        }
-        let mut report = report(job, &found, enlisted);
-
-        let stage = Stage::Number {
-            communities: schema.communities as usize,
-            bucket_bytes: bucket_bytes(job),
+        let key = input.identity().map(|identity| {
+            xxh3_64(format!("{identity} {} {:?}", options.directed, options.repeats).as_bytes())
+        });
+        let scratch = Scratch::open(&options.scratch, key)?;
+        let (nodes, graph) = sort(&outline, budget, &scratch, progress)?;
+        let more_rows = MoreRows::read(input, &nodes, budget)?;
+        let weights = Weights::new(&graph, options, partitions);
+        let assignment = match &options.partitioner {
+            _ if nodes.ids.is_empty() => Vec::new().into(),
+            Partitioner::Locality => {
+                partition(&graph, &weights, options, partitions, &scratch, progress)?
+            }
+            Partitioner::Hash => assign::by_hash(&nodes.ids, partitions).into(),
+            Partitioner::Given(name) => {
+                assign::given(name, (input, &nodes), partitions, budget.threads)?.into()
+            }
         };
-        let numbered =
-            runner.stage(stage, 0..schema.partitions, needs.building(most_nodes(&report), 0))?;
-        let layout = Numbered::layout(&numbered);
-        runner.spent.push(Set::Applicants);
-        let digests =
-            runner.shards::<u64>(Stage::SpreadHandles(layout.handles), needs.passing())?;
-        runner.spent.extend([Set::Nodes, Set::Homes, Set::RowNumbers]);
-        runner.spent.extend((0..job.row_tables.len()).map(Set::RowPlaces));
-        runner.spent.extend((0..job.outline.routes.len()).map(Set::EndPlaces));
-        let cut_ends =
-            runner.shards::<u64>(Stage::ScatterLists(layout.clone()), needs.passing())?;
-        report.cut_edges = cut_ends.iter().sum::<u64>() / 2;
+        let report =
+            Report::new(&graph, (input, &nodes), &assignment.labels, &weights, partitions)?;
+        let layout = Layout::new(&graph, &nodes, &assignment, partitions)?;
 
+        let earliest = [graph.edge_data.earliest_time, nodes.earliest_time()];
+        let latest_row =
+            more_rows.iter().flatten().map(|it| it.latest_time).fold(nodes.latest_time, Time::max);
+        let latest = [graph.edge_data.latest_time, latest_row];
+        let timed = schema
+            .timed
+            .map(|it| time_options::complete(it, (input, options.format), earliest, latest));
+        outline.schema.timed = timed.transpose()?;
+        let seals_lists = outline.schema.timed.is_some() && options.format >= 12;
+        outline.schema.communities = layout.communities;
+        for (at, ranks) in nodes.types().enumerate() {
+            let table = outline.schema.node_types[at].table;
+            outline.schema.type_mut(table).imported_nodes = ranks.len() as u64;
+        }
+        let mut plan = Self {
+            outline,
+            options,
+            budget,
+            nodes,
+            more_rows,
+            graph,
+            layout,
+            scratch,
+            report,
+            fingerprint: 0,
+            seals_lists,
+        };
+        let mut digest = Xxh3::with_seed(xxh3_64(plan.nodes.digests.as_bytes()));
         // The fingerprint includes the release, because another release may build different files from
-        // the same graph. And a graph that has been loaded with one export must not pass for the empty graph
-        // of another.
-        let mut digest = Xxh3::new();
-        digest.update(format!("{} {schema:?}", env!("CARGO_PKG_VERSION")).as_bytes());
-        let digests = found.digests().chain(digests).chain(job.outline.input.awaited_export());
-        digests.for_each(|it| digest.update(&it.to_le_bytes()));
-        let (bytes, fingerprint) = (bytes(job, &report, &numbered), digest.digest());
-        let seals_lists = schema.timed.is_some() && job.options.format >= 12;
-        Ok(Self { site, schema, found, layout, bytes, report, fingerprint, seals_lists })
+        // the same graph.
+        digest.update(env!("CARGO_PKG_VERSION").as_bytes());
+        digest.update(format!("{:?}", plan.schema(GraphId::default())).as_bytes());
+        digest.update(plan.nodes.ids.as_bytes());
+        digest.update(plan.layout.handles.as_bytes());
+        plan.more_rows.iter().flatten().for_each(|it| digest.update(it.digest.as_bytes()));
+        plan.graph.digest(&mut digest);
+        // A graph that has been loaded with one export must not pass for the empty graph of another.
+        let awaited = plan.outline.input.awaited_export();
+        awaited.into_iter().for_each(|it| digest.update(&it.to_le_bytes()));
+        plan.fingerprint = digest.digest();
+        Ok(plan)
     }
 
     /// The graph's shape, under the id that a cluster has given it.
     pub fn schema(&self, graph: GraphId) -> Schema {
-        Schema { graph, ..self.schema.clone() }
+        Schema { graph, ..self.outline.schema.clone() }
     }
 
     /// A digest of every id, row and edge, and of each node's partition. Two plans with the same
@@ -112,183 +145,76 @@ impl<'a> Plan<'a> {
         &self.report
     }
 
-    /// About how large a partition's files are, and so how much memory a replica of it needs.
-    pub fn bytes(&self, partition: PartitionId) -> u64 {
-        self.bytes[partition.index()][0]
+    /// A partition's nodes, by type and then in order of row number.
+    pub fn members(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
+        let ranks = self.layout.members.iter().flat_map(move |of_type| &of_type[partition.index()]);
+        ranks.map(|&rank| NodeId(self.nodes.ids[rank as usize]))
     }
 
-    /// A partition's nodes, by type and then in order of row number. The plan must have been made without a crew.
-    pub fn members(&self, partition: PartitionId) -> Result<Vec<NodeId>> {
-        let Site { job, scratch, .. } = self.site;
-        let task =
-            Task { job, number: partition.0, folder: scratch.path(), peers: None, buffer_bytes: 0 };
-        let types =
-            (0..job.types()).map(|at| Members::load(&task, at)).collect::<Result<Vec<_>>>()?;
-        Ok(types.into_iter().flat_map(|it| it.ids).map(NodeId).collect())
-    }
-
-    /// Builds these partitions, several at once, and hands each to `deliver` as soon as it is whole. A crew
-    /// delivers them by itself. If the disk cannot hold all at once, they are built in *waves*, each of which reads
-    /// the input again.
-    pub fn build<E: From<Error> + Send>(
-        &self,
-        graph: GraphId,
-        mut partitions: &[PartitionId],
-        progress: &dyn Progress,
-        deliver: impl Fn(Built<'_>) -> Result<(), E> + Sync,
-    ) -> Result<(), E> {
-        let (job, runner) = (self.site.job, &mut Runner::new(self.site, progress));
-        let blueprint = Blueprint {
-            schema: shoal_wire::encode(&self.schema(graph)),
-            seals_lists: self.seals_lists,
-            layout: self.layout.clone(),
-            have_times: self
-                .found
-                .rows
-                .iter()
-                .map(|it| it.iter().any(|it| it.latest_time.is_some()))
-                .collect(),
-        };
-        let need = self.found.needs.building(most_nodes(&self.report), bucket_bytes(job));
-        let waves = self.waves(partitions, self.site.room_bytes()?);
-        for (number, &length) in (1..).zip(&waves) {
-            let now;
-            (now, partitions) = partitions.split_at(length);
-            progress.begin_pass(number, waves.len(), length);
-            runner.spent.extend([Set::Lists, Set::Handles]);
-            runner.spent.extend((0..job.row_tables.len()).map(Set::Rows));
-            runner.spent.extend((0..self.schema.relations.len()).map(Set::Entries));
-            runner.delete_spent()?;
-            self.scatter(runner, now, &blueprint.have_times)?;
-            runner.begin(Step::Build, length);
-            let tasks = Vec::from_iter(now.iter().map(|it| it.0));
-            runner.order((Stage::Build(blueprint.clone()), need), &tasks, &deliver, |_, _| {})?;
-        }
-        Ok(())
-    }
-
-    /// How many of the partitions each wave has. All their records are on disk together, but only each core's
-    /// partition has its files there too.
-    fn waves(&self, partitions: &[PartitionId], room_bytes: u64) -> Vec<usize> {
-        let (mut waves, mut sum) = (Vec::new(), 0);
-        for [files, records] in partitions.iter().map(|it| self.bytes[it.index()]) {
-            sum += records + if waves.last() < Some(&self.site.cores()) { files } else { 0 };
-            match waves.last_mut() {
-                Some(length) if sum <= room_bytes => *length += 1,
-                _ => {
-                    waves.push(1);
-                    sum = files + records;
-                }
-            }
-        }
-        waves
-    }
-
-    /// Has the input read again, and what these partitions need of it sent to their buckets.
-    fn scatter(
-        &self,
-        runner: &mut Runner<'_>,
-        partitions: &[PartitionId],
-        have_times: &[bool],
-    ) -> Result<()> {
-        let (job, Findings { rows, edges, .. }) = (self.site.job, &self.found);
-        let edges = if job.has_plain_lists() { &[] } else { &edges[..] };
-        runner.begin(
-            Step::Scatter,
-            rows.iter().map(Vec::len).chain(edges.iter().map(Vec::len)).sum(),
-        );
-        let mut wanted = vec![false; job.partitions()];
-        partitions.iter().for_each(|it| wanted[it.index()] = true);
-        for (at, first) in rows.iter().enumerate() {
-            let (layout, wanted) = (self.layout.clone(), wanted.clone());
-            let stage = Stage::ScatterRows { table: (at, have_times[at]), layout, wanted };
-            let need = Needs::reading(first.iter().map(|it| it.rows).max().unwrap_or(0));
-            if runner.afresh::<RowsRead>(stage, job.row_slices(at).all(), need)? != *first {
-                return Err(Error::changed());
-            }
-        }
-        for (relation, first) in edges.iter().enumerate() {
-            let (layout, wanted) = (self.layout.clone(), wanted.clone());
-            let stage = Stage::ScatterEntries { relation, layout, wanted };
-            let need = Needs::reading(first.iter().map(|it| 2 * it.edges).max().unwrap_or(0));
-            if runner.afresh::<Summary>(stage, job.edge_slices(relation).all(), need)? != *first {
-                return Err(Error::changed());
-            }
-        }
-        Ok(())
+    /// Keeps the sorted and partitioned graph on disk so that the same import can resume, and
+    /// returns its folder. Returns `None` if a later run could not recognize the input. Dropping a
+    /// plan deletes these files.
+    pub fn suspend(self) -> Option<PathBuf> {
+        self.outline.input.identity().map(|_| self.scratch.keep())
     }
 }
 
-/// Adds to the schema what only reading the input could tell.
-fn complete_schema(job: &Job<'_>, found: &Findings) -> Result<Schema> {
-    let (mut schema, [earliest, latest]) = (job.outline.schema.clone(), found.times());
-    let about = (&job.outline.input, job.options.format);
-    schema.timed =
-        schema.timed.map(|it| time_options::complete(it, about, earliest, latest)).transpose()?;
-    for at in 0..job.types() {
-        let table = schema.node_types[at].table;
-        schema.type_mut(table).imported_nodes = found.nodes(at);
+fn check_size(input: &Input<'_>, partitions: u32, options: &Options) -> Result<()> {
+    if !(1..=Schema::MAX_PARTITIONS).contains(&partitions) {
+        let problem = format!("{partitions} is not from 1 to {}", Schema::MAX_PARTITIONS);
+        return Err(Error::input("--partitions", problem, "Choose a number in that range"));
     }
-    // Only the partitioner can tell which nodes are close.
-    let types = (0..job.types()).filter(|_| job.options.partitioner == Partitioner::Locality);
-    let largest_type = types.map(|at| found.nodes(at)).max().unwrap_or(0);
-    let most = largest_type / u64::from(schema.partitions) / MIN_COMMUNITY_NODES;
-    schema.communities = 1 << most.clamp(1, Schema::MAX_COMMUNITIES.into()).ilog2();
-    Ok(schema)
+    let [nodes, _] = input.size();
+    if nodes > u64::from(Handle::MAX_INDEX) {
+        let problem = format!("there are {nodes}, and an import holds {}", Handle::MAX_INDEX);
+        return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
+    }
+    if nodes == 0 && !options.may_be_empty {
+        let remedy = "Give at least one node or edge, or ask for an empty graph with --empty";
+        return Err(Error::input("the nodes", "there are no rows", remedy));
+    }
+    Ok(())
 }
 
-/// The report, but for the cut.
-fn report(job: &Job<'_>, found: &Findings, enlisted: Vec<Enlisted>) -> Report {
-    let (mut partitions, mut hubs) =
-        (vec![PartitionReport::default(); job.partitions()], Vec::new());
-    for shard in enlisted {
-        partitions.iter_mut().zip(shard.loads).for_each(|(sum, load)| *sum += load);
-        hubs.extend(shard.hubs);
-    }
-    hubs.sort_unstable();
-    let hubs = hubs.into_iter().take(HUBS);
-    let input = &job.outline.input;
-    let types = input.node_types.iter().enumerate().filter(|_| input.is_typed());
-    let relations = input.relations.iter().filter(|_| input.is_typed());
-    Report {
-        nodes: found.needs.nodes,
-        edges: found.sum(|it| it.neighbors + it.self_loops) / 2,
-        cut_edges: 0,
-        partitions,
-        hubs: hubs
-            .map(|(entries, node_type, id)| Hub { id: NodeId(id), node_type, entries: entries.0 })
-            .collect(),
-        node_types: types
-            .map(|(at, it)| Count { name: it.name.into(), count: found.nodes(at) })
-            .collect(),
-        edge_types: relations
-            .map(|it| Count { name: it.key.join(", "), count: it.edges.shape().edges })
-            .collect(),
-    }
-}
-
-/// See [`Plan::bytes`](Plan#structfield.bytes).
-fn bytes(job: &Job<'_>, report: &Report, numbered: &[Vec<Numbered>]) -> Vec<[u64; 2]> {
-    let sizes = Sizes::of(job);
-    let of_partition = |(load, types): (&PartitionReport, &Vec<Numbered>)| {
-        let of_nodes = |each: &[u64]| -> u64 {
-            types.iter().zip(each).map(|(it, each)| it.nodes * each + it.later_bytes).sum()
-        };
-        let entries = if job.has_plain_lists() { 0 } else { load.entries * sizes.entry_record };
-        [
-            of_nodes(&sizes.node) + (load.entries as f64 * sizes.entry) as u64,
-            of_nodes(&sizes.row_record) + entries,
-        ]
+fn sort(
+    outline: &Outline<'_>,
+    budget: Budget,
+    scratch: &Scratch,
+    progress: &dyn Progress,
+) -> Result<(Nodes, Adjacency)> {
+    let nodes = match Nodes::load(scratch) {
+        Some(nodes) => nodes,
+        None => {
+            let nodes = Nodes::read(&outline.input, budget, progress)?;
+            nodes.save(scratch)?;
+            nodes
+        }
     };
-    report.partitions.iter().zip(numbered).map(of_partition).collect()
+    if let Some(graph) = Adjacency::load(scratch, &outline.schema) {
+        progress.note("going on from the edges that an earlier run sorted");
+        return Ok((nodes, graph));
+    }
+    let graph = adjacency::build(outline, &nodes, budget, scratch, progress)?;
+    graph.save(scratch)?;
+    Ok((nodes, graph))
 }
 
-fn most_nodes(report: &Report) -> u64 {
-    report.partitions.iter().map(|it| it.nodes).max().unwrap_or(0)
-}
-
-fn bucket_bytes(job: &Job<'_>) -> u64 {
-    (job.shards.count() as u64 * PIECE_BYTES)
-        .min(job.options.memory_bytes / 32)
-        .max(MIN_BUCKET_BYTES)
+/// Runs the partitioner, unless an earlier run of the same import has left its result.
+fn partition(
+    graph: &Adjacency,
+    weights: &Weights<'_>,
+    Options { balanced, batch_edges, .. }: &Options,
+    partitions: u32,
+    scratch: &Scratch,
+    progress: &dyn Progress,
+) -> Result<Assignment> {
+    let name = |table| format!("{table}-{partitions}-{balanced:?}-{batch_edges}");
+    let saved = scratch.load(&name("labels")).zip(scratch.load(&name("closeness")));
+    if let Some((labels, closeness)) = saved {
+        return Ok(Assignment { labels, closeness });
+    }
+    let assignment = assign::by_locality(graph, weights, partitions, progress)?;
+    scratch.save(&name("labels"), &assignment.labels)?;
+    scratch.save(&name("closeness"), &assignment.closeness)?;
+    Ok(assignment)
 }

@@ -4,17 +4,15 @@
 
 mod common;
 
-use common::{Setup, is_empty, skewed};
+use common::{is_empty, skewed};
 use shoal_partition::source::Memory;
-use shoal_partition::{Options, Silent};
+use shoal_partition::{Options, Plan, Silent};
 
 fn complaint(partitions: u32, spoil: impl Fn(&mut Memory)) -> String {
     let (mut source, scratch) = (skewed(40_000, 100_000), tempfile::tempdir().unwrap());
     spoil(&mut source);
     let options = Options { scratch: scratch.path().to_owned(), ..Options::default() };
-    let error = Setup::try_new(&source, partitions, &options)
-        .and_then(|it| it.try_plan(&Silent).map(drop))
-        .unwrap_err();
+    let error = Plan::new(&source, partitions, &options, &Silent).err().unwrap();
     assert!(is_empty(scratch.path()));
     error.to_string()
 }

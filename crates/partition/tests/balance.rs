@@ -5,14 +5,14 @@ mod common;
 
 use std::collections::BTreeMap;
 
-use common::{Setup, generated, graph};
+use common::{generated, graph};
 use shoal_partition::source::{Memory, Source};
-use shoal_partition::{Balanced, Options, Report};
+use shoal_partition::{Balanced, Options, Plan, Report, Silent};
 use shoal_types::{GraphId, PartitionId};
 use shoal_workload::Shape;
 
 fn report(source: &dyn Source, partitions: u32) -> Report {
-    Setup::new(source, partitions, &Options::default()).plan().report().clone()
+    Plan::new(source, partitions, &Options::default(), &Silent).unwrap().report().clone()
 }
 
 #[track_caller]
@@ -39,13 +39,12 @@ fn payments_are_cut_as_their_regions_are() {
 fn a_community_holds_few_regions() {
     let source = generated(Shape::Payments, 140_000, 2_000_000);
     let options = Options::default();
-    let setup = Setup::new(&source, 2, &options);
-    let plan = setup.plan();
+    let plan = Plan::new(&source, 2, &options, &Silent).unwrap();
     let communities = plan.schema(GraphId(1)).communities as usize;
     assert_eq!(communities, 16);
     // The share of each region that is in the community where most of it is. Chance gives 1/16.
     let mut counts = BTreeMap::<usize, Vec<usize>>::new();
-    for (row, id) in plan.members(PartitionId(0)).unwrap().into_iter().enumerate() {
+    for (row, id) in plan.members(PartitionId(0)).enumerate() {
         let region = source.0.region(source.0.node(id.0).unwrap()).unwrap();
         counts.entry(region).or_insert(vec![0; communities])[row % communities] += 1;
     }
@@ -57,8 +56,7 @@ fn a_community_holds_few_regions() {
 fn balancing_nodes_alone_keeps_a_dense_core_together() {
     let source = generated(Shape::Rmat, 30_000, 300_000);
     let options = Options { balanced: Balanced::Nodes, ..Options::default() };
-    let setup = Setup::new(&source, 8, &options);
-    let plan = setup.plan();
+    let plan = Plan::new(&source, 8, &options, &Silent).unwrap();
     assert!(plan.report().cut() < 0.7 * report(&source, 8).cut());
     assert_within(plan.report().spread(|load| load.nodes as f64), 0.06);
 }
@@ -67,8 +65,7 @@ fn balancing_nodes_alone_keeps_a_dense_core_together() {
 fn a_directed_graph_is_cut_as_well() {
     let options = Options { directed: true, ..Options::default() };
     let source = generated(Shape::Payments, 50_000, 1_000_000);
-    let setup = Setup::new(&source, 8, &options);
-    let plan = setup.plan();
+    let plan = Plan::new(&source, 8, &options, &Silent).unwrap();
     assert!(plan.report().cut() < 1.05 * 0.263, "{}", plan.report().cut());
     assert_balanced(plan.report());
 }

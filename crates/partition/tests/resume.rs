@@ -6,10 +6,9 @@ mod common;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{Setup, Steps, build, generated, is_empty, skewed};
-use shoal_graph::Manifest;
+use common::{Steps, build, generated, is_empty, manifests, skewed};
 use shoal_partition::source::{EdgeSink, Memory, NodeSink, Shape, Source};
-use shoal_partition::{Error, Options, Result, Silent, Step};
+use shoal_partition::{Options, Plan, Result, Silent, Step};
 use shoal_workload::Shape::{Flat, Payments};
 
 const ALL: [Step; 4] = [Step::ReadNodes, Step::ReadEdges, Step::SortEdges, Step::Partition];
@@ -18,17 +17,14 @@ fn within(scratch: &Path) -> Options {
     Options { scratch: scratch.to_owned(), ..Options::default() }
 }
 
-/// The steps that planning takes, and the files that are then built.
-fn import(setup: &Setup<'_>) -> Result<(Vec<Step>, Vec<Manifest>)> {
+fn steps_of<'a>(source: &'a dyn Source, options: &'a Options) -> (Plan<'a>, Vec<Step>) {
     let steps = Steps::default();
-    let built = build(&setup.try_plan(&steps)?, &Silent, |_| {})?;
-    Ok((steps.0.into_inner(), built))
+    (Plan::new(source, 3, options, &steps).unwrap(), steps.0.into_inner())
 }
 
 fn flip_a_bit(path: PathBuf) {
     let mut bytes = std::fs::read(&path).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
+    *bytes.last_mut().unwrap() ^= 1;
     std::fs::write(path, bytes).unwrap();
 }
 
@@ -36,36 +32,37 @@ fn flip_a_bit(path: PathBuf) {
 fn a_suspended_plan_is_taken_up_without_reading_the_input() {
     let (source, scratch) = (generated(Payments, 30_000, 60_000), tempfile::tempdir().unwrap());
     let options = within(scratch.path());
-    let steps_of =
-        |source: &dyn Source, options| import(&Setup::new(source, 3, &options)).unwrap().0;
-    let first = Setup::new(&source, 3, &options);
-    let (steps, expected) = import(&first).unwrap();
+    let (first, steps) = steps_of(&source, &options);
+    let expected = manifests(&first);
     assert_eq!(steps, ALL);
-    first.scratch.keep();
+    first.suspend().unwrap();
 
-    assert_eq!(steps_of(&generated(Flat, 30_000, 60_000), options.clone()), ALL);
-    assert_eq!(steps_of(&source, Options { directed: true, ..options.clone() }), ALL);
-    let second = Setup::new(&source, 3, &options);
-    assert_eq!(import(&second).unwrap(), (vec![], expected));
+    assert_eq!(steps_of(&generated(Flat, 30_000, 60_000), &options).1, ALL);
+    assert_eq!(steps_of(&source, &Options { directed: true, ..options.clone() }).1, ALL);
+    let (second, steps) = steps_of(&source, &options);
+    assert_eq!((steps, manifests(&second)), (vec![], expected));
     // The folder is taken, so a third run at the same time must make its own.
-    assert_eq!(steps_of(&source, options.clone()), ALL);
+    assert_eq!(steps_of(&source, &options).1, ALL);
     drop(second);
     assert!(is_empty(scratch.path()));
 }
 
 #[test]
-fn a_damaged_file_is_reported_as_lost_and_a_new_start_makes_it_again() {
+fn a_damaged_checkpoint_is_made_again() {
     let (source, scratch) = (generated(Payments, 30_000, 60_000), tempfile::tempdir().unwrap());
     let options = within(scratch.path());
-    let mut setup = Setup::new(&source, 3, &options);
-    let expected = import(&setup).unwrap();
-    for file in ["stage-2", "stage-9", "Members/0", "PlainLists/1", "Directory/2", "RowHandles-0/3"]
-    {
-        flip_a_bit(setup.scratch.keep().join(file));
-        setup = Setup::new(&source, 3, &options);
-        assert!(matches!(import(&setup), Err(Error::Lost(_))), "{file}");
-        setup.scratch.clear().unwrap();
-        assert_eq!(import(&setup).unwrap(), expected, "{file}");
+    let (mut plan, _) = steps_of(&source, &options);
+    let expected = manifests(&plan);
+    for (file, redone) in [
+        ("ids", &ALL[..1]),
+        ("degrees", &ALL[1..3]),
+        ("neighbors/0", &ALL[1..3]),
+        ("labels-3-All-600000", &ALL[3..]),
+    ] {
+        flip_a_bit(plan.suspend().unwrap().join(file));
+        let steps;
+        (plan, steps) = steps_of(&source, &options);
+        assert_eq!((&steps[..], &manifests(&plan)), (redone, &expected), "{file}");
     }
 }
 
@@ -95,20 +92,10 @@ impl Source for Fickle {
 
 #[test]
 fn rows_that_change_after_they_were_checked_are_not_built() {
-    assert_noticed(|graph| graph.x[50] ^= 1);
-    // Each row's handle is found by its position, so the same rows in another order are a change too.
-    assert_noticed(|graph| {
-        graph.ids.rotate_left(1);
-        graph.x.rotate_left(6);
-    });
-}
-
-fn assert_noticed(change: fn(&mut Memory)) {
     let mut graphs = [skewed(100, 300), skewed(100, 300)];
-    change(&mut graphs[1]);
+    graphs[1].x[50] ^= 1;
     let (source, options) = (Fickle(graphs, AtomicBool::new(false)), Options::default());
-    let setup = Setup::new(&source, 2, &options);
-    let plan = setup.plan();
+    let plan = Plan::new(&source, 2, &options, &Silent).unwrap();
     source.1.store(true, Ordering::Relaxed);
     let error = build(&plan, &Silent, |_| panic!("a partition was built")).unwrap_err();
     assert!(error.to_string().contains("changed while it was being imported"), "{error}");

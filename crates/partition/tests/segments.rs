@@ -6,16 +6,16 @@ mod common;
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use common::{Setup, Steps, build, graph, manifests, skewed};
-use shoal_graph::{EdgeData, Replica, View};
-use shoal_partition::source::{EdgeColumns, Memory, MemoryWithData};
-use shoal_partition::{Built, Error, Options, Partitioner, Plan, Silent, Step};
-use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, mix};
+use common::{Steps, build, graph, manifests, skewed};
+use shoal_graph::{Replica, View};
+use shoal_partition::source::Memory;
+use shoal_partition::{Error, Options, Partitioner, Plan, Silent, Step};
+use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Repeats};
 
 /// With so little memory that a buffer is the smallest there is.
 fn cramped(source: &Memory, options: Options) -> Options {
     let none = Options { memory_bytes: 0, ..options };
-    match Setup::new(source, 1, &none).try_plan(&Silent) {
+    match Plan::new(source, 1, &none, &Silent) {
         Err(Error::Memory { needed_bytes, .. }) => {
             Options { memory_bytes: needed_bytes, ..none.clone() }
         }
@@ -59,8 +59,8 @@ fn open_all(plan: &Plan<'_>, home: &std::path::Path) -> Vec<View> {
 }
 
 fn check(source: &Memory, partitions: u32, options: &Options) {
-    let setup = Setup::new(source, partitions, options);
-    let (plan, home) = (setup.plan(), tempfile::tempdir().unwrap());
+    let (plan, home) =
+        (Plan::new(source, partitions, options, &Silent).unwrap(), tempfile::tempdir().unwrap());
     let (views, owners) = (open_all(&plan, home.path()), plan.schema(GraphId(1)).owners());
     let locate = |&id: &i64| {
         let mut found = Vec::new();
@@ -116,81 +116,19 @@ fn lists_larger_than_a_buffer_are_sorted_in_pieces() {
 }
 
 #[test]
-fn handles_may_need_more_than_32_bits() {
-    // A handle is a row number times the partitions, so a million nodes in the last of 4,096 reach 2^32.
-    let (nodes, folder) = ((1 << 20) + 500, tempfile::tempdir().unwrap());
-    let source = graph(nodes, (0..nodes / 2).map(|pair| (2 * pair, 2 * pair + 1)));
-    let (path, last) = (folder.path().join("assignment.csv"), PartitionId(4095));
-    let lines = String::from_iter(source.ids.iter().map(|id| format!("{id},{last}\n")));
-    std::fs::write(&path, format!("id,partition\n{lines}")).unwrap();
-    let options = Options {
-        partitioner: Partitioner::Given(path.display().to_string()),
-        ..Options::default()
-    };
-    let setup = Setup::new(&source, last.0 + 1, &options);
-    let plan = setup.plan();
-    let (members, owners) = (plan.members(last).unwrap(), plan.schema(GraphId(1)).owners());
-    let (row, id) = (nodes - 1, *members.last().unwrap());
-    let wide = owners.handle(last, row);
-    assert!(wide.0 > u32::MAX.into());
-    let partner = NodeId(source.src[source.dst.iter().position(|&it| it == id.0).unwrap()]);
-    let partner = owners.handle(last, members.iter().position(|&it| it == partner).unwrap() as u64);
-
-    let look = |built: Built<'_>| {
-        built.manifest.install(built.dir).unwrap();
-        let view = Replica::open(built.dir).unwrap().view(Epoch::IMPORT).unwrap();
-        let (mut found, mut list, mut record) = (Vec::new(), Vec::new(), Vec::new());
-        if built.manifest.partition == last {
-            view.list(partner, 0, usize::MAX, &mut list).unwrap();
-            view.append_rows(&[wide], &mut record).unwrap();
-            assert_eq!((list, &record[..8]), (vec![wide], &id.0.to_le_bytes()[..]));
-        } else {
-            view.locate(&[id], &mut found).unwrap();
-            assert_eq!(found, [Some(wide)]);
-        }
-        Ok::<_, Error>(())
-    };
-    plan.build(GraphId(1), &[last, owners.shard_of(id)], &Silent, look).unwrap();
-}
-
-#[test]
-fn a_timed_hub_larger_than_a_buffer_gives_the_same_files() {
-    let (graph, edges) = (graph(1_000, (0..1_000_000).map(|edge| (edge % 1_000, 7))), 0..1_000_000);
-    let edges = EdgeData {
-        times: edges.map(|edge| (mix(edge) % 50_000) as i64).collect(),
-        ..EdgeData::default()
-    };
-    let roomy = Options { partitioner: Partitioner::Hash, ..Options::default() };
-    let mut tight = cramped(&graph, roomy.clone());
-    tight.memory_bytes += 1 << 20;
-    let columns = EdgeColumns { time: true, ..EdgeColumns::default() };
-    let source = MemoryWithData { graph, columns, edges, row_times: Vec::new() };
-    let [first, second] =
-        [roomy, tight].map(|options| manifests(&Setup::new(&source, 2, &options).plan()));
-    assert_eq!(first, second);
-}
-
-#[test]
 fn rows_are_numbered_by_descending_degree_and_then_by_id() {
     let (source, options) = (skewed(2_000, 10_000), Options::default());
     let (lists, _) = expected_lists(&source, &options);
-    let setup = Setup::new(&source, 3, &options);
-    let plan = setup.plan();
+    let plan = Plan::new(&source, 3, &options, &Silent).unwrap();
     for partition in (0..3).map(PartitionId) {
-        assert!(
-            plan.members(partition)
-                .unwrap()
-                .into_iter()
-                .is_sorted_by_key(|id| (Reverse(lists[&id.0].len()), id))
-        );
+        assert!(plan.members(partition).is_sorted_by_key(|id| (Reverse(lists[&id.0].len()), id)));
     }
 }
 
 #[test]
 fn neither_order_nor_threads_nor_limits_change_a_byte() {
     let (source, roomy) = (skewed(20_000, 200_000), Options::default());
-    let setup = Setup::new(&source, 4, &roomy);
-    let first = setup.plan();
+    let first = Plan::new(&source, 4, &roomy, &Silent).unwrap();
 
     let mut reversed = source.clone();
     reversed.x = source.x.rchunks(6).flatten().copied().collect();
@@ -200,8 +138,7 @@ fn neither_order_nor_threads_nor_limits_change_a_byte() {
     let tight = cramped(&source, Options { disk_bytes: Some(1), ..roomy.clone() });
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     pool.install(|| {
-        let setup = Setup::new(&reversed, 4, &tight);
-        let (second, steps) = (setup.plan(), Steps::default());
+        let (second, steps) = (Plan::new(&reversed, 4, &tight, &Silent).unwrap(), Steps::default());
         assert_eq!(second.fingerprint(), first.fingerprint());
         assert_eq!(build(&second, &steps, |_| {}).unwrap(), manifests(&first));
         assert_eq!(*steps.0.lock(), [Step::Scatter, Step::Build].repeat(4));
@@ -215,7 +152,7 @@ fn any_change_to_the_graph_changes_the_fingerprint() {
     let fingerprint = |change: fn(&mut Memory, &mut Options)| {
         let (mut source, mut options) = (graph(6, [(0, 1), (2, 3)]), options.clone());
         change(&mut source, &mut options);
-        Setup::new(&source, 2, &options).plan().fingerprint()
+        Plan::new(&source, 2, &options, &Silent).unwrap().fingerprint()
     };
     let mut all = vec![
         fingerprint(|_, _| {}),
@@ -236,8 +173,7 @@ fn the_size_of_a_partition_is_known_beforehand() {
     for repeats in [Repeats::Keep, Repeats::Merge] {
         let (source, options) =
             (skewed(20_000, 200_000), Options { repeats, ..Options::default() });
-        let setup = Setup::new(&source, 2, &options);
-        let plan = setup.plan();
+        let plan = Plan::new(&source, 2, &options, &Silent).unwrap();
         for manifest in manifests(&plan) {
             let ratio = plan.bytes(manifest.partition) as f64 / manifest.bytes() as f64;
             assert!((0.97..1.05).contains(&ratio), "the estimate is {ratio} times the size");

@@ -6,9 +6,9 @@ mod common;
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use common::{Setup, graph, id, manifests, skewed};
+use common::{graph, id, manifests, skewed};
 use shoal_partition::source::{Input, Memory};
-use shoal_partition::{Options, Silent};
+use shoal_partition::{Options, Plan, Silent};
 use shoal_types::{PartitionId, mix};
 
 const PAYS: [&str; 3] = ["account", "pays", "merchant"];
@@ -27,8 +27,7 @@ fn accounts_are_stored_beside_their_merchants_and_each_type_is_in_order_of_degre
     let pays =
         graph(0, (0..30_000).map(|at| (at % 4000, (mix(at) % 100).pow(2) / 100 * 4 + at % 4)));
     let options = Options::default();
-    let setup = Setup::new(typed(&accounts, &merchants, &pays), 4, &options);
-    let plan = setup.plan();
+    let plan = Plan::new(typed(&accounts, &merchants, &pays), 4, &options, &Silent).unwrap();
     assert!(plan.report().cut() < 0.05, "{}", plan.report().cut());
 
     let degrees = [&pays.src, &pays.dst].map(|ends| {
@@ -38,7 +37,7 @@ fn accounts_are_stored_beside_their_merchants_and_each_type_is_in_order_of_degre
     });
     let mut counts = [0, 0];
     for partition in (0..4).map(PartitionId) {
-        let members = Vec::from_iter(plan.members(partition).unwrap().into_iter().map(|id| id.0));
+        let members = Vec::from_iter(plan.members(partition).map(|id| id.0));
         let key = |of: usize, id: &i64| (Reverse(degrees[of].get(id).copied()), *id);
         let first_merchant = members.chunk_by(|a, b| key(0, a) < key(0, b)).next().unwrap().len();
         assert!(members[first_merchant..].is_sorted_by_key(|id| key(1, id)));
@@ -59,8 +58,7 @@ fn neither_order_nor_waves_change_a_byte() {
         let mut input = typed(&accounts, &merchants, pays)
             .with_edges(["account", "knows", "account"], &accounts);
         input.relations[1].options.directed = Some(true);
-        let setup = Setup::new(input, 3, options);
-        let plan = setup.plan();
+        let plan = Plan::new(input, 3, options, &Silent).unwrap();
         (plan.fingerprint(), manifests(&plan))
     });
     assert!(first == second);
@@ -70,10 +68,7 @@ fn neither_order_nor_waves_change_a_byte() {
 fn an_end_must_be_of_its_own_type() {
     let (accounts, merchants, pays) = (graph(9, []), graph(4, []), graph(0, [(8, 2), (2, 8)]));
     let options = Options::default();
-    let error = Setup::new(typed(&accounts, &merchants, &pays), 2, &options)
-        .try_plan(&Silent)
-        .err()
-        .unwrap();
+    let error = Plan::new(typed(&accounts, &merchants, &pays), 2, &options, &Silent).err().unwrap();
     let expected = format!(
         "merchant), edges, row 1: dst is {}, which is not among the nodes of type merchant",
         id(8)

@@ -21,9 +21,7 @@ pub const SERVER_NAME: &str = "shoal";
 pub enum Right {
     /// Batches, rows, snapshots, the status and metrics.
     Read,
-    /// Making pins, and removing those that the same token has made.
-    Pin,
-    /// Writes, and removing any pin.
+    /// Writes and pins.
     Write,
     /// Imports, and changes to the roster.
     Admin,
@@ -33,14 +31,13 @@ pub enum Right {
 
 impl Right {
     /// All of them, least first.
-    pub const ALL: [Self; 5] = [Self::Read, Self::Pin, Self::Write, Self::Admin, Self::Server];
+    pub const ALL: [Self; 4] = [Self::Read, Self::Write, Self::Admin, Self::Server];
 }
 
 impl fmt::Display for Right {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Read => "read",
-            Self::Pin => "pin",
             Self::Write => "write",
             Self::Admin => "admin",
             Self::Server => "server",

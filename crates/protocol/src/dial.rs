@@ -19,7 +19,7 @@ use tonic::codegen::{BoxFuture, Service};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 
 use crate::access::{SERVER_NAME, Token, ciphers};
-use crate::tls::TlsClient;
+use crate::tls::TlsStream;
 use crate::{Error, Names};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -124,10 +124,10 @@ impl Dialer {
     }
 
     /// Starts TLS on a new connection for batches. The dialer must be [secure](Self::is_secure).
-    pub fn encrypt<S: Read + Write>(&self, socket: S) -> io::Result<TlsClient<S>> {
+    pub fn encrypt<S: Read + Write>(&self, socket: S) -> io::Result<TlsStream<S>> {
         let own =
             self.credentials.as_ref().ok_or_else(|| io::Error::other("no authority was given"))?;
-        TlsClient::connect(socket, own.reads.clone())
+        TlsStream::connect(socket, own.reads.clone())
     }
 
     /// A new connection to `host:port`, shared only by its own clones. Needs a tokio runtime.

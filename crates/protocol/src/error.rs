@@ -47,14 +47,6 @@ pub enum Error {
         /// The name of their type. It is empty in a graph without types.
         node_type: Box<str>,
     },
-    /// The answer at an earlier epoch had a node that has since been erased.
-    #[error("{message}")]
-    Erased {
-        /// The ids of such nodes, if they are among those that were asked for.
-        ids: Vec<i64>,
-        /// What happened.
-        message: String,
-    },
     /// The epoch is past retention and not pinned.
     #[error("{0}")]
     EpochExpired(String),
@@ -179,16 +171,6 @@ impl Error {
         Self::UnknownNode { ids, too_new: None, node_type: "".into() }
     }
 
-    /// An [`Error::Erased`] for a read of this epoch.
-    pub fn erased(ids: Vec<i64>, epoch: Epoch) -> Self {
-        let nodes =
-            if ids.is_empty() { "a node".into() } else { format!("node {}", some_of(&ids)) };
-        let message = format!(
-            "this read of epoch {epoch} needs {nodes}, which has been erased since: read a newer epoch, or sample with allow_erased=True"
-        );
-        Self::Erased { ids, message }
-    }
-
     /// The error for reading a group of features at an epoch that does not have it.
     pub fn no_features(name: &str, epoch: Epoch) -> Self {
         Self::InvalidArgument(format!(
@@ -261,7 +243,6 @@ impl Error {
             Kind::UnknownNode => {
                 Self::UnknownNode { ids, too_new: None, node_type: node_type.into() }
             }
-            Kind::Erased => Self::Erased { ids, message },
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
             Kind::InvalidArgument if lack == failure::Lack::TooLarge => Self::TooLarge(message),
@@ -300,10 +281,6 @@ impl From<Error> for Status {
                 failure.node_type = node_type.into();
                 failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
                 (Code::NotFound, Kind::UnknownNode)
-            }
-            Error::Erased { ids, .. } => {
-                failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
-                (Code::NotFound, Kind::Erased)
             }
             Error::ChangeInDoubt(_) => (Code::Unknown, Kind::ChangeInDoubt),
             Error::EpochExpired(_) => (Code::OutOfRange, Kind::EpochExpired),

@@ -5,7 +5,6 @@
 
 pub mod access;
 pub mod bookmarks;
-pub mod columns;
 mod dial;
 pub mod edge_data;
 mod error;
@@ -18,7 +17,6 @@ mod local_socket;
 mod map;
 mod names;
 pub mod packing;
-pub mod priority;
 pub mod reads;
 pub mod status;
 pub mod suspension;
@@ -31,7 +29,6 @@ pub use dial::{Channel, Dialer, PROMPT_HEADER, UNDELIVERED, put_first};
 pub use error::{Error, Full, Lack, Resource, TooNew};
 pub use map::{ClusterMap, ServerId, majority};
 pub use names::Names;
-pub use priority::Priority;
 
 /// The gRPC header in which a caller may name the graph that it means, as a decimal number.
 pub const GRAPH_HEADER: &str = "shoal-graph";
@@ -52,6 +49,3 @@ pub const COUNTS_HEADER: &str = "shoal-counts";
 pub mod proto {
     tonic::include_proto!("shoal.v1");
 }
-
-/// Part of the refusal of a write whose strings must be given ids again, after which it can be sent as it is.
-pub const UNNAMED: &str = "a string id of this write has just been erased";

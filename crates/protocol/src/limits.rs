@@ -85,14 +85,12 @@ impl crate::proto::WriteRequest {
         let of_edges = self.edges.iter().flat_map(|it| {
             [&it.src, &it.dst, &it.time, &it.e_id, &it.known_at, &it.src_near, &it.dst_near]
         });
-        let of_edges =
-            of_edges.chain(self.remove.iter().flat_map(|it| [&it.src, &it.dst, &it.e_id]));
         let features = self.nodes.iter().flat_map(|it| &it.features).map(|it| &it.rows);
         let values = features.chain(self.edges.iter().map(|it| &it.edge_attr));
         let bytes = (numbers.chain(of_nodes).chain(of_edges).map(|it| size_of_val(&it[..])))
             .chain(values.map(|it| SECTION_BYTES + it.len()))
             .sum::<usize>()
-            + (self.nodes.len() + self.remove.len()) * SECTION_BYTES
+            + self.nodes.len() * SECTION_BYTES
             + self.sequence.as_ref().map_or(0, |it| size_of_val(&it.edges_before[..]))
             + self.x.len()
             + self.edge_attr.len();
@@ -104,11 +102,9 @@ impl crate::proto::WriteRequest {
         Ok(bytes)
     }
 
-    /// How many edges it adds or removes, and how many rows it has, of all types.
+    /// How many edges and how many rows it has, of all types.
     pub fn counts(&self) -> (usize, usize) {
-        let removals = self.remove.iter().map(|it| it.src.len());
-        let edges = self.edges.iter().map(|it| it.src.len()).chain(removals).sum::<usize>()
-            + self.src.len();
+        let edges = self.edges.iter().map(|it| it.src.len()).sum::<usize>() + self.src.len();
         (edges, self.nodes.iter().map(|it| it.ids.len()).sum::<usize>() + self.ids.len())
     }
 
@@ -139,20 +135,3 @@ pub fn check_graph_name(name: &str) -> Result<(), Error> {
         "{name:?} cannot name a graph: use up to {MAX_GRAPH_NAME_BYTES} letters, digits, '.', '_' and '-'"
     )))
 }
-
-/// Returns `None` unless an environment variable is a setting for an object store, and otherwise whether an importer
-/// may give it to a server's worker. It may not if the variable names a file, which would be one of the server's.
-pub fn is_object_store_setting(name: &str) -> Option<bool> {
-    let name = name.to_ascii_uppercase();
-    let names_a_file =
-        ["_FILE", "_PATH", "_CREDENTIALS", "_SERVICE_ACCOUNT"].map(|it| name.ends_with(it));
-    let is_setting = ["AWS_", "AZURE_", "GOOGLE_"].iter().any(|it| name.starts_with(it));
-    is_setting.then(|| !names_a_file.contains(&true) && !name.contains('='))
-}
-
-/// The most ids in one request to erase nodes.
-pub const MAX_ERASED_IDS: usize = 8000;
-
-/// A loader hands over a batch only if a server has said within this time that nothing more has been erased. No erasure
-/// ends sooner.
-pub const ERASURE_NOTICE: Duration = Duration::from_secs(2);

@@ -51,17 +51,13 @@ pub struct ClusterMap {
     pub readers: Vec<Vec<ServerId>>,
     /// Whether every server can return the rows of several tables in one call, as those of format version 12 can.
     pub mixes_tables: bool,
-    /// The format version in use. It is zero from a server that supports none after 12.
-    pub format: u8,
     /// The servers that [call the roll](crate::reads::Witness) of the voters for a read.
     pub tellers: Vec<ServerId>,
-    /// The voters that every write waits for because a peer is down, and that have many readers to stand in for them.
-    pub spared: Vec<ServerId>,
 }
 shoal_wire::message! {
     ClusterMap {
         1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers,
-        11: tellers, 40: spared, 30: mixes_tables, 41: format
+        11: tellers, 30: mixes_tables
     }
 }
 

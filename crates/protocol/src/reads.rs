@@ -23,7 +23,7 @@ use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 pub use crate::local_socket::{LocalSocket, Pass};
 use crate::turns::{Standing, Verdict};
 use crate::urgency::{Pace, Urgency};
-use crate::{ClusterMap, Priority, ServerId, handles};
+use crate::{ClusterMap, ServerId, handles};
 
 /// The longest head of a request. It is enough for one that names every partition.
 pub const MAX_HEAD_BYTES: usize = 256 << 10;
@@ -60,14 +60,12 @@ pub enum Request {
     Turn {
         /// How long the batch may take once it has its turn.
         timeout: Duration,
-        /// As [`Urgency::priority`].
-        priority: Option<Priority>,
     },
     /// Ends the turn that was given on this connection.
     EndTurn(Verdict),
 }
 shoal_wire::oneof! {
-    Request { 1: Map(1: a, 2: b), 2: Read(1: it), 3: Turn { 1: timeout, 2: priority }, 4: EndTurn(1: it) }
+    Request { 1: Map(1: a, 2: b), 2: Read(1: it), 3: Turn { 1: timeout }, 4: EndTurn(1: it) }
 }
 
 /// One call.
@@ -101,8 +99,6 @@ pub struct Read {
     pub changes_since: Vec<(PartitionId, TableId, Epoch)>,
     /// Clients before format 12 take every step of `--row-step` to be equally long, and leave this out.
     pub knows_rule_changes: bool,
-    /// The last erasure that the client knows of. Clients before format 13 leave it out, and know nothing of removals either.
-    pub erased: Option<Epoch>,
     /// How far behind the client's trainer is.
     pub urgency: Urgency,
     /// Some sections, by number, each with its usual row in the type that is asked for. The server may then send [`Reply::PackedChunk`]s.
@@ -112,7 +108,7 @@ shoal_wire::message! {
     Read {
         1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
         9: pieces, 10: changes_since, 11: urgency, 12: knows_rule_changes, 20: sections,
-        30: usual_rows, 40: erased
+        30: usual_rows
     }
 }
 
@@ -131,16 +127,8 @@ pub struct PerNode {
     pub last: bool,
     /// A node that was created after its time has a row of zeros, and not its first row.
     pub zeros_before_creation: bool,
-    /// These columns and the positions have the [compact coding](crate::columns).
-    pub is_compact: bool,
-    /// Set if a draw is by weight. It then says whether that may have been changed by a later erasure.
-    pub by_weight: Option<bool>,
 }
-shoal_wire::message! {
-    PerNode {
-        1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 30: is_compact, 40: by_weight
-    }
-}
+shoal_wire::message! { PerNode { 1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation } }
 
 /// What a call asks for each node, and so what the body of a chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -176,8 +164,7 @@ pub enum Work {
         limit: u32,
     },
     /// Returns a range of each node's neighbor list, encoded like a sample with a fanout of
-    /// `limit`. In a graph with times, a further column has each entry's `known_at`. Removed entries are listed
-    /// there too. If the replica has any, a last column has the clock at each one's removal, or the greatest time.
+    /// `limit`. In a graph with times, a last column has each entry's `known_at`.
     Lists {
         /// How many entries to skip.
         from: u64,
@@ -202,15 +189,12 @@ pub enum Work {
     Clock,
     /// The length of each node's list, as a u64.
     Degrees,
-    /// Two times for each node: the latest `row_time` that its rows were given, and when it was last active. It
-    /// needs format 13.
-    LastTimes,
 }
 shoal_wire::oneof! {
     Work {
         1: Locate { 1: or_newer }, 2: Draw { 1: seed, 2: fanout }, 3: Ids, 4: Rows, 5: RowsInPlace,
         6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit }, 8: RowStarts,
-        9: Versions { 1: from, 2: limit }, 10: Clock, 11: Degrees, 12: Created, 13: LastTimes,
+        9: Versions { 1: from, 2: limit }, 10: Clock, 11: Degrees, 12: Created,
     }
 }
 
@@ -222,7 +206,7 @@ impl Work {
                 (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES)
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Degrees => CHUNK_NODES,
-            Self::Scan { .. } | Self::Lists { .. } | Self::LastTimes => CHUNK_NODES,
+            Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
             Self::RowStarts | Self::Created | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
         }
     }
@@ -310,14 +294,11 @@ pub enum Refusal {
     /// The epoch does not have the group of this name. Every replica would say the same.
     #[error("has no features named {0:?} at that epoch")]
     NoFeatures(String),
-    /// A draw by weight needs entries that have been erased. Every replica would say the same.
-    #[error("has erased edges that the draw needs")]
-    Erased,
 }
 shoal_wire::oneof! {
     Refusal {
         1: NotServing, 2: Behind, 3: Overloaded, 4: OtherGraph, 5: Expired, 6: Unknown(1: it),
-        7: TooLarge, 8: NoRoom, 9: Stopped, 20: NoFeatures(1: it), 40: Erased,
+        7: TooLarge, 8: NoRoom, 9: Stopped, 20: NoFeatures(1: it),
     }
 }
 
@@ -355,15 +336,13 @@ pub struct Report {
     pub disk_reads: u64,
     /// Whether some of this graph's sealed rows do not fit in the server's memory.
     pub has_old_rows_on_disk: bool,
-    /// Whether later calls on this connection may set [`PerNode::is_compact`].
-    pub takes_compact: bool,
 }
 shoal_wire::message! {
     Report {
         1: server, 2: held, 3: lag, 4: newest, 5: newest_lag, 6: start_epoch, 7: busy,
         12: witnesses,
         8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass, 20: disk_reads,
-        21: has_old_rows_on_disk, 30: takes_compact
+        21: has_old_rows_on_disk
     }
 }
 
@@ -434,15 +413,15 @@ pub fn put_drawn(out: &mut Vec<u8>, fanout: Fanout, counts: &[u32], neighbors: &
     handles::put(out, neighbors);
 }
 
-/// Reads what [`put_drawn`] wrote for this many lists, and appends it. Returns how many bytes follow it.
-/// After an error the vectors may end in part of it.
+/// Reads what [`put_drawn`] wrote for this many lists, and appends it. After an error the vectors may
+/// end in part of it.
 pub fn take_drawn(
     mut body: &[u8],
     fanout: Fanout,
     lists: usize,
     counts: &mut Vec<u32>,
     neighbors: &mut Vec<Handle>,
-) -> Result<usize, Malformed> {
+) -> Result<(), Malformed> {
     let start = counts.len();
     if u8::try_from(fanout.0).is_ok() {
         counts.extend(take_array(&mut body, lists)?.iter().map(|&[count]| u32::from(count)));
@@ -450,5 +429,5 @@ pub fn take_drawn(
         counts.extend(take_array(&mut body, lists)?.iter().map(|count| u32::from_le_bytes(*count)));
     }
     let total = counts[start..].iter().map(|&count| count as usize).sum();
-    handles::take(&mut body, total, neighbors).map(|()| body.len())
+    handles::take(&mut body, total, neighbors)
 }

@@ -48,8 +48,6 @@ pub struct Call {
     pub received_bytes: usize,
     /// Whether it is expected to wait for the server's disk.
     pub is_at_disk: bool,
-    /// How many of its nodes any other replica would have to read from disk.
-    pub kept_nodes: usize,
     /// When the call was sent, when it last received anything, and its longest wait so far. All three
     /// are measured on the idle clock.
     began: Duration,
@@ -68,7 +66,6 @@ impl Call {
             is_roll_call: false,
             received_bytes: 0,
             is_at_disk: false,
-            kept_nodes: 0,
             began: idle,
             last_heard: idle,
             longest_silence: Duration::ZERO,

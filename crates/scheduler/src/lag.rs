@@ -9,7 +9,7 @@ pub struct Lag(Option<(Instant, Duration)>);
 impl Lag {
     /// Takes a server's answer to a call that was sent at `asked`. The server measured later than
     /// that, so counting from the call can only overstate the lag.
-    pub fn reported(asked: Instant, lag: Option<Duration>) -> Self {
+    pub(crate) fn reported(asked: Instant, lag: Option<Duration>) -> Self {
         Self(lag.map(|lag| (asked, lag)))
     }
 

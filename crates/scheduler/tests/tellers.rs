@@ -86,25 +86,3 @@ fn a_witness_counts_only_if_its_own_report_would_have() {
         assert_eq!(calls(BATCH, Some(&[witness(0), second.clone()])), (1, 1), "{second:?}");
     }
 }
-
-#[test]
-fn voters_that_every_write_waits_for_get_no_large_piece_while_readers_can_take_it() {
-    let takers = |readers: u32, node_cost| {
-        let ids = |ids: std::ops::Range<u32>| Vec::from_iter(ids.map(ServerId));
-        let (placement, readers) = (vec![ids(0..3)], vec![ids(3..3 + readers)]);
-        let map = &ClusterMap { placement, readers, spared: ids(0..2), ..Default::default() };
-        let is_spared = |&seed: &u64| {
-            let cx = &mut Context { now: Instant::now(), map, health: &mut Health::default() };
-            let limits = Limits { deadline: cx.now + TIMEOUT, timeout: TIMEOUT, hedging: true };
-            let mut read = Read::new(1, Wanted::Exactly(EPOCH), limits, seed, cx.now);
-            let step =
-                Step { sizes: vec![1], chunk_nodes: 1, node_bytes: 8, node_cost, confirm: false };
-            read.begin(step, cx.now);
-            let first = read.round().poll(cx, &mut |_| true);
-            matches!(first, Action::Send { server, .. } if map.spared.contains(&server))
-        };
-        (0..100).filter(is_spared).count()
-    };
-    assert_eq!(takers(10, 4 << 20), 0);
-    assert!(takers(10, 8) > 0 && takers(1, 4 << 20) > 0);
-}

@@ -6,18 +6,9 @@
 
 use std::ffi::CString;
 use std::ptr::null_mut;
-use std::time::{Duration, Instant};
-
-use parking_lot::Mutex;
 
 /// The allocator that a program which runs a server should make its global one.
 pub use tikv_jemallocator::Jemalloc as Allocator;
-
-const SOON_MS: isize = 200;
-const SHORTAGE_LASTS: Duration = Duration::from_secs(10);
-
-/// When [`release_freed`] was last called.
-static RELEASED: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// Starts the threads that give unused memory back. Without them, the memory that a thread has freed
 /// stays until that thread allocates again.
@@ -28,29 +19,13 @@ pub(crate) fn start_background_threads() {
 /// Gives freed memory back at once, now and from now on. It is for a process that is short of memory,
 /// since allocations become slower. Returns false if that was so already.
 pub(crate) fn release_freed() -> bool {
-    let mut released = RELEASED.lock();
-    *released = Some(Instant::now());
-    keep_freed_for(0)
-}
-
-/// Keeps freed memory only for a moment, unless [`release_freed`] has lately been called. That is long enough for
-/// reads to use each other's buffers. Giving each back would interrupt every core that runs a thread of the server.
-pub(crate) fn release_freed_soon() {
-    let released = RELEASED.lock();
-    if released.is_none_or(|when| when.elapsed() > SHORTAGE_LASTS) {
-        keep_freed_for(SOON_MS);
-    }
-}
-
-fn keep_freed_for(milliseconds: isize) -> bool {
     // This setting applies to the arenas that jemalloc makes from now on. The loop below changes the
     // existing ones.
-    let setting = "arenas.dirty_decay_ms";
-    if get(setting) == Some(milliseconds) || !set(setting, milliseconds) {
+    if get::<isize>("arenas.dirty_decay_ms") == Some(0) || !set("arenas.dirty_decay_ms", 0_isize) {
         return false;
     }
     for arena in 0..get::<u32>("arenas.narenas").unwrap_or(0) {
-        set(&format!("arena.{arena}.dirty_decay_ms"), milliseconds);
+        set(&format!("arena.{arena}.dirty_decay_ms"), 0_isize);
     }
     true
 }

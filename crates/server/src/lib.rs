@@ -12,7 +12,6 @@
 //! | how memory and disk are shared out | [`budget`] |
 //! | what is started for each of the cluster's graphs | `hosted`, `graph_folders` |
 //! | how a batch's calls are answered | [`reads`] |
-//! | how gRPC's `Sample` and `Features` are answered | `samplers` |
 //! | Raft, the mirror, and what the leader does by itself | `catalog` |
 //! | how a server with an empty folder is kept from founding a second cluster | `claims` |
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
@@ -37,7 +36,6 @@ pub mod fuzzing;
 pub mod gateway;
 mod graph_folders;
 mod hosted;
-mod import_worker;
 mod joining;
 pub mod keys;
 mod life;
@@ -54,7 +52,6 @@ pub mod replicas;
 mod restore;
 mod rooms;
 mod routes;
-mod samplers;
 mod server;
 mod serving;
 mod shortage;
@@ -64,6 +61,6 @@ pub use allocator::Allocator;
 pub use config::Config;
 pub use disk_space::Space;
 pub use error::StartError;
-pub use import_worker::become_import_worker;
 pub use life::serve;
+pub use priority::be_prompt;
 pub use shortage::{Declined, Shortage};

@@ -84,7 +84,6 @@ impl Handle {
     pub const MAX_INDEX: u32 = u32::MAX - 1;
     const OF_ID: u64 = 1 << 63;
     const UNBORN: u64 = 1 << 62;
-    const BLANK: u64 = 1 << 61;
 
     /// The handle with this index.
     #[inline]
@@ -109,17 +108,6 @@ impl Handle {
     pub fn unborn_place(self) -> Option<(PartitionId, u32)> {
         let partition = PartitionId(((self.0 ^ Self::UNBORN) >> 32) as u32);
         (self.0 >> 62 == 1).then_some((partition, self.0 as u32))
-    }
-
-    /// Stands in for a node that has been erased. Nothing says which one it was, only how many of its type have been.
-    pub fn blank(erased: usize) -> Self {
-        Self(Self::BLANK | erased as u64)
-    }
-
-    /// The argument of [`Handle::blank`], if that made this handle.
-    #[inline]
-    pub fn blank_among(self) -> Option<u64> {
-        (self.0 >> 61 == 1).then_some(self.0 ^ Self::BLANK)
     }
 
     /// The handle as an index, if it is small enough.

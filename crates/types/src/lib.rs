@@ -15,7 +15,6 @@ mod schema_tables;
 pub mod sizing;
 mod tables;
 mod time;
-mod weights;
 
 pub use dtype::{Dtype, float8_bits, float8_value};
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
@@ -25,7 +24,6 @@ pub use rule_changes::{FormerRules, RowSteps, RuleChange};
 pub use schema::Schema;
 pub use tables::{Column, ColumnSet, Group, Node, NodeType, Relation, Repeats, TableId};
 pub use time::{TimeUnit, Timed, format_span, format_time};
-pub use weights::Weight;
 
 /// The most neighbors that one hop samples for each node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

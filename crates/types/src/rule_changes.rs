@@ -228,18 +228,6 @@ impl Schema {
         }
     }
 
-    /// The schema of an import that holds what an epoch held, with the same horizon and the same steps.
-    #[must_use]
-    pub fn as_import_of(&self, epoch: Epoch) -> Self {
-        let mut schema = Self { erased: Epoch::default(), ..self.at(epoch) };
-        Arc::make_mut(&mut schema.former_rules).iter_mut().for_each(|it| it.epoch = Epoch::IMPORT);
-        for nodes in Arc::make_mut(&mut schema.node_types) {
-            nodes.groups.retain(|group| group.is_in(epoch));
-            nodes.groups.iter_mut().for_each(|group| (group.added, group.shown) = (None, None));
-        }
-        schema
-    }
-
     /// The epoch of the last change to its rules.
     pub fn rules_changed(&self) -> Option<Epoch> {
         self.former_rules.last().map(|former| former.epoch)

@@ -31,17 +31,11 @@ pub struct Schema {
     /// What each change to its window or its `--row-step` replaced, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_rules: Arc<Vec<FormerRules>>,
-    /// Whether an edge may have been removed, by a write or before an import.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_removals: bool,
-    /// The last epoch that erased nodes, or zero. An export has no erased nodes, and so leaves it out.
-    #[serde(skip)]
-    pub erased: crate::Epoch,
 }
 
 shoal_wire::message! {
     Schema { 1: graph, 2: partitions, 3: communities, 4: timed, 5: node_types, 6: relations,
-        20: former_rules, 30: has_removals, 31: erased }
+        20: former_rules }
 }
 
 impl Schema {
@@ -72,18 +66,8 @@ impl Schema {
 
     /// A graph to which tables have yet to be added.
     pub fn empty(graph: GraphId, partitions: u32) -> Self {
-        let (node_types, relations, former_rules, has_removals, erased) = Default::default();
-        Self {
-            graph,
-            partitions,
-            communities: 1,
-            timed: None,
-            node_types,
-            relations,
-            former_rules,
-            has_removals,
-            erased,
-        }
+        let (node_types, relations, former_rules) = Default::default();
+        Self { graph, partitions, communities: 1, timed: None, node_types, relations, former_rules }
     }
 
     /// Whether a node is dropped once its row and all its edges have left the window.
@@ -224,11 +208,6 @@ impl Schema {
     #[inline]
     pub fn attr_bytes(&self) -> usize {
         self.relation().attr_bytes()
-    }
-
-    /// Checks the weights among the attributes of some edges, if the relation has any.
-    pub fn check_weights(&self, attributes: &[u8]) -> Result<(), String> {
-        self.relation().weight.iter().try_for_each(|it| it.check(attributes, self.attr_bytes()))
     }
 
     /// Whether edges have any of times, attributes and ids.

@@ -23,11 +23,6 @@ impl Schema {
         require(repeated(self.tables()).is_none(), "two tables have one number")?;
         if self.is_typed() { self.check_types() } else { self.check_plain() }?;
         self.check_groups()?;
-        let mut weights = self
-            .relations
-            .iter()
-            .filter_map(|it| Some((it.weight.as_ref()?.index, it.attributes.dim())));
-        require(weights.all(|(index, dim)| index < dim), "a weight is not among the attributes")?;
         let features = self.groups().map(|(_, group)| &group.columns);
         let sets = features.chain(self.relations.iter().map(|relation| &relation.attributes));
         require(sets.clone().all(ColumnSet::is_sound), "the widths of the columns do not add up")?;

@@ -152,18 +152,6 @@ impl Schema {
         schema
     }
 
-    /// What is the same in every schema of a graph.
-    #[must_use]
-    pub fn unchanging(&self) -> Self {
-        Self { has_removals: false, erased: Epoch::default(), ..self.at(Epoch::IMPORT) }
-    }
-
-    /// Whether it has a change that another schema of the same graph lacks.
-    pub fn is_later_than(&self, other: &Self) -> bool {
-        let age = |it: &Self| (it.changed(), it.has_removals, it.erased);
-        age(self) > age(other)
-    }
-
     /// The last epoch that changed a group or the rules. It serves as the schema's version.
     pub fn changed(&self) -> Epoch {
         let changes = self.groups().flat_map(|(_, it)| [it.added, it.shown, it.dropped]).flatten();

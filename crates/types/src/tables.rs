@@ -183,9 +183,6 @@ pub struct Relation {
     /// Whether its edges have no times, although the graph has. They never leave a window.
     #[serde(default)]
     pub is_untimed: bool,
-    /// The attribute by which its edges can be drawn, if any.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub weight: Option<crate::Weight>,
 }
 
 impl Relation {
@@ -206,7 +203,6 @@ impl Relation {
             window: None,
             reverse_of: None,
             is_untimed: false,
-            weight: None,
         }
     }
 
@@ -285,7 +281,7 @@ shoal_wire::message! {
     Group { 1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped, 7: shown }
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
-        9: window, 10: reverse_of, 11: is_untimed, 30: weight,
+        9: window, 10: reverse_of, 11: is_untimed,
     }
     Column { 1: name, 2: width }
     ColumnSet { 1: dim, 2: named }

@@ -14,7 +14,7 @@ import grpc
 from cluster import PATIENCE
 from servers import command
 
-RIGHTS = ("read", "pin", "write", "admin", "server")
+RIGHTS = ("read", "write", "admin", "server")
 # The table of a plain graph's features.
 ROWS = 1
 # The kinds of `Reply` in the read protocol.

@@ -67,8 +67,7 @@ def test_no_call_is_left_out():
     public = {name for name in dir(shoal.Graph) if not name.startswith("_")}
     ask_nobody = {"history", "local_partitions", "node_types", "edge_types", "dim", "dtype"}
     ask_nobody |= {"edge_dim", "edge_attr_names", "window", "row_step"}
-    # An erasure is a long job that waits for servers. test_erasing.py takes those away.
-    assert public <= {*CALLS, *CALLS_OF_STRING_IDS, "add_features", "erase", *ask_nobody}
+    assert public <= {*CALLS, *CALLS_OF_STRING_IDS, "add_features", *ask_nobody}
 
 
 def load(cluster):

@@ -13,8 +13,8 @@ from cluster import PATIENCE, eventually
 from hazards import Links
 from restores import restore, write_nodes
 from servers import command
+from test_backups import LARGER, SMALLER
 from test_outcomes import cut_off, freeze, two_graphs
-from test_whole_exports import LARGER, SMALLER
 
 
 def export(cluster, folder):

@@ -9,7 +9,6 @@ import time
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 import shoal
 from cluster import eventually
@@ -90,9 +89,6 @@ def test_histories_take_the_same_memory_under_any_limit(servers):
         cluster.connect().write(src=[0], dst=[1], time=49)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="an open bug that shows in some runs", strict=False
-)
 def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
     """A restart loads the rows that were evicted, and their checksums take twice what they do."""
     cluster, hot, cold = limited(servers(1, "--retention", "2s"), 6000), 200_000, 12_000_000

@@ -484,9 +484,7 @@ ROUTES = {
     **dict.fromkeys(["/health", "/ready", "/", "/status.css", "/status.js"], (None, SMALL)),
     **dict.fromkeys(["/status.json", "/metrics"], ("read", SMALL)),
     **dict.fromkeys(["Graph/Resolve", "Graph/Describe", "Admin/Status"], ("read", SMALL)),
-    **dict.fromkeys(["Graph/Sample", "Graph/Features"], ("read", 64 << 10)),
-    **dict.fromkeys(["Graph/Pin", "Graph/Unpin"], ("pin", SMALL)),
-    "Graph/Withdraw": ("write", SMALL),
+    **dict.fromkeys(["Graph/Withdraw", "Graph/Pin", "Graph/Unpin"], ("write", SMALL)),
     **dict.fromkeys(["Graph/ReadBookmark", "Graph/ListBookmarks"], ("write", SMALL)),
     **dict.fromkeys(["Graph/NoteRefusal", "Graph/Backlog"], ("write", SMALL)),
     **dict.fromkeys(["Graph/SetFeeds", "Graph/AddFeatures"], ("write", 64 << 10)),
@@ -501,11 +499,6 @@ ROUTES = {
     **dict.fromkeys(["Admin/PlanRestore", "Admin/Restore"], ("admin", 4 * MIB)),
     **dict.fromkeys(["Import/Offer", "Import/Upload", "Import/SetBookmarks"], ("admin", 4 * MIB)),
     **dict.fromkeys(["Catalog/Raft", "Catalog/Feed", "Catalog/Ask"], ("server", 32 * MIB)),
-    "Graph/Erase": ("admin", 64 << 10),
-    "Graph/AwaitErasure": ("admin", SMALL),
-    **dict.fromkeys(["Backup/Ask", "Backup/Lend", "Import/Work"], ("admin", 4 * MIB)),
-    **dict.fromkeys(["Backup/ReadSpan", "Backup/ReadParts"], ("admin", 4 * MIB)),
-    "Import/Fetch": ("server", 4 * MIB),
     "Replicas/Ask": ("server", 256 * MIB),
 }
 # Every kind of frame needs the read right. These are the largest head and body of each.

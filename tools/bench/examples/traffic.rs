@@ -15,7 +15,7 @@ use serde_json::json;
 use shoal_cache::{Cache, Piece, Price, Visit};
 use shoal_generated::Generated;
 use shoal_memory::Matrix;
-use shoal_partition::{Job, Options, Plan, Scratch, Silent, Site};
+use shoal_partition::{Options, Plan, Silent};
 use shoal_types::{Epoch, GraphId, Handle, PartitionId, Schema};
 use shoal_workload::random::Random;
 use shoal_workload::{Graph, Shape, Spec};
@@ -53,7 +53,7 @@ impl Lists {
         let mut index_of = vec![0; NODES as usize];
         let mut accounts = vec![Vec::new(); PARTITIONS as usize];
         for partition in 0..PARTITIONS {
-            for (row, id) in (0..).zip(plan.members(PartitionId(partition))?) {
+            for (row, id) in (0..).zip(plan.members(PartitionId(partition))) {
                 let node = graph.node(id.0).context("the plan has a node that the graph lacks")?;
                 index_of[node.0 as usize] = row * PARTITIONS + partition;
                 if node.0 < graph.accounts() {
@@ -183,9 +183,7 @@ fn main() -> Result<()> {
         rows: Default::default(),
     };
     let (source, options) = (Generated(Graph::new(spec)?), Options::default());
-    let (job, scratch) =
-        (&Job::new(&source, PARTITIONS, &options)?, &Scratch::open(&options.scratch, None)?);
-    let plan = Plan::new(Site { job, scratch, crew: None }, &Silent)?;
+    let plan = Plan::new(&source, PARTITIONS, &options, &Silent)?;
     println!("{}", json!({ "seed": seed, "cut": plan.report().cut() as f32 }));
     let lists = Lists::new(&source.0, &plan)?;
     let homes = || (0..PARTITIONS).into_par_iter().step_by(4);

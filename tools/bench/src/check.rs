@@ -6,7 +6,6 @@
 //! the batches and saves its verdict among the logs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -41,9 +40,8 @@ impl Run {
     }
 }
 
-/// Checks `share` of each run that has not been checked, and saves the verdicts in `logs`. With a `sample`, it
-/// checks only so many of the share's batches, which it draws at random now.
-pub fn check(runs: &mut [Run], share: Share, sample: Option<usize>, logs: &Path) -> Result<()> {
+/// Checks `share` of each run that has not been checked, and saves the verdicts in `logs`.
+pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
     let wanted = |run: &Run| {
         run.writers.len() as u32 == run.plan().writers()
             && !run.trainers.is_empty()
@@ -62,15 +60,9 @@ pub fn check(runs: &mut [Run], share: Share, sample: Option<usize>, logs: &Path)
         runs.retain(|run| wanted(run) && run.plan().dtype == dtype);
         let mut cases = Vec::new();
         for (index, run) in runs.iter().enumerate() {
-            let mut own = cases_of(run, index, share, &graph)?;
-            if let Some(count) = sample {
-                let lots = RandomState::new();
-                own.sort_by_cached_key(|case| lots.hash_one((case.rank, case.number)));
-                own.truncate(count);
-            }
-            cases.extend(own);
+            cases.extend(cases_of(run, index, share, &graph)?);
         }
-        let wrong = recompute(&graph, &plan, dtype, &writes, &mut cases, sample.is_some())?;
+        let wrong = recompute(&graph, &plan, dtype, &writes, &mut cases)?;
         for (index, run) in runs.into_iter().enumerate() {
             let mut own = wrong.iter().filter(|(run, _)| *run == index).map(|(_, what)| what);
             let checked = cases.iter().filter(|case| case.run == index).count() as u64;
@@ -99,14 +91,8 @@ fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
                 ack,
                 stream,
                 number,
-                place: run.plan().first_place + number * streams.len() as u64 + log.stream as u64,
+                place: number * streams.len() as u64 + log.stream as u64,
             }));
-        }
-        let streams = run.plan().payments(true);
-        for score in run.scores() {
-            let Some(Ok(ack)) = score.written else { continue };
-            let stream = *streams.get(score.stream).context("a payment does not fit its plan")?;
-            writes.push(Written { ack, stream, number: score.sample.number, place: 0 });
         }
     }
     writes.sort_by_key(|write| write.ack.position);
@@ -147,23 +133,10 @@ fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<
             rank,
             number,
             pieces: pieces.collect::<Option<_>>()?,
-            ends: Vec::new(),
             held,
         })
     });
-    let scores = run.scores().filter_map(|score| {
-        Some(Case {
-            run: index,
-            fanouts: &crate::Scoring::FANOUTS,
-            timed: None,
-            rank: score.stream as u32,
-            number: score.sample.number,
-            pieces: Vec::new(),
-            ends: score.ends.clone(),
-            held: score.sample.held()?.clone(),
-        })
-    });
-    let mut cases: Vec<_> = cases.chain(scores).collect();
+    let mut cases: Vec<_> = cases.collect();
     cases.sort_by_key(|case| (case.held.epoch, case.rank, case.number));
     Ok(cases.drain(share.of(cases.len())).collect())
 }

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::admin::{Admin, ClusterStatus};
-use shoal_client::{Call, Client, Error, Options, Source};
+use shoal_client::{Call, Client, Error, Options};
 use shoal_protocol::Dialer;
 use shoal_workload::{Graph, Node};
 
@@ -44,7 +44,6 @@ const PROGRESS_QUEUE: usize = 4096;
 /// Runs `plan` with the roles that join on `listener`, and leaves the conductor's log in `logs`.
 pub fn conduct(plan: &Plan, listener: &TcpListener, logs: &Path) -> Result<()> {
     let mut log = survey(plan)?;
-    let plan = &log.plan.clone();
     let members = gather(plan, listener)?;
     log.machines = members.iter().map(|member| member.join.machine.clone()).collect();
     log.machines.dedup();
@@ -96,15 +95,8 @@ fn survey(plan: &Plan) -> Result<ConductorLog> {
         plan.timed.map(|timed| timed.import_flags(&graph)).unwrap_or_default().join(" ")
     );
     wait_for_readers(plan)?;
-    let first_place = match plan.timed.zip(plan.writes) {
-        Some((timed, writes)) => {
-            let clock = Source::Live(client.clone()).clock(&Call::default())?;
-            timed.edges_written_by(&graph, clock).div_ceil(writes.mix.edges.max(1).into())
-        }
-        None => 0,
-    };
     Ok(ConductorLog {
-        plan: Plan { first_place, ..plan.clone() },
+        plan: plan.clone(),
         graph: schema.graph.0,
         partitions: schema.partitions,
         servers: client.servers().len() as u32,

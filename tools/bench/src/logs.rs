@@ -18,7 +18,7 @@ pub use crate::plan::Phase;
 use crate::{Moment, Plan, Share};
 
 /// Changes whenever older logs can no longer be read or checked.
-const VERSION: u32 = 3;
+const VERSION: u32 = 2;
 const EXTENSION: &str = "bench";
 /// Folders within folders are searched to this depth.
 const MAX_DEPTH: u32 = 8;
@@ -192,25 +192,6 @@ pub struct WriterLog {
     pub streams: Vec<StreamLog>,
     /// What the writer used in each phase.
     pub usage: Vec<Usage>,
-    /// The payments that it scored.
-    pub scores: Vec<Score>,
-}
-
-/// A payment whose two ends were sampled.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Score {
-    /// Its stream's place among the plan's streams of payments.
-    pub stream: usize,
-    /// The seeds.
-    pub ends: Vec<i64>,
-    /// If it was written first, the acknowledgement, or why the write was given up.
-    pub written: Option<Result<Ack, String>>,
-    /// How often the write was sent again.
-    pub write_errors: u64,
-    /// The sample. Its number is the payment's in its stream.
-    pub sample: Attempt,
-    /// Why that failed.
-    pub error: Option<String>,
 }
 
 /// One *stream* of writes: a thread that sends them one after another, on a fixed schedule.
@@ -355,10 +336,6 @@ impl Run {
 
     pub(crate) fn streams(&self) -> impl Iterator<Item = &StreamLog> {
         self.writers.values().flat_map(|writer| &writer.streams)
-    }
-
-    pub(crate) fn scores(&self) -> impl Iterator<Item = &Score> + Clone {
-        self.writers.values().flat_map(|writer| &writer.scores)
     }
 
     pub(crate) fn acks(&self) -> impl Iterator<Item = &Ack> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
-use shoal_client::{Client, Error, Priority};
+use shoal_client::{Client, Error};
 use shoal_types::Dtype;
 use shoal_workload::random::derive;
 use shoal_workload::{Spec, Stream, Typed, WriteMix};
@@ -111,30 +111,12 @@ pub enum PhaseKind {
     Writes,
     /// Like `barrier`, but slow trainers get fewer of a step's seeds, as with `balance=True`.
     Balanced,
-    /// Trainers are idle. The two ends of payments are sampled at a fixed rate, and timed from when they were due.
-    Scoring,
-    /// Like `scoring`, while trainers do as in `throughput`.
-    ScoringBeside,
-    /// Like `scoring`, but each payment is first written.
-    Payments,
-    /// Like `payments`, while trainers do as in `throughput`.
-    PaymentsBeside,
 }
 
 impl PhaseKind {
     /// Whether trainers wait for each other after each batch.
     pub(crate) fn has_barrier(self) -> bool {
         matches!(self, Self::Barrier | Self::Balanced)
-    }
-
-    /// Whether payments are scored.
-    pub(crate) fn scores(self) -> bool {
-        matches!(self, Self::Scoring | Self::ScoringBeside) || self.pays()
-    }
-
-    /// Whether they are also written.
-    pub(crate) fn pays(self) -> bool {
-        matches!(self, Self::Payments | Self::PaymentsBeside)
     }
 
     /// The rate at which batches are requested, as a multiple of the throughput, if the phase has a
@@ -165,25 +147,6 @@ pub struct Writes {
     pub mix: WriteMix,
 }
 
-/// How payments are scored, in the phases that do so.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scoring {
-    /// Payments a second, by all writers together.
-    pub per_second: u32,
-    /// That of their writes and samples.
-    pub priority: Priority,
-    /// Whether the samples go through gRPC.
-    pub grpc: bool,
-}
-
-impl Scoring {
-    pub(crate) const FANOUTS: [i32; 2] = [15, 10];
-    /// Each stream of payments is a thread, which has this many to score a second.
-    const STREAM_RATE: u32 = 25;
-    /// In one stream of this many, each payment that is written is a new account's first.
-    const NEW_ACCOUNTS: u64 = 20;
-}
-
 /// Everything that decides what a run asks of a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -211,8 +174,6 @@ pub struct Plan {
     pub watchers: u32,
     /// `None` for a run without writes.
     pub writes: Option<Writes>,
-    /// How payments are scored.
-    pub scoring: Scoring,
     /// Where seeds come from.
     pub seeds: SeedKind,
     /// About how many edges the merchant of [`SeedKind::Hub`] has.
@@ -239,10 +200,6 @@ pub struct Plan {
     /// The batches a second from which a fixed-rate phase computes its rate, until a throughput phase
     /// has measured them.
     pub throughput: Option<f64>,
-    /// In a graph with times, the place of the first write in the schedule. The conductor sets it so that the
-    /// times go on from the graph's clock, and are not all late for an earlier run's.
-    #[serde(default)]
-    pub first_place: u64,
 }
 
 impl Plan {
@@ -283,16 +240,6 @@ impl Plan {
     /// The key from which one trainer's seeds are generated.
     pub(crate) fn trainer_key(&self, rank: u32) -> u64 {
         derive(self.run, rank.into())
-    }
-
-    /// All streams of payments that are written, or else of those that are only sampled.
-    pub(crate) fn payments(&self, are_written: bool) -> Vec<Stream> {
-        let stream = |number: u64| {
-            let new_nodes = u32::from(are_written && number.is_multiple_of(Scoring::NEW_ACCOUNTS));
-            let name = derive(derive(self.run, u64::MAX - u64::from(are_written)), number);
-            Stream { name, mix: WriteMix { edges: 1, rows: 0, new_nodes, half_to_hub: false } }
-        };
-        (0..self.scoring.per_second.div_ceil(Scoring::STREAM_RATE).into()).map(stream).collect()
     }
 
     /// All streams of writes. Successive writes belong to successive streams, and successive streams to

@@ -1,13 +1,12 @@
 //! Building the oracle from the acknowledged writes, and comparing logged batches with it.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use shoal_oracle::{Digest, History, Oracle, Question, Streaming, Write, rounded, timed, typed};
+use shoal_oracle::{Digest, History, Oracle, Write, rounded, timed, typed};
 use shoal_types::Dtype;
 use shoal_workload::{Graph, Seeds, Stream, Typed};
 
@@ -38,32 +37,19 @@ pub(crate) struct Case {
     /// Where its seeds come from. Each piece is one trainer's generator of seeds, and a range of the
     /// seeds that it gives for `number`. There are several pieces only in a balanced phase.
     pub pieces: Vec<(Arc<Seeds>, Range<u32>)>,
-    /// Its seeds, if it is the sample of a payment.
-    pub ends: Vec<i64>,
     pub held: Held,
-}
-
-impl Case {
-    fn seeds(&self, graph: &Graph) -> Vec<i64> {
-        let ids = self.pieces.iter().flat_map(|(seeds, places)| {
-            let all = seeds.ids(graph, self.number).into_iter();
-            all.take(places.end as usize).skip(places.start as usize)
-        });
-        ids.chain(self.ends.iter().copied()).collect()
-    }
 }
 
 /// For each wrong batch, its run and what is wrong with it.
 type Wrong = Vec<(usize, String)>;
 
-/// Recomputes every case. If they `are_few`, the oracle for a graph without times or types does not hold the graph.
+/// Recomputes every case.
 pub(crate) fn recompute(
     graph: &Graph,
     plan: &Plan,
     dtype: Dtype,
     writes: &[Written],
     cases: &mut [Case],
-    are_few: bool,
 ) -> Result<Wrong> {
     eprintln!("check: recomputing {} batches", cases.len());
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len}, {eta} left")?;
@@ -71,7 +57,6 @@ pub(crate) fn recompute(
     let wrong = match plan.timed {
         Some(timed) => recompute_timed(graph, timed, writes, cases, &bar),
         None if plan.typed => recompute_typed(graph, writes, cases, &bar),
-        None if are_few => recompute_streaming(graph, dtype, writes, cases, &bar),
         None => recompute_plain(graph, dtype, writes, cases, &bar),
     };
     bar.finish_and_clear();
@@ -95,34 +80,6 @@ fn recompute_plain(
         let right = oracle.sample(held.epoch, seeds, fanouts, held.seed)?;
         Ok((right.digest(), right.n_id.len(), right.edge_index.len() / 2))
     }))
-}
-
-fn recompute_streaming(
-    graph: &Graph,
-    dtype: Dtype,
-    writes: &[Written],
-    cases: &[Case],
-    bar: &ProgressBar,
-) -> Result<Wrong> {
-    let mut oracle = Streaming::new(graph, dtype);
-    replay(graph, writes, |written, write, x| {
-        let (src, dst, ids, x) = (&write.src, &write.dst, &write.ids, &rounded(x, dtype));
-        Ok(oracle.apply(written.ack.epoch, &Write { src, dst, ids, x })?)
-    })?;
-    let seeds = Vec::from_iter(cases.iter().map(|case| case.seeds(graph)));
-    let questions = cases.iter().zip(&seeds).map(|(Case { held, fanouts, .. }, seeds)| Question {
-        epoch: held.epoch,
-        seeds,
-        fanouts,
-        seed: held.seed,
-    });
-    let most_entries = shoal_memory::memory_bytes() as usize / 4 / size_of::<u32>();
-    let answers = oracle.sample_all(&Vec::from_iter(questions), most_entries, |right| {
-        (right.digest(), right.n_id.len(), right.edge_index.len() / 2)
-    });
-    let name = |case: &Case| (case.run, case.ends.is_empty(), case.rank, case.number);
-    let answers = BTreeMap::from_iter(cases.iter().map(name).zip(answers));
-    Ok(compare(graph, cases, bar, |_, case| Ok(answers[&name(case)]?)))
 }
 
 fn recompute_typed(
@@ -235,22 +192,30 @@ fn compare(
     bar: &ProgressBar,
     right: impl Fn(&[i64], &Case) -> Result<(Digest, usize, usize)> + Sync,
 ) -> Wrong {
-    let wrong = cases.par_iter().filter_map(|case @ Case { run, rank, number, held, .. }| {
-        let right = right(&case.seeds(graph), case);
-        bar.inc(1);
-        let difference = match right {
-            Ok((digest, ..)) if digest.0 == held.digest => return None,
-            Ok((_, nodes, edges)) => format!(
-                "it has {} nodes and {} edges, and should have {nodes} and {edges}",
-                held.nodes, held.edges
-            ),
-            Err(refused) => refused.to_string(),
-        };
-        let role = if case.ends.is_empty() { "trainer" } else { "scorer" };
-        Some((
-            *run,
-            format!("batch {number} of {role} {rank}, at epoch {}: {difference}", held.epoch),
-        ))
-    });
+    let wrong =
+        cases.par_iter().filter_map(|case @ Case { run, rank, number, pieces, held, .. }| {
+            let ids = pieces.iter().flat_map(|(seeds, places)| {
+                seeds
+                    .ids(graph, *number)
+                    .into_iter()
+                    .take(places.end as usize)
+                    .skip(places.start as usize)
+            });
+            let ids: Vec<i64> = ids.collect();
+            let right = right(&ids, case);
+            bar.inc(1);
+            let difference = match right {
+                Ok((digest, ..)) if digest.0 == held.digest => return None,
+                Ok((_, nodes, edges)) => format!(
+                    "it has {} nodes and {} edges, and should have {nodes} and {edges}",
+                    held.nodes, held.edges
+                ),
+                Err(refused) => refused.to_string(),
+            };
+            Some((
+                *run,
+                format!("batch {number} of trainer {rank}, at epoch {}: {difference}", held.epoch),
+            ))
+        });
     wrong.collect()
 }

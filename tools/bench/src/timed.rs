@@ -106,12 +106,6 @@ impl Timed {
         Columns { edges, row_time }
     }
 
-    /// How many written edges have taken the graph's clock to this time.
-    pub(crate) fn edges_written_by(self, graph: &Graph, clock: i64) -> u64 {
-        let (span, edges) = (i128::from(self.timeline().span()), i128::from(graph.spec().edges));
-        ((i128::from(clock) - span).max(0) * edges / span) as u64
-    }
-
     /// The latest time that a seed may have once edges have been written at this rate for this long. That is where
     /// the clock should be, unless the seeds are taken day by day.
     pub(crate) fn clock_after(

@@ -15,7 +15,6 @@ fn ms(milliseconds: u64) -> Moment {
 fn sound() -> Run {
     let length = Duration::from_secs(10);
     let plan = Plan {
-        first_place: 0,
         run: 1,
         label: String::new(),
         commit: String::new(),
@@ -34,7 +33,6 @@ fn sound() -> Run {
         trainers: 1,
         watchers: 0,
         writes: Some(Writes { writers: 1, per_second: 10, mix: WriteMix::with_edges(7) }),
-        scoring: Default::default(),
         seeds: SeedKind::Shuffled,
         hub_edges: 0,
         cache_share: 0.0,
@@ -83,11 +81,7 @@ fn sound() -> Run {
         },
         trainers: [(0, TrainerLog { rank: 0, pool: Pool::Range(0..100), phases: vec![batches] })]
             .into(),
-        writers: [(
-            0,
-            WriterLog { rank: 0, streams: vec![stream], usage: Vec::new(), scores: Vec::new() },
-        )]
-        .into(),
+        writers: [(0, WriterLog { rank: 0, streams: vec![stream], usage: Vec::new() })].into(),
         watchers: BTreeMap::new(),
         deals: BTreeMap::new(),
         verdicts: [(

@@ -7,9 +7,6 @@ use shoal_client::{
 use shoal_oracle::typed::{self, Digests, Edges, Nodes, Request};
 use shoal_types::{Schema, TableId};
 
-/// The name of the weight, in a graph that has one.
-pub const WEIGHT: &str = "weight";
-
 /// Asks for the batch of a request. `groups` are the tables of the request's own.
 pub fn sample(
     source: &Source,
@@ -17,18 +14,7 @@ pub fn sample(
     groups: Vec<TableId>,
     call: &Call,
 ) -> Result<TypedBatch, Error> {
-    with_sample(&source.client().known_schema(), request, groups, |it| {
-        source.sample_typed(it, call)
-    })
-}
-
-/// Hands `ask` a request as the client takes it.
-pub fn with_sample(
-    schema: &Schema,
-    request: &Request,
-    groups: Vec<TableId>,
-    ask: impl FnOnce(&TypedSample) -> Result<TypedBatch, Error>,
-) -> Result<TypedBatch, Error> {
+    let schema = source.client().known_schema();
     let &Request { seed, induced, time_window: window, last, just_before, .. } = request;
     let subgraphs = match request.input_time {
         [] if request.disjoint => Subgraphs::Disjoint,
@@ -38,8 +24,6 @@ pub fn with_sample(
     let all_ids = Vec::from_iter(request.seeds.iter().map(|it| it.1));
     let mut ids = &all_ids[..];
     let mut sample = TypedSample { seed, groups, subgraphs, induced, ..TypedSample::default() };
-    sample.weight_attr = request.weight.map(|_| WEIGHT);
-    sample.allow_erased = request.hindsight.allow_erased;
     for run in request.seeds.chunk_by(|a, b| a.0 == b.0) {
         let nodes = schema.type_named(run[0].0).map_err(Error::InvalidArgument)?;
         sample.seeds.extend(ids.split_off(..run.len()).map(|ids| (nodes.table, ids)));
@@ -48,7 +32,7 @@ pub fn with_sample(
         let relation = schema.relation_named((*key).into()).map_err(Error::InvalidArgument)?;
         sample.fanouts.push((relation.table, fanouts));
     }
-    ask(&sample)
+    source.sample_typed(&sample, call)
 }
 
 /// The digests that the oracle computes for a batch.

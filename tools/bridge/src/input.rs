@@ -53,7 +53,6 @@ impl Tables {
                 directed: Some(relation.directed),
                 repeats: relation.merge.then_some(Repeats::Merge),
                 window: relation.window.map(Span::Ticks),
-                weight: None,
             };
             RelationInput { key: relation.key, edges, options }
         }));
@@ -121,15 +120,7 @@ impl Source for NodeTable {
 
     fn read_nodes(&self, _: usize, each: NodeSink<'_>) -> shoal_partition::Result<()> {
         let Self { ids, x, time, .. } = self;
-        each(NodeRun {
-            place: Place::new("nodes", 0),
-            ids,
-            x,
-            time,
-            is_first: &[],
-            last_times: [&[]; 2],
-            near: &[],
-        })
+        each(NodeRun { place: Place::new("nodes", 0), ids, x, time, is_first: &[], near: &[] })
     }
 
     fn read_edges(&self, _: usize, _: EdgeSink<'_>) -> shoal_partition::Result<()> {

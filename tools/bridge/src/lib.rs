@@ -4,9 +4,7 @@
 //! no part of the service, and the checker, the benchmark and the tests need not each do so.
 
 mod calls;
-mod grpc;
 mod input;
 
-pub use calls::{WEIGHT, digests, sample, with_sample, with_write};
-pub use grpc::Grpc;
+pub use calls::{digests, sample, with_write};
 pub use input::Tables;

@@ -34,8 +34,6 @@ pub struct Campaign {
     pub variant: Variant,
     /// Whether they have so few partitions that the servers hold readers.
     pub readers: bool,
-    /// Set if each cluster is backed up, lost and restored: a URL, or nothing for a folder.
-    pub backup: Option<String>,
     /// Extra time that is added to every time limit, for a machine too busy to meet them.
     pub slack: Duration,
 }
@@ -79,7 +77,6 @@ impl Campaign {
             faults: self.faults,
             variant: self.variant,
             readers: self.readers,
-            backup: self.backup.as_deref(),
         };
         let records = trial.run()?;
         let mut run = Run::of(&records[0], self.slack)?;

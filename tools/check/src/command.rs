@@ -32,11 +32,6 @@ pub struct Args {
     /// than the servers' memory.
     #[arg(long)]
     long_history: bool,
-    // This also checks removing, erasing and weights, and has no measured gain. It is off so that a seed keeps playing
-    // the same load. Turn it on after a change to lists, draws or storage. See journal/erasing.md.
-    /// Also remove edges and erase nodes. With times or types, draw by weight too.
-    #[arg(long)]
-    edits: bool,
     /// Extra time added to every time limit, for a machine too small or too busy to meet them.
     #[arg(long, default_value = "0s")]
     slack: humantime::Duration,
@@ -73,10 +68,6 @@ struct Local {
     /// Make fewer partitions than servers, so that the servers also hold replicas that only serve reads.
     #[arg(long)]
     readers: bool,
-    /// Back the graph up meanwhile, to a folder or under this URL, and kill that process now and then. In the end,
-    /// lose the cluster under load, restore the backup to one of another size, and check that too.
-    #[arg(long, value_name = "URL", num_args = 0..=1, default_missing_value = "")]
-    backup: Option<String>,
     /// The folder for the clusters' data, which is kept if a promise is broken [default: a
     /// temporary folder].
     #[arg(long)]
@@ -111,7 +102,6 @@ impl Args {
             timed: self.time || self.long_history,
             typed: self.typed,
             long: self.long_history,
-            edits: self.edits,
         }
     }
 }
@@ -167,7 +157,6 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
         faults: local.faults,
         variant: args.variant(),
         readers: local.readers,
-        backup: local.backup.clone(),
         slack,
     };
     campaign.run(|run| eprintln!("{}", run.headline()))

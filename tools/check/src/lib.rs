@@ -16,7 +16,6 @@ mod faults;
 mod judge;
 mod load;
 pub mod record;
-mod remains;
 mod report;
 mod timed;
 mod trial;

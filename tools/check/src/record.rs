@@ -13,11 +13,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use shoal_oracle::Removal;
-use shoal_types::{Epoch, NodeId, Owners, PartitionId, Position, TableId, mix};
-use shoal_workload::{Graph, Spec, Timeline, Version, fill_row};
+use shoal_types::{Epoch, NodeId, Owners, PartitionId, Position, TableId};
+use shoal_workload::{Graph, Spec, Version, fill_row};
 
-use crate::timed::{Columns, TIMELINE};
+use crate::timed::Columns;
 pub use crate::timed::{Past, Rules, TimeRules};
 use crate::typed_ids::{TYPES, id_of, node, renumbered, type_of};
 
@@ -47,9 +46,6 @@ pub struct Record {
     pub overwritten: Vec<Call>,
     /// Every write.
     pub writes: Vec<Write>,
-    /// Every erasure, in order.
-    #[serde(default)]
-    pub erasures: Vec<Erasure>,
     /// In a graph with types, each time that a group of features was added or dropped, in order.
     #[serde(default)]
     pub changes: Vec<Change>,
@@ -73,9 +69,6 @@ pub struct Record {
 /// What is needed to check the restore with which a record begins.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restore {
-    /// If it was from a backup, the age of the oldest acknowledged write that this lacked when its cluster was lost.
-    #[serde(default)]
-    pub lost_from_backup: Duration,
     /// The name of the history before the restore. It is set only if the cluster could tell that it was
     /// restored, and so must no longer use that name.
     pub old_history: Option<String>,
@@ -97,9 +90,6 @@ pub struct Import {
     /// Whether it has types. Each of the record's ids then holds a node's type too.
     #[serde(default)]
     pub typed: bool,
-    /// Whether edges are removed and nodes erased. The last attribute of an edge is then its weight.
-    #[serde(default)]
-    pub edits: bool,
     /// How many partitions it has.
     pub partitions: u32,
     /// The partition of each imported node and, once the load has ended, of each written one.
@@ -229,12 +219,6 @@ pub struct Question {
     /// Set if it also asks for the group that is added and dropped, in the [life](Life) that has this table.
     #[serde(default)]
     pub added: Option<TableId>,
-    /// Whether it draws by weight.
-    #[serde(default)]
-    pub by_weight: bool,
-    /// Whether it leaves out the nodes that were erased after its epoch.
-    #[serde(default)]
-    pub allow_erased: bool,
 }
 
 /// A summary of the batch that a read returned.
@@ -267,9 +251,6 @@ pub struct Write {
     pub key: String,
     /// What it holds.
     pub contents: Contents,
-    /// The edges that it removes first. Either all have ids or none.
-    #[serde(default)]
-    pub removals: Vec<Removal>,
     /// In a graph with times, the time around which its edges' and rows' times are scattered.
     pub time: Option<i64>,
     /// Whether one of its edges names a node that does not exist, so that the whole write must be
@@ -289,26 +270,6 @@ pub struct Attempt {
     pub altered: bool,
     /// What came back.
     pub outcome: Result<Ack, Failure>,
-}
-
-/// One call that erases nodes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Erasure {
-    /// Who and when.
-    pub call: Call,
-    /// The nodes.
-    pub ids: Vec<i64>,
-    /// The epoch from which they are hidden.
-    pub outcome: Result<Epoch, Failure>,
-    /// When the cluster first said that every server had finished it.
-    pub finished: Option<Duration>,
-}
-
-impl Erasure {
-    /// Its epoch, unless it is in doubt.
-    pub fn epoch(&self) -> Option<Epoch> {
-        self.outcome.as_ref().ok().copied()
-    }
 }
 
 /// One call that changes a window and the row step.
@@ -381,8 +342,6 @@ pub enum Kind {
     UnknownNode(Vec<i64>),
     EpochExpired,
     TimeExpired,
-    /// A read of an earlier epoch needs a node that has been erased.
-    Erased,
     InvalidArgument,
     Other,
 }
@@ -424,16 +383,6 @@ impl Import {
         Ok(Contents { src, dst, ids, version: Version::IMPORTED.0 })
     }
 
-    /// How its times and edge data are generated.
-    pub fn timeline(&self) -> Timeline {
-        Timeline { weighted: self.edits, ..TIMELINE }
-    }
-
-    /// Whether a node is among those that the load erases.
-    pub fn may_erase(&self, id: i64) -> bool {
-        self.edits && mix(!id as u64).is_multiple_of(8)
-    }
-
     /// Whether a node has the graph's widest rows, as every node of a graph without types does.
     pub fn has_x(&self, id: i64) -> bool {
         !self.typed || type_of(id) == 0
@@ -450,20 +399,15 @@ impl Import {
 
     /// The partition that owns a node. For a node that was never created, this returns the partition of
     /// its directory entry. That is a guess, since the node might also have been placed with another
-    /// node of its write. A node that may be erased has no lasting owner, and gets a partition that does not exist.
+    /// node of its write.
     pub fn owner_of(&self, id: i64) -> PartitionId {
-        if self.may_erase(id) {
-            return PartitionId(self.partitions);
-        }
         self.owners.get(&id).copied().unwrap_or_else(|| self.shard_of(id))
     }
 
     /// Whether a node and its directory entry are both outside the `lost` partitions, so that a request
     /// for it needs none of them.
     pub fn spares(&self, id: i64, lost: &[PartitionId]) -> bool {
-        !self.may_erase(id)
-            && !lost.contains(&self.owner_of(id))
-            && !lost.contains(&self.shard_of(id))
+        !lost.contains(&self.owner_of(id)) && !lost.contains(&self.shard_of(id))
     }
 }
 
@@ -481,14 +425,8 @@ impl Contents {
 impl Write {
     /// Generates the times and edge data for a write's contents. Those are `self.contents`, or a copy
     /// with one more edge for an altered attempt.
-    pub(crate) fn columns(
-        &self,
-        import: &Import,
-        Contents { src, ids, version, .. }: &Contents,
-    ) -> Columns {
-        let columns = self
-            .time
-            .map(|time| Columns::new(import.timeline(), time, *version, src.len(), ids.len()));
+    pub(crate) fn columns(&self, Contents { src, ids, version, .. }: &Contents) -> Columns {
+        let columns = self.time.map(|time| Columns::new(time, *version, src.len(), ids.len()));
         columns.unwrap_or_default()
     }
 
@@ -529,7 +467,6 @@ impl From<shoal_protocol::Error> for Failure {
             }
             Error::EpochExpired(_) => Kind::EpochExpired,
             Error::InvalidArgument(_) | Error::TooLarge(_) => Kind::InvalidArgument,
-            Error::Erased { .. } => Kind::Erased,
             Error::TimeExpired(_) => Kind::TimeExpired,
             Error::OtherHistory(_) | Error::Unauthorized(_) | Error::Interrupted => Kind::Other,
         };

@@ -153,18 +153,6 @@ impl fmt::Display for Report {
             "{} calls had to fail for want of a majority, and did.",
             figures.calls_rightly_refused
         )?;
-        if figures.erasures > 0 {
-            let Figures { writes_removing, erasures, reads_of_erased, reads_by_weight, .. } =
-                figures;
-            writeln!(
-                f,
-                "{writes_removing} writes removed edges, and {reads_by_weight} reads drew by weight."
-            )?;
-            writeln!(
-                f,
-                "{erasures} erasures were made, and {reads_of_erased} reads refused for them."
-            )?;
-        }
         if figures.old_calls_refused > 0 {
             writeln!(
                 f,
@@ -178,14 +166,6 @@ impl fmt::Display for Report {
             "With at most one server faulty: longest read {:.2} s, longest write stall {:.2} s, \
              greatest lag {:.2} s.",
             figures.longest_read_s, figures.longest_write_stall_s, figures.greatest_lag_s
-        )?;
-        if figures.lost_from_backup_s > 0.0 {
-            write!(
-                f,
-                "\nA backup lacked at most the last {:.2} s of writes.",
-                figures.lost_from_backup_s
-            )?;
-        }
-        Ok(())
+        )
     }
 }

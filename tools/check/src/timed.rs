@@ -11,10 +11,7 @@ use shoal_workload::{Timeline, Version, fill_row};
 /// How the imported graph's times are generated. A day is only 100 ticks, so that many edges have the
 /// same time, and a run covers many multiples of `row_step`.
 pub const TIMELINE: Timeline =
-    Timeline { day: 100, days: 30, attr_dim: 2, edge_ids: true, rewrites: true, weighted: false };
-
-/// The index of the attribute that is the weight, if edges have one.
-pub const WEIGHT_INDEX: usize = TIMELINE.attr_dim as usize - 1;
+    Timeline { day: 100, days: 30, attr_dim: 2, edge_ids: true, rewrites: true };
 /// The window of the graphs that have one. Each write advances the time by one, so the load covers this
 /// much in about twenty seconds.
 pub const WINDOW: i64 = 2000;
@@ -104,22 +101,16 @@ impl Columns {
     /// Generates the columns for a write of this many edges and rows. Their times are scattered around
     /// `time`, so they are out of order and often before the graph's clock. The last row gets the
     /// earliest possible time, since it may create a node, which must exist before its edges.
-    pub fn new(timeline: Timeline, time: i64, version: u64, edges: usize, rows: usize) -> Self {
+    pub fn new(time: i64, version: u64, edges: usize, rows: usize) -> Self {
         let near = |number: u64| time - SPREAD + (number % (2 * SPREAD as u64)) as i64;
         let number = |at: usize| derive(version, at as u64);
         let mut attr = vec![0; edges * TIMELINE.attr_dim as usize * size_of::<f32>()];
         fill_row(0, Version(version), &mut attr);
-        timeline.make_weights(&mut attr);
         Self {
             time: (0..edges).map(|at| near(number(at))).collect(),
             attr,
-            e_id: (0..edges).map(|at| edge_id(version, at)).collect(),
+            e_id: (0..edges).map(|at| number(at) as i64).collect(),
             row_time: (1..=rows).map(|at| near(if at == rows { 0 } else { number(!at) })).collect(),
         }
     }
-}
-
-/// The id of one of a write's edges.
-pub fn edge_id(version: u64, at: usize) -> i64 {
-    derive(version, at as u64) as i64
 }

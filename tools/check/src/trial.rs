@@ -3,28 +3,25 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
-use shoal_bridge::{Tables, WEIGHT};
+use shoal_bridge::Tables;
 use shoal_client::{Call, Client, Error, Options};
 use shoal_generated::GeneratedWithTimes;
 use shoal_import::partition::Span;
 use shoal_import::source::Memory;
 use shoal_local::Plan;
 use shoal_types::PartitionId;
-use shoal_types::{Dtype, Epoch, Repeats};
+use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
-use crate::faults::backups::Backup;
 use crate::faults::{self, PendingRestore, PlannedFault, Rig};
 use crate::load::{self, Earlier, Recorder};
 use crate::record::{Contents, Failure, Import, Kind, Service};
-use crate::remains::Remains;
-use crate::timed::{FEEDS, TimeRules, WEIGHT_INDEX};
+use crate::timed::{FEEDS, TIMELINE, TimeRules};
 use crate::{Fault, Record, typed};
 
 /// The servers' retention time. It is short, so that epochs expire and logs are truncated many times in
@@ -49,8 +46,6 @@ pub struct Variant {
     pub typed: bool,
     /// Rules for times that change, and without types more old rows than the servers' memory holds.
     pub long: bool,
-    /// Removals and erasures, and weights if its edges have attributes.
-    pub edits: bool,
 }
 
 /// One run on a local cluster.
@@ -71,27 +66,25 @@ pub struct Trial<'a> {
     pub variant: Variant,
     /// Whether it has so few partitions that the servers hold readers.
     pub readers: bool,
-    /// See [`Campaign::backup`](crate::Campaign::backup).
-    pub backup: Option<&'a str>,
 }
 
 impl Trial<'_> {
     /// Starts a cluster, loads it, harms it, and stops it. Each restore begins another record.
     pub fn run(&self) -> anyhow::Result<Vec<Record>> {
         let mut random = StdRng::seed_from_u64(self.seed);
-        let mut kinds = self.kinds.to_vec();
-        kinds.retain(|kind| self.backup.is_none() || !kind.ends_history());
-        let planned_faults = faults::deal(&kinds, self.faults, &mut random);
+        let planned_faults = faults::deal(self.kinds, self.faults, &mut random);
+        let mut plan = Plan::new(self.program, self.dir, self.servers);
+        plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
+        // The judge must know for how long a partition has no majority, so no repair may end that early.
+        plan.settings.extend(["--replace-after".into(), "8h".into()]);
+        plan.memory_bytes = self.variant.long.then_some(LONG_MEMORY_BYTES);
 
         let recorder = Recorder::new();
-        let mut rig = Rig::start(self.plan(self.dir, self.servers), &recorder, random)?;
+        let mut rig = Rig::start(plan, &recorder, random)?;
         let address = rig.address().to_owned();
         let least_partitions = if self.readers { self.servers / 4 + 1 } else { self.servers };
         let import = import(&address, self.seed, least_partitions, self.variant)?;
         rig.prepare()?;
-        if let Some(url) = self.backup {
-            return self.lose_and_restore(url, (rig, &recorder), import, planned_faults);
-        }
         let (mut planned_faults, mut records, mut earlier) =
             (planned_faults.into_iter(), Vec::new(), Earlier::default());
         loop {
@@ -107,9 +100,7 @@ impl Trial<'_> {
                 rig.look_for_panics();
             }
             let owners = written_owners(&address, &import, &recorder);
-            let mut record = recorder.finish(Import { owners, ..import.clone() }, RETENTION);
-            rig.look_for(&Remains::of(&record)?);
-            record.incidents.extend(recorder.take_incidents());
+            let record = recorder.finish(Import { owners, ..import.clone() }, RETENTION);
             pending.inspect(|it| recorder.go_back(&record, it.epoch, it.is_known()));
             records.push(record);
             let node = import.owners.keys().next().copied().unwrap_or_default();
@@ -123,67 +114,6 @@ impl Trial<'_> {
                 None => return Ok(records),
             }
         }
-    }
-
-    fn plan(&self, dir: &Path, servers: usize) -> Plan {
-        let mut plan = Plan::new(self.program, dir, servers);
-        plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
-        // The judge must know for how long a partition has no majority, so no repair may end that early.
-        plan.settings.extend(["--replace-after".into(), "8h".into()]);
-        plan.memory_bytes = self.variant.long.then_some(LONG_MEMORY_BYTES);
-        plan
-    }
-
-    /// Backs the cluster up during its faults, and then goes on from that backup in another cluster.
-    fn lose_and_restore(
-        &self,
-        url: &str,
-        (mut rig, recorder): (Rig, &Recorder),
-        import: Import,
-        planned_faults: Vec<PlannedFault>,
-    ) -> anyhow::Result<Vec<Record>> {
-        let (mut random, address) = (StdRng::seed_from_u64(!self.seed), rig.address().to_owned());
-        let (mut backup, mut lost_at) =
-            (Backup::new(self.program, &address, self.dir, url)?, Duration::ZERO);
-        let earlier = load::run(&address, &import, recorder, Earlier::default(), || {
-            let is_over = AtomicBool::new(false);
-            let harmed = std::thread::scope(|threads| {
-                let harassing = threads.spawn(|| backup.harass(&is_over, &mut random));
-                let inflicted = inflict_until_restore(&mut rig, &mut planned_faults.into_iter());
-                is_over.store(true, Relaxed);
-                inflicted.and(harassing.join().expect("it does not panic"))
-            });
-            let outcome = harmed.and_then(|()| rig.let_backup_catch_up());
-            lost_at = recorder.now();
-            outcome.and(backup.kill()).unwrap_or_else(|error| give_up(recorder, &error));
-        })?;
-        let finish = |address: &str| {
-            let owners = written_owners(address, &import, recorder);
-            recorder.finish(Import { owners, ..import.clone() }, RETENTION)
-        };
-        rig.look_for_panics();
-        let (before, covered) = (finish(&address), backup.verify()?);
-        drop(rig);
-
-        let last = Epoch(*covered.end());
-        let epoch =
-            if self.seed.is_multiple_of(3) { Epoch(random.random_range(covered)) } else { last };
-        recorder.go_back(&before, epoch, true);
-        recorder.next_fault("lost cluster".into());
-        recorder.phase("the backup is restored", Service::Unknown);
-        let lost = before.writes.iter().filter_map(|it| it.ack()).filter(|it| it.1.epoch > last);
-        recorder.lost_from_backup(
-            lost.map(|it| lost_at.saturating_sub(it.0.ended)).max().unwrap_or_default(),
-        );
-        let plan = self.plan(&self.dir.join("restored"), if self.servers == 3 { 4 } else { 3 });
-        let mut rig = Rig::start(plan, recorder, random)?;
-        backup.restore(rig.address(), epoch, last)?;
-        rig.prepare()?;
-        load::run(rig.address(), &import, recorder, earlier.restored_from_backup(), || {
-            std::thread::sleep(8 * CALM)
-        })?;
-        rig.look_for_panics();
-        Ok(vec![before, finish(rig.address())])
     }
 }
 
@@ -281,7 +211,7 @@ fn import(
     address: &str,
     seed: u64,
     least_partitions: usize,
-    Variant { timed, typed, long, edits }: Variant,
+    Variant { timed, typed, long }: Variant,
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let (nodes, edges, dim) = if long && !typed { LONG } else { (3000, 20_000, dim) };
@@ -291,7 +221,6 @@ fn import(
         merge: seed % 7 >= 5 && !timed,
         time: timed.then(|| TimeRules::of(seed, long)),
         typed,
-        edits,
         partitions: least_partitions as u32 + (seed % 3) as u32,
         owners: Default::default(),
     };
@@ -311,7 +240,6 @@ fn import(
         // The load's time goes on while its writes fail.
         options.build.time.max_jump = Some(Span::Ticks(i64::MAX));
     }
-    options.build.weight = (edits && (timed || typed)).then(|| format!("{WEIGHT}={WEIGHT_INDEX}"));
     if !typed {
         options.build.directed = import.directed;
         options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
@@ -322,7 +250,7 @@ fn import(
             Tables::new(&typed::rules(&import, &[]), &typed::imported(&import)?, typed::dtype_of);
         shoal_import::import(address, tables.input(), &options)
     } else if timed {
-        let source = GeneratedWithTimes::new(Graph::new(import.graph)?, import.timeline());
+        let source = GeneratedWithTimes::new(Graph::new(import.graph)?, TIMELINE);
         shoal_import::import(address, &source, &options)
     } else {
         shoal_import::import(address, &source, &options)

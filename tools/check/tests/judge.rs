@@ -45,7 +45,6 @@ fn honest() -> Record {
         merge: false,
         time: None,
         typed: false,
-        edits: false,
         partitions: 1,
         owners: [].into(),
     };
@@ -54,7 +53,6 @@ fn honest() -> Record {
         writer: 0,
         key: n.to_string(),
         contents: Contents { src: vec![node], dst: vec![node], ids: vec![node], version: n },
-        removals: Vec::new(),
         time: None,
         dangling: false,
         attempts: vec![Attempt { call: call(0, 10 * n), altered: false, outcome: Ok(ack(n + 1)) }],
@@ -71,7 +69,6 @@ fn honest() -> Record {
         own_delay: Duration::ZERO,
         reads: Vec::new(),
         overwritten: Vec::new(),
-        erasures: Vec::new(),
         changes: Vec::new(),
         lives: Vec::new(),
         rule_calls: Vec::new(),
@@ -253,26 +250,8 @@ fn errors_that_are_late_untrue_or_uncalled_for() {
 }
 
 #[test]
-fn a_read_as_of_an_expired_time_may_name_an_unknown_node_but_no_known_one() {
-    let deny = |record: &mut Record, id: i64| {
-        let rules = TimeRules { window: Some(500), row_step: 7, has_feeds: false, is_long: true };
-        record.import.time = Some(rules);
-        record.writes.clear();
-        record.reads.truncate(1);
-        let (read, past) =
-            (&mut record.reads[0], Past { input_time: vec![1000], ..Past::default() });
-        read.at = At::Pin(Epoch::IMPORT);
-        read.question = Question { seeds: vec![id], past: Some(past), ..Question::default() };
-        read.outcome = Err(failure(Kind::UnknownNode(vec![id])));
-    };
-    assert_breaks(&[], |record| deny(record, -1));
-    assert_breaks(&[Promise::OneEpoch], |record| deny(record, record.reads[0].question.seeds[0]));
-}
-
-#[test]
 fn histories_that_mix_break_promise_nine() {
     let restored = |old: &str, answered| shoal_check::record::Restore {
-        lost_from_backup: Duration::ZERO,
         old_history: Some(old.to_owned()),
         old_calls: vec![(call(7, 30), answered)],
     };
@@ -286,7 +265,4 @@ fn histories_that_mix_break_promise_nine() {
     assert_eq!(broken(&|it| it.restore = Some(restored("earlier", true))), [Promise::OneHistory]);
     assert_eq!(broken(&|it| it.restore = Some(restored("first", false))), [Promise::OneHistory]);
     assert_eq!(broken(&|it| it.histories.extend(["second".to_owned()])), [Promise::OneHistory]);
-    let mut behind = restored("earlier", false);
-    behind.lost_from_backup = Duration::from_secs(11);
-    assert_eq!(broken(&|it| it.restore = Some(behind.clone())), [Promise::Durable]);
 }

@@ -106,7 +106,6 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
         per_node: Default::default(),
         sections: Vec::new(),
         knows_rule_changes: true,
-        erased: Some(Epoch(0)),
         changes_since: vec![],
         usual_rows: Vec::new(),
         urgency: Default::default(),

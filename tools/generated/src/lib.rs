@@ -64,7 +64,6 @@ impl Source for Generated {
             x: &self.0.rows(&ids),
             time: &[],
             is_first: &[],
-            last_times: [&[]; 2],
             near: &[],
         })
     }
@@ -134,7 +133,6 @@ impl Source for GeneratedWithTimes {
                 time_unit: None,
                 attr_dim: self.timeline.attr_dim,
                 ids: self.timeline.edge_ids,
-                removed_at: false,
             },
             ..plain
         }
@@ -159,7 +157,6 @@ impl Source for GeneratedWithTimes {
             x: &rows.x,
             time: &rows.time,
             is_first: &[],
-            last_times: [&[]; 2],
             near: &[],
         })
     }
@@ -167,13 +164,8 @@ impl Source for GeneratedWithTimes {
     fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         let graph = &self.plain.0;
         let made = self.timeline.edge_data(graph, range(chunk, CHUNK_EDGES, graph.spec().edges));
-        let data = EdgeData {
-            times: made.time,
-            attrs: made.attr,
-            ids: made.e_id,
-            known_at: Vec::new(),
-            ..EdgeData::default()
-        };
+        let data =
+            EdgeData { times: made.time, attrs: made.attr, ids: made.e_id, known_at: Vec::new() };
         self.plain.read_edges(chunk, &mut |run| each(EdgeRun { data: &data, ..run }))
     }
 }

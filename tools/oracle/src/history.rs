@@ -8,7 +8,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_types::Dtype;
 use shoal_workload::{Graph, Node};
 
-use crate::losses::{Erasures, Moment, Removal, Removals};
 use crate::{RowHash, rounded, row_hashes};
 
 /// Generated rows that one thread hashes at a time.
@@ -56,8 +55,7 @@ pub struct History {
     /// The generator of the imported graph, if it was generated. Its nodes and edges are then
     /// recomputed rather than stored.
     pub(crate) generator: Option<Graph>,
-    /// The number of the first node that `ids` and `first_rows` have. Earlier ones are left to the generator.
-    pub(crate) first_stored: usize,
+    /// By node.
     pub(crate) ids: Vec<i64>,
     pub(crate) first_rows: Vec<RowHash>,
     /// The nodes that the generator does not have.
@@ -68,9 +66,6 @@ pub struct History {
     pub(crate) written_rows: Vec<(u32, RowHash)>,
     /// The edges so far, if repeats are merged.
     joined: FxHashSet<(u32, u32)>,
-    /// Imported edges all count as number 0 there, and written ones from 1.
-    pub(crate) removals: Removals,
-    pub(crate) erasures: Erasures,
     /// Ascending, and never empty once the import is in.
     extents: Vec<Extent>,
 }
@@ -83,7 +78,6 @@ impl History {
         Self {
             rules,
             generator: None,
-            first_stored: 0,
             ids: Vec::new(),
             first_rows: Vec::new(),
             numbers: FxHashMap::default(),
@@ -91,8 +85,6 @@ impl History {
             written_edges: Vec::new(),
             written_rows: Vec::new(),
             joined: FxHashSet::default(),
-            removals: Removals::default(),
-            erasures: Erasures::default(),
             extents: Vec::new(),
         }
     }
@@ -119,14 +111,6 @@ impl History {
         history
     }
 
-    /// A generated graph, of which nothing is stored.
-    pub(crate) fn of_writes_to(graph: &Graph) -> Self {
-        let (generator, first_stored) = (Some(graph.clone()), graph.spec().nodes as usize);
-        let mut history = Self { generator, first_stored, ..Self::empty(Rules::default()) };
-        history.close(Self::IMPORT);
-        history
-    }
-
     /// Any graph, given whole.
     pub fn imported(graph: &Write, rules: Rules) -> Result<Self, UnknownNode> {
         let mut history = Self::empty(rules);
@@ -140,31 +124,11 @@ impl History {
     /// # Panics
     /// If `epoch` is older than the last write's.
     pub fn apply(&mut self, epoch: u64, write: &Write) -> Result<(), UnknownNode> {
-        assert!(
-            self.extents.last().is_none_or(|last| last.epoch <= epoch),
-            "writes must be applied in order"
-        );
+        assert!(epoch >= self.at(u64::MAX).epoch, "writes must be applied in order");
         let edges = self.take_in(write)?;
         self.written_edges.extend(edges);
         self.close(epoch);
         Ok(())
-    }
-
-    /// Makes a removal of the write that is applied next.
-    pub fn remove(&mut self, epoch: u64, (src, dst, _): Removal) {
-        let Some((src, dst)) = self.number(src).zip(self.number(dst)) else { return };
-        let moment = Moment { epoch, clock: i64::MIN, edges: 1 + self.written_edges.len() };
-        for ends in [(src, dst), (dst, src)].into_iter().take(2 - usize::from(self.rules.directed))
-        {
-            self.removals.add(ends.into(), None, moment);
-            self.joined.remove(&ends);
-        }
-    }
-
-    /// Erases a node, after all the writes of an epoch.
-    pub fn erase(&mut self, epoch: u64, id: i64) {
-        self.number(id).inspect(|&node| self.erasures.add(id, node, epoch));
-        self.numbers.remove(&id);
     }
 
     /// Stores a write's nodes and rows, and returns those of its edges that count.
@@ -179,7 +143,7 @@ impl History {
             if let Some(node) = self.number(id) {
                 self.written_rows.push((node, row));
             } else {
-                self.numbers.insert(id, (self.first_stored + self.ids.len()) as u32);
+                self.numbers.insert(id, self.ids.len() as u32);
                 self.ids.push(id);
                 self.first_rows.push(row);
             }
@@ -204,7 +168,7 @@ impl History {
             |len: usize| u32::try_from(len).expect("the oracle holds under 2^32 of each thing");
         self.extents.push(Extent {
             epoch,
-            nodes: count(self.first_stored + self.ids.len()),
+            nodes: count(self.ids.len()),
             written_edges: count(self.written_edges.len()),
             written_rows: count(self.written_rows.len()),
         });
@@ -213,29 +177,14 @@ impl History {
     #[inline]
     pub(crate) fn number(&self, id: i64) -> Option<u32> {
         let generated = self.generator.as_ref().and_then(|graph| graph.node(id));
-        let generated = generated.map(|node| node.0 as u32);
-        generated
-            .filter(|&node| !self.erasures.has(node, u64::MAX))
-            .or_else(|| self.numbers.get(&id).copied())
-    }
-
-    /// The numbers of nodes that must exist.
-    pub(crate) fn find(&self, extent: Extent, ids: &[i64]) -> Result<Vec<u32>, UnknownNode> {
-        let find = |&id| {
-            self.erasures
-                .after(id, extent.epoch)
-                .or_else(|| self.number(id))
-                .filter(|&node| node < extent.nodes)
-                .ok_or(UnknownNode(id))
-        };
-        ids.iter().map(find).collect()
+        generated.map(|node| node.0 as u32).or_else(|| self.numbers.get(&id).copied())
     }
 
     /// The counts after every write up to `epoch` had been applied.
     pub(crate) fn at(&self, epoch: u64) -> Extent {
         match self.extents.partition_point(|extent| extent.epoch <= epoch) {
             0 => Extent { epoch, nodes: 0, written_edges: 0, written_rows: 0 },
-            after => Extent { epoch, ..self.extents[after - 1] },
+            after => self.extents[after - 1],
         }
     }
 }

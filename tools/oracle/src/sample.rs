@@ -10,8 +10,7 @@ use shoal_digest::digest_with;
 use crate::history::Extent;
 use crate::labels::label;
 use crate::lists::{Entry, Lists, prefetched};
-use crate::timed::Refused;
-use crate::{Digest, Hindsight, History, Parts, RowHash, UnknownNode, positions};
+use crate::{Digest, History, Parts, RowHash, UnknownNode, positions};
 
 /// A batch, with the hashes of its rows in place of `x`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,7 +102,7 @@ impl Oracle {
     /// The hashes of these nodes' rows at `epoch`, to compare with [`row_hashes`](crate::row_hashes).
     pub fn rows(&self, epoch: u64, ids: &[i64]) -> Result<Vec<RowHash>, UnknownNode> {
         let extent = self.history.at(epoch);
-        Ok(self.rows_of(extent, &self.history.find(extent, ids)?))
+        Ok(self.rows_of(extent, &self.find(extent, ids)?))
     }
 
     /// The batch that distinct `seeds` give at `epoch`.
@@ -114,34 +113,16 @@ impl Oracle {
         fanouts: &[i32],
         seed: u64,
     ) -> Result<Batch, UnknownNode> {
-        self.sample_with(epoch, seeds, fanouts, seed, Hindsight::default()).map_err(|it| match it {
-            Refused::UnknownNode(id) => UnknownNode(id),
-            _ => unreachable!("it heeds no later erasure"),
-        })
-    }
-
-    /// The same, for a read that is made after later erasures.
-    pub fn sample_with(
-        &self,
-        epoch: u64,
-        seeds: &[i64],
-        fanouts: &[i32],
-        seed: u64,
-        hindsight: Hindsight,
-    ) -> Result<Batch, Refused> {
         let extent = self.history.at(epoch);
-        let mut nodes =
-            self.history.find(extent, seeds).map_err(|it| Refused::UnknownNode(it.0))?;
+        let mut nodes = self.find(extent, seeds)?;
         let mut n_id = seeds.to_vec();
-        self.leave_out_erased(hindsight, &mut nodes, &mut n_id)?;
         let (mut neighbors, mut drawers) = (Vec::new(), Vec::new());
-        let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![nodes.len()], Vec::new());
+        let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![seeds.len()], Vec::new());
 
         let mut frontier = 0..nodes.len();
         for &fanout in fanouts {
-            let mut drawn =
+            let drawn =
                 self.hop(extent, &nodes, &n_id, frontier.clone(), (fanout, seed), &mut drawers);
-            self.leave_out_erased(hindsight, &mut drawn, &mut drawers)?;
             neighbors.reserve(drawn.len());
             label(&mut nodes, &drawn, |position| neighbors.push(i64::from(position)));
             frontier = frontier.end..nodes.len();
@@ -156,49 +137,6 @@ impl Oracle {
         Ok(Batch { n_id, edge_index: neighbors, rows, num_sampled_nodes, num_sampled_edges })
     }
 
-    /// Takes the erased ones out of `nodes`, and what goes with them out of the end of `beside`.
-    fn leave_out_erased(
-        &self,
-        hindsight: Hindsight,
-        nodes: &mut Vec<u32>,
-        beside: &mut Vec<i64>,
-    ) -> Result<(), Refused> {
-        if !self.history.erasures.is_empty() {
-            let others = beside.split_off(beside.len() - nodes.len());
-            for (node, other) in std::mem::take(nodes).into_iter().zip(others) {
-                if self.history.erasures.spare(node, hindsight)? {
-                    nodes.push(node);
-                    beside.push(other);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// A node's neighbors, without those that have been removed or erased.
-    fn remaining(&self, extent: Extent, node: u32) -> Vec<u32> {
-        let History { written_edges, removals, erasures, .. } = &self.history;
-        let written =
-            self.written.of(node).iter().take_while(|&&edge| edge < extent.written_edges).map(
-                |&edge| {
-                    let (src, dst) = written_edges[edge as usize];
-                    (1 + edge as usize, if dst == node { src } else { dst })
-                },
-            );
-        let remains = |&(edge, other): &(usize, u32)| {
-            !erasures.has(other, extent.epoch)
-                && !removals.hide((edge, [other, node], None), extent.epoch, None)
-        };
-        self.imported
-            .of(node)
-            .iter()
-            .map(|&other| (0, other))
-            .chain(written)
-            .filter(remains)
-            .map(|it| it.1)
-            .collect()
-    }
-
     /// Samples the neighbors of `nodes[frontier]`. For each, the position of the node that it was
     /// sampled for is appended to `drawers`.
     fn hop(
@@ -210,16 +148,6 @@ impl Oracle {
         (fanout, seed): (i32, u64),
         drawers: &mut Vec<i64>,
     ) -> Vec<u32> {
-        if !self.history.removals.is_empty() || !self.history.erasures.is_empty() {
-            let (mut neighbors, mut drawn) = (Vec::new(), Vec::new());
-            for drawer in frontier {
-                let list = self.remaining(extent, nodes[drawer]);
-                positions(seed, n_id[drawer], list.len() as u64, fanout, &mut drawn);
-                neighbors.extend(drawn.iter().map(|&position| list[position as usize]));
-                drawers.extend(drawn.iter().map(|_| drawer as i64));
-            }
-            return neighbors;
-        }
         let written = self.written.spans_below(&nodes[frontier.clone()], extent.written_edges);
         let lists = self.imported.spans(&nodes[frontier.clone()]).zip(written);
         let (first, mut drawn) = (drawers.len(), Vec::new());
@@ -270,5 +198,12 @@ impl Oracle {
             rows[at] = row;
         }
         rows
+    }
+
+    fn find(&self, extent: Extent, ids: &[i64]) -> Result<Vec<u32>, UnknownNode> {
+        let find = |&id| {
+            self.history.number(id).filter(|&node| node < extent.nodes).ok_or(UnknownNode(id))
+        };
+        ids.iter().map(find).collect()
     }
 }

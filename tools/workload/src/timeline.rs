@@ -25,9 +25,6 @@ pub struct Timeline {
     pub edge_ids: bool,
     /// Whether nodes get new rows during the imported days.
     pub rewrites: bool,
-    /// Whether the last attribute can serve as a weight.
-    #[serde(default)]
-    pub weighted: bool,
 }
 
 /// The times, attributes and ids of some edges.
@@ -54,14 +51,8 @@ pub struct RowVersions {
 
 impl Timeline {
     /// The timeline of the reference workload, in milliseconds.
-    pub const REFERENCE: Self = Self {
-        day: 86_400_000,
-        days: 30,
-        attr_dim: 2,
-        edge_ids: false,
-        rewrites: true,
-        weighted: false,
-    };
+    pub const REFERENCE: Self =
+        Self { day: 86_400_000, days: 30, attr_dim: 2, edge_ids: false, rewrites: true };
     /// Times and nothing else: what a window needs.
     pub const TIMES_ALONE: Self = Self { attr_dim: 0, rewrites: false, ..Self::REFERENCE };
     /// Half a year of history.
@@ -92,16 +83,6 @@ impl Timeline {
         self.describe(time, names, write.version)
     }
 
-    /// Turns the last of each edge's random attributes into a weight, if it is to be one. One in eight is zero, and the others
-    /// are spread evenly over sixteen powers of two.
-    pub fn make_weights(self, attr: &mut [u8]) {
-        let all = attr.as_chunks_mut().0.iter_mut().rev().step_by(self.attr_dim.max(1) as usize);
-        for weight in all.take_while(|_| self.weighted) {
-            let bits = u32::from_le_bytes(*weight);
-            *weight = if bits % 8 == 0 { 0 } else { bits % (16 << 23) + (119 << 23) }.to_le_bytes();
-        }
-    }
-
     fn describe(self, time: Vec<i64>, names: impl Iterator<Item = i64>, of: Version) -> EdgeData {
         let mut e_id: Vec<i64> = names.collect();
         let attr_bytes = self.attr_dim as usize * size_of::<f32>();
@@ -109,7 +90,6 @@ impl Timeline {
         for (&name, attr) in e_id.iter().zip(attr.chunks_exact_mut(attr_bytes.max(1))) {
             fill_row(name, of, attr);
         }
-        self.make_weights(&mut attr);
         if !self.edge_ids {
             e_id = Vec::new();
         }

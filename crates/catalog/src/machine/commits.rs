@@ -36,10 +36,6 @@ impl Catalog {
             return Err(Refusal::Fenced);
         }
         self.withdrawals.check(commit.key, commit.write)?;
-        // So an erasure is also the last write of its epoch.
-        if commit.after_erasure != schema.erased {
-            return Err(Refusal::Erased(schema.erased));
-        }
         let Some(ruling) = self.rule(commit, listing, &nodes, &schema, record) else {
             self.arbiter.refuse(commit.write);
             return Err(Refusal::NodesChanged);
@@ -65,9 +61,6 @@ impl Catalog {
             self.bookmarks.apply(bookmark)?;
         }
 
-        if commit.removes && !schema.has_removals {
-            self.edit().graph.iter_mut().for_each(|graph| graph.schema.has_removals = true);
-        }
         self.position.0 += 1;
         self.extend_history(record.epoch);
         let write =
@@ -84,9 +77,6 @@ impl Catalog {
             partitions: commit.partitions.clone(),
             clock: ack.clock,
             nodes: self.settle(commit, ruling, &schema, record.epoch),
-            erased: commit
-                .erases
-                .map(|named| (schema.erased, self.erase(&nodes, named, record.epoch))),
         });
         if let (Some(times), Some(clock)) = (commit.times, &mut self.clock) {
             clock.note_write(feed, times, commit.edges, self.state.now);

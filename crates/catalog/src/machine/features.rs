@@ -13,11 +13,6 @@ impl Catalog {
             let problem = "storing rows in 8 bits needs format version 12: run `shoal upgrade`";
             return Err(Refusal::Invalid(problem.into()));
         }
-        let has_weights = schema.relations.iter().any(|it| it.weight.is_some());
-        if (schema.has_removals || has_weights) && !self.state.layout.uses(13) {
-            let problem = "weights and removed edges need format version 13: run `shoal upgrade`";
-            return Err(Refusal::Invalid(problem.into()));
-        }
         Ok(())
     }
 

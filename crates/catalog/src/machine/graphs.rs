@@ -14,7 +14,7 @@ use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{DEFAULT_GRAPH, MAX_GRAPHS, check_graph_name};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_types::names::NameTable;
-use shoal_types::{Epoch, GraphId, Schema};
+use shoal_types::{GraphId, Schema};
 
 use super::inheriting::Inheritance;
 use super::{Catalog, invalid};
@@ -219,9 +219,6 @@ impl Catalogs {
             };
             if entry.commands.iter().zip(&answers).any(is_untraced) {
                 graph.bookmarks.note_write(&graph.state);
-            }
-            if before >= Epoch::IMPORT && graph.state.newest() > before {
-                graph.note_epoch(&entry.commands);
             }
             places.into_iter().zip(answers).for_each(|(at, answer)| verdicts[at] = answer);
         }

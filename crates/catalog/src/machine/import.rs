@@ -4,6 +4,7 @@ use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
 use crate::births::Register;
+use crate::bookmarks::Bookmarks;
 use crate::clock::Clock;
 use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
@@ -23,10 +24,9 @@ impl Catalog {
         if servers.is_empty() {
             return invalid("no server is serving; start or add one first");
         }
-        // These are of the unfinished import or restore that this one replaces.
-        (self.bookmarks, self.keys, self.position, self.resumption) = Default::default();
+        // Any bookmarks are those of the unfinished import that this one replaces.
+        self.bookmarks = Bookmarks::default();
         let layout = self.edit();
-        layout.restored_epoch = None;
         layout.servers.values_mut().for_each(|server| server.places = Some(width));
         let placements = first_placement::place(layout, schema.partitions, width, &servers);
         let graph = Graph { schema, fingerprint, placements, manifests: None };
@@ -102,7 +102,6 @@ impl Catalog {
             self.state.schema().and_then(|schema| Some(Clock::at(schema.timed?.first_clock)));
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;
-        self.resume();
         Ok(Outcome::Done)
     }
 

@@ -6,10 +6,8 @@
 //! form the next epoch. An entry makes no epoch unless it commits a write, moves the graph's clock or
 //! changes its groups of features.
 
-mod backups;
 mod clock;
 mod commits;
-mod erasing;
 mod features;
 pub(crate) mod graphs;
 mod history;
@@ -30,7 +28,6 @@ use std::time::Duration;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, Position, Schema};
 
-use crate::backups::{Followers, Resumption};
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
 use crate::clock::Clock;
@@ -73,15 +70,12 @@ pub struct Catalog {
     begun: u64,
     /// Whether another graph has taken this one's name. It then takes no writes.
     is_swapped_out: bool,
-    followers: Followers,
-    /// Set while the graph is being restored from a backup.
-    resumption: Option<Resumption>,
 }
 shoal_wire::message! {
     Catalog {
         1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
         8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals, 30: replaced,
-        20: begun, 21: is_swapped_out, 100: followers, 101: resumption
+        20: begun, 21: is_swapped_out
     }
 }
 
@@ -97,15 +91,7 @@ impl Catalog {
         self.note_leader(entry.leader);
         let before = self.state.now;
         self.state.now = self.state.now.after(entry.elapsed.min(MAX_STEP));
-        // No running server has a part of a write that began before a finished erasure. One that returns must be free to
-        // delete its own at once.
-        let erased = self
-            .state
-            .layout
-            .erasures
-            .as_ref()
-            .map(|it| it.finished.at.after(Duration::from_micros(1)));
-        self.state.fence = self.state.now.before(COMMIT_WINDOW).max(erased.unwrap_or_default());
+        self.state.fence = self.state.now.before(COMMIT_WINDOW);
         self.ages.advance(&mut self.state, entry.retention);
         self.arbiter.expire(&self.state);
         self.replaced.expire(self.state.fence);
@@ -155,9 +141,7 @@ impl Catalog {
             self.extend_history(record.epoch);
             self.state.log.records.push_back(Arc::new(record));
         }
-        self.finish_erasures();
-        self.checkpoints.cut(&mut self.state, Epoch(0), self.followers.stored());
-        self.followers.expire(self.state.now, self.state.log.epochs());
+        self.checkpoints.cut(&mut self.state, Epoch(0));
         self.state.saves.expire(self.state.now, self.state.log.base);
         self.checkpoints.thin_if_due(&mut self.state, before);
         verdicts
@@ -189,13 +173,10 @@ impl Catalog {
             Command::AbortImport(graph) => self.abort_import(*graph),
             Command::Pin { name, epoch, nonce } => self.once(*nonce, |this| this.pin(name, *epoch)),
             Command::Unpin { name, nonce } => self.once(*nonce, |this| this.unpin(name)),
-            Command::OwnPin { name, epoch, owner, nonce } => {
-                self.once(*nonce, |this| this.own_pin(name, *epoch, *owner))
-            }
             Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
             Command::Save { by, saves } => self.order_saves(*by, saves),
             Command::CutLog { through } => {
-                self.checkpoints.cut(&mut self.state, *through, self.followers.stored());
+                self.checkpoints.cut(&mut self.state, *through);
                 self.checkpoints.thin(&mut self.state, *through);
                 Ok(Outcome::Done)
             }
@@ -223,12 +204,6 @@ impl Catalog {
             }
             Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
             Command::NoteBackfill(latest) => self.note_backfill(*latest),
-            Command::ReadPage(request) => self.read_page(request),
-            Command::ReadKeys(last) => self.read_keys(*last),
-            Command::Resume(resumption) => self.plan_resumption(resumption),
-            Command::ImportKeys(keys) => self.import_keys(keys),
-            Command::Purged { by, epoch } => self.purged(*by, *epoch),
-            Command::Unnamed(epoch) => Ok(self.unnamed(*epoch)),
             Command::ReadClock => self.read_clock(),
             Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),

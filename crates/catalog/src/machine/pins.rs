@@ -12,8 +12,6 @@ use super::{Catalog, invalid};
 use crate::{Outcome, Refusal, Verdict};
 
 const MAX_PINS: usize = 1_000;
-/// One owner cannot use up the pins.
-const MAX_OWNED: usize = MAX_PINS / 10;
 const CALLS_REMEMBERED: usize = 4_096;
 
 /// The nonces of the latest calls, each with the catalog's answer, oldest first.
@@ -54,13 +52,7 @@ impl Catalog {
         self.require_graph()?;
         let (pins, newest) = (&self.state.layout.pins, self.state.newest());
         match pins.get(name) {
-            Some(&pinned) if pinned == epoch => {
-                // This caller now counts on the pin too, so its owner may no longer remove it.
-                if self.state.layout.pin_owners.contains_key(name) {
-                    self.edit().pin_owners.remove(name);
-                }
-                return Ok(Outcome::Done);
-            }
+            Some(&pinned) if pinned == epoch => return Ok(Outcome::Done),
             Some(pinned) => {
                 return invalid(format!("{name:?} already pins epoch {pinned}; unpin it first"));
             }
@@ -82,30 +74,9 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
-    pub(super) fn own_pin(&mut self, name: &str, epoch: Option<Epoch>, owner: u64) -> Verdict {
-        let (pins, owners) = (&self.state.layout.pins, &self.state.layout.pin_owners);
-        let pinned = pins.get(name).copied();
-        let is_anothers = owners.get(name).map_or(pinned != epoch, |&it| it != owner);
-        match epoch {
-            _ if pinned.is_some() && is_anothers => Err(Refusal::AnothersPin(name.to_owned())),
-            _ if pinned == epoch => Ok(Outcome::Done),
-            None => self.unpin(name),
-            Some(_) if owners.values().filter(|&&it| it == owner).count() >= MAX_OWNED => {
-                invalid(format!("this token already has {MAX_OWNED} pins; unpin one first"))
-            }
-            Some(epoch) => {
-                let outcome = self.pin(name, epoch)?;
-                self.edit().pin_owners.insert(name.to_owned(), owner);
-                Ok(outcome)
-            }
-        }
-    }
-
     pub(super) fn unpin(&mut self, name: &str) -> Verdict {
         if self.state.layout.pins.contains_key(name) {
-            let layout = self.edit();
-            layout.pins.remove(name);
-            layout.pin_owners.remove(name);
+            self.edit().pins.remove(name);
         }
         Ok(Outcome::Done)
     }

@@ -186,11 +186,7 @@ impl StoreThenCommit {
             edges: 1,
             rows: 0,
             groups: Vec::new(),
-            removes: false,
-            after_erasure: Default::default(),
-            erases: None,
             urgent: false,
-            express: false,
             bookmark: None,
             times: None,
         };

@@ -116,13 +116,9 @@ impl Rig {
             edges: 2,
             rows: 0,
             urgent: false,
-            express: false,
             bookmark: None,
             times: None,
             groups: Vec::new(),
-            removes: false,
-            after_erasure: Default::default(),
-            erases: None,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! One export at a time holds it. The tables are written under `unfinished`, and are moved into place
 //! only once every file is whole and synced, so an export that was cut short cannot be mistaken for a
-//! whole one. The edges are moved last, and the export is complete once they are there.
+//! backup. The edges are moved last, and the export is complete once they are there.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use shoal_import::source::DESCRIPTION;
 
+use super::table::sync;
 use crate::tables;
 
 pub const NODES: &str = "nodes";
@@ -20,21 +21,9 @@ pub const SCHEMA: &str = "graph.toml";
 /// Where the tables are until they are complete.
 const UNFINISHED: &str = "unfinished";
 
-/// Where an export goes.
-pub trait Destination: Sync {
-    /// A name that no other destination has.
-    fn name(&self) -> String;
-    /// Returns the folder in which to write the tables' files.
-    fn begin(&self) -> Result<&Path>;
-    /// Makes one of those files durable, once it is whole.
-    fn keep(&self, file: &Path) -> Result<()>;
-    /// Completes the export with its description.
-    fn finish(&self, description: &str, schema: Option<&str>) -> Result<()>;
-}
-
 /// A folder that holds no finished export, and that no other export can take while this value lives.
 pub struct Folder {
-    path: PathBuf,
+    pub path: PathBuf,
     unfinished: PathBuf,
     _lock: File,
 }
@@ -77,19 +66,10 @@ impl Folder {
         }
         fs::rename(self.path.join(NODES), self.unfinished.join(NODES))
     }
-}
-
-impl Destination for Folder {
-    fn name(&self) -> String {
-        self.path.to_string_lossy().into()
-    }
-
-    fn keep(&self, file: &Path) -> Result<()> {
-        sync(file)
-    }
 
     /// Makes an empty folder for each of the two tables, in place of what a failed export has left.
-    fn begin(&self) -> Result<&Path> {
+    /// Returns the folder that holds both.
+    pub fn begin(&self) -> Result<&Path> {
         for folder in &[NODES, EDGES].map(|table| self.unfinished.join(table)) {
             let _ = fs::remove_dir_all(folder);
             tables::create_folder(folder)?;
@@ -98,7 +78,7 @@ impl Destination for Folder {
     }
 
     /// Moves the tables into place, with their description.
-    fn finish(&self, description: &str, schema: Option<&str>) -> Result<()> {
+    pub fn finish(&self, description: &str, schema: Option<&str>) -> Result<()> {
         fs::write(self.unfinished.join(DESCRIPTION), description)?;
         schema.map_or(Ok(()), |text| fs::write(self.unfinished.join(SCHEMA), text))?;
         let _ = schema.is_none().then(|| fs::remove_file(self.unfinished.join(SCHEMA)));
@@ -110,11 +90,6 @@ impl Destination for Folder {
         fs::remove_dir(&self.unfinished)?;
         self.path.parent().map_or(Ok(()), sync)
     }
-}
-
-pub fn sync(path: &Path) -> Result<()> {
-    let synced = File::open(path).and_then(|file| file.sync_all());
-    synced.with_context(|| format!("cannot sync {}", path.display()))
 }
 
 fn exists(path: &Path) -> io::Result<bool> {

@@ -1,20 +1,19 @@
 //! `shoal export`: one epoch of a serving cluster, as the Parquet files that `shoal import` reads.
 
-mod bucket;
 mod collisions;
 mod folder;
 mod table;
 mod typed;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use shoal_client::admin::{Admin, ClusterStatus};
+use shoal_client::admin::Admin;
 use shoal_client::{
     At, Call, Client, EdgePage, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
 };
@@ -23,9 +22,8 @@ use shoal_protocol::Dialer;
 use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_protocol::status::{EXPORT_PIN_PREFIX, halt_pin};
 
-use self::bucket::Bucket;
 use self::collisions::Collisions;
-use self::folder::{Destination, EDGES, Folder, NODES, SCHEMA};
+use self::folder::{EDGES, Folder, NODES, SCHEMA};
 use self::table::Writer;
 use self::typed::{Content, Part};
 use crate::cluster::{Cluster, GraphName};
@@ -64,10 +62,10 @@ pub struct Args {
     cluster: Cluster,
     #[command(flatten)]
     graph: GraphName,
-    /// The folder to write to, or a URL such as s3://bucket/graph. It gets the folders `nodes` and `edges`, and a description in
+    /// The folder to write to. It gets the folders `nodes` and `edges`, and a description in
     /// `export.json`. A graph with types or groups also gets `graph.toml`, for `shoal import --schema`.
     #[arg(long, value_name = "DIR")]
-    out: String,
+    out: PathBuf,
     /// The epoch to export [default: the newest, with its bookmarks].
     #[arg(long, value_name = "N")]
     epoch: Option<u64>,
@@ -81,13 +79,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let location = args.out.strip_prefix("file://").unwrap_or(&args.out);
-    // A URL that has lost a slash must not become a folder called `s3:`.
-    let out: &dyn Destination = match location.split('/').next().is_some_and(|it| it.ends_with(':'))
-    {
-        true => &Bucket::open(location.trim_end_matches('/'))?,
-        false => &Folder::take(Path::new(location))?,
-    };
+    let out = Folder::take(&args.out)?;
     let options = Options {
         graph: args.graph.name(),
         timeout: *args.patience,
@@ -95,25 +87,23 @@ pub fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let client = Client::connect(&args.cluster.addresses, options)?;
-    let mut status = None;
-    let (snapshot, bookmarks) = choose_epoch(&client, &args, &mut status)?;
+    let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
 
     // A group may have been added since the client connected. Without the catalog, none can have been.
     let schema = client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.known_schema());
     let schema = with_one_row_step(schema.at(snapshot.epoch()), &snapshot)?;
-    let pin = Pin::take(&snapshot, &out.name());
+    let pin = Pin::take(&snapshot, &out.path);
     let on_signal = pin.clone();
     ctrlc::set_handler(move || {
         on_signal.release_if_new();
         std::process::exit(INTERRUPTED);
     })?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
-    let written = pool.install(|| write(&snapshot, &schema, (&bookmarks, status.as_ref()), out));
+    let written = pool.install(|| write(&snapshot, &schema, &bookmarks, &out));
     let [nodes, edges] = written.inspect_err(|_| pin.release_if_new())?;
     pin.release();
 
-    let [nodes_at, edges_at, schema_at] =
-        [NODES, EDGES, SCHEMA].map(|it| Path::new(location).join(it));
+    let [nodes_at, edges_at, schema_at] = [NODES, EDGES, SCHEMA].map(|it| args.out.join(it));
     if !schema.directed() {
         println!("The graph is undirected, so an edge's src and dst may be the other way round.");
     }
@@ -128,8 +118,8 @@ pub fn run(args: Args) -> Result<()> {
         Bookmarks::NoneAtAll => false,
         Bookmarks::Unknown => true,
     };
-    let bookmarks = is_needed
-        .then(|| format!(" --bookmarks {}", Path::new(location).join(DESCRIPTION).display()));
+    let bookmarks =
+        is_needed.then(|| format!(" --bookmarks {}", args.out.join(DESCRIPTION).display()));
     let tables = match typed::is_simple(&schema, snapshot.epoch()) {
         true => {
             let flags = tables::import_flags(&schema);
@@ -146,12 +136,8 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Takes a snapshot of the epoch that was asked for, or else of the newest. If a partition's replicas
-/// have halted before the newest, it takes the last epoch that they applied. It also gets the `status`, if it can.
-fn choose_epoch(
-    client: &Client,
-    args: &Args,
-    status: &mut Option<ClusterStatus>,
-) -> Result<(Snapshot, Bookmarks)> {
+/// have halted before the newest, it takes the last epoch that they applied.
+fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
     let snapshot = |at| client.snapshot(at, &Call::default());
     // An export matters most when the catalog is lost. So once its patience is at an end, it goes on with
     // whatever graph is left.
@@ -160,10 +146,7 @@ fn choose_epoch(
             eprintln!("warning: if the graph was swapped lately, this may export the old one");
         }
     };
-    let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
-    let get_status = || admin.status_of(args.graph.given.as_deref()).ok();
     if let Some(epoch) = args.epoch {
-        *status = get_status();
         client.confirm_name(&Call::default()).unwrap_or_else(|error| do_without_catalog(&error));
         let snapshot = snapshot(At::Epoch(Epoch(epoch)))?;
         return Ok((snapshot, Bookmarks::of_older_epoch(client)));
@@ -173,7 +156,8 @@ fn choose_epoch(
         eprintln!("warning: the export may lack the last writes: {error}");
         do_without_catalog(error);
     }
-    *status = get_status();
+    let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
+    let status = admin.status_of(args.graph.given.as_deref()).ok();
     if let Some(epoch) = status.as_ref().and_then(|status| status.halted_at()) {
         eprintln!(
             "warning: a partition has halted, so the export lacks every write after epoch {epoch}"
@@ -190,8 +174,7 @@ fn choose_epoch(
         Err(error) => {
             eprintln!("warning: the export will not record the graph's bookmarks: {error}");
             // Servers that have stopped for another history answer only for a given epoch.
-            let last =
-                |error| status.as_ref().map_or(Err(error), |it| snapshot(At::Epoch(it.epoch)));
+            let last = |error| status.map_or(Err(error), |it| snapshot(At::Epoch(it.epoch)));
             Ok((snapshot(At::Newest).or_else(last)?, Bookmarks::Unknown))
         }
     }
@@ -215,7 +198,8 @@ struct Pin {
 }
 
 impl Pin {
-    fn take(snapshot: &Snapshot, path: &str) -> Self {
+    fn take(snapshot: &Snapshot, out: &Path) -> Self {
+        let path = out.to_string_lossy();
         let tail = path.char_indices().map(|(at, _)| &path[at..]).find(|tail| tail.len() <= 200);
         let name = format!("{EXPORT_PIN_PREFIX}{}", tail.unwrap_or_default());
         let client = snapshot.client().clone();
@@ -226,7 +210,7 @@ impl Pin {
             Err(Error::InvalidArgument(_)) => (true, pin()),
             Err(_) => (false, pin()),
         };
-        // If pinning failed, go on without a pin. An export matters most when the cluster is failing,
+        // If pinning failed, go on without a pin. A backup matters most when the cluster is failing,
         // and should need only the right to read.
         if let Err(error) = &pinned {
             eprintln!(
@@ -254,8 +238,8 @@ impl Pin {
 fn write(
     snapshot: &Snapshot,
     schema: &Schema,
-    (bookmarks, status): (&Bookmarks, Option<&ClusterStatus>),
-    out: &dyn Destination,
+    bookmarks: &Bookmarks,
+    out: &Folder,
 ) -> Result<[u64; 2]> {
     let (folder, is_simple) = (out.begin()?, typed::is_simple(schema, snapshot.epoch()));
     let mut parts = typed::parts(schema, snapshot.epoch());
@@ -272,14 +256,6 @@ fn write(
     let names = names.transpose()?;
     let clock = || Source::Snapshot(snapshot.clone()).clock(&Call::default());
     let clock = schema.timed.map(|_| clock()).transpose()?;
-    let has_last_times = status.is_some_and(|it| it.format_version >= Some(13));
-    let last_times_by = clock.filter(|_| has_last_times);
-    if clock.is_some() && !has_last_times {
-        eprintln!(
-            "warning: the cluster is not known to use format version 13, so a copy may leave out late rows, \
-             and swapping it in needs --force. Run `shoal upgrade`, and export again"
-        );
-    }
     let earliest = earliest_row_time(schema, clock);
     let last_row = AtomicI64::new(Time::MIN);
     let not_too_early = |page: Result<NodePage, Error>| {
@@ -294,8 +270,6 @@ fn write(
         let times = page.iter().flat_map(|page| page.time.iter().chain(&page.known_at));
         last_edge.fetch_max(times.copied().fold(Time::MIN, Time::max), Relaxed);
     };
-    // Reading the clock has brought the schema of its server, even if the catalog is lost.
-    let has_removals = schema.has_removals || snapshot.client().known_schema().has_removals;
     let write_part = |part: &Part<'_>| {
         let (own, folder) = (snapshot.table(part.table())?, folder.join(&part.path));
         let columns = match part.content {
@@ -304,18 +278,16 @@ fn write(
         };
         let has_names = |it: &(&str, _)| schema.type_of(it.1).is_some_and(|it| it.names.is_some());
         let named = columns.into_iter().filter(has_names).map(|it| it.0).collect();
-        let (schema, names) =
-            (Schema { has_removals, ..own.client().schema().clone() }, names.as_ref());
-        let writer = Writer { schema, names, named, collisions: &collisions, out, bar: &bar };
+        let (schema, names) = (own.client().schema().clone(), names.as_ref());
+        let writer = Writer { schema, names, named, collisions: &collisions, bar: &bar };
         match part.content {
             Content::Nodes(_, Some(_)) => {
-                writer.write(&folder, |it| own.nodes_with(it, last_times_by).map(not_too_early))
+                writer.write(&folder, |it| own.nodes(it).map(not_too_early))
             }
             Content::Nodes(_, None) => {
                 let schema = writer.schema.clone().with_node_type(|it| it.groups.clear());
-                Writer { schema, ..writer }.write(&folder, |it| {
-                    typed::bare_nodes(&own, it, last_times_by).map(not_too_early)
-                })
+                Writer { schema, ..writer }
+                    .write(&folder, |it| typed::bare_nodes(&own, it).map(not_too_early))
             }
             Content::Edges(_) => writer.write(&folder, |it| own.edges(it).inspect(note_times)),
         }
@@ -346,13 +318,6 @@ fn write(
         "bookmarks": bookmarks, "writes": writes, "colliding_ids": colliding.unwrap_or_default(),
         "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });
-    if clock.is_some() {
-        about["has_last_times"] = has_last_times.into();
-    }
-    if let Some(clock) = status.and_then(|it| it.clock.as_ref()).filter(|it| !it.feeds.is_empty()) {
-        let names = Vec::from_iter(clock.feeds.iter().map(|feed| &feed.name));
-        about["feeds"] = serde_json::json!({"names": names, "idle_after_ms": clock.idle_after_ms});
-    }
     let last_edge = last_edge.into_inner();
     if clock.is_some_and(|clock| clock < last_edge) {
         about["last_edge_ahead"] = last_edge.into();

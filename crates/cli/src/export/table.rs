@@ -3,21 +3,17 @@
 //! In a graph without times, a file holds its partition's nodes or edges. In a graph with times, the
 //! records are instead sorted across all the files by when they became known.
 
-use std::collections::HashSet;
+use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
-use arrow_array::cast::AsArray;
-use arrow_array::types::Int64Type;
-use arrow_array::{BooleanArray, RecordBatch};
-use arrow_select::filter::filter_record_batch;
+use arrow_array::RecordBatch;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use shoal_client::{Call, EdgePage, Error, Names, NodePage, PartitionId, Schema, Time};
+use shoal_client::{EdgePage, Error, Names, NodePage, PartitionId, Schema, Time};
 
 use super::collisions::Collisions;
-use super::folder::{Destination, sync};
 use crate::sort::{BUFFER_BYTES, Sorter};
 use crate::tables;
 
@@ -38,7 +34,6 @@ pub struct Writer<'a> {
     /// The columns that hold string ids.
     pub named: Vec<&'a str>,
     pub collisions: &'a Collisions,
-    pub out: &'a dyn Destination,
     pub bar: &'a ProgressBar,
 }
 
@@ -82,29 +77,6 @@ impl Writer<'_> {
         sync(folder).map(|()| rows.into_inner())
     }
 
-    /// Gives a page its string ids. It loses the rows of any that have been erased since it was read.
-    fn with_names(&self, mut page: RecordBatch) -> Result<RecordBatch> {
-        let Some(names) = self.names.filter(|_| !self.named.is_empty()) else { return Ok(page) };
-        loop {
-            let named = tables::with_names(&page, &self.named, names);
-            let gone: HashSet<_> = match named.as_ref().map_err(anyhow::Error::downcast_ref) {
-                Err(Some(Error::UnknownNode { ids, .. }))
-                    if names.are_erased(ids, &Call::default())? =>
-                {
-                    ids.iter().collect()
-                }
-                _ => return named.inspect(|named| self.collisions.note(&page, named)),
-            };
-            for column in &self.named {
-                let is_kept =
-                    BooleanArray::from_unary(page[column].as_primitive::<Int64Type>(), |id| {
-                        !gone.contains(&id)
-                    });
-                page = filter_record_batch(&page, &is_kept)?;
-            }
-        }
-    }
-
     fn write_file(
         &self,
         folder: &Path,
@@ -113,21 +85,30 @@ impl Writer<'_> {
         rows: &AtomicU64,
     ) -> Result<()> {
         let batches = pages.map(|page| {
-            let batch = self.with_names(page?.into_batch(&self.schema)?)?;
+            let batch = page?.into_batch(&self.schema)?;
             rows.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
-            Ok(batch)
+            match self.names.filter(|_| !self.named.is_empty()) {
+                Some(names) => tables::with_names(&batch, &self.named, names)
+                    .inspect(|named| self.collisions.note(&batch, named)),
+                None => Ok(batch),
+            }
         });
-        self.out.keep(&tables::write_file(folder, number.into(), batches)?)?;
+        sync(&tables::write_file(folder, number.into(), batches)?)?;
         self.bar.inc(1);
         Ok(())
     }
 }
 
-/// A record holds a time, a node's id, its two last times, a flag that says whether this is the node's first row,
-/// and the row.
+pub fn sync(path: &Path) -> Result<()> {
+    let synced = File::open(path).and_then(|file| file.sync_all());
+    synced.with_context(|| format!("cannot sync {}", path.display()))
+}
+
+/// A record holds a time, a node's id, a flag that says whether this is the node's first row, and the
+/// row.
 impl Page for NodePage {
     fn record_bytes(schema: &Schema) -> usize {
-        3 * size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()
+        size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()
     }
 
     fn to_records(&self, schema: &Schema) -> Vec<u8> {
@@ -135,8 +116,6 @@ impl Page for NodePage {
         for (at, id) in self.ids.iter().enumerate() {
             records.extend(self.time[at].to_le_bytes());
             records.extend(id.to_le_bytes());
-            let last = self.last_times.get(at).copied().unwrap_or([self.time[at]; 2]);
-            records.extend(last.iter().flat_map(|time| time.to_le_bytes()));
             records.push(self.is_first[at].into());
             records.extend_from_slice(&self.x[at * schema.row_bytes()..][..schema.row_bytes()]);
         }
@@ -148,7 +127,6 @@ impl Page for NodePage {
         for mut record in records.chunks_exact(Self::record_bytes(schema)) {
             page.time.push(take_number(&mut record));
             page.ids.push(take_number(&mut record));
-            page.last_times.push([(); 2].map(|()| take_number(&mut record)));
             page.is_first.push(record[0] != 0);
             page.x.extend_from_slice(&record[1..]);
         }
@@ -160,17 +138,16 @@ impl Page for NodePage {
     }
 }
 
-/// A record is an edge's `known_at`, its time, both ends, when it was removed, its id if it has one, and its attributes.
+/// A record is an edge's `known_at`, its time, both ends, its id if it has one, and its attributes.
 impl Page for EdgePage {
     fn record_bytes(schema: &Schema) -> usize {
-        (5 + usize::from(schema.edge_ids())) * size_of::<i64>() + schema.attr_bytes()
+        (4 + usize::from(schema.edge_ids())) * size_of::<i64>() + schema.attr_bytes()
     }
 
     fn to_records(&self, schema: &Schema) -> Vec<u8> {
         let mut records = Vec::with_capacity(self.src.len() * Self::record_bytes(schema));
         for (at, &time) in self.time.iter().enumerate() {
-            let numbers =
-                [self.known_at[at], time, self.src[at], self.dst[at], self.removed_at[at]];
+            let numbers = [self.known_at[at], time, self.src[at], self.dst[at]];
             for number in numbers.iter().chain(self.e_id.get(at)) {
                 records.extend(number.to_le_bytes());
             }
@@ -187,7 +164,6 @@ impl Page for EdgePage {
             page.time.push(take_number(&mut record));
             page.src.push(take_number(&mut record));
             page.dst.push(take_number(&mut record));
-            page.removed_at.push(take_number(&mut record));
             page.e_id.extend(schema.edge_ids().then(|| take_number(&mut record)));
             page.edge_attr.extend_from_slice(record);
         }

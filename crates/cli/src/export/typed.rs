@@ -78,47 +78,20 @@ impl Part<'_> {
     }
 }
 
-/// A partition's nodes of one type without any features, each with the time of its creation. See
-/// [`Snapshot::nodes_with`] for the `clock`.
+/// A partition's nodes of one type without any features, each with the time of its creation.
 pub fn bare_nodes(
     of_type: &Snapshot,
     partition: PartitionId,
-    clock: Option<Time>,
 ) -> impl Iterator<Item = Result<NodePage, Error>> {
     let (mut from, mut has_ended) = (0, false);
     let mut next = move || {
-        loop {
-            let places = of_type.ids(partition, from, &Call::default())?;
-            let ids = Vec::from_iter(places.iter().copied().filter(|&id| id >= 0));
-            let has_times = of_type.client().schema().timed.is_some() && !ids.is_empty();
-            let created =
-                || shoal_client::Source::Snapshot(of_type.clone()).created(&ids, &Call::default());
-            let time: Vec<Time> = match has_times.then(created).transpose() {
-                Err(Error::Erased { .. }) => continue,
-                time => time?.unwrap_or_default(),
-            };
-            let mut last_times = Vec::new();
-            if let Some(clock) = clock {
-                let active = match of_type.last_active(partition, from, &Call::default()) {
-                    Err(Error::Erased { .. }) => continue,
-                    active => active?,
-                };
-                let active = active.into_iter().zip(&places).filter(|it| *it.1 >= 0);
-                last_times.extend(
-                    time.iter().zip(active).map(|(&time, it)| [time, time.max(clock).min(it.0)]),
-                );
-            }
-            from += places.len() as u64;
-            if places.is_empty() || !ids.is_empty() {
-                return Ok(NodePage {
-                    is_first: vec![true; time.len()],
-                    ids,
-                    x: Vec::new(),
-                    time,
-                    last_times,
-                });
-            }
-        }
+        let ids = of_type.ids(partition, from, &Call::default())?;
+        let has_times = of_type.client().schema().timed.is_some() && !ids.is_empty();
+        let created =
+            || shoal_client::Source::Snapshot(of_type.clone()).created(&ids, &Call::default());
+        let time: Vec<Time> = if has_times { created()? } else { Vec::new() };
+        from += ids.len() as u64;
+        Ok(NodePage { is_first: vec![true; time.len()], ids, x: Vec::new(), time })
     };
     std::iter::from_fn(move || {
         let page = (!has_ended).then(&mut next)?;
@@ -177,9 +150,6 @@ pub fn schema_file(schema: &Schema, parts: &[Part<'_>]) -> String {
                     (relation.attr_bytes() > 0).then(|| line("edge_attr", EDGE_ATTR.into())),
                 );
                 lines.extend(relation.edge_ids.then(|| line("edge_id", EDGE_ID.into())));
-                lines.extend(
-                    relation.weight.as_ref().map(|it| line("weight", it.to_string().into())),
-                );
                 lines.extend(
                     (relation.repeats == Repeats::Merge).then(|| line("repeats", "merge".into())),
                 );

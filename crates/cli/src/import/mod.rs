@@ -1,13 +1,12 @@
 //! `shoal import`: loads a graph from Parquet or CSV files, or straight from a generator.
 
-pub mod bars;
+mod bars;
 mod dtypes;
 mod schema;
-pub mod settle;
+mod settle;
 mod summary;
 mod time;
 
-use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -16,8 +15,7 @@ use clap::ValueEnum;
 use shoal_generated::{Generated, GeneratedWithTimes, GeneratedWithTypes, Rounded};
 use shoal_import::partition::{self, Balanced, Partitioner};
 use shoal_import::source::{Columns, Input, Origin, Source, Tables, TypedTables};
-use shoal_import::{Invocation, Options, Share, Workers};
-use shoal_protocol::limits::is_object_store_setting;
+use shoal_import::{Options, Share};
 use shoal_types::{Repeats, TimeUnit};
 use shoal_workload::{Graph, Shape, Spec, Typed};
 
@@ -31,9 +29,6 @@ use crate::generator::WithTimes;
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct Args {
-    /// All of these arguments, as they were given.
-    #[arg(skip)]
-    pub words: Vec<OsString>,
     #[command(flatten)]
     cluster: Cluster,
     #[command(flatten)]
@@ -67,11 +62,6 @@ pub struct Args {
     /// Whether to keep or merge repeated edges between the same two nodes, now and in later writes.
     #[arg(long, default_value = "keep")]
     repeats: RepeatsArg,
-    // This allows draws by weight. It is off because it takes a byte of memory for each entry. Set it if
-    // a trainer will pass weight_attr. See journal/weights.md.
-    /// The column of --edge-attr by which neighbors can be drawn. NAME=INDEX names one number among them all.
-    #[arg(long, value_name = "COLUMN")]
-    weight: Option<String>,
     /// How nodes are assigned to partitions.
     #[arg(long, default_value = "locality")]
     partitioner: PartitionerArg,
@@ -127,16 +117,13 @@ pub struct Args {
     #[command(flatten)]
     time: time::Args,
 
-    /// Where to do the work.
-    #[arg(long, value_name = "WHERE", default_value = "auto", help_heading = "Resources")]
-    workers: WorkersArg,
-    /// The most memory to use, here and for each worker on a server.
+    /// The most memory to use.
     #[arg(long, value_name = "SIZE", default_value = "4GiB", help_heading = "Resources")]
     memory: ByteSize,
     /// Where to keep sorted edges and partitions not yet sent [default: TMPDIR, or /tmp].
     #[arg(long, value_name = "DIR", help_heading = "Resources")]
     scratch: Option<PathBuf>,
-    /// The most disk for edges not yet sorted and partitions not yet sent, on each machine [default: two thirds of what is free].
+    /// The most disk for partitions not yet sent [default: two thirds of what is free].
     #[arg(long, value_name = "SIZE", help_heading = "Resources")]
     disk: Option<ByteSize>,
     /// Build and send only a share of the partitions, so that several machines can import together. 2/4
@@ -168,16 +155,6 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum WorkersArg {
-    /// On the servers' machines if the graph is large and they can read the input, and otherwise here.
-    Auto,
-    /// On this machine.
-    Here,
-    /// On the servers' machines.
-    Servers,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
 enum RepeatsArg {
     Keep,
     Merge,
@@ -201,20 +178,10 @@ enum BalanceArg {
 }
 
 /// An input that has been opened.
-pub enum Opened {
+enum Opened {
     Plain(Box<dyn Source>),
     Typed(TypedTables),
     Generated(Box<GeneratedWithTypes>),
-}
-
-impl Opened {
-    pub fn input(&self) -> Input<'_> {
-        match self {
-            Self::Plain(source) => Input::from(&**source),
-            Self::Typed(tables) => tables.input(),
-            Self::Generated(tables) => tables.input(),
-        }
-    }
 }
 
 impl Args {
@@ -224,35 +191,7 @@ impl Args {
         Ok(file.map(|file| file.flags()).unwrap_or_default())
     }
 
-    /// Opens the input, and the export that it was made from if there is one.
-    pub fn open(&self) -> anyhow::Result<(Opened, Option<Export>)> {
-        let (file, given) =
-            (self.schema.as_deref().map(SchemaFile::read).transpose()?, self.bookmarks.as_deref());
-        let export = match (&file, self.generate) {
-            (Some(file), _) => Export::of_typed(file.folder(), &file.paths(), given)?,
-            (None, Some(_)) => None,
-            (None, None) => Export::of(self.nodes.as_deref(), self.edges(), given)?,
-        };
-        Ok((self.open_input(file.as_ref(), export.as_ref().map(|it| &it.origin))?, export))
-    }
-
-    /// How a worker opens the same input. It is given the object store's settings only if it needs them.
-    fn invocation(&self) -> anyhow::Result<Invocation> {
-        let file = self.schema.as_deref().map(SchemaFile::read).transpose()?;
-        let is_remote = self.words.iter().any(|it| it.to_string_lossy().contains("://"))
-            || file.is_some_and(|file| file.paths().iter().any(|it| it.contains("://")));
-        let variables = std::env::vars_os()
-            .filter_map(|(name, to)| name.into_string().ok().zip(to.into_string().ok()));
-        let environment =
-            variables.filter(|it| is_remote && is_object_store_setting(&it.0) == Some(true));
-        Ok(Invocation { words: self.words.clone(), environment: environment.collect() })
-    }
-
-    fn open_input(
-        &self,
-        file: Option<&SchemaFile>,
-        origin: Option<&Origin>,
-    ) -> anyhow::Result<Opened> {
+    fn open(&self, file: Option<&SchemaFile>, origin: Option<&Origin>) -> anyhow::Result<Opened> {
         if let Some(shape) = self.generate.filter(|_| self.with_types) {
             return Ok(Opened::Generated(
                 GeneratedWithTypes::new(&Typed(self.generated(shape)?)).into(),
@@ -332,11 +271,10 @@ impl Args {
         Ok(tables)
     }
 
-    pub fn options(&self) -> Options {
+    fn options(&self) -> Options {
         let build = partition::Options {
             directed: self.directed,
             may_be_mirrored: self.undirected,
-            weight: self.weight.clone(),
             repeats: match self.repeats {
                 RepeatsArg::Keep => Repeats::Keep,
                 RepeatsArg::Merge => Repeats::Merge,
@@ -364,11 +302,6 @@ impl Args {
             partitions,
             build,
             share,
-            workers: match self.workers {
-                WorkersArg::Auto => Workers::Auto,
-                WorkersArg::Here => Workers::Here,
-                WorkersArg::Servers => Workers::Servers,
-            },
             patience,
             ..Options::default()
         }
@@ -376,17 +309,28 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let bars = bars::Bars::new();
-    let (opened, export) = args.open()?;
+    let file = args.schema.as_deref().map(SchemaFile::read).transpose()?;
+    let export = match (&file, args.generate) {
+        (Some(file), _) => {
+            Export::of_typed(file.folder(), &file.paths(), args.bookmarks.as_deref())?
+        }
+        (None, Some(_)) => None,
+        (None, None) => Export::of(args.nodes.as_deref(), args.edges(), args.bookmarks.as_deref())?,
+    };
     let bookmarks = export.as_ref().map(|it| it.first_bookmarks(args.empty)).transpose()?;
-    let input = opened.input();
+    let bars = bars::Bars::new();
+    let opened = args.open(file.as_ref(), export.as_ref().map(|it| &it.origin))?;
+    let input = match &opened {
+        Opened::Plain(source) => Input::from(&**source),
+        Opened::Typed(tables) => tables.input(),
+        Opened::Generated(tables) => tables.input(),
+    };
     if !args.directed && !args.undirected {
         export.iter().try_for_each(|it| it.check_direction(false))?;
     }
     let options = Options {
         dialer: shoal_protocol::Dialer::from_environment()?,
         bookmarks: bookmarks.as_ref().map(|it| it.0.clone()).unwrap_or_default(),
-        invocation: Some(args.invocation()?),
         ..args.options()
     };
     let imported =
@@ -397,9 +341,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         settle::wait(&args.cluster.addresses, &options.graph)?;
         if let Some(bookmarks) = bookmarks.filter(|_| !imported.has_set_bookmarks) {
             bookmarks.set(&args.cluster.addresses, &options.graph, options.patience)?;
-        }
-        if let Some(export) = export.filter(|_| !args.empty) {
-            export.declare_feeds(&args.cluster.addresses, &options.graph, options.patience)?;
         }
     }
     let timing = bars.finish();

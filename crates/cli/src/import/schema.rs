@@ -51,7 +51,6 @@ struct Edges {
     time: Option<String>,
     edge_attr: Option<Value>,
     edge_id: Option<String>,
-    weight: Option<String>,
     window: Option<Value>,
     directed: Option<bool>,
     repeats: Option<Repeats>,
@@ -135,12 +134,7 @@ impl SchemaFile {
         let edges = self.contents.edges.iter().map(|own| {
             let window = own.window.as_ref().map(|it| text(it).parse()).transpose();
             let window = window.map_err(|it| anyhow!("the window of {}: {it}", own.r#type[1]))?;
-            let options = RelationOptions {
-                weight: own.weight.clone(),
-                directed: own.directed,
-                repeats: own.repeats,
-                window,
-            };
+            let options = RelationOptions { directed: own.directed, repeats: own.repeats, window };
             Ok((own.r#type.clone(), self.edges(own, shared), options))
         });
         Ok(TypedTables::open(nodes, edges.collect::<Result<_>>()?, Some(self.folder()), is_empty)?)

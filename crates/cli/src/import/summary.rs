@@ -28,7 +28,7 @@ pub fn json_of_error(error: &Error) -> Value {
     let kind = match error {
         Error::Unavailable(_) | Error::Full(_) => "unavailable",
         Error::Unauthorized(_) => "unauthorized",
-        Error::Build(_) | Error::Refused(_) | Error::Failed(_) => "invalid",
+        Error::Build(_) | Error::Refused(_) => "invalid",
     };
     json!({"error": kind})
 }
@@ -68,7 +68,7 @@ impl fmt::Display for Summary<'_> {
         writeln!(f, "Largest degrees:")?;
         for hub in &report.hubs {
             let node = input.format_node(hub.node_type, hub.id.0);
-            writeln!(f, "  {node:<24} {}", HumanCount(hub.entries))?;
+            writeln!(f, "  {node:<24} {}", HumanCount(hub.entries.into()))?;
         }
 
         writeln!(f, "Memory that each server needs to hold all of its replicas, before writes:")?;

@@ -10,7 +10,7 @@
 //! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
 //! is put first in a new write, where it is judged as if it had come alone.
 
-use shoal_client::{Removals, Time, Timed, Write, WriteEdges, WriteNodes};
+use shoal_client::{Time, Timed, Write, WriteEdges, WriteNodes};
 use shoal_types::Group;
 
 use super::input::{NO_HINT, Record};
@@ -121,35 +121,19 @@ impl Batch {
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
             }
-            Record::Row { id, x, near, last_times, .. } => {
+            Record::Row { id, x, near, .. } => {
                 self.near[2].push(*near);
                 self.ids.push(*id);
                 self.x.extend_from_slice(x);
-                let own = last_times.map(|it| it[0]).or(record.time());
-                self.row_time.extend(given.map(|_| own.unwrap_or(Time::MIN)));
+                self.row_time.extend(given.map(|_| record.time().unwrap_or(Time::MIN)));
                 self.row_known_at.extend(given);
                 self.edges_before.push(self.src.len() as u32);
             }
         }
     }
 
-    /// The ids that stand for strings, if the write may create their nodes.
-    pub fn named(&self, target: &Target) -> Vec<i64> {
-        let columns = [&self.ids, &self.src, &self.dst].into_iter().zip(target.strings);
-        let columns = columns.take(if self.rules.create_missing { 3 } else { 1 });
-        columns.filter(|it| it.1).flat_map(|it| it.0).copied().collect()
-    }
-
     /// Calls `send` with the write of these records to the `target`'s tables.
     pub fn send<T>(&self, target: &Target, send: impl FnOnce(&Write) -> T) -> T {
-        if let Some([source, name, end]) = target.edge_type.as_ref().filter(|_| target.removes) {
-            let (Self { src, dst, e_id, .. }, edge_type) =
-                (self, (&source[..], &name[..], &end[..]));
-            return send(&Write {
-                remove: &[Removals { edge_type, src, dst, e_id }],
-                ..Write::default()
-            });
-        }
         let encoded_for = &Vec::from_iter(
             target.groups().iter().filter(|_| !self.ids.is_empty()).map(|it| it.table.0),
         );

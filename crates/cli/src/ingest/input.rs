@@ -28,8 +28,6 @@ pub enum Record {
         id: i64,
         x: Box<[u8]>,
         time: Option<Time>,
-        /// The latest `row_time` of its node, and when that node was last active, if the input says so.
-        last_times: Option<[Time; 2]>,
         near: i64,
     },
 }
@@ -96,8 +94,7 @@ pub fn read_piece(
             for (at, &id) in run.ids.iter().enumerate() {
                 let x = &run.x[at * schema.row_bytes()..][..schema.row_bytes()];
                 let time = Some(run.time_of(at)).filter(|&time| time != Time::MIN);
-                let last_times = Some(run.last_times_of(at));
-                each(Record::Row { id, x: x.into(), time, last_times, near: hint(run.near, at) });
+                each(Record::Row { id, x: x.into(), time, near: hint(run.near, at) });
             }
             Ok(())
         }),

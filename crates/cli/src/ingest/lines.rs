@@ -245,7 +245,7 @@ fn record(line: Line, schema: &Target, casts: Casts, names: &mut Vec<String>) ->
             let x = floats("x", x.unwrap_or_default(), schema.dim(), schema.dtype(), casts)?;
             let id = node("id", id)?;
             let near = near.map_or(Ok(NO_HINT), |it| node("near", it))?;
-            Ok(Record::Row { id, x, time, last_times: None, near })
+            Ok(Record::Row { id, x, time, near })
         }
         _ => bail!("it is neither an edge nor a row: {FORMS}"),
     }

@@ -13,7 +13,6 @@ mod lines;
 mod names;
 mod order;
 mod progress;
-mod recent;
 mod saved;
 mod sorted;
 mod target;
@@ -153,13 +152,7 @@ pub fn run(args: Args) -> Result<()> {
         edges.is_none() || target.edge_type.is_some(),
         "say the type of --edges with --edge-type"
     );
-    let registrar = Registrar::connect(
-        &ingest.client,
-        target.strings,
-        patience,
-        nodes.is_none() && edges.is_none(),
-    )?
-    .map(Arc::new);
+    let registrar = Registrar::connect(&ingest.client, target.strings, patience)?.map(Arc::new);
     ingest.registrar = registrar.clone();
     let mut columns = target.complete(columns)?;
     columns.casts.rounds_twice = before.records > 0 && !before.rounds_once;
@@ -182,14 +175,7 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
 
-    ensure!(
-        files.as_ref().is_none_or(|it| !it.source.shape().edge_data.removed_at),
-        "this export has edges that were removed in the past, which no write can add: load it with `shoal import`"
-    );
-    let export = edges
-        .as_deref()
-        .filter(|_| !target.removes)
-        .map(|it| Export::of(nodes.as_deref(), it, None));
+    let export = edges.as_deref().map(|it| Export::of(nodes.as_deref(), it, None));
     let export = export.transpose()?.flatten();
     export.iter().try_for_each(|it| it.check_direction(target.directed()))?;
     let has_nodes = nodes.as_deref().map(|it| Origin::of_table(it, "nodes"));
@@ -338,13 +324,6 @@ impl Ingest {
                     self.discard(other, &present)?;
                 }
                 (progress, saved, failing_since, rules.clock) = (found, present, None, None);
-            } else if let Some(registrar) = self
-                .registrar
-                .as_ref()
-                .filter(|_| error.to_string().contains(shoal_protocol::UNNAMED))
-                && registrar.restore(&batch.named(target))?
-            {
-                failing_since = None;
             } else if is_refused && batch.records() > 1 {
                 // Try again with half as many records. The ingest stops only when a record is refused
                 // on its own, and by then all the records before that one have been written.

@@ -19,7 +19,6 @@ use parking_lot::Mutex;
 use shoal_client::{Call, Client, Error, Found, Names};
 
 use super::input::{NO_HINT, Record};
-use super::recent::Recent;
 use crate::patience::{may_pass, patiently};
 
 /// Gives every string an integer id.
@@ -33,7 +32,6 @@ pub struct Registrar {
     strings: [bool; 3],
     patience: Duration,
     stand_ins: Mutex<StandIns>,
-    recent: Mutex<Recent>,
     is_writing: AtomicBool,
 }
 
@@ -90,22 +88,13 @@ impl Registrar {
         client: &Client,
         strings: [bool; 3],
         patience: Duration,
-        is_stream: bool,
     ) -> Result<Option<Self>, Error> {
         let named = client.schema().node_types.iter().find(|it| it.names.is_some());
         let Some(named) = named.filter(|_| strings.contains(&true)) else { return Ok(None) };
         let of_type = client.table(named.table)?;
         let names = patiently(patience, || of_type.connect_to_names(&Call::default()))?;
         let (stand_ins, is_writing) = Default::default();
-        Ok(Some(Self {
-            client: client.clone(),
-            names,
-            strings,
-            patience,
-            stand_ins,
-            recent: Mutex::new(Recent::new(is_stream)),
-            is_writing,
-        }))
+        Ok(Some(Self { client: client.clone(), names, strings, patience, stand_ins, is_writing }))
     }
 
     /// The id of each string, or a stand-in for it.
@@ -122,23 +111,7 @@ impl Registrar {
             Err(error) if may_pass(&error) => vec![None; names.len()],
             ids => ids?,
         };
-        let ids = self.stand_ins.lock().fill_in(ids, names)?;
-        self.recent.lock().add(&ids, names)?;
-        Ok(ids)
-    }
-
-    /// Records the strings of these ids again, as far as they have been erased. Returns whether to try their write again.
-    pub fn restore(&self, ids: &[i64]) -> anyhow::Result<bool> {
-        let call = &Call::default();
-        let named = patiently(self.patience, || {
-            self.names.catch_up(call).and_then(|()| self.names.names(ids, call))
-        });
-        let Err(Error::UnknownNode { ids, .. }) = named else { return Ok(named.map(|_| true)?) };
-        let strings = self.recent.lock().find(ids.iter().copied().collect())?;
-        let names = Vec::from_iter(strings.iter().map(String::as_str));
-        Ok(patiently(self.patience, || self.names.register(&names, call))?
-            .iter()
-            .any(|id| ids.contains(id)))
+        Ok(self.stand_ins.lock().fill_in(ids, names)?)
     }
 
     /// Says that the records which are in the graph have been passed over.
@@ -178,7 +151,6 @@ impl Registrar {
             }
             ids
         })?;
-        self.recent.lock().add(&ids, &names)?;
         places.into_iter().zip(ids).for_each(|(place, id)| *place = id);
         Ok(())
     }

@@ -4,12 +4,11 @@
 //! the same in every run. To correct a time moves its record, which it must not do among those that are
 //! written. Times that are plainly wrong are therefore refused here, before any of the group is written.
 
-use std::collections::HashMap;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use shoal_client::Time;
-use shoal_import::source::{Source, Tables};
+use shoal_import::source::Tables;
 use shoal_types::{format_span, format_time};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -29,11 +28,9 @@ struct Head {
     time: Time,
     piece: u64,
     row: u64,
-    /// An edge's ends, or a row's node and when that was last active.
     nodes: [i64; 2],
     near: [i64; 2],
-    /// An edge's id, or the latest `row_time` of a row's node.
-    extra: i64,
+    e_id: i64,
 }
 
 /// The rows and the edges of a group, each in a scratch file.
@@ -60,22 +57,7 @@ impl SortedGroup {
         // The last row of each piece that comes before the first gap in the times.
         let mut last_rows = vec![0; sources.len()];
         let mut ends = vec![0; sources.len()];
-        // The nodes that were active later than any of their records so far, and when.
-        let mut unexplained = HashMap::new();
-        let has_all_records = rules.drop_idle && !schema.is_typed() && source.shape().edges > 0;
-        sorted.merge(schema, |table, head, _| {
-            match (table, head.nodes) {
-                _ if !has_all_records => {}
-                (Table::Nodes, [id, active]) if active > head.known_at => drop(unexplained.insert(id, active)),
-                (Table::Nodes, [id, _]) => drop(unexplained.remove(&id)),
-                (Table::Edges, ends) => {
-                    for id in ends {
-                        if unexplained.get(&id).is_some_and(|&it| it <= head.known_at) {
-                            unexplained.remove(&id);
-                        }
-                    }
-                }
-            }
+        sorted.merge(schema, |_, head, _| {
             let (piece, before) = (head.piece as usize, group.latest.unwrap_or(clock).max(clock));
             count += 1;
             ends[piece] = count;
@@ -102,13 +84,6 @@ impl SortedGroup {
             Ok(())
         })?;
         if sources.iter().all(|it| it.file.is_some()) {
-            ensure!(
-                unexplained.is_empty(),
-                "nothing was written: {} nodes of this export were active after their last row and edge, so an \
-                 ingest would drop them too soon. Load it with the `shoal import` command that the export \
-                 printed, without --empty",
-                unexplained.len()
-            );
             group.pieces.iter_mut().zip(ends).for_each(|(piece, end)| piece.end = end);
         }
         Ok(sorted)
@@ -118,18 +93,12 @@ impl SortedGroup {
     pub fn read(&self, schema: &Target, mut each: impl FnMut(Record)) -> Result<()> {
         self.merge(
             schema,
-            |table, Head { known_at, time, nodes: [src, dst], near, extra, .. }, rest| {
+            |table, Head { known_at, time, nodes: [src, dst], near, e_id, .. }, rest| {
                 let time = Some(time).filter(|&time| time != Time::MIN);
                 each(match table {
-                    Table::Nodes => Record::Row {
-                        id: src,
-                        x: rest.into(),
-                        time,
-                        last_times: Some([extra, dst]),
-                        near: near[0],
-                    },
+                    Table::Nodes => Record::Row { id: src, x: rest.into(), time, near: near[0] },
                     Table::Edges => {
-                        let e_id = schema.edge_ids().then_some(extra);
+                        let e_id = schema.edge_ids().then_some(e_id);
                         Record::Edge {
                             src,
                             dst,
@@ -205,12 +174,11 @@ fn sort(source: &Tables, schema: &Target, placed: &Placed, table: Table) -> Resu
                 ..Head::default()
             };
             let (head, rest) = match record {
-                Record::Row { id, x, near, last_times, .. } => {
-                    let [extra, active] = last_times.unwrap_or([time; 2]);
-                    (Head { nodes: [id, active], extra, near: [near; 2], ..head }, x)
+                Record::Row { id, x, near, .. } => {
+                    (Head { nodes: [id; 2], near: [near; 2], ..head }, x)
                 }
                 Record::Edge { src, dst, attr, e_id, near, .. } => {
-                    (Head { nodes: [src, dst], near, extra: e_id.unwrap_or(0), ..head }, attr)
+                    (Head { nodes: [src, dst], near, e_id: e_id.unwrap_or(0), ..head }, attr)
                 }
             };
             run.extend_from_slice(head.as_bytes());

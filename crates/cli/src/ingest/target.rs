@@ -20,14 +20,6 @@ pub struct Args {
     /// In a graph with types, the relation of the edges, as in account,pays,merchant.
     #[arg(long, value_name = "SRC,NAME,DST")]
     edge_type: Option<String>,
-    // This chooses what the records mean, and gains nothing. Turn it on for a feed of reversals. See journal/removing.md.
-    /// Remove the input's edges from the graph. They need only their ends and, if the graph has those, their ids.
-    #[arg(long, conflicts_with_all = ["nodes", "node_type", "create_missing", "time", "edge_attr"], help_heading = "Removing")]
-    remove: bool,
-    // This saves looking up ids. It is off because it removes more. Turn it on to part two nodes. See journal/removing.md.
-    /// Remove all edges between the two ends, whatever their ids.
-    #[arg(long, requires = "remove", conflicts_with = "edge_id", help_heading = "Removing")]
-    any_id: bool,
 }
 
 /// As a schema, it is a graph that has only those tables.
@@ -40,8 +32,6 @@ pub struct Target {
     pub edge_type: Option<[String; 3]>,
     /// Whether the nodes, the edges' `src` and their `dst` have string ids.
     pub strings: [bool; 3],
-    /// Whether the edges are to be removed.
-    pub removes: bool,
 }
 
 impl Deref for Target {
@@ -59,15 +49,13 @@ impl Target {
         let groups = self.schema.node_type().groups.iter().map(|group| &group.name);
         let names = types.chain(groups.filter(|name| *name != Group::DEFAULT));
         let names = names.filter(|name| !name.is_empty());
-        names.fold(self.removes.into(), |salt, name| {
-            xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), salt)
-        })
+        names.fold(0, |salt, name| xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), salt))
     }
 
     /// The tables of the `graph` that the user's options mean.
     pub fn new(graph: &Schema, args: &Args, columns: &Columns) -> Result<Self> {
         let is_plain = !graph.is_typed();
-        let node_type = args.node_type.as_deref().or((is_plain && !args.remove).then_some(""));
+        let node_type = args.node_type.as_deref().or(is_plain.then_some(""));
         let edge_type = args.edge_type.as_deref().or(is_plain.then_some(",,"));
         ensure!(
             node_type.or(edge_type).is_some(),
@@ -93,14 +81,8 @@ impl Target {
         ];
         let names = types.iter().flatten().find_map(|it| it.names);
         schema.node_types = Arc::new(vec![NodeType { groups, names, ..own.clone() }]);
-        if args.remove {
-            schema = Schema { timed: None, ..schema }.with_relation(|it| {
-                (it.attributes, it.edge_ids) = (Default::default(), it.edge_ids && !args.any_id);
-            });
-        }
         Ok(Self {
             schema,
-            removes: args.remove,
             node_type: node_type.map(str::to_owned),
             edge_type: relation.map(|it| <[&str; 3]>::from(graph.triple(it)).map(str::to_owned)),
             strings: types.map(|it| it.is_some_and(|it| it.names.is_some())),

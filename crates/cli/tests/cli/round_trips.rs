@@ -4,14 +4,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write as _;
-use std::fs::File;
 use std::io::Write as _;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
 use crate::common::{CALL, PATIENCE, SHOAL};
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use rand::prelude::*;
 use shoal_client::{
     At, Client, Error, Options, PartitionId, Sample, Source, Subgraphs, Time, TimeRules, Write,
@@ -375,33 +372,8 @@ fn check_copies(servers: &Servers, case: &Case) {
     let copy = servers.import(&imported, 2, &options);
     assert_same(&ties_sorted(case.observe(&copy)), &wanted, "an import", case);
     let copy = servers.import(&ingested, 2, &format!("{options} --empty"));
-    let ingest = format!("ingest --graph {ingested} --name copy {files}");
-    let output = servers.try_run(&ingest, "");
-    if !output.status.success() {
-        // Superseded rows kept nodes active, which no ingest can repeat. It must still copy the rest.
-        let said = String::from_utf8_lossy(&output.stderr);
-        assert!(case.drop_idle && said.contains("too soon"), "{said} in {case:?}");
-        let count = format!("ingest --graph {ingested} --name copy --count");
-        assert_eq!(servers.run(&count, "").trim(), "0");
-        drop_last_activity(&servers.dir.path().join(&original).join("nodes"));
-        servers.run(&ingest, "");
-    }
+    servers.run(&format!("ingest --graph {ingested} --name copy {files}"), "");
     assert_same(&ties_sorted(case.observe(&copy)), &wanted, "an ingest", case);
-}
-
-fn drop_last_activity(nodes: &Path) {
-    for path in std::fs::read_dir(nodes).unwrap().map(|it| it.unwrap().path()) {
-        let reader = ParquetRecordBatchReader::try_new(File::open(&path).unwrap(), usize::MAX);
-        let Some(mut rows) = reader.unwrap().next().transpose().unwrap() else {
-            std::fs::remove_file(path).unwrap();
-            continue;
-        };
-        rows.remove_column(rows.schema().index_of("shoal_last_active").unwrap());
-        let file = File::create(path).unwrap();
-        let mut writer = ArrowWriter::try_new(file, rows.schema(), None).unwrap();
-        writer.write(&rows).unwrap();
-        writer.close().unwrap();
-    }
 }
 
 /// Checks a number of cases, which `SHOAL_SEEDS=FROM..TO` replaces for a longer search.

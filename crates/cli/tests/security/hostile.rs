@@ -32,7 +32,6 @@ fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
         dtype: None,
         sections: Vec::new(),
         knows_rule_changes: true,
-        erased: Some(Epoch(0)),
         changes_since: vec![(PartitionId(0), shoal_types::TableId::ROWS, epoch)],
         usual_rows: Vec::new(),
         urgency: Default::default(),

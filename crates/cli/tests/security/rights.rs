@@ -42,13 +42,9 @@ fn methods() -> Vec<String> {
 fn documented_right(method: &str) -> Right {
     match method.split_once('/').unwrap() {
         ("Graph", "Resolve" | "Describe") | ("Admin", "Status") => Right::Read,
-        ("Graph", "Sample" | "Features") => Right::Read,
-        ("Graph", "Pin" | "Unpin") => Right::Pin,
         ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules") => Right::Admin,
-        ("Graph", "Erase" | "AwaitErasure") => Right::Admin,
         ("Graph", _) => Right::Write,
-        ("Import", "Fetch") => Right::Server,
-        ("Admin" | "Backup" | "Import", _) => Right::Admin,
+        ("Admin" | "Import", _) => Right::Admin,
         _ => Right::Server,
     }
 }
@@ -147,7 +143,6 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
         per_node: Default::default(),
         sections: Vec::new(),
         knows_rule_changes: true,
-        erased: Some(Epoch(0)),
         changes_since: vec![],
         usual_rows: Vec::new(),
         urgency: Default::default(),

@@ -67,10 +67,6 @@ pub struct TypedRecipe {
     pub groups: Vec<TableId>,
     /// As in a [`TypedSample`].
     pub induced: bool,
-    /// As in a [`TypedSample`], except that a loader never leaves out a seed.
-    pub allow_erased: bool,
-    /// As in a [`TypedSample`].
-    pub weight_attr: Option<String>,
     /// As in a [`Recipe`].
     pub disjoint: bool,
     /// As in a [`Recipe`].
@@ -94,8 +90,6 @@ impl TypedRecipe {
             groups: self.groups.clone(),
             subgraphs: subgraphs(times, self.time_rules, self.disjoint),
             induced: self.induced,
-            allow_erased: self.allow_erased,
-            weight_attr: self.weight_attr.as_deref(),
         }
     }
 }
@@ -164,10 +158,10 @@ impl Loader {
                 .map(|&(relation, hops)| (relation, hops.to_vec()))
                 .collect(),
             groups: sample.groups,
+            induced: false,
             disjoint,
             time_rules,
             timeout,
-            ..TypedRecipe::default()
         });
         Self::with(source, typed)
     }
@@ -256,7 +250,7 @@ impl Loader {
             Error::InvalidArgument("no batch is under way: ask for one first".into())
         })?;
         let began = Instant::now();
-        let (order, mut result) = loop {
+        let (order, result) = loop {
             match worker.results.recv_timeout(Deadline::TICK) {
                 Ok(done) => break done,
                 Err(RecvTimeoutError::Timeout) if interrupted() => return Err(Error::Interrupted),
@@ -267,18 +261,6 @@ impl Loader {
         self.idle.push(worker);
         lock(&self.shared.choices).forget_before(order.number + 1);
         self.advance_to(self.origin.seen());
-        let client = self.shared.source.client();
-        if let Ok(batch) = &result
-            && client.cluster.may_be_erased(
-                batch.lag,
-                client.deadline(&self.shared.request(&order, interrupted)?.1),
-            )
-        {
-            drop(result);
-            let (sample, call) = self.shared.request(&order, interrupted)?;
-            result = self.shared.source.read(&call, |it, wanted| it.sample(&sample, wanted));
-            result.iter_mut().for_each(|batch| batch.stats.refetches = 1);
-        }
         let Source::Live(client) = &self.shared.source else { return result };
         let is_stale =
             |batch: &TypedBatch| client.options().max_lag.is_some_and(|most| batch.lag() > most);

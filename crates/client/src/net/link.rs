@@ -19,8 +19,8 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::Dialer;
 use shoal_protocol::access::Token;
 use shoal_protocol::frames::{self, Inbox};
-use shoal_protocol::reads::{LocalSocket, MAX_ARRAYS, MAX_FRAME_BYTES, Pass, Reply, Request};
-use shoal_protocol::tls::TlsClient;
+use shoal_protocol::reads::{LocalSocket, MAX_ARRAYS, MAX_FRAME_BYTES, Pass, Request};
+use shoal_protocol::tls::TlsStream;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 /// The send buffer of a Unix socket. It holds a whole request, so that the server need not wait for
@@ -60,7 +60,7 @@ impl Listener {
 pub struct Link {
     socket: Arc<Socket>,
     /// The TLS state. A Unix socket never has any, since its bytes do not cross a network.
-    tls: Option<Box<TlsClient<Unsignalled>>>,
+    tls: Option<Box<TlsStream<Unsignalled>>>,
     /// Whether this is a Unix socket to a server on the same host.
     local: bool,
     /// The file descriptors to send with the next bytes.
@@ -71,10 +71,7 @@ pub struct Link {
     /// Where the last request starts in `outbox`, until all of it has been sent.
     request_start: Option<usize>,
     opened: Instant,
-    is_first: bool,
     pub inbox: Inbox,
-    /// Whether the server has said that it takes [compact columns](shoal_protocol::columns).
-    pub takes_compact: bool,
 }
 
 impl Link {
@@ -127,34 +124,12 @@ impl Link {
             sent: 0,
             request_start: None,
             opened: Instant::now(),
-            is_first: false,
             inbox: Inbox::new(MAX_FRAME_BYTES),
-            takes_compact: false,
         }
     }
 
     pub fn is_local(&self) -> bool {
         self.local
-    }
-
-    /// Has its packets [leave this host first](shoal_protocol::put_first).
-    pub fn put_first(&mut self) {
-        if !std::mem::replace(&mut self.is_first, true) {
-            shoal_protocol::put_first(&self.socket);
-        }
-    }
-
-    /// Throws away what has come of the reply to a cancelled call, and says whether that has ended.
-    pub fn drain(&mut self) -> io::Result<bool> {
-        self.flush()?;
-        while self.receive()?.is_some() {
-            while let Some((reply, _)) = self.inbox.take()? {
-                if let Reply::Done(_) = reply {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Attaches file descriptors to the next request, if the link can carry any. Returns how many it has.

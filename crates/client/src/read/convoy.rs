@@ -99,13 +99,7 @@ impl Session<'_> {
             sections.push(Section::new(table, schema, task.work, nodes));
         }
         Load {
-            kind: (
-                discriminant(&task.work),
-                [self.epoch, self.erased],
-                task.per_node(false),
-                self.table,
-                task.confirm,
-            ),
+            kind: (discriminant(&task.work), self.epoch, task.per_node(), self.table, task.confirm),
             sections,
             pieces: task.pieces.to_vec(),
             seeds: task.seeds.unwrap_or_default().to_vec(),

@@ -69,7 +69,7 @@ pub struct Load {
 }
 
 /// What the tasks in one call must have in common.
-type Kind = (Discriminant<Work>, [Epoch; 2], PerNode, TableId, bool);
+type Kind = (Discriminant<Work>, Epoch, PerNode, TableId, bool);
 
 impl Depot {
     /// Finds company for a batch, among those of the same `shape`. Returns the epochs that they all will read.
@@ -130,7 +130,7 @@ impl Drop for Trip<'_> {
 }
 
 /// The epochs that two batches both accept.
-pub fn both(one: Wanted, other: Wanted) -> Option<Wanted> {
+fn both(one: Wanted, other: Wanted) -> Option<Wanted> {
     match (one, other) {
         (Wanted::Newest(one), Wanted::Newest(other)) => Some(Wanted::Newest(one.max(other))),
         (Wanted::Exactly(own), Wanted::Exactly(other)) if own == other => Some(one),

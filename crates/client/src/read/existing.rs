@@ -3,7 +3,7 @@
 //! Such an edge is in a read if both its ends exist by then. A list does not know when its neighbors were created,
 //! so the client asks, and leaves out those that are too new. If too few are left, it draws again with a wider
 //! fanout, and keeps a random choice of those that exist. Either way, every set of existing neighbors is equally
-//! likely. A wider draw by weight begins with the picks of a narrower one, so it keeps the first that exist. `docs/draw.md` states the rule.
+//! likely. `docs/draw.md` states the rule.
 
 use shoal_protocol::reads::Work;
 use shoal_types::{Fanout, Handle, Time, mix};
@@ -46,8 +46,7 @@ pub fn draw(
         let (number, mut pieces) = (attempts.len(), Pieces::default());
         let nodes = open.iter().map(|&at| (at as u32, askers[at].0));
         pieces.deal(session.schema.partitions, nodes, &session.deadline)?;
-        let seed_of =
-            |at: usize| askers[at].1.wrapping_add(relation.by_weight.map_or(number as u64, |_| 0));
+        let seed_of = |at: usize| askers[at].1.wrapping_add(number as u64);
         let attempt = draw_once(session, (relation, width), &pieces, seed_of, earlier)?;
         let mut created = created(session, relation, &attempt.draws)?.into_iter();
         let mut in_excess = Vec::new();
@@ -59,9 +58,6 @@ pub fn draw(
                 first = edges.end;
                 let edges = edges.zip(created.by_ref()).filter(|it| it.1 <= askers[at].2);
                 chosen[at] = (number, edges.map(|it| it.0).collect());
-                if relation.by_weight.is_some() {
-                    chosen[at].1.truncate(fanout.0 as usize);
-                }
                 let existing = chosen[at].1.len();
                 open.extend((existing < fanout.0 as usize && count == width.0).then_some(at));
                 in_excess.extend((existing > fanout.0 as usize).then_some(at));
@@ -109,8 +105,7 @@ fn draw_once(
     let nodes = pieces.nodes.iter().map(|piece| 0..piece.len()).collect();
     let sections = &[session.section(relation.table(), work, nodes)?];
     let seeds = Some(pieces.fill_beside(&mut seeds, seed_of, &session.deadline)?);
-    let task =
-        Task { sections, seeds, by_weight: relation.by_weight, ..Task::new(work, &pieces.nodes) };
+    let task = Task { sections, seeds, ..Task::new(work, &pieces.nodes) };
     draws::fetch(session, task, earlier, &mut [(&mut attempt.draws, &mut attempt.values)])?;
     Ok(attempt)
 }
@@ -118,13 +113,7 @@ fn draw_once(
 /// When each drawn neighbor was created, for one partition's lists after another.
 fn created(session: &mut Session, relation: &Sampled, draws: &Draws) -> Result<Vec<Time>, Stop> {
     let (neighbors, mut pieces) = (draws.0.iter().flat_map(|it| &it.neighbors), Pieces::default());
-    let known = neighbors.clone().copied().filter(|it| it.blank_among().is_none());
-    pieces.deal(session.schema.partitions, (0..).zip(known), &session.deadline)?;
+    pieces.deal(session.schema.partitions, (0..).zip(neighbors.copied()), &session.deadline)?;
     session.look_at(relation.schema.relation().source)?;
-    let mut times =
-        creation(session, Task::new(Work::Created, &pieces.nodes), &pieces.places)?.1.into_iter();
-    // Nothing says when an erased node was created, so it is taken to have existed.
-    Ok(neighbors
-        .map(|it| it.blank_among().map_or_else(|| times.next(), |_| None).unwrap_or(Time::MIN))
-        .collect())
+    Ok(creation(session, Task::new(Work::Created, &pieces.nodes), &pieces.places)?.1)
 }

@@ -7,7 +7,7 @@
 
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
-use shoal_types::{Handle, RowSteps, Schema, Time, mix};
+use shoal_types::{Handle, RowSteps, Schema, Time};
 
 use super::pieces::Pieces;
 use crate::options::Deadline;
@@ -47,12 +47,12 @@ impl Spread {
     /// The rule for a request of this many `rows`, whose cache has room for `cached` rows.
     pub fn rule(&self, rows: usize, cached: usize) -> Rule {
         // A popular node has another version in nearly every step.
-        let (stride, repeats) = ((1 + self.steps / 4).min(8), 2 + (self.steps / 12) as u8);
+        let repeats = (2 + self.steps / 3).min(u8::MAX.into()) as u8;
         let cached_below = (cached / self.steps) as u64;
         let hot_below = (2 * cached_below).min(cached as u64);
         match rows {
-            ..=FEW_ROWS => Rule { stride, repeats, hot_below: u64::MAX, cached_below: u64::MAX },
-            _ => Rule { stride, repeats, hot_below, cached_below },
+            ..=FEW_ROWS => Rule { repeats, hot_below: u64::MAX, cached_below: u64::MAX },
+            _ => Rule { repeats, hot_below, cached_below },
         }
     }
 }
@@ -60,9 +60,7 @@ impl Spread {
 /// Which rows of one request are hot.
 #[derive(Clone, Copy, Default)]
 pub struct Rule {
-    /// One row in this many is counted.
-    stride: usize,
-    /// A node is hot if it is counted this many times, or if its handle is below `hot_below`.
+    /// A node is hot if it is wanted this many times, or if its handle is below `hot_below`.
     repeats: u8,
     hot_below: u64,
     /// The cache has room for a version in each of the request's steps, for the handles below this.
@@ -115,21 +113,16 @@ impl Sieve {
         let (nodes, places) = (&mut pieces.nodes[partition], &mut pieces.places[partition]);
         let (times, len) = (&mut times[partition], nodes.len());
         // The counters stay within the core's own cache.
-        let bits = (4 * len / rule.stride).next_power_of_two().ilog2().clamp(1, 19);
+        let bits = (4 * len).next_power_of_two().ilog2().clamp(1, 19);
         let counter =
             |node: Handle| (node.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize;
         let counts = &mut self.counts;
         counts.clear();
         counts.resize(1 << bits, 0);
-        let (counts, all) =
-            (&mut counts[..], (&mut nodes[..], &mut places[..len], &mut times[..len]));
-        for step in 0..len / rule.stride {
-            deadline.check_at(step)?;
-            // A node may recur at even distances, which an even stride could miss altogether.
-            let at = step * rule.stride + ((mix(step as u64) as u16 as usize * rule.stride) >> 16);
-            fetch_ahead(all.0, at);
-            let count = &mut counts[counter(all.0[at])];
-            *count = count.saturating_add(1);
+        for (at, &node) in nodes.iter().enumerate() {
+            deadline.check_at(at)?;
+            fetch_ahead(nodes, at);
+            counts[counter(node)] = counts[counter(node)].saturating_add(1);
         }
         // Which rows are hot is unpredictable, so each is written to both sides, and only one side advances.
         let mut block = [(Handle(0), 0, 0); 256];
@@ -138,9 +131,9 @@ impl Sieve {
             deadline.check_at(first)?;
             let mut taken = 0;
             for at in first..len.min(first + block.len()) {
-                let row = (all.0[at], all.1[at], all.2[at]);
+                let row = (nodes[at], places[at], times[at]);
                 let is_hot = (row.0.0 < rule.hot_below) | (counts[counter(row.0)] >= rule.repeats);
-                (block[taken % 256], (all.0[kept], all.1[kept], all.2[kept])) = (row, row);
+                (block[taken], (nodes[kept], places[kept], times[kept])) = (row, row);
                 (taken, kept) = (taken + usize::from(is_hot), kept + usize::from(!is_hot));
             }
             hot.nodes[partition].extend(block[..taken].iter().map(|row| row.0));

@@ -18,8 +18,7 @@ const PAGE_ENTRIES: usize = 1 << 16;
 
 /// Whether a task is certain to want all of a node's neighbors, however many they are.
 fn takes_whole_lists(task: &Task) -> bool {
-    let least = if task.by_weight.is_some() { Fanout::ALL.0 } else { MAX_BATCH_EDGES as u32 };
-    let is_whole = |it: &Section| matches!(it.work, Work::Draw { fanout, .. } if fanout.0 >= least);
+    let is_whole = |it: &Section| matches!(it.work, Work::Draw { fanout, .. } if fanout.0 as usize >= MAX_BATCH_EDGES);
     task.sections.iter().filter(|it| it.nodes.iter().any(|nodes| !nodes.is_empty())).all(is_whole)
 }
 
@@ -29,9 +28,7 @@ pub fn run_or_page(session: &mut Session, task: &Task, sink: &mut Sink) -> Resul
     let run = |session: &mut Session, sink: &mut Sink| {
         session.one_round(task, takes_whole_lists(task), sink)
     };
-    if task.pieces.iter().any(|piece| piece.len() > 1)
-        || (task.by_weight.is_some() && !takes_whole_lists(task))
-    {
+    if task.pieces.iter().any(|piece| piece.len() > 1) {
         return run(session, sink);
     }
     let mut is_missing = Vec::from_iter(task.pieces.iter().map(|piece| !piece.is_empty()));
@@ -83,22 +80,12 @@ fn whole_list(
         task.time_rules.window.map_or(Time::MIN, |window| until.saturating_sub(window))..=until
     });
     let (node, mut all) = (&task.pieces[partition.index()], Entries::default());
-    let weight =
-        task.by_weight.and(session.schema.relation().weight.as_ref()).map(|it| it.index as usize);
     for from in (0..).step_by(page) {
         let work = Work::Lists { from, limit: page as u32 };
-        let Entries { neighbors, columns, known_at, removed_at, .. } =
+        let Entries { neighbors, columns, known_at, .. } =
             entries(session, partition, node, work, page as u32)?;
         for (at, &neighbor) in neighbors.iter().enumerate() {
-            let until = range.as_ref().map_or(Time::MAX, |range| *range.end());
-            let is_removed = removed_at.get(at).is_some_and(|&it| it < Time::MAX && it <= until);
-            let weight = weight
-                .map(|index| f32::from_le_bytes(columns[1][at * widths[1]..].as_chunks().0[index]));
-            let is_weightless = weight == Some(0.0) && neighbor.blank_among().is_none();
-            if !is_removed
-                && !is_weightless
-                && range.as_ref().is_none_or(|range| range.contains(&known_at[at]))
-            {
+            if range.as_ref().is_none_or(|range| range.contains(&known_at[at])) {
                 all.neighbors.push(neighbor);
                 for ((kept, column), width) in all.columns.iter_mut().zip(&columns).zip(widths) {
                     kept.extend_from_slice(&column[at * width..][..width]);

@@ -30,16 +30,8 @@ impl KnownSeeds {
         self.handles.extend(found.map(|(&id, &node)| ((nodes, NodeId(id)), (node, epoch))));
     }
 
-    /// A seed's handle, if that holds from `epoch` on and was found after the last erasure. It is then forgotten.
-    pub fn take(
-        &mut self,
-        nodes: TableId,
-        id: NodeId,
-        [erased, epoch]: [Epoch; 2],
-    ) -> Option<Handle> {
-        self.handles
-            .remove(&(nodes, id))
-            .filter(|it| (erased..=epoch).contains(&it.1))
-            .map(|it| it.0)
+    /// A seed's handle, if that holds from `epoch` on. It is then forgotten.
+    pub fn take(&mut self, nodes: TableId, id: NodeId, epoch: Epoch) -> Option<Handle> {
+        self.handles.remove(&(nodes, id)).filter(|it| it.1 <= epoch).map(|it| it.0)
     }
 }

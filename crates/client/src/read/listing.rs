@@ -89,32 +89,6 @@ impl Reader<'_> {
         })
     }
 
-    /// The [last times](Work::LastTimes) of some of a partition's nodes. The first means nothing without `features`.
-    pub fn last_times(
-        self,
-        epoch: Epoch,
-        partition: PartitionId,
-        nodes: &[Handle],
-        features: bool,
-    ) -> Result<Vec<[Time; 2]>, Error> {
-        let table = if features { self.scanned_rows() } else { self.focus.nodes() }?;
-        self.read(&[], Wanted::Exactly(epoch), |steps| {
-            steps.session.look_at(table)?;
-            let mut all = Vec::new();
-            steps.session.ask_one(
-                partition,
-                nodes,
-                Work::LastTimes,
-                &mut |Chunk { nodes, mut body, .. }| {
-                    let pairs = take_array(&mut body, 2 * nodes.len())?.as_chunks().0;
-                    all.extend(pairs.iter().map(|pair| pair.map(Time::from_le_bytes)));
-                    Ok(())
-                },
-            )?;
-            Ok(all)
-        })
-    }
-
     /// The ids of any nodes, and their rows if `features`.
     pub fn describe(
         self,

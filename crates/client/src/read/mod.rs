@@ -15,7 +15,7 @@
 //! when each seed has a subgraph of its own. For a batch as of a time, [`past_rows`] adds a round to the fetch.
 //!
 //! Each step is a [task](task), which the [session](session) sends to the servers in one round of
-//! calls. The calling thread does all of it, unless a [`convoy`] or a [`crew`] brings it some answers, or a [`shuttle`] all. The
+//! calls. The calling thread does all of it, unless a [`convoy`] or a [`crew`] brings it some answers. The
 //! `shoal-scheduler` crate decides which replicas are asked, and at which epoch.
 
 mod buckets;
@@ -28,7 +28,6 @@ mod draws;
 mod edge_values;
 mod edges;
 mod entries;
-mod erased;
 mod existing;
 mod fetch;
 mod filling;
@@ -47,8 +46,6 @@ mod relay;
 mod rounds;
 mod sample;
 mod session;
-mod shuttle;
-mod split;
 mod steps;
 mod subgraphs;
 mod tables;
@@ -62,5 +59,3 @@ pub use self::depot::Depot;
 pub use self::device::Assembly;
 pub use self::known_seeds::KnownSeeds;
 pub use self::reader::{Reader, Workspaces};
-pub use self::shuttle::Shuttles;
-pub use self::times::ROWS_ALONE;

@@ -31,8 +31,6 @@ pub struct Sampled {
     pub salt: u64,
     /// One for each hop.
     pub fanouts: Vec<Fanout>,
-    /// See [`PerNode::by_weight`](shoal_protocol::reads::PerNode::by_weight).
-    pub by_weight: Option<bool>,
 }
 
 impl Sampled {
@@ -57,16 +55,12 @@ impl Plan {
                 source,
                 target,
                 salt: schema.salt(relation),
-                by_weight: sample.weight_attr.map(|_| sample.allow_erased),
                 fanouts: fanouts.map_err(Error::InvalidArgument)?,
             });
         }
         relations.sort_by_key(|it| schema.triple(&schema.relations[it.place]));
         let is_sampled = |it: &&Sampled| !schema.is_typed() || it.fanouts.iter().any(|it| it.0 > 0);
         let reach = Vec::from_iter(relations.iter().filter(is_sampled).map(Sampled::table));
-        if let Some(name) = sample.weight_attr {
-            check_weight(name, sample, &reach, schema).map_err(Error::InvalidArgument)?;
-        }
         match sample.subgraphs {
             Subgraphs::Shared => check_distinct(sample, schema)?,
             _ if sample.induced => {
@@ -105,37 +99,6 @@ fn check_tables(sample: &TypedSample, schema: &Schema) -> Result<(), String> {
     wrong.map_or(Ok(()), |(table, _, kind)| {
         Err(format!("table {table} of this graph is not a {kind}"))
     })
-}
-
-fn check_weight(
-    name: &str,
-    sample: &TypedSample,
-    sampled: &[TableId],
-    schema: &Schema,
-) -> Result<(), String> {
-    if matches!(sample.subgraphs, Subgraphs::AsOf(_, rules) if rules.last) {
-        return Err(
-            "temporal_strategy=\"last\" takes the latest edges, so it cannot go with weight_attr"
-                .into(),
-        );
-    }
-    for relation in sampled.iter().filter_map(|&it| schema.relation_of(it)) {
-        let edges = if schema.is_typed() {
-            format!("the edges {:?}", schema.triple(relation))
-        } else {
-            "the edges".into()
-        };
-        match &relation.weight {
-            Some(weight) if weight.name == name => {}
-            Some(weight) => {
-                return Err(format!("the weight of {edges} is {:?}, not {name:?}", weight.name));
-            }
-            None => {
-                return Err(format!("{edges} have no weight: import them with weight={name:?}"));
-            }
-        }
-    }
-    Ok(())
 }
 
 fn checked_fanouts(fanouts: &[i32], hops: usize) -> Result<Vec<Fanout>, String> {

@@ -1,6 +1,5 @@
 //! Samples a batch, one hop after another, and then fetches its rows.
 
-use std::iter::repeat_n;
 use std::ops::Range;
 
 use shoal_memory::fetched_ahead;
@@ -10,7 +9,6 @@ use shoal_protocol::reads::Work;
 use shoal_types::{Handle, NodeId, Time, subgraph_seed};
 
 use super::disk_order::DiskOrder;
-use super::erased::Blanks;
 use super::filling::{AsOf, Want};
 use super::invalidations::Invalidations;
 use super::labels::Labels;
@@ -68,16 +66,8 @@ impl Hop<'_> {
 
 impl Steps<'_> {
     /// Samples a batch around the seed nodes of `sample`, whose handles have been looked up already.
-    ///
-    /// The seeds may be those of several `reads`, each given by its number of seeds and its random seed. No two of
-    /// those then share a subgraph.
-    pub fn sample(
-        &mut self,
-        sample: &TypedSample,
-        plan: &Plan,
-        reads: &[(usize, u64)],
-    ) -> Result<TypedBatch, Stop> {
-        let disjoint = self.begin(sample, plan, reads)?;
+    pub fn sample(&mut self, sample: &TypedSample, plan: &Plan) -> Result<TypedBatch, Stop> {
+        let disjoint = self.begin(sample, plan)?;
         let (disjoint, seed) = (disjoint.as_ref(), sample.seed);
 
         // The last hop reaches nearly every partition, so it also asks which cached rows have changed.
@@ -102,18 +92,8 @@ impl Steps<'_> {
         let mut hop = Hop { plan, number: 0, seed, disjoint, frontiers };
         let mut node_counts = Vec::from_iter(hop.frontiers.iter().map(|it| vec![it.len()]));
         let mut edge_counts = vec![Vec::new(); plan.relations.len()];
-        let mut blanks = Blanks::default();
         while hop.number < plan.hops {
             self.draw(&hop, if hop.number + 1 == plan.hops { &caches } else { &[] })?;
-            if self.session.epoch < self.session.cluster.erased() {
-                let relations = plan.relations.iter().zip(&mut self.scratch.relations);
-                relations
-                    .filter(|it| hop.samples(it.0))
-                    .for_each(|(of, all)| blanks.take_from(all, &of.schema));
-                if blanks.nodes() > 0 && !sample.allow_erased {
-                    return Err(Error::erased(Vec::new(), self.session.epoch).into());
-                }
-            }
             self.label(&hop, &mut edge_counts)?;
             let ends = self.node_counts(disjoint);
             for ((frontier, counts), end) in
@@ -141,19 +121,13 @@ impl Steps<'_> {
             edges,
             epoch,
             seed,
-            erased: blanks.nodes(),
             lag,
             stats: std::mem::take(&mut self.session.stats),
         })
     }
 
     /// Starts a batch that has only its seeds. Returns `None` if they share one subgraph.
-    fn begin(
-        &mut self,
-        sample: &TypedSample,
-        plan: &Plan,
-        reads: &[(usize, u64)],
-    ) -> Result<Option<Disjoint>, Stop> {
+    fn begin(&mut self, sample: &TypedSample, plan: &Plan) -> Result<Option<Disjoint>, Stop> {
         let (until, time_rules, created) = match sample.subgraphs {
             Subgraphs::AsOf(times, rules) => {
                 let [until, created] =
@@ -173,8 +147,7 @@ impl Steps<'_> {
             let own = lists.iter().filter(move |list| list.0 == table);
             own.flat_map(|list| list.1.clone()).map(|at| (at, given[at]))
         };
-        let is_shared = matches!(sample.subgraphs, Subgraphs::Shared);
-        if is_shared && reads.len() == 1 {
+        if matches!(sample.subgraphs, Subgraphs::Shared) {
             labels.resize_with(types.len(), Labels::default);
             for (nodes, labels) in types.iter().zip(labels) {
                 let seeds = Vec::from_iter(seeds_of(nodes.table).map(|it| it.1));
@@ -183,23 +156,17 @@ impl Steps<'_> {
             return Ok(None);
         }
         forests.resize_with(types.len(), Forest::default);
-        let read_of = reads.iter().enumerate().flat_map(|(at, it)| repeat_n(at, it.0));
-        let read_of = Vec::from_iter(read_of);
+        types
+            .iter()
+            .zip(forests)
+            .for_each(|(nodes, it)| it.begin(given.len(), seeds_of(nodes.table)));
         let ids = sample.seeds.iter().flat_map(|&(table, ids)| {
             let salt = self.session.tables.type_of(table).map_or(0, |nodes| nodes.salt());
-            ids.iter().map(move |&id| (salt, NodeId(id)))
+            ids.iter().map(move |&id| (sample.seed ^ salt, NodeId(id)))
         });
-        let seed_of = |(at, (salt, id)): (usize, (u64, _))| {
-            subgraph_seed(reads[read_of[at]].1 ^ salt, id, until.as_ref().map(|it| it[at]))
-        };
-        let seeds: Vec<u64> = match is_shared {
-            true => reads.iter().map(|it| it.1).collect(),
-            false => ids.enumerate().map(seed_of).collect(),
-        };
-        let in_subgraph = |(at, node): (usize, _)| (if is_shared { read_of[at] } else { at }, node);
-        for (nodes, forest) in types.iter().zip(forests) {
-            forest.begin(seeds.len(), seeds_of(nodes.table).map(in_subgraph));
-        }
+        let seed_of =
+            |(at, (seed, id)): (usize, _)| subgraph_seed(seed, id, until.as_ref().map(|it| it[at]));
+        let seeds = ids.enumerate().map(seed_of).collect();
         Ok(Some(Disjoint { seeds, until, time_rules, created }))
     }
 
@@ -252,7 +219,6 @@ impl Steps<'_> {
             .transpose()?;
         let mut task =
             Task { invalidations, sections: &sections, ..Task::new(first.work, &pieces.nodes) };
-        task.by_weight = hop.plan.relations[0].by_weight;
         if let Some(disjoint) = hop.disjoint {
             pieces.fill_beside(seeds, |at| disjoint.seeds[at], &deadline)?;
             for (section, salt) in sections.iter().zip(salts).filter(|it| it.1 != 0) {

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
-use shoal_protocol::reads::{MAX_REPLY_BYTES, Refusal, Reply, Report, Request, Work};
+use shoal_protocol::reads::{MAX_REPLY_BYTES, Reply, Report, Request, Work};
 use shoal_protocol::urgency::Urgency;
-use shoal_protocol::{ClusterMap, Error, Priority, edge_data};
+use shoal_protocol::{ClusterMap, Error, edge_data};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema, TableId};
@@ -51,12 +51,10 @@ const REDIAL_AFTER: (u32, Duration) = (3, Duration::from_secs(1));
 /// then the silent servers may still return, and such a restore may be given up.
 const SUSPECT_RESTORE_WITH: (u32, Duration) = (3, Duration::from_secs(2));
 
-const SMALL_CALL_NODES: usize = 4096;
-
 pub struct Session<'a> {
     pub cluster: &'a Cluster,
     pub process: &'a Process,
-    pub focus: &'a Focus,
+    focus: &'a Focus,
     /// The graph's whole schema.
     pub tables: Arc<Schema>,
     /// The table that the read is [looking at](Session::look_at), and the schema as that sees it, but with the
@@ -65,9 +63,6 @@ pub struct Session<'a> {
     pub schema: Schema,
     /// The epoch being read.
     pub epoch: Epoch,
-    /// The last erasure that the client knew of when the read began. All its calls leave out the same nodes.
-    pub erased: Epoch,
-    began: Instant,
     pub stats: Stats,
     /// Calls that failed or were cancelled while their servers were writing rows into the read's array.
     /// Those servers may not have stopped yet.
@@ -125,11 +120,6 @@ impl<'a> Session<'a> {
         let Deadline { at, timeout, .. } = deadline;
         let limits = Limits { deadline: at, timeout, hedging: cluster.options.hedging };
         let (partitions, now) = (cluster.schema.partitions as usize, Instant::now());
-        let erased = cluster.erased();
-        let wanted = match wanted {
-            Wanted::Newest(least) => Wanted::Newest(least.max(erased)),
-            exactly => exactly,
-        };
         let read = Read::new(partitions, wanted, limits, fastrand::u64(..), now);
         Self {
             cluster,
@@ -139,8 +129,6 @@ impl<'a> Session<'a> {
             table: cluster.schema.node_type().table,
             schema: cluster.schema.clone(),
             epoch: read.epoch(),
-            erased,
-            began: now,
             stats: Stats::default(),
             stragglers: Vec::new(),
             most_drawn_bytes: 0,
@@ -169,13 +157,12 @@ impl<'a> Session<'a> {
         let (cluster, process, focus): (&'b _, &'b _, &'b _) =
             (self.cluster, self.process, self.focus);
         let (epoch, table, schema) = (self.epoch, self.table, self.schema.clone());
-        let (tables, timeout, erased) =
-            (self.tables.clone(), Some(self.deadline.left()), self.erased);
+        let (tables, timeout) = (self.tables.clone(), Some(self.deadline.left()));
         move || {
             let call = crate::Call { timeout, interrupted: Some(is_stopped) };
             let deadline = Deadline::new(&call, &cluster.options);
             let new = Session::new(cluster, process, focus, Wanted::Exactly(epoch), deadline);
-            Session { tables: tables.clone(), table, schema: schema.clone(), erased, ..new }
+            Session { tables: tables.clone(), table, schema: schema.clone(), ..new }
         }
     }
 
@@ -243,12 +230,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn lag(&self) -> Lag {
-        Lag {
-            measured: self.read.lag(),
-            suspended: self.suspended,
-            began: self.began,
-            erased: self.erased,
-        }
+        Lag { measured: self.read.lag(), suspended: self.suspended }
     }
 
     /// Notes that the answer depends on the partitions that have a piece.
@@ -395,18 +377,14 @@ impl<'a> Session<'a> {
         // A server that is short of descriptors closes a connection that brings several. The next one brings only one.
         let arrays = task.arrays().take(if call.lease.reused { usize::MAX } else { 1 });
         let link = call.lease.open(&self.map, &self.cluster.dialer)?;
-        if self.cluster.options.priority == Priority::High {
-            link.put_first();
-        }
         let with_nodes = || asks.iter().filter(|ask| !ask.nodes.is_empty());
         call.arrays = link.attach(arrays.filter(|_| with_nodes().count() > 0));
         call.work = if call.arrays > 0 { Work::RowsInPlace } else { task.work };
         let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
         let pace = lock(&self.process.health).pace();
-        head.urgency = Urgency { age: self.deadline.began.elapsed(), pace, ..head.urgency };
-        let is_compact = link.takes_compact;
-        head.per_node = task.per_node(is_compact);
-        (head.dtype, head.erased) = (self.focus.dtype, Some(self.erased));
+        head.urgency = Urgency { age: self.deadline.began.elapsed(), pace };
+        head.per_node = task.per_node();
+        head.dtype = self.focus.dtype;
         head.sections = match task.sections {
             [] => vec![(self.table, call.work)],
             _ => task.works(call.arrays).collect(),
@@ -419,7 +397,7 @@ impl<'a> Session<'a> {
             };
             head.changes_since.extend(with_nodes().filter_map(unheard));
         }
-        let body = |body: &mut _| task.put_body(&self.schema, (call.work, is_compact), asks, body);
+        let body = |body: &mut _| task.put_body(&self.schema, call.work, asks, body);
         self.stats.bytes_sent += link.queue(&Request::Read(head), body) as u64;
         self.stats.calls += 1;
         link.flush()
@@ -489,13 +467,7 @@ impl<'a> Session<'a> {
                         self.read.round().chunk(server, partition, take)?;
                     }
                     Reply::Refused(partition, why) => {
-                        let is_located = |it: &Handle| it.unlocated_id().is_none();
-                        let is_erased = matches!(&why, Refusal::Unknown(nodes) if nodes.iter().any(is_located))
-                            && self.cluster.erased() > self.erased.min(self.epoch);
                         self.schedule(|read, cx| read.round().refused(server, partition, why, cx))?;
-                        if is_erased {
-                            self.read.round().fail(Error::erased(Vec::new(), self.epoch));
-                        }
                     }
                     Reply::Changes(partition, group) => {
                         let invalidations =
@@ -520,7 +492,6 @@ impl<'a> Session<'a> {
                     }
                     Reply::Done(report) => {
                         self.schedule(|read, cx| read.round().finished(server, &report, cx))?;
-                        link.takes_compact = report.takes_compact;
                         return Ok(Some(report));
                     }
                 }
@@ -564,16 +535,9 @@ impl<'a> Session<'a> {
     }
 
     /// A call is cancelled by closing its connection, unless its request has yet to leave.
-    ///
-    /// A small call of high priority is left to end. A new connection would first wait among the trainers', and so its
-    /// call would be late and cancelled too.
     fn cancel(&mut self, mut call: Call) {
-        let nodes: usize = call.asks.iter().map(|ask| ask.nodes.len()).sum();
-        let is_small = nodes <= SMALL_CALL_NODES && call.work != Work::RowsInPlace;
         if call.lease.link.as_mut().is_some_and(|link| link.withdraw()) {
             call.lease.give_back();
-        } else if is_small && self.cluster.options.priority == Priority::High {
-            call.lease.set_aside();
         } else {
             self.abandon(&mut call);
         }
@@ -600,8 +564,6 @@ impl<'a> Session<'a> {
         let schemas = task.sections.iter().map(|it| &it.schema).chain([&self.schema]);
         let width: usize = schemas.map(|it| edge_data::widths(it).iter().sum()).max().unwrap_or(0);
         let most = MAX_REPLY_BYTES + (MAX_BATCH_EDGES * width).min(MAX_BATCH_ROW_BYTES);
-        // A neighbor comes in four bytes, and takes about sixteen times that in a batch.
-        let most = most.min(self.focus.memory_bytes / (64 + 4 * width) * (4 + width));
         let copies = || self.map.placement.iter().map(Vec::len).fold(1, usize::max);
         if self.taken_bytes + pending_bytes > most
             && self.taken_bytes + pending_bytes / copies() > most

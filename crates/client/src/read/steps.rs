@@ -122,7 +122,7 @@ impl Steps<'_> {
             let problem = format!("{id} is not a node's id: ids are never negative");
             return Err(Error::InvalidArgument(problem).into());
         }
-        let Session { cluster, process, epoch, erased, .. } = self.session;
+        let Session { cluster, process, epoch, .. } = self.session;
         // A handle must last, and must not be of an epoch that a restore could undo unnoticed.
         let looks_ahead = count > ALWAYS_LOOKED_UP
             && cluster.is_wide()
@@ -141,7 +141,7 @@ impl Steps<'_> {
             lists.push((nodes, given.len()..given.len() + ids.len()));
             for &id in ids {
                 let known = known.as_mut().filter(|_| given.len() >= ALWAYS_LOOKED_UP);
-                let handle = known.and_then(|it| it.take(nodes, NodeId(id), [erased, epoch]));
+                let handle = known.and_then(|it| it.take(nodes, NodeId(id), epoch));
                 unlocated.extend(handle.is_none().then_some((given.len() as u32, NodeId(id))));
                 given.push(handle.unwrap_or_default());
             }
@@ -157,10 +157,7 @@ impl Steps<'_> {
         unlocated.truncate(unlocated.partition_point(|it| (it.0 as usize) < count));
         outcome?;
         let may_come = work == Work::Locate { or_newer: true };
-        unlocated.retain(|&(place, _)| {
-            let found = given[place as usize];
-            (may_come && found.unlocated_id().is_some()) || found.blank_among().is_some()
-        });
+        unlocated.retain(|&(place, _)| may_come && given[place as usize].unlocated_id().is_some());
         Ok(())
     }
 
@@ -172,18 +169,6 @@ impl Steps<'_> {
             return Ok(());
         }
         self.look_up(Work::Locate { or_newer: false })
-    }
-
-    /// Fails if the epoch had any of the given nodes, and it has been erased since.
-    pub fn refuse_erased(&mut self) -> Result<(), Stop> {
-        let (Scratch { given, unlocated, .. }, mut ids) = (&mut *self.scratch, Vec::new());
-        for &(place, id) in &*unlocated {
-            if let Some(count) = given[place as usize].blank_among() {
-                given[place as usize] = Handle::unlocated(id);
-                ids.extend((count > 0).then_some(id.0));
-            }
-        }
-        if ids.is_empty() { Ok(()) } else { Err(Error::erased(ids, self.session.epoch).into()) }
     }
 
     /// Gives an error about unknown nodes their type, and keeps only those of the first type that has any.

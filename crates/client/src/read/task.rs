@@ -8,9 +8,10 @@ use std::time::Instant;
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::packing::UsualRow;
 use shoal_protocol::reads::{MAX_HEAD_BYTES, PerNode, Report, Work};
-use shoal_protocol::{Error, columns, edge_data, handles};
+use shoal_protocol::{Error, edge_data, handles};
 use shoal_scheduler::{Ask, Step, Stop};
 use shoal_types::{Handle, NodeId, PartitionId, Schema, TableId, Time};
+use zerocopy::IntoBytes;
 
 use super::invalidations::Invalidations;
 use crate::batch::TimeRules;
@@ -37,8 +38,6 @@ pub struct Task<'a> {
     pub seeds: Option<&'a [Vec<u64>]>,
     pub times: Option<&'a [Vec<Time>]>,
     pub time_rules: TimeRules,
-    /// See [`PerNode::by_weight`].
-    pub by_weight: Option<bool>,
 }
 
 /// The share of a task that is about one table. In each piece, its nodes follow those of the section before.
@@ -115,23 +114,14 @@ impl<'a> Task<'a> {
             seeds,
             times,
             time_rules,
-            by_weight: None,
         }
     }
 
     /// Says which columns [`Task::put_body`] adds to each piece.
-    pub fn per_node(&self, is_compact: bool) -> PerNode {
+    pub fn per_node(&self) -> PerNode {
         let TimeRules { window, last, just_before } = self.time_rules;
         let (seeds, times) = (self.seeds.is_some(), self.times.is_some());
-        PerNode {
-            by_weight: self.by_weight,
-            seeds,
-            times,
-            window,
-            last,
-            zeros_before_creation: times && !just_before,
-            is_compact,
-        }
+        PerNode { seeds, times, window, last, zeros_before_creation: times && !just_before }
     }
 
     /// Whether the size of the answer was checked before the round, as it is for rows, which go
@@ -166,7 +156,7 @@ impl<'a> Task<'a> {
             Work::Locate { .. } | Work::Ids | Work::Degrees | Work::Clock => {
                 (handles(1), handles(1))
             }
-            Work::RowStarts | Work::Created | Work::LastTimes => (handles(1), Step::NEIGHBOR_COST),
+            Work::RowStarts | Work::Created => (handles(1), Step::NEIGHBOR_COST),
             Work::Versions { .. } => (schema.row_bytes(), Step::NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {
                 let count = fanout.0.min(64);
@@ -301,13 +291,7 @@ impl<'a> Task<'a> {
     }
 
     /// Appends the body of a call that asks for `work` on the nodes in `asks`.
-    pub fn put_body(
-        &self,
-        schema: &Schema,
-        (work, is_compact): (Work, bool),
-        asks: &[Ask],
-        body: &mut Vec<u8>,
-    ) {
+    pub fn put_body(&self, schema: &Schema, work: Work, asks: &[Ask], body: &mut Vec<u8>) {
         for ask in asks {
             let (partition, nodes) = (ask.partition.index(), ask.nodes.clone());
             if self.sections.len() > 1 {
@@ -316,13 +300,13 @@ impl<'a> Task<'a> {
             }
             handles::put_piece(body, schema.owners(), &self.pieces[partition][nodes.clone()]);
             if let (Work::RowsInPlace, Some(places)) = (work, self.places) {
-                columns::put_places(body, is_compact, &places[partition][nodes.clone()]);
+                body.extend_from_slice(places[partition][nodes.clone()].as_bytes());
             }
             if let Some(seeds) = self.seeds {
-                columns::put_values(body, is_compact, &seeds[partition][nodes.clone()]);
+                body.extend_from_slice(seeds[partition][nodes.clone()].as_bytes());
             }
             if let Some(times) = self.times {
-                columns::put_values(body, is_compact, &times[partition][nodes]);
+                body.extend_from_slice(times[partition][nodes].as_bytes());
             }
         }
     }

@@ -1,13 +1,12 @@
 //! What a replica's operations cost on one thread, beside plain arrays that hold the same graph with no
 //! epochs, checksums or checks:
-//! `cargo bench -p shoal-graph --bench kernels [-- merge | soak | timed | sealed | empty | edits]`.
+//! `cargo bench -p shoal-graph --bench kernels [-- merge | soak | timed | sealed | empty]`.
 //!
 //! Four partitions of the size of M's are built in the temporary folder (2 GB). Two nodes in a hundred
 //! hold 40% of the entries, one of them far more than the rest. Reads and writes name nodes in
 //! proportion to their degree, and reads are three epochs behind.
 #![allow(clippy::unwrap_used)]
 
-mod edits;
 mod plain;
 mod sealed;
 mod soak;
@@ -214,9 +213,6 @@ fn main() {
     }
     if std::env::args().any(|it| it == "timed") {
         return timed::read(random);
-    }
-    if std::env::args().any(|it| it == "edits") {
-        return edits::run();
     }
     if std::env::args().any(|it| it == "empty") {
         return timed::empty_lists(random);

@@ -82,11 +82,7 @@ impl Shape {
             ..EdgeData::default()
         };
         replica
-            .apply_at(
-                Epoch(2),
-                timed.first_clock,
-                [&Part::from(ListsPart { entries, edges, ..ListsPart::default() })],
-            )
+            .apply_at(Epoch(2), timed.first_clock, [&Part::from(ListsPart { entries, edges })])
             .unwrap();
         replica
     }

@@ -4,17 +4,13 @@
 //! after that epoch are large enough, it is written again with its share of them. That takes room for only
 //! one more stripe. A run is deleted when every stripe has passed it.
 
-use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use shoal_types::names::PADDING;
-
 use super::file::{BLOCK_BYTES, Entry, SortedFile, SortedWriter};
-use super::{Archive, Files, ROW};
+use super::{Archive, Files};
 use crate::disk::folder::{FileSet, Folder, Kind};
-use crate::nodes::Nodes;
-use crate::{Damage, Epoch, Manifest, NodeId, StoreError};
+use crate::{Damage, Epoch, Manifest, StoreError};
 
 /// A stripe is due once the runs after it are the size of all stripes divided by this, and at least the
 /// target size of one divided by the second.
@@ -32,7 +28,7 @@ impl Archive {
     /// that are small and not much larger than itself, so that there are few.
     pub fn save(
         &self,
-        (set, nodes): (&FileSet, &Nodes),
+        set: &FileSet,
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<(), StoreError> {
@@ -50,7 +46,7 @@ impl Archive {
             manifest.files.retain(|file| *file != run.entry);
         }
         let mut writer = SortedWriter::new(set.create(Kind::NewStrings));
-        merge(inputs, (nodes, manifest.layout.purge.target), pace, |entry| writer.push(entry))?;
+        merge(inputs, pace, |entry| writer.push(entry))?;
         writer.finish(&mut manifest.files)
     }
 
@@ -66,7 +62,6 @@ impl Archive {
     /// manifest's epoch.
     pub fn merge_stripe(
         &self,
-        nodes: &Nodes,
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
@@ -90,17 +85,12 @@ impl Archive {
         let inputs = sources.iter().map(|file| entries(file, keys.clone()));
         let mut begin = || SortedWriter::new(next_set().create(Kind::Strings));
         let mut writer = begin();
-        merge(
-            inputs.collect::<Result<_, _>>()?,
-            (nodes, manifest.layout.purge.target),
-            pace,
-            |entry| {
-                if cuts.next_if(|&cut| cut <= entry.key).is_some() {
-                    std::mem::replace(&mut writer, begin()).finish(&mut manifest.files)?;
-                }
-                writer.push(entry)
-            },
-        )?;
+        merge(inputs.collect::<Result<_, _>>()?, pace, |entry| {
+            if cuts.next_if(|&cut| cut <= entry.key).is_some() {
+                std::mem::replace(&mut writer, begin()).finish(&mut manifest.files)?;
+            }
+            writer.push(entry)
+        })?;
         writer.finish(&mut manifest.files)?;
 
         manifest.files.retain(|file| old.is_none_or(|old| *file != old.entry));
@@ -130,7 +120,7 @@ impl Archive {
     }
 
     fn oldest_stripe(&self) -> Option<usize> {
-        (0..self.files.stripes.len()).min_by_key(|&at| self.files.stripes[at].entry.set().serial)
+        (0..self.files.stripes.len()).min_by_key(|&at| self.files.stripes[at].epoch())
     }
 
     fn runs_after(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<SortedFile>> {
@@ -144,20 +134,15 @@ fn entries(file: &SortedFile, keys: RangeInclusive<u64>) -> Result<Entries<'_>, 
     Ok(Box::new(file.entries(keys)))
 }
 
-/// Calls `each` with the entries of sorted inputs in order, once for each key. The strings of the `nodes` that had been
-/// erased by an epoch are left out of theirs.
+/// Calls `each` with the entries of sorted inputs in order, once for each key.
 fn merge(
     mut inputs: Vec<Entries>,
-    (nodes, erased_by): (&Nodes, Epoch),
     pace: &mut dyn FnMut(usize),
     mut each: impl FnMut(&Entry<Vec<u8>>) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     let heads = inputs.iter_mut().map(|input| input.next().transpose());
     let mut heads = heads.collect::<Result<Vec<_>, _>>()?;
-    while let Some(least) = heads.iter_mut().flatten().min_by_key(|it| (it.key, Reverse(it.born))) {
-        if least.key >= ROW && nodes.erased.has(nodes.handle_of_row(least.key - ROW), erased_by) {
-            least.value = vec![PADDING; 1 + size_of::<NodeId>()];
-        }
+    while let Some(least) = heads.iter().flatten().min_by_key(|entry| entry.key) {
         each(least)?;
         pace(size_of::<u64>() + least.value.len());
         let key = least.key;

@@ -38,21 +38,6 @@ impl FileEntry {
         pages::path(dir, self).is_file()
     }
 
-    /// Whether those checksums are of the very contents that this entry describes.
-    pub(crate) fn has_sound_pages(&self, dir: &Path) -> bool {
-        matches!(pages::are_sound(dir, self), Ok(true))
-    }
-
-    pub(crate) fn remove_companions(&self, dir: &Path) -> Result<(), StoreError> {
-        for path in [parity::path(dir, &self.name), pages::path(dir, self)] {
-            match fs::remove_file(&path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                removed => removed.map_err(StoreError::at(&path))?,
-            }
-        }
-        Ok(())
-    }
-
     /// Links the file's companions into another folder, as far as it has them.
     pub fn link_companions(&self, from: &Path, to: &Path) {
         for name in PREFIXES.map(|prefix| format!("{prefix}{}", self.name)) {

@@ -1,6 +1,6 @@
 //! What a manifest says of one file, and reading a whole file against that.
 //!
-//! A file is called `KIND.EPOCH.SERIAL`, is written once, unless [rows in it are erased](crate::rows::Patch), and means nothing until a manifest names it.
+//! A file is called `KIND.EPOCH.SERIAL`, is written once, and means nothing until a manifest names it.
 //! One that would be empty is left out. The name ends in `.TABLE`, unless that is the table which has this kind of
 //! file in a graph without types.
 
@@ -27,13 +27,10 @@ pub(crate) enum Kind {
     Slots,
     Names,
     Freed,
-    Erased,
-    Patches,
     ImportedCreated,
     Created,
     Timeline,
     Ahead,
-    HiddenAhead,
     RowTimes,
     Starts,
     Neighbors,
@@ -44,17 +41,15 @@ pub(crate) enum Kind {
     Members,
     PastStarts,
     PastDegrees,
-    Holes,
     Segment,
     Tally,
-    Sums,
     Runs,
     Log,
     Strings,
     NewStrings,
 }
 
-const KINDS: &[(Kind, &str)] = &[
+const KINDS: [(Kind, &str); 32] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -67,13 +62,10 @@ const KINDS: &[(Kind, &str)] = &[
     (Kind::Slots, "slots"),
     (Kind::Names, "names"),
     (Kind::Freed, "freed"),
-    (Kind::Erased, "erased"),
-    (Kind::Patches, "patches"),
     (Kind::ImportedCreated, "imported-created"),
     (Kind::Created, "created"),
     (Kind::Timeline, "timeline"),
     (Kind::Ahead, "ahead"),
-    (Kind::HiddenAhead, "hidden-ahead"),
     (Kind::RowTimes, "row-times"),
     (Kind::Starts, "starts"),
     (Kind::Neighbors, "neighbors"),
@@ -84,10 +76,8 @@ const KINDS: &[(Kind, &str)] = &[
     (Kind::Members, "members"),
     (Kind::PastStarts, "past-starts"),
     (Kind::PastDegrees, "past-degrees"),
-    (Kind::Holes, "holes"),
     (Kind::Segment, "segment"),
     (Kind::Tally, "tally"),
-    (Kind::Sums, "sums"),
     (Kind::Runs, "runs"),
     (Kind::Log, "log"),
     (Kind::Strings, "strings"),
@@ -96,7 +86,7 @@ const KINDS: &[(Kind, &str)] = &[
 
 impl Kind {
     /// The kinds of file that a stripe of neighbor lists is made of.
-    pub const OF_STRIPE: [Self; 10] = [
+    pub const OF_STRIPE: [Self; 9] = [
         Self::Starts,
         Self::Neighbors,
         Self::EdgeTimes,
@@ -106,19 +96,17 @@ impl Kind {
         Self::Members,
         Self::PastStarts,
         Self::PastDegrees,
-        Self::Holes,
     ];
 
-    /// The table that has this kind of file in a graph without types. The log and the patches belong to none.
+    /// The table that has this kind of file in a graph without types. The log belongs to none.
     fn plain_table(self) -> Option<TableId> {
         match self {
-            Self::Log | Self::Patches => None,
+            Self::Log => None,
             Self::Rows | Self::Versions | Self::RowTimes => Some(TableId::ROWS),
             Self::Sealed | Self::SealedSlots | Self::SealedSteps => Some(TableId::ROWS),
             Self::SealedFirsts | Self::SealedEnds => Some(TableId::ROWS),
-            Self::Segment | Self::Tally | Self::Sums | Self::Runs => Some(TableId::LISTS),
-            Self::Ahead | Self::HiddenAhead => Some(TableId::LISTS),
-            kind if Self::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
+            Self::Segment | Self::Tally | Self::Runs => Some(TableId::LISTS),
+            kind if kind == Self::Ahead || Self::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
             _ => Some(TableId::NODES),
         }
     }
@@ -226,10 +214,6 @@ impl FileEntry {
 
     pub(crate) fn is(&self, kind: Kind) -> bool {
         Kind::of(&self.name) == Some(kind)
-    }
-
-    pub(crate) fn has_rows(&self) -> bool {
-        matches!(Kind::of(&self.name), Some(Kind::Rows | Kind::Versions | Kind::Sealed))
     }
 
     /// The table that the file belongs to. A manifest has its files in this order.

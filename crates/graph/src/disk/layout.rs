@@ -4,8 +4,6 @@
 //! changed in the lists and nodes. Each stripe, and the files that hold the nodes, include the log up
 //! to some epoch, and the later records are replayed when the replica is opened.
 
-use std::ops::RangeInclusive;
-
 use super::folder::FileSetName;
 use crate::lists::begins_bucket;
 use crate::lists::count::EntryCount;
@@ -23,34 +21,6 @@ pub(crate) struct Progress {
     pub logged: u64,
     /// The graph's clock at that epoch. No entry that is written later has an earlier time.
     pub clock: Time,
-    /// The [target](Purge::target) of the purge at that step. Nothing that had been erased by then is in the files.
-    pub purged: Epoch,
-}
-
-/// How far erased data has been [taken out of the files](crate::Replica::due_purge).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Purge {
-    /// The last purge that has ended was for the erasures up to this epoch.
-    pub done: Epoch,
-    /// The same for the last that has begun, which the other fields describe.
-    pub target: Epoch,
-    /// The first set of files that was written after it began.
-    pub begun: FileSetName,
-    /// The first set whose rows and segments it has not checked.
-    pub next: FileSetName,
-    /// The start of the oldest retained epoch's window when it began.
-    pub dropped_before: Time,
-}
-
-impl Purge {
-    pub fn is_running(&self) -> bool {
-        self.done < self.target
-    }
-
-    /// The epochs whose erasures it is for.
-    pub fn epochs(&self) -> RangeInclusive<Epoch> {
-        self.done.next()..=self.target
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,7 +41,6 @@ pub(crate) struct Layout {
     /// Idle nodes have been dropped up to this time. A node that was last active before it is kept only
     /// if a pinned epoch needs it.
     pub dropped_before: Time,
-    pub purge: Purge,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -5,12 +5,10 @@
 
 use std::io::{self, Read};
 use std::path::Path;
-use std::sync::OnceLock;
 
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::folder::{FileEntry, drop_from_cache};
-use crate::lists::weights::Sums;
 use crate::machine::{Mapping, prefetch};
 use crate::{Damage, StoreError};
 
@@ -23,8 +21,6 @@ const PIECE_BYTES: usize = 256 << 10;
 pub(crate) struct Loaded {
     memory: Mapping,
     checksum: u64,
-    /// If it has entries with weights, their sums, once a read has needed those.
-    pub sums: OnceLock<Sums>,
 }
 
 impl Loaded {
@@ -57,19 +53,19 @@ impl Loaded {
         }
         // The kernel's copy of the file would only double the memory.
         drop_from_cache(&file);
-        Ok(Self { memory, checksum: entry.checksum, sums: OnceLock::new() })
+        Ok(Self { memory, checksum: entry.checksum })
     }
 
     /// Makes this many bytes that no file holds. `fill` is given them as zeros, with the padding after them.
     pub fn filled(bytes: usize, fill: impl FnOnce(&mut [u8])) -> io::Result<Self> {
         let mut memory = Mapping::new(bytes + PADDING)?;
         fill(&mut memory);
-        Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory, sums: OnceLock::new() })
+        Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory })
     }
 
     /// Whether the bytes are still those that were read or made.
     pub fn is_intact(&self) -> bool {
-        xxh3_64(self.bytes()) == self.checksum && self.sums.get().is_none_or(Sums::is_intact)
+        xxh3_64(self.bytes()) == self.checksum
     }
 
     #[inline(always)]

@@ -61,11 +61,6 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// Its files hold nothing that was erased by this epoch.
-    pub fn purged(&self) -> Epoch {
-        self.layout.purge.done
-    }
-
     /// The bytes that are sent and stored, with a version and a checksum.
     pub fn encode(&self) -> Vec<u8> {
         ENVELOPE.seal_with(|out| shoal_wire::encode_into(self, out))
@@ -132,16 +127,6 @@ impl Manifest {
     /// The length of all the files.
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).sum()
-    }
-
-    /// Whether a replica of these files can answer for an epoch, once it has reached that.
-    pub fn keeps(&self, epoch: Epoch) -> bool {
-        self.layout.kept.holds(epoch)
-    }
-
-    /// The epoch from which it [keeps](Manifest::keeps) all.
-    pub fn horizon(&self) -> Epoch {
-        self.layout.kept.horizon()
     }
 
     /// Whether its sealed files take as much as 512 stripes, which is 16 GiB.

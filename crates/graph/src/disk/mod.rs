@@ -1,6 +1,6 @@
 //! A replica's folder: immutable files, and a manifest that names them.
 //!
-//! `crates/graph/README.md` describes each kind of file. The modules that use a kind define its contents.
+//! `docs/storage.md` describes each kind of file. The modules that use a kind define its contents.
 
 mod companions;
 pub(crate) mod descriptor;

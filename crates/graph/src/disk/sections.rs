@@ -9,7 +9,7 @@ use shoal_types::TableId;
 use shoal_wire::{Malformed, Wire};
 
 use super::entry::{FileEntry, FileSetName};
-use super::layout::{Layout, ListsLayout, NodesLayout, Progress, Purge};
+use super::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use super::manifest::Manifest;
 use crate::lists::count::EntryCount;
 use crate::lists::sealed::layout::ShelfLayout;
@@ -41,8 +41,7 @@ enum Contents {
 
 shoal_wire::message! {
     Section { 1: table, 2: files, 3: contents }
-    Progress { 1: epoch, 2: logged, 3: clock, 4: purged }
-    Purge { 1: done, 2: target, 3: begun, 4: next, 5: dropped_before }
+    Progress { 1: epoch, 2: logged, 3: clock }
     EntryCount { 1: entries, 2: self_loops }
     FileSetName { 1: epoch, 2: serial, 3: table }
     StripeLayout { 1: files, 2: first, 3: nodes, 4: width, 5: kept, 6: horizon, 7: oldest, 8: held }
@@ -93,13 +92,12 @@ impl Wire for Manifest {
         logged.put_field(9, out);
         files_of(None).put_field(10, out);
         sections.put_field(11, out);
-        Some(layout.purge).filter(|it| *it != Purge::default()).put_field(30, out);
     }
 
     fn take(bytes: &[u8]) -> Result<Self, Malformed> {
         shoal_wire::take_fields!(
             bytes, 1: schema, 2: partition, 3: epoch, 4: save, 5: serial, 6: kept, 7: stripe_bytes,
-            8: uploaded_as, 9: logged, 10: log, 11: sections, 30: purge
+            8: uploaded_as, 9: logged, 10: log, 11: sections
         );
         let (mut files, sections): (Vec<FileEntry>, Vec<Section>) = (log, sections);
         let schema: Schema = schema;
@@ -127,9 +125,8 @@ impl Wire for Manifest {
         }
         let (nodes_saved, dropped_before) =
             saved.filter(|_| missing.is_empty()).ok_or_else(|| Malformed::new(unfit))?;
-        let purge = Option::unwrap_or_default(purge);
         let layout =
-            Layout { logged, kept, stripe_bytes, nodes, lists, nodes_saved, dropped_before, purge };
+            Layout { logged, kept, stripe_bytes, nodes, lists, nodes_saved, dropped_before };
         Ok(Self { schema, partition, epoch, files, layout, save, serial, uploaded_as })
     }
 }

@@ -1,24 +1,20 @@
-//! Appends written entries to the lists' tails, and adds their new holes.
+//! Appends written entries to the lists' tails.
 //!
 //! They come as a [`Record`], which holds what one epoch changed. A graph may be set to merge repeated
 //! edges, so that a list has each neighbor only once. The repeats are then dropped here.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashSet};
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 
-use super::count::EntryCount;
-use super::holes::{Hole, Holes, NEVER};
-use super::stripe::Stripe;
 use super::tails::{Filled, Tails};
 use super::{Lists, LiveStripe};
 use crate::ahead::NewEntries;
 use crate::machine::prefetch_all;
 use crate::record::Record;
-use crate::{Epoch, Handle, Repeats, Schema, Time, mix};
+use crate::{Epoch, Handle, Repeats, Schema, mix};
 
 /// Entries are appended in groups of this size, and the memory for a whole group is prefetched first.
 const APPENDED_TOGETHER: usize = 256;
@@ -34,42 +30,10 @@ const SEEN_SHARDS: usize = 16;
 const SEEN_BYTES: u64 = 20;
 
 /// What only the writer needs to know of one stripe's tails.
-#[derive(Default)]
 struct Written {
     filled: Filled,
     /// The entries that are in the tails, if the graph merges repeated edges.
     seen: Vec<HashSet<(u32, Handle), RandomState>>,
-    /// In such a graph, the removed edges, which may be written again.
-    gone: HashSet<(u32, Handle), RandomState>,
-    /// The holes that are in the window. With times, each is also here with its time and whether it is a self-loop.
-    holes: EntryCount,
-    hole_times: BinaryHeap<Reverse<(Time, bool)>>,
-}
-
-impl Written {
-    fn new(schema: &Schema, stripe: &Stripe) -> Self {
-        let shards = if schema.repeats() == Repeats::Merge { SEEN_SHARDS } else { 0 };
-        let mut written = Self { seen: vec![HashSet::default(); shards], ..Self::default() };
-        for (node, holes) in stripe.holes.iter() {
-            holes.iter().for_each(|hole| written.count(&hole, schema));
-            if shards > 0 {
-                let mut removed = Vec::from_iter(
-                    holes.iter().filter(|it| it.erased == NEVER).map(|it| it.neighbor),
-                );
-                removed.sort_unstable();
-                let gone = removed
-                    .chunk_by(Handle::eq)
-                    .filter(|it| it.len() == stripe.copies(node, it[0]));
-                written.gone.extend(gone.map(|it| (stripe.layout.first + node, it[0])));
-            }
-        }
-        written
-    }
-
-    fn count(&mut self, hole: &Hole, schema: &Schema) {
-        self.holes += hole.count();
-        self.hole_times.extend(schema.timed.map(|_| Reverse((hole.known_at, hole.is_self_loop))));
-    }
 }
 
 /// The single writer of some stripes' tails.
@@ -85,16 +49,16 @@ pub(crate) struct Appender {
 impl Appender {
     /// Gives each of `stripes` empty tails. The appender covers the slots from the first stripe's first
     /// up to `end`, or all later ones if that is `None`.
-    pub fn new(schema: &Schema, stripes: Vec<Stripe>, end: Option<u32>) -> Self {
-        let live = |mut stripe: Stripe| LiveStripe {
-            holes: std::mem::take(&mut stripe.holes),
-            stripe: Arc::new(stripe),
-            tails: Arc::new(Tails::new(schema)),
-        };
+    pub fn new(schema: &Schema, stripes: Vec<super::stripe::Stripe>, end: Option<u32>) -> Self {
+        let shards = if schema.repeats() == Repeats::Merge { SEEN_SHARDS } else { 0 };
+        let written =
+            || Written { filled: Filled::default(), seen: vec![HashSet::default(); shards] };
+        let live =
+            |stripe| LiveStripe { stripe: Arc::new(stripe), tails: Arc::new(Tails::new(schema)) };
         Self {
             schema: schema.clone(),
             slots: stripes[0].layout.first.into()..end.map_or(u64::MAX, u64::from),
-            written: stripes.iter().map(|it| Written::new(schema, it)).collect(),
+            written: stripes.iter().map(|_| written()).collect(),
             lists: Arc::new(Lists::new(stripes.into_iter().map(live).collect())),
         }
     }
@@ -131,8 +95,7 @@ impl Appender {
     pub fn bytes(&self) -> u64 {
         let of_stripe = |(live, written): (&LiveStripe, &Written)| {
             let seen: usize = written.seen.iter().map(HashSet::capacity).sum();
-            let others = seen + written.gone.capacity() + written.hole_times.capacity();
-            live.tails.bytes(&written.filled) + others as u64 * SEEN_BYTES
+            live.tails.bytes(&written.filled) + seen as u64 * SEEN_BYTES
         };
         self.lists.stripes.iter().zip(&self.written).map(of_stripe).sum()
     }
@@ -155,8 +118,7 @@ impl Appender {
     pub fn drop_repeats(&mut self, new: &mut NewEntries) {
         let (is_old, all) = (self.in_stripes(new), std::mem::take(new));
         for (index, (&slot, &neighbor)) in all.lists.iter().zip(&all.neighbors).enumerate() {
-            let gone = &self.written[self.lists.index_of(slot)].gone;
-            if (!is_old[index] || gone.contains(&(slot, neighbor))) && self.see(slot, neighbor) {
+            if !is_old[index] && self.see(slot, neighbor) {
                 new.lists.push(slot);
                 new.neighbors.push(neighbor);
                 new.edges.push_from(&all.edges, index, &self.schema);
@@ -168,7 +130,6 @@ impl Appender {
     /// is opened and when compaction has written new stripes. Entries that a stripe's files already
     /// include are skipped.
     pub fn replay(&mut self, record: &Record) {
-        self.make_holes(record);
         let new = &record.lists[self.schema.relation().table].appended;
         if self.schema.repeats() == Repeats::Merge {
             for (&slot, &neighbor) in new.lists.iter().zip(&new.neighbors) {
@@ -180,91 +141,16 @@ impl Appender {
         self.append(record);
     }
 
-    /// Marks the old holes whose neighbors a record erases. The record cannot name their lists, since a merge may or may not
-    /// have dropped them.
-    fn erase_removed(&mut self, record: &Record) {
-        let erased = &record.nodes[self.schema.relation().source].erased;
-        if erased.is_empty() {
-            return;
-        }
-        let is_due = |it: Hole| it.erased == NEVER && erased.binary_search(&it.neighbor).is_ok();
-        let mark = |it| if is_due(it) { Hole { erased: record.epoch, ..it } } else { it };
-        let mut stripes = self.lists.stripes.clone();
-        for live in stripes.iter_mut() {
-            let due = live.holes.iter().filter(|&(node, holes)| {
-                holes.iter().any(is_due)
-                    && self.lacks(live.stripe.layout.first + node, record.epoch)
-            });
-            let marked = Vec::from_iter(due.filter_map(|(node, holes)| {
-                Some((
-                    node,
-                    Holes::new(
-                        &Vec::from_iter(holes.iter().map(mark)),
-                        self.schema.timed.is_some(),
-                    )?,
-                ))
-            }));
-            if !marked.is_empty() {
-                live.holes.set(&marked);
-            }
-        }
-        self.lists = Arc::new(Lists::new(stripes));
-    }
-
-    /// Adds the holes of a record. This comes before anything is done with its entries.
-    pub fn make_holes(&mut self, record: &Record) {
-        self.erase_removed(record);
-        let (relation, is_timed) = (self.schema.relation(), self.schema.timed.is_some());
-        let Some(new) = &record.lists[relation.table].holes else { return };
-        let mut stripes = self.lists.stripes.clone();
-        let (mut changes, mut group) = (new.iter(is_timed).peekable(), Vec::new());
-        while let Some(change) = changes.next() {
-            let (at, slot) = (self.lists.index_of(change.slot), change.slot);
-            if self.lacks(slot, record.epoch) {
-                let holes = new.applied(&change, self.lists.holes(slot), record.epoch);
-                let node = slot - stripes[at].stripe.layout.first;
-                group.extend(Holes::new(&holes, is_timed).map(|holes| (node, holes)));
-                for hole in &change.holes {
-                    self.written[at].count(hole, &self.schema);
-                    if relation.repeats == Repeats::Merge && hole.erased == NEVER {
-                        self.written[at].gone.insert((slot, hole.neighbor));
-                    }
-                }
-            }
-            let is_last = changes.peek().is_none_or(|next| self.lists.index_of(next.slot) != at);
-            if group.len() >= APPENDED_TOGETHER || (is_last && !group.is_empty()) {
-                stripes[at].holes.set(&group);
-                group.clear();
-            }
-        }
-        self.lists = Arc::new(Lists::new(stripes));
-    }
-
-    /// Counts the holes in a window, which begins no earlier than at the last call.
-    pub fn count_holes(&mut self, horizon: Time) -> EntryCount {
-        let mut all = EntryCount::default();
-        for Written { holes, hole_times, .. } in &mut self.written {
-            while let Some(&Reverse((time, is_self_loop))) = hole_times.peek()
-                && time < horizon
-            {
-                *holes = holes.without(EntryCount { entries: 1, self_loops: is_self_loop.into() });
-                hole_times.pop();
-            }
-            all += *holes;
-        }
-        all
-    }
-
     pub fn append(&mut self, record: &Record) {
         let new = &record.lists[self.schema.relation().table].appended;
-        let (lists, mut group) = (&*self.lists, Vec::with_capacity(APPENDED_TOGETHER));
-        let groups = (0..).step_by(APPENDED_TOGETHER).zip(new.lists.chunks(APPENDED_TOGETHER));
-        for (first, slots) in groups {
-            let all = (first..).zip(slots.iter().copied());
-            let lacking = all.filter(|&(_, slot)| self.lacks(slot, record.epoch));
-            lists.prefetch_places(lacking.clone().map(|it| it.1));
+        let slots = new.lists.iter().copied().enumerate();
+        let (mut slots, lists) = (slots.peekable(), &*self.lists);
+        let mut group = Vec::with_capacity(APPENDED_TOGETHER);
+        while slots.peek().is_some() {
+            let lacking = slots.by_ref().filter(|&(_, slot)| self.lacks(slot, record.epoch));
             group.clear();
-            group.extend(lacking.map(|(index, slot)| (index, slot, lists.place(slot))));
+            let place = |(index, slot)| (index, slot, lists.place(slot));
+            group.extend(lacking.take(APPENDED_TOGETHER).map(place));
             prefetch_all(&group, |(.., place), fetch| fetch.add(Some(place.bounds.link)));
             prefetch_all(&group, |(.., place), fetch| fetch.add(Some(place.record())));
             prefetch_all(&group, |(.., place), fetch| fetch.add(place.tail().spine_word()));
@@ -274,7 +160,7 @@ impl Appender {
                 let (live, node) = lists.find(slot);
                 live.tails.push(
                     &mut self.written[lists.index_of(slot)].filled,
-                    (slot, node, live.place(node).bounds),
+                    (node, live.place(node).bounds),
                     (record.epoch, new.neighbors[index]),
                     (&new.edges, index, &self.schema),
                 );
@@ -289,13 +175,12 @@ impl Appender {
         self.slots.contains(&slot.into()) && self.lists.find(slot).0.stripe.epoch() < epoch
     }
 
-    /// Adds an entry to the set of those in the tails, and returns whether it was new or had been removed.
+    /// Adds an entry to the set of those in the tails, and returns whether it was new.
     fn see(&mut self, slot: u32, neighbor: Handle) -> bool {
         // An appender's sets may later be taken over by another appender, so the choice of set must not
         // depend on a hasher with a random state.
         let shard = mix(neighbor.0 ^ u64::from(slot) << 32) as usize % SEEN_SHARDS;
-        let Written { seen, gone, .. } = &mut self.written[self.lists.index_of(slot)];
-        seen[shard].insert((slot, neighbor)) | (!gone.is_empty() && gone.remove(&(slot, neighbor)))
+        self.written[self.lists.index_of(slot)].seen[shard].insert((slot, neighbor))
     }
 
     /// For each new entry, whether the list's part in the stripe already has that neighbor.

@@ -92,9 +92,10 @@ impl Expiry {
             }
         }
 
-        for (_, run, at) in nodes.ahead[schema.relation().table].later(nodes.timeline.last().clock)
+        for (slot, neighbor) in
+            nodes.ahead[schema.relation().table].later_than(nodes.timeline.last().clock)
         {
-            let self_loops = (nodes.handle(run.lists[at]) == run.neighbors[at]).into();
+            let self_loops = (nodes.handle(slot) == neighbor).into();
             expiry.held += EntryCount { entries: 1, self_loops };
         }
         Some(expiry)

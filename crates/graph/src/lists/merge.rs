@@ -6,26 +6,25 @@
 //! In a graph with a window, each readable epoch holds one range of a list. The merge keeps the union
 //! of those ranges. So an old pinned epoch keeps only the entries of its own window, and not everything
 //! that was written after it.
-//!
-//! In a relation without times, a merge also drops each entry that its [hole](super::holes) hides from every readable epoch.
-//! With times, both stay until they leave the window.
 
 use std::ops::Range;
 
 use super::LiveStripe;
 use super::count::EntryCount;
-use super::holes::Hole;
 use super::list::List;
 use super::sealed::shelf::Shelves;
 use super::stripe::{NARROW_BYTES, data_bytes};
 use super::writer::{ListsWriter, Plan};
 use crate::disk::folder::FileSet;
-use crate::nodes::erased::Blanks;
+use crate::machine::prefetch;
 use crate::nodes::life::Readable;
-use crate::{EdgeData, Epoch, Handle, Repeats, Schema, StoreError};
+use crate::{EdgeData, Epoch, Handle, Repeats, StoreError};
 
 /// A long list is copied this many entries at a time.
 const PIECE_ENTRIES: u64 = 1 << 14;
+
+/// How many slots ahead the tails are prefetched.
+const AHEAD: u32 = 8;
 
 /// The bytes needed to store a neighbor, given the bitwise OR of all the handles.
 pub(crate) fn width_for(neighbor_bits: u64) -> u8 {
@@ -42,12 +41,8 @@ pub(crate) struct Merge<'a> {
     shelves: &'a Shelves,
     /// The entries that have left the window since the old stripes were made.
     pub expired: EntryCount,
-    /// Set if erased entries are to be blanked.
-    pub blanks: Option<Blanks<'a>>,
     marks: Vec<(u32, u64)>,
     recent: Vec<u32>,
-    /// The positions of the hidden entries that the present list loses, last first.
-    dropped: Vec<u64>,
     neighbors: Vec<Handle>,
     edges: EdgeData,
 }
@@ -81,63 +76,7 @@ pub(crate) fn most_kept(
         });
         list.len - expired + held.sum::<u64>().min(expired)
     };
-    old.walk(0..nodes).map(kept).sum()
-}
-
-/// The holes that the `node`th list of a stripe has at `epoch`. Each comes with whether any readable epoch needs it.
-fn holes_at(
-    old: &LiveStripe,
-    node: u32,
-    epoch: Epoch,
-    readable: &Readable,
-    schema: &Schema,
-) -> Vec<(Hole, bool)> {
-    let Some(holes) = old.holes.get(node).map(|it| it.at(epoch)) else { return Vec::new() };
-    let (pins, is_timed) = (readable.epochs.pins(), schema.timed.is_some());
-    let windows =
-        pins.iter().zip(&readable.at_pins).filter(|_| is_timed).filter_map(|(&pin, &start)| {
-            Some(start..=holes.iter().rfind(|it| it.made() <= pin)?.known_at)
-        });
-    let windows = Vec::from_iter(windows);
-    let is_needed = |hole: &Hole, position| match is_timed {
-        true => {
-            hole.known_at >= readable.at_oldest
-                || windows.iter().any(|it| it.contains(&hole.known_at))
-        }
-        false => {
-            let pin = pins.iter().rfind(|&&pin| pin < hole.made());
-            hole.made() > readable.epochs.horizon()
-                || pin.is_some_and(|&pin| position < old.list(node, pin).len)
-        }
-    };
-    (0..).zip(&holes).map(|(at, hole)| (*hole, is_needed(hole, hole.rank + at))).collect()
-}
-
-/// Whether a merge at `epoch` would give a stripe other holes than its file has.
-pub(crate) fn changes_holes(
-    old: &LiveStripe,
-    epoch: Epoch,
-    readable: &Readable,
-    schema: &Schema,
-) -> bool {
-    let is_new = |it: Epoch| old.stripe.epoch() < it && it <= epoch;
-    let mut holes =
-        old.holes.iter().flat_map(|(node, _)| holes_at(old, node, epoch, readable, schema));
-    holes.any(|(hole, is_needed)| !is_needed || is_new(hole.removed) || is_new(hole.erased))
-}
-
-/// Whether a stripe has an entry that is to be blanked.
-pub(crate) fn has_erased(
-    old: &LiveStripe,
-    epoch: Epoch,
-    blanks: &Blanks,
-    merger: &mut impl Merger,
-) -> bool {
-    (0..old.stripe.layout.nodes).any(|node| {
-        let (list, own) = (old.list(node, epoch), merger.handle(old.stripe.layout.first + node));
-        merger.pace(16 + list.len as usize);
-        (0..list.len).any(|at| blanks.neighbor(own, list.neighbor(at)).is_some())
-    })
+    (0..nodes).map(kept).sum()
 }
 
 impl<'a> Merge<'a> {
@@ -148,10 +87,8 @@ impl<'a> Merge<'a> {
             readable,
             shelves,
             expired: EntryCount::default(),
-            blanks: None,
             marks: Vec::new(),
             recent: Vec::new(),
-            dropped: Vec::new(),
             neighbors: Vec::new(),
             edges: EdgeData::default(),
         }
@@ -166,7 +103,9 @@ impl<'a> Merge<'a> {
         merger: &mut impl Merger,
     ) -> Result<(), StoreError> {
         let first = old.stripe.layout.first;
-        for node in old.walk(0..end - first) {
+        for node in 0..end - first {
+            prefetch(old.place(node + 2 * AHEAD).record());
+            old.place(node + AHEAD).tail().entry_word(0).inspect(|&first| prefetch(first));
             self.add_list(old, node, &old.list(node, self.epoch), writer, merger)?;
         }
         Ok(())
@@ -184,40 +123,14 @@ impl<'a> Merge<'a> {
         merger: &mut impl Merger,
     ) -> Result<(), StoreError> {
         writer.begin_list(|| merger.next_files())?;
-        if old.holes.get(node).is_some() {
-            self.write_holes(old, node, writer)?;
-        }
-        let dropped = self.dropped.clone();
         self.write_list(old, node, list, writer, merger)?;
         if self.plan.schema.repeats() == Repeats::Merge {
-            self.write_members(list, &dropped, writer, merger)?;
+            self.write_members(list, writer)?;
         }
         self.count_expired(list, writer.slot(), || merger.handle(writer.slot()));
         writer.end_list(&self.marks, &self.recent)?;
         merger.pace(16 + 4 * self.recent.len());
         Ok(())
-    }
-
-    /// Writes the holes of one list that are still needed, and notes which entries go with the others.
-    fn write_holes(
-        &mut self,
-        old: &LiveStripe,
-        node: u32,
-        writer: &mut ListsWriter,
-    ) -> Result<(), StoreError> {
-        let mut kept = Vec::new();
-        for (at, (hole, is_needed)) in
-            (0..).zip(holes_at(old, node, self.epoch, self.readable, &self.plan.schema))
-        {
-            if is_needed {
-                kept.push(hole);
-            } else if self.plan.schema.timed.is_none() {
-                self.dropped.push(hole.rank + at);
-                self.expired += hole.count();
-            }
-        }
-        self.dropped.reverse();
-        writer.push_holes(&kept)
     }
 
     /// Writes the entries of one list that some readable epoch holds, and works out the list's length
@@ -244,11 +157,13 @@ impl<'a> Merge<'a> {
             let start = then.count_before(self.readable.at_pins[index].max(sealed));
             writer.note_held(index, then.len.min(live).saturating_sub(start));
             let range = start.max(passed)..then.len.max(passed);
-            passed = range.end;
-            count += self.copy_kept(list, range, writer, merger)?;
+            (passed, count) = (range.end, count + range.end - range.start);
+            self.copy(list, range, writer, merger)?;
             self.mark(index as u32, count);
         }
-        count += self.copy_kept(list, live.max(passed)..list.len, writer, merger)?;
+        let range = live.max(passed)..list.len;
+        count += range.end - range.start;
+        self.copy(list, range, writer, merger)?;
         if self.plan.schema.timed.is_some() && live < list.len {
             writer.note_oldest(list.time(live));
         }
@@ -273,47 +188,6 @@ impl<'a> Merge<'a> {
         self.marks.push((pin, degree));
     }
 
-    /// Copies the next range of a list without the entries that it loses, and returns how many that leaves.
-    #[inline]
-    fn copy_kept(
-        &mut self,
-        list: &List,
-        mut range: Range<u64>,
-        writer: &mut ListsWriter,
-        merger: &mut impl Merger,
-    ) -> Result<u64, StoreError> {
-        let mut count = range.end - range.start;
-        while let Some(dropped) = self.dropped.pop_if(|it| *it < range.end) {
-            self.copy_or_blank(list, range.start..dropped, writer, merger)?;
-            (range.start, count) = (dropped + 1, count - 1);
-        }
-        self.copy_or_blank(list, range, writer, merger).map(|()| count)
-    }
-
-    #[inline]
-    fn copy_or_blank(
-        &mut self,
-        list: &List,
-        mut range: Range<u64>,
-        writer: &mut ListsWriter,
-        merger: &mut impl Merger,
-    ) -> Result<(), StoreError> {
-        if let Some(blanks) = self.blanks.clone() {
-            let (own, schema) = (merger.handle(writer.slot()), &self.plan.schema);
-            for at in range.clone() {
-                let Some(neighbor) = blanks.neighbor(own, list.neighbor(at)) else { continue };
-                self.copy(list, range.start..at, writer, merger)?;
-                range.start = at + 1;
-                self.edges.clear();
-                self.edges.times.extend(schema.timed.map(|_| list.time(at)));
-                self.edges.ids.extend(schema.edge_ids().then_some(0));
-                self.edges.attrs.resize(schema.attr_bytes(), 0);
-                writer.push([neighbor].into_iter(), &self.edges)?;
-            }
-        }
-        self.copy(list, range, writer, merger)
-    }
-
     #[inline]
     fn copy(
         &mut self,
@@ -332,7 +206,7 @@ impl<'a> Merge<'a> {
                 self.neighbors.clear();
                 self.edges.clear();
                 for position in range.start..end {
-                    let address = list.tail.address_in_order(position - list.in_stripe);
+                    let address = list.tail.address(position - list.in_stripe);
                     self.neighbors.push(tails.neighbor(address));
                     if schema.timed.is_some() {
                         self.edges.push_time(tails.own_time(address), tails.time(address));
@@ -352,28 +226,11 @@ impl<'a> Merge<'a> {
 
     /// In a graph that merges repeated edges, each list has a sorted copy in which repeats are looked
     /// up. This writes the new copy, by merging the old one with the tail.
-    fn write_members(
-        &mut self,
-        list: &List,
-        dropped: &[u64],
-        writer: &mut ListsWriter,
-        merger: &impl Merger,
-    ) -> Result<(), StoreError> {
+    fn write_members(&mut self, list: &List, writer: &mut ListsWriter) -> Result<(), StoreError> {
         // The copy in a stripe of a later epoch may have entries that the list does not have yet.
-        let sorted =
-            if list.stripe.epoch() <= self.epoch && dropped.is_empty() && self.blanks.is_none() {
-                list.in_stripe
-            } else {
-                0
-            };
+        let sorted = if list.stripe.epoch() <= self.epoch { list.in_stripe } else { 0 };
         self.neighbors.clear();
-        let kept =
-            (sorted..list.len).filter(|at| dropped.binary_search_by(|it| at.cmp(it)).is_err());
-        self.neighbors.extend(kept.map(|position| list.neighbor(position)));
-        if let Some(blanks) = &self.blanks {
-            let own = merger.handle(writer.slot());
-            self.neighbors.iter_mut().for_each(|it| *it = blanks.neighbor(own, *it).unwrap_or(*it));
-        }
+        self.neighbors.extend((sorted..list.len).map(|position| list.neighbor(position)));
         self.neighbors.sort_unstable();
         let mut new = self.neighbors.iter().copied().peekable();
         let positions = list.start..list.start + sorted;

@@ -17,7 +17,6 @@
 //! | `sealing`, `sealed` | moving old entries into segments, which need not be in memory |
 //! | `writer` | writing stripes, for an import or a merge |
 //! | `list` | one node's list at one epoch |
-//! | `holes` | the entries that were removed or erased |
 //! | `stripe`, `past` | a stripe's columns, and its degrees at earlier epochs |
 //! | `entries` | a stripe's neighbors and their times, side by side in memory |
 //! | `late` | the own times of a stripe's late entries |
@@ -31,7 +30,6 @@ pub(crate) mod count;
 pub(crate) mod cuts;
 pub(crate) mod entries;
 pub(crate) mod expiry;
-pub(crate) mod holes;
 pub(crate) mod late;
 pub(crate) mod list;
 pub(crate) mod merge;
@@ -43,19 +41,15 @@ pub(crate) mod search;
 mod starts;
 pub(crate) mod stripe;
 pub(crate) mod tails;
-pub(crate) mod weights;
 pub(crate) mod writer;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use self::holes::Holes;
-use self::holes::table::HoleTable;
 use self::list::Place;
 use self::stripe::Stripe;
 use self::tails::{Filled, Tails};
 use crate::Schema;
-use crate::machine::prefetch_all;
 use crate::price::Owed;
 
 /// Between one power of two and the next, the slots fall into `1 << BUCKET_BITS` buckets.
@@ -81,8 +75,6 @@ pub(crate) fn begins_bucket(slot: u32) -> bool {
 pub(crate) struct LiveStripe {
     pub stripe: Arc<Stripe>,
     pub tails: Arc<Tails>,
-    /// The holes of its lists, also among their sealed entries.
-    pub holes: HoleTable,
 }
 
 /// All the stripes, in order of slot. The last one also takes the nodes that are created later.
@@ -90,10 +82,6 @@ pub(crate) struct Lists {
     pub stripes: Vec<LiveStripe>,
     /// Whether any stripe has a late entry.
     pub has_late: bool,
-    /// Whether any list has a hole.
-    pub has_holes: bool,
-    /// Whether any stripe leaves some of its nodes [unlisted](starts).
-    has_ranks: bool,
     stripe_of_bucket: Box<[u16; BUCKETS]>,
 }
 
@@ -105,9 +93,7 @@ impl Lists {
             stripe_of_bucket[bucket_of(live.stripe.layout.first)..].fill(index as u16);
         }
         let has_late = stripes.iter().any(|live| live.stripe.late.count() > 0);
-        let has_holes = stripes.iter().any(|live| !live.holes.is_empty());
-        let has_ranks = stripes.iter().any(|live| live.stripe.starts.rank_word(0).is_some());
-        Self { stripes, has_late, has_holes, has_ranks, stripe_of_bucket }
+        Self { stripes, has_late, stripe_of_bucket }
     }
 
     /// The same lists, with a run of stripes replaced by others for the same slots.
@@ -134,36 +120,6 @@ impl Lists {
         live.place(node)
     }
 
-    /// The holes of a slot's list.
-    #[inline(always)]
-    pub fn holes(&self, slot: u32) -> Option<&Holes> {
-        let (live, node) = self.find(slot);
-        live.holes.get(node)
-    }
-
-    /// As [`LiveStripe::walk`], for the slots of any stripes.
-    pub fn walk(&self, Range { start, end }: Range<u32>) -> impl Iterator<Item = u32> {
-        (self.index_of(start)..=self.index_of(end.saturating_sub(1))).flat_map(move |index| {
-            let (live, next) = (&self.stripes[index], self.stripes.get(index + 1));
-            let first = live.stripe.layout.first;
-            let end = next.map_or(end, |next| end.min(next.stripe.layout.first));
-            live.walk(start.max(first) - first..end - first).map(move |node| first + node)
-        })
-    }
-
-    /// Prefetches what [`Lists::place`] reads for a few hundred slots. That is nothing, unless most lists of some stripe
-    /// are empty, as they are once they have been sealed.
-    pub fn prefetch_places(&self, slots: impl Iterator<Item = u32>) {
-        if !self.has_ranks {
-            return;
-        }
-        prefetch_all(slots, |slot, fetch| {
-            let (live, node) = self.find(slot);
-            fetch.add(live.stripe.starts.rank_word(node));
-            fetch.add(live.tails.line_word(node));
-        });
-    }
-
     /// What they have yet to take, if their tails are so `filled` and the table has this many `slots`.
     pub fn owed(&self, schema: &Schema, filled: &[Filled], slots: u32) -> Owed {
         let in_stripes: u32 = self.stripes.iter().map(|live| live.stripe.layout.nodes).sum();
@@ -174,7 +130,7 @@ impl Lists {
 
     /// The memory that the stripes take, without their tails.
     pub fn stripe_bytes(&self) -> u64 {
-        self.stripes.iter().map(|live| live.stripe.memory_bytes() + live.holes.bytes).sum()
+        self.stripes.iter().map(|live| live.stripe.memory_bytes()).sum()
     }
 }
 

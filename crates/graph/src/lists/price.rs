@@ -1,6 +1,5 @@
 //! What a table of neighbor lists takes.
 
-use super::holes::Holes;
 use super::sealed::format::bytes_for;
 use super::sealed::rule::Rule;
 use super::sealed::shelf::Start;
@@ -47,11 +46,6 @@ pub(crate) fn cost(schema: &Schema, nodes: u64, entries: u64) -> Cost {
     (entry + Cost::logged(logged)) * entries
         + Cost::new(tail, 0, 8) * entries.min(nodes)
         + Cost::new(Tails::LINE_BYTES, 0, 0) * lines
-}
-
-/// The cost of some removals, if each finds one entry.
-pub(crate) fn cost_of_holes(holes: u64) -> Cost {
-    (Cost::new(2 * Holes::MOST_BYTES, 256, Holes::MOST_BYTES) + Cost::logged(80)) * holes
 }
 
 /// What compaction will take for the `entries` in tails, whose blocks take `block_bytes`, and for `new_nodes`

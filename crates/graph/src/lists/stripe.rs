@@ -1,7 +1,7 @@
 //! A stripe: the neighbor lists of a range of slots, as they were at one epoch.
 //!
 //! Its *columns* are arrays such as the neighbors, their times and their attributes. Each is a file of
-//! its own, and all are in memory. `crates/graph/README.md` describes them.
+//! its own, and all are in memory. `docs/storage.md` describes them.
 
 use std::ops::Range;
 use std::path::Path;
@@ -9,11 +9,9 @@ use std::sync::{Arc, OnceLock};
 
 use super::cuts::Ticks;
 use super::entries::Entries;
-use super::holes::table::HoleTable;
 use super::late::Late;
 use super::past::Past;
 use super::starts::{Bounds, MOST_START, Starts};
-use super::weights::{Column, Sum, Sums};
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
 use crate::machine::prefetch;
@@ -59,16 +57,12 @@ pub(crate) struct Stripe {
     pub starts: Starts,
     pub entries: Entries,
     pub late: Late,
-    /// The holes in its files, until it is [live](super::LiveStripe).
-    pub holes: HoleTable,
     /// Each entry's id and then its attributes, as far as the graph has them.
     data: Loaded,
     /// In a graph that merges repeated edges, a copy of each list that is sorted by handle.
     members: Loaded,
     mask: u64,
     data_bytes: usize,
-    /// What the sums of its weights take, once a read has needed them.
-    sums_bytes: u64,
     /// The size of its files.
     pub bytes: u64,
 }
@@ -132,14 +126,12 @@ impl Stripe {
             && holds(&members, schema.repeats() == Repeats::Merge, width)
             && late.is_sound()
             && past.is_sound(layout.nodes);
-        let of_holes = load(Kind::Holes)?;
-        let holes = HoleTable::decode(of_holes.numbers(), layout.nodes, schema.timed.is_some());
-        let Some(holes) = holes.filter(|_| is_sound) else {
+        if !is_sound {
             let path = dir.join(layout.files.of(Kind::Starts));
             return Err(Damage::new(&path, "the columns of its stripe do not agree").into());
-        };
+        }
 
-        let bytes = total_bytes([&starts, &neighbors, &times, &data, &members, &of_holes])
+        let bytes = total_bytes([&starts, &neighbors, &times, &data, &members])
             + past.bytes()
             + late.bytes();
         let entries =
@@ -158,11 +150,9 @@ impl Stripe {
             past,
             entries,
             late,
-            holes,
             data,
             members,
             data_bytes,
-            sums_bytes: schema.relation().weight.as_ref().map_or(0, |_| count),
             bytes,
         })
     }
@@ -194,7 +184,6 @@ impl Stripe {
     pub fn memory_bytes(&self) -> u64 {
         total_bytes([&self.data, &self.members])
             + self.entries.bytes()
-            + self.sums_bytes
             + self.late.bytes()
             + self.past.bytes()
             + self.starts.bytes()
@@ -226,14 +215,6 @@ impl Stripe {
         &self.data.padded()[position as usize * self.data_bytes..]
     }
 
-    /// The weights that its entries have at this `offset` among their ids and attributes, and the sums of those.
-    #[inline(always)]
-    pub fn weights(&self, offset: usize) -> (Column<'_>, &[Sum]) {
-        let bytes = self.data.bytes().get(offset..).unwrap_or_default();
-        let column = Column { bytes, stride: self.data_bytes as u32, gap: 0, reciprocal: 0 };
-        (column, &self.data.sums.get_or_init(|| Sums::of(column, self.entries.count())).all)
-    }
-
     pub(super) fn data(&self, positions: Range<u64>) -> &[u8] {
         let [start, end] = [positions.start, positions.end].map(|it| it as usize * self.data_bytes);
         &self.data.bytes()[start..end]
@@ -242,16 +223,6 @@ impl Stripe {
     #[inline(always)]
     pub(super) fn member(&self, position: u64) -> Handle {
         Handle(self.members.word_at(self.offset(position)) & self.mask)
-    }
-
-    /// How often the `node`th list has a neighbor, in a graph that merges repeated edges.
-    pub(super) fn copies(&self, node: u32, neighbor: Handle) -> usize {
-        let all @ Range { start: mut low, end: mut high } = self.positions(node);
-        while low < high {
-            let at = low.midpoint(high);
-            (low, high) = if self.member(at) < neighbor { (at + 1, high) } else { (low, at) };
-        }
-        (low..all.end).take_while(|&at| self.member(at) == neighbor).count()
     }
 
     /// Prefetches what the next [`Stripe::seek`] in these positions reads.

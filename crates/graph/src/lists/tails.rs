@@ -12,15 +12,12 @@
 //! A list that the stripe does not list has its link here, in a cache line that is made for eight nodes when
 //! the first of them needs it.
 
-use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use super::sealed::layout::{NARROW_SHELVES, shelf_of, slots_of};
 use super::starts::Bounds;
 use super::stripe::data_bytes;
-use super::weights::{Units, units};
-use crate::machine::{Words, prefetch, prefetch_far};
+use crate::machine::Words;
 use crate::{EdgeData, Epoch, Handle, Schema, Time, mix};
 
 /// The entries in the first block, and the unit in which the places of blocks are counted.
@@ -48,9 +45,6 @@ pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
 /// however they fall into tails and blocks.
 pub(crate) const MOST_ENTRIES: u64 = 1 << 29;
 
-/// A loop over a tail prefetches this many entries ahead.
-const AHEAD: u64 = 16;
-
 /// The links in a cache line.
 const LINE_LINKS: u32 = 8;
 
@@ -66,8 +60,7 @@ pub(crate) struct Tails {
     /// For each eight nodes, 32 bits with the number of their line of `links`, from one on.
     lines: Words,
     links: Words,
-    /// The blocks. An entry is its first word, then its time, its id and its attributes, if it has any. With
-    /// weights, it ends with the sum of those in its tail up to itself.
+    /// The blocks. An entry is its first word, then its time, its id and its attributes, if it has any.
     entries: Words,
     spines: Words,
     /// For each place in the blocks, how much earlier the entry's own time is than its time. Only late
@@ -87,9 +80,8 @@ pub(crate) struct Filled {
     pub late: u64,
     /// The bitwise OR of all the neighbors, from which compaction learns how many bytes each needs.
     pub neighbor_bits: u64,
-    /// The sum of the [`digest`] of every entry, for each of the first shelves and then for all the rest. The first
-    /// are sealed most often, and that checks only their own lists.
-    checksums: [u64; NARROW_SHELVES as usize],
+    /// The sum of the [`digest`] of every entry.
+    checksum: u64,
     units: u64,
     spines: u64,
     tails: u64,
@@ -101,27 +93,14 @@ pub(crate) struct Filled {
 impl Filled {
     /// Makes every later [check](Tails::is_intact) of the tails fail.
     pub fn spoil(&mut self) {
-        self.checksums = self.checksums.map(|it| mix(it ^ 1));
+        self.checksum = mix(self.checksum ^ 1);
     }
-
-    /// All the slots that share a checksum with any of these.
-    pub fn checked_with(slots: Range<u32>) -> Range<u32> {
-        let [first, last] = [slots.start, slots.end.saturating_sub(1)].map(checksum_of);
-        let of = |checksum: usize| slots_of(checksum as u32, u32::MAX);
-        of(first).start..if last == checksum_of(u32::MAX) { u32::MAX } else { of(last).end }
-    }
-}
-
-/// Which of the checksums covers a slot.
-#[inline(always)]
-fn checksum_of(slot: u32) -> usize {
-    shelf_of(slot).min(NARROW_SHELVES - 1) as usize
 }
 
 /// Begins the digest of an entry with its place and its epoch. Its words are then mixed in.
 #[inline(always)]
-fn digest(slot: u32, position: u64, epoch: Epoch) -> u64 {
-    mix(u64::from(slot) << 32 ^ position) ^ mix(!epoch.0)
+fn digest(node: u32, position: u64, epoch: Epoch) -> u64 {
+    mix(u64::from(node) << 32 ^ position) ^ mix(!epoch.0)
 }
 
 /// The block that holds a position, and how far into it.
@@ -147,10 +126,7 @@ impl Tails {
 
     /// The room that one entry takes in a block.
     pub fn entry_bytes(schema: &Schema) -> u64 {
-        let sum_bytes = schema.relation().weight.as_ref().map_or(0, |_| size_of::<Units>());
-        8 * (1
-            + u64::from(schema.timed.is_some())
-            + (data_bytes(schema) + sum_bytes).div_ceil(8) as u64)
+        8 * (1 + u64::from(schema.timed.is_some()) + data_bytes(schema).div_ceil(8) as u64)
     }
 
     /// The memory that the tails take.
@@ -180,12 +156,6 @@ impl Tails {
         let line = (self.lines.get((group / 2).into()) >> (group % 2 * 32)) as u32;
         let link = u64::from(line) * u64::from(LINE_LINKS) + u64::from(node % LINE_LINKS);
         Bounds::empty(self.links.word(link).filter(|_| line > 0).unwrap_or(&NO_LINK))
-    }
-
-    /// What [`Tails::unlisted`] reads. This does not read it.
-    #[inline(always)]
-    pub fn line_word(&self, node: u32) -> Option<&AtomicU64> {
-        self.lines.word((node / LINE_LINKS / 2).into())
     }
 
     /// Where the record of a list's tail is. This reads the list's link, but not the record.
@@ -249,13 +219,13 @@ impl Tails {
         out.attrs.truncate(end);
     }
 
-    /// Appends an entry to the `list` of a slot, which is the stripe's `node`th. Its other values are the `index`th of
-    /// `edges`. The count is stored last, so whoever sees it sees the entry and its block.
+    /// Appends an entry, whose other values are the `index`th of `edges`. The count is stored last,
+    /// so whoever sees it sees the entry and its block.
     #[inline]
     pub fn push(
         &self,
         filled: &mut Filled,
-        (slot, node, list): (u32, u32, Bounds),
+        (node, list): (u32, Bounds),
         (epoch, neighbor): (Epoch, Handle),
         (edges, index, schema): (&EdgeData, usize, &Schema),
     ) {
@@ -278,7 +248,7 @@ impl Tails {
             }
             filled.late += 1;
         }
-        let mut digest = digest(slot, tail.count(), epoch) ^ delay;
+        let mut digest = digest(node, tail.count(), epoch) ^ delay;
         let mut set = |at, word| {
             self.entries.set(at, word);
             digest = mix(digest ^ word);
@@ -290,13 +260,6 @@ impl Tails {
             let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &it| word << 8 | u64::from(it));
             let words = numbers.map(|&number| number as u64).chain(attrs.map(word));
             (address + 1..).zip(words).for_each(|(at, word)| set(at, word));
-            if let Some(weight) = &schema.relation().weight {
-                let own = edges.attrs.as_chunks().0
-                    [index * schema.attr_dim() as usize + weight.index as usize];
-                let sum = tail.sum_before(tail.count()) + units(f32::from_le_bytes(own));
-                set(address + self.entry_words - 2, sum as u64);
-                set(address + self.entry_words - 1, (sum >> 64) as u64);
-            }
         }
         let head = stamp << STAMP_SHIFT | (tail.count() + 1);
         self.records.set(number * RECORD_WORDS as u64, head);
@@ -306,29 +269,23 @@ impl Tails {
         }
         filled.entries += 1;
         filled.neighbor_bits |= neighbor.0;
-        let checksum = &mut filled.checksums[checksum_of(slot)];
-        *checksum = checksum.wrapping_add(digest);
+        filled.checksum = filled.checksum.wrapping_add(digest);
     }
 
-    /// Whether a reader of `epoch` finds exactly what was appended, in the tails of the `lists` of some slots. Those
-    /// must include all of the stripe's that are [checked with](Filled::checked_with) them. `filled` must be as it was at
-    /// that epoch. Appending may go on meanwhile.
+    /// Whether a reader of `epoch` finds, in the tails of all the stripe's `lists`, exactly what was
+    /// appended. `filled` must be as it was at that epoch. Appending may go on meanwhile.
     pub fn is_intact<'a>(
         &self,
-        lists: impl Iterator<Item = (u32, Bounds<'a>)>,
+        lists: impl Iterator<Item = Bounds<'a>>,
         epoch: Epoch,
         filled: &Filled,
     ) -> bool {
-        let (mut entries, mut checksums) = (0, filled.checksums.map(|_| None));
-        for (slot, list) in lists {
-            let checksum: &mut u64 = checksums[checksum_of(slot)].get_or_insert(0);
-            if list.tail() == 0 {
-                continue;
-            }
-            let tail = self.of(list);
+        let (mut entries, mut checksum) = (0, 0_u64);
+        for (node, list) in (0..).zip(lists) {
+            let (has_tail, tail) = (list.tail() > 0, self.of(list));
             let last = tail.last_word().map_or(0, |word| word.load(Acquire));
             let count = || tail.count_at(epoch);
-            if tail.count() == 0
+            if (has_tail && tail.count() == 0)
                 || last >> STAMP_SHIFT != tail.head >> STAMP_SHIFT
                 || count() > filled.entries - entries
             {
@@ -336,18 +293,13 @@ impl Tails {
             }
             entries += count();
             for position in 0..count() {
-                let address = tail.address_in_order(position);
+                let address = tail.address(position);
                 let words = (0..self.entry_words).map(|at| self.entries.get(address + at));
-                let first = digest(slot, position, self.epoch(address)) ^ self.delay(address);
-                *checksum = checksum.wrapping_add(words.fold(first, |it, word| mix(it ^ word)));
+                let first = digest(node, position, self.epoch(address)) ^ self.delay(address);
+                checksum = checksum.wrapping_add(words.fold(first, |it, word| mix(it ^ word)));
             }
         }
-        // Every list without a tail has the record with the number zero.
-        self.records.get(0) == 0
-            && checksums
-                .iter()
-                .zip(filled.checksums)
-                .all(|(found, own)| found.is_none_or(|it| it == own))
+        (entries, checksum) == (filled.entries, filled.checksum)
     }
 
     /// Makes the line that has the link of an unlisted list.
@@ -420,29 +372,6 @@ impl<'a> Tail<'a> {
         (place * UNIT + offset) * self.tails.entry_words
     }
 
-    /// The same, for a loop over the entries. It prefetches a later one, which may be in another block.
-    #[inline(always)]
-    pub fn address_in_order(&self, position: u64) -> u64 {
-        self.entry_word(position + AHEAD).inspect(|&later| prefetch_far(later));
-        self.address(position)
-    }
-
-    /// In a relation with weights, the sum of those before a position.
-    #[inline(always)]
-    pub fn sum_before(&self, position: u64) -> Units {
-        let Some(last) = position.checked_sub(1) else { return 0 };
-        let (end, words) = (self.address(last) + self.tails.entry_words, &self.tails.entries);
-        Units::from(words.get(end - 1)) << 64 | Units::from(words.get(end - 2))
-    }
-
-    #[inline(always)]
-    pub fn prefetch_sum(&self, position: u64) {
-        self.tails
-            .entries
-            .word(self.address(position) + self.tails.entry_words - 1)
-            .inspect(|&it| prefetch(it));
-    }
-
     /// Whether it is long enough to have a spine.
     #[inline(always)]
     pub fn has_spine(&self) -> bool {
@@ -482,9 +411,6 @@ impl<'a> Tail<'a> {
     /// Counts the entries up to a stamp. It searches back from the end in doubling steps, so the cost
     /// depends on how many entries are newer than the reader, and not on the degree.
     fn search(&self, stamp: u64) -> u64 {
-        if stamp == 0 {
-            return 0;
-        }
         let is_later = |at| self.tails.entries.get(self.address(at)) >> STAMP_SHIFT > stamp;
         // The entries from `high` on are later than the reader, and those before `low` are not.
         let (mut low, mut high, mut step) = (0, self.count() - 1, 1_u64);

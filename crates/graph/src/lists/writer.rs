@@ -5,8 +5,6 @@ use std::ops::Range;
 use zerocopy::IntoBytes;
 
 use super::begins_bucket;
-use super::holes::table::HoleTable;
-use super::holes::{Hole, Holes};
 use super::late::LateWriter;
 use super::past::PastWriter;
 use super::stripe::{Stripe, StripeLayout, entry_bytes};
@@ -35,7 +33,6 @@ struct Open {
     times: FileWriter,
     data: FileWriter,
     members: FileWriter,
-    holes: FileWriter,
     late: LateWriter,
     past: PastWriter,
 }
@@ -68,15 +65,13 @@ impl Open {
             times: set.create(Kind::EdgeTimes),
             data: set.create(Kind::EdgeData),
             members: set.create(Kind::Members),
-            holes: set.create(Kind::Holes),
             late: LateWriter::new(set),
             past: PastWriter::new(set),
         })
     }
 
     fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<StripeLayout, StoreError> {
-        for column in [self.starts, self.neighbors, self.times, self.data, self.members, self.holes]
-        {
+        for column in [self.starts, self.neighbors, self.times, self.data, self.members] {
             column.finish(files)?;
         }
         self.late.finish(files)?;
@@ -169,15 +164,6 @@ impl ListsWriter {
         members: impl Iterator<Item = Handle>,
     ) -> Result<(), StoreError> {
         write_handles(&mut self.open.members, self.plan.width, members)
-    }
-
-    /// Gives the list its holes, if it has any.
-    #[inline]
-    pub fn push_holes(&mut self, holes: &[Hole]) -> Result<(), StoreError> {
-        let Some(holes) = Holes::new(holes, self.plan.schema.timed.is_some()) else {
-            return Ok(());
-        };
-        HoleTable::write(self.open.layout.nodes, &holes, &mut self.open.holes)
     }
 
     /// Notes the time of the list's oldest entry, apart from those that only pins need.

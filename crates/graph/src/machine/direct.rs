@@ -50,11 +50,8 @@ const READS_PER_STEP: usize = 256;
 /// The disk counts as slow while the depth is below this, unless it has ever served so many reads in a second.
 const SLOW_DEPTH: usize = 16;
 const FAST_READS: usize = 20_000;
-/// Such a fast disk is never given smaller waves than this. Waking the callers would take longer than their reads.
-const FAST_WAVE: usize = 64;
 
-/// How many reads a wave may have for each share. It is halved by a late wave that had others beside it, but only
-/// once for all the waves that were under way together.
+/// How many reads a wave may have for each share. It is halved by each late wave that had others beside it.
 ///
 /// Some disks take long over any read, and serve hundreds in the same time. Smaller waves would only waste
 /// such a disk. So if even the smallest waves are late, the patience grows, and with it the depth again.
@@ -63,8 +60,6 @@ struct Depth {
     credit: AtomicUsize,
     /// How many waves are under way.
     waves: AtomicUsize,
-    /// How many late waves have been noted.
-    delays: AtomicUsize,
     patience_us: AtomicU64,
     /// When the present second began, and the reads that have been served in it.
     second: Mutex<Option<(Instant, usize)>>,
@@ -84,7 +79,6 @@ impl Depth {
         Self {
             credit: AtomicUsize::new(DEPTH * READS_PER_STEP),
             waves: AtomicUsize::new(0),
-            delays: AtomicUsize::new(0),
             patience_us: AtomicU64::new(PATIENCE_US.start),
             second: Mutex::new(None),
             has_been_fast: AtomicBool::new(false),
@@ -94,8 +88,7 @@ impl Depth {
     /// The size of a wave, for a caller that needs this many rows from the disk in all.
     fn wave(&self, rows: usize) -> usize {
         let shares = (rows / ROWS_PER_SHARE).clamp(1, MOST_SHARES);
-        let least = if self.has_been_fast.load(Relaxed) { FAST_WAVE } else { 1 };
-        (self.credit.load(Relaxed) / READS_PER_STEP * shares).clamp(least, DEPTH)
+        (self.credit.load(Relaxed) / READS_PER_STEP * shares).min(DEPTH)
     }
 
     fn note_in_time(&self, reads: usize) {
@@ -103,7 +96,6 @@ impl Depth {
     }
 
     fn note_late(&self) {
-        self.delays.fetch_add(1, Relaxed);
         if self.wave(0) == 1 {
             let longer = |patience: u64| Some((patience + patience / 4).min(PATIENCE_US.end));
             let _ = self.patience_us.fetch_update(Relaxed, Relaxed, longer);
@@ -320,7 +312,7 @@ impl Queue {
         // Lateness is told by a timeout and not by a clock, so that a wait for the processor does not count.
         let tv_nsec = 1000 * DISK.patience_us.load(Relaxed) as libc::c_long;
         let late_after = libc::timespec { tv_sec: 0, tv_nsec };
-        let (mut patience, delays) = (Some(&late_after), DISK.delays.load(Relaxed));
+        let mut patience = Some(&late_after);
         while under_way > 0 {
             let (start, limit) =
                 (events.as_mut_ptr(), patience.map_or(std::ptr::null(), std::ptr::from_ref));
@@ -332,8 +324,8 @@ impl Queue {
             under_way -= finished;
             match patience.take() {
                 Some(_) if under_way <= finished => DISK.note_in_time(finished),
-                Some(_) if DISK.delays.load(Relaxed) == delays => DISK.note_late(),
-                _ => {}
+                Some(_) => DISK.note_late(),
+                None => {}
             }
             for event in &events[..finished] {
                 let (read, request) = (event.data as usize / DEPTH, event.data as usize % DEPTH);
@@ -384,14 +376,6 @@ mod tests {
         assert_eq!([1, 1000, 1_000_000].map(|rows| depth.wave(rows)), [1, 3, MOST_SHARES]);
         (0..2000).for_each(|_| depth.note_in_time(depth.wave(1)));
         assert_eq!(depth.wave(1), DEPTH);
-    }
-
-    #[test]
-    fn late_waves_do_not_leave_a_fast_disk_with_single_reads() {
-        let depth = Depth { waves: 8.into(), ..Depth::new() };
-        depth.count(FAST_READS, Instant::now());
-        (0..20).for_each(|_| depth.note_late());
-        assert_eq!(depth.wave(1), FAST_WAVE);
     }
 
     /// The depth that four readers end up with, if a wave of so many reads takes `time_us`.

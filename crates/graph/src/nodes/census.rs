@@ -15,7 +15,6 @@ use std::collections::BTreeSet;
 use shoal_types::is_alive;
 
 use super::When;
-use super::erased::Erased;
 use super::slots::Slots;
 use crate::Time;
 
@@ -38,11 +37,11 @@ pub(super) struct Census {
 }
 
 impl Census {
-    /// Moves on to a later epoch, and returns how many nodes exist then. `filled` gives the slots that have got or lost
+    /// Moves on to a later epoch, and returns how many nodes exist then. `filled` gives the slots that have got
     /// a node since the last call, and `slot_count` is how many have ever been used.
     pub fn advance(
         &mut self,
-        (slots, erased): (&Slots, &Erased),
+        slots: &Slots,
         slot_count: u32,
         filled: impl Iterator<Item = u32>,
         when: &When,
@@ -60,7 +59,6 @@ impl Census {
             let first = block * BLOCK_SLOTS;
             let lives = (first..slot_count).take(BLOCK_SLOTS as usize).map(|it| slots.life(it));
             let mut counted = Block { nodes: 0, earliest: Time::MAX };
-            let lives = lives.filter(|life| !erased.has(life.handle, when.epoch));
             for life in lives.filter(|life| life.exists_at(when.epoch, when.horizon)) {
                 counted.nodes += 1;
                 counted.earliest = counted.earliest.min(life.active);

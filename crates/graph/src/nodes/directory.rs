@@ -104,7 +104,6 @@ impl Directory {
         &self,
         ids: &[NodeId],
         (epoch, horizon): (Epoch, Time),
-        is_erased: impl Fn(Handle) -> bool,
         mut each: impl FnMut(Option<Life>),
     ) {
         let mut lives = Vec::with_capacity(ids.len().min(TOGETHER));
@@ -112,7 +111,7 @@ impl Directory {
             for ids in ids.chunks(PREFETCHED) {
                 prefetch_all(ids, |&id, fetch| fetch.add(self.imported.first_bucket(id)));
                 lives.extend(ids.iter().map(|&id| {
-                    let handle = self.imported.get(id).filter(|&it| !is_erased(it))?;
+                    let handle = self.imported.get(id)?;
                     Some(Life { id, handle, born: Epoch::IMPORT, active: Time::MAX })
                 }));
             }
@@ -120,21 +119,11 @@ impl Directory {
             let pieces = self.lock(written.map(|(&id, _)| id), RwLock::read);
             for (&id, life) in ids.iter().zip(&mut lives).filter(|(_, life)| life.is_none()) {
                 let piece = pieces[piece_of(id)].as_ref().expect("it was locked");
-                *life = piece
-                    .get(id, epoch)
-                    .filter(|life| life.exists_at(epoch, horizon) && !is_erased(life.handle));
+                *life = piece.get(id, epoch).filter(|life| life.exists_at(epoch, horizon));
             }
             drop(pieces);
             lives.drain(..).for_each(&mut each);
         }
-    }
-
-    /// The handles of all the lives of an id that had begun by an epoch, and that it still has.
-    pub fn handles_of(&self, id: NodeId, epoch: Epoch) -> Vec<Handle> {
-        let piece = self.pieces[piece_of(id)].read();
-        let written = piece.earlier.get(&id).into_iter().flatten().chain(piece.latest.get(&id));
-        let written = written.filter(|it| it.born <= epoch).map(|it| it.handle);
-        self.imported.get(id).into_iter().chain(written).collect()
     }
 
     /// Adds a life that is later than any other of its id.

@@ -18,33 +18,24 @@ use std::sync::Arc;
 use shoal_wire::Wire;
 use zerocopy::IntoBytes;
 
+use super::Nodes;
 use super::created::CreatedWriter;
 use super::directory::{Directory, PIECES};
-use super::erased::Erased;
 use super::frozen::Frozen;
 use super::imported::ImportedDirectory;
 use super::life::{Life, Readable};
 use super::slots::{SlotTable, VACANT};
 use super::timeline::{Moment, Timeline};
-use super::{Nodes, blanks};
 use crate::ahead::NewEntries;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::disk::loaded::Loaded;
 use crate::packed::{framed, frames};
 use crate::sections::Sections;
-use crate::{Damage, Epoch, Manifest, NodeId, NodeType, Schema, StoreError, Time};
+use crate::{Damage, Manifest, NodeId, NodeType, StoreError, Time};
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 8] = [
-    Kind::Erased,
-    Kind::Slots,
-    Kind::Created,
-    Kind::Names,
-    Kind::Timeline,
-    Kind::Ahead,
-    Kind::HiddenAhead,
-    Kind::RowTimes,
-];
+pub(crate) const KINDS: [Kind; 6] =
+    [Kind::Slots, Kind::Created, Kind::Names, Kind::Timeline, Kind::Ahead, Kind::RowTimes];
 
 impl Nodes {
     /// Loads the nodes as they were when their files were last written. The caller replays the log from
@@ -70,13 +61,8 @@ impl Nodes {
             row_times: Sections::default(),
             count: 0,
             census: Arc::default(),
-            erased: Arc::default(),
-            own_erased: 0,
             timeline: moments.and_then(Timeline::new).ok_or_else(nonsense)?,
         };
-        for erased in items(load(Kind::Erased)?.bytes()) {
-            nodes.set_erased(Erased::new(erased.ok_or_else(nonsense)?));
-        }
         for id in load(Kind::Ids)?.numbers() {
             nodes.slots.set_id(nodes.slot_count, NodeId(i64::from_le_bytes(*id)));
             nodes.slot_count += 1;
@@ -95,14 +81,10 @@ impl Nodes {
                 let (epoch, entries) = run.ok_or_else(nonsense)?;
                 nodes.ahead[table].push(epoch, entries.into());
             }
-            for hidden in items(load_in(table, Kind::HiddenAhead)?.bytes()) {
-                let (entry, epoch) = hidden.ok_or_else(nonsense)?;
-                nodes.ahead[table].hide(entry, epoch);
-            }
         }
         for table in own.groups.iter().map(|group| group.table) {
-            for piece in items(load_in(table, Kind::RowTimes)?.bytes()) {
-                nodes.row_times[table].load(piece.ok_or_else(nonsense)?);
+            for changes in items(load_in(table, Kind::RowTimes)?.bytes()) {
+                nodes.row_times[table].apply(&changes.ok_or_else(nonsense)?);
             }
         }
         let last = nodes.timeline.last();
@@ -161,27 +143,13 @@ impl Nodes {
             pace(lives.as_bytes().len());
         }
         names.finish(files)?;
-        let erased = (!self.erased.is_empty()).then(|| self.erased.saved());
-        save_items(erased.into_iter(), set.create(Kind::Erased), files, pace)?;
         for (table, ahead) in self.ahead.iter() {
             save_items(ahead.runs(), set.of_table(table).create(Kind::Ahead), files, pace)?;
-            save_items(ahead.hidden(), set.of_table(table).create(Kind::HiddenAhead), files, pace)?;
         }
         for (table, times) in self.row_times.iter() {
             save_items(times.pieces(), set.of_table(table).create(Kind::RowTimes), files, pace)?;
         }
         save_timeline(&Vec::from_iter(self.timeline.moments()), set, files)
-    }
-
-    /// Blanks the waiting entries that had been erased by an epoch, given the nodes of `all` types.
-    pub fn blank_ahead(&mut self, all: &[Self], schema: &Schema, by: Epoch) {
-        let mut ahead = std::mem::take(&mut self.ahead);
-        for (table, ahead) in ahead.iter_mut().filter(|_| by > Epoch::default()) {
-            let relation = schema.relation_of(table).expect("only relations have entries");
-            let blanks = blanks(all, relation, Epoch::default()..=by);
-            ahead.change_all(|entries| blanks.apply(entries, |slot| self.handle(slot)));
-        }
-        self.ahead = ahead;
     }
 
     /// About how much [`Nodes::save`] writes, assuming that the partition's share of the directory has
@@ -213,7 +181,7 @@ pub(crate) fn save_items(
 }
 
 /// What [`save_items`] wrote, with `None` for an item that is malformed.
-pub(crate) fn items<T: Wire>(file: &[u8]) -> impl Iterator<Item = Option<T>> {
+fn items<T: Wire>(file: &[u8]) -> impl Iterator<Item = Option<T>> {
     frames(file).map(|item| item.and_then(T::take).ok())
 }
 

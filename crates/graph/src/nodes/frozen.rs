@@ -37,16 +37,11 @@ impl Frozen {
         }
         let mut times = self.directory.0.lock();
         let ids = Vec::from_iter(changes.active_ids.iter().map(|&(id, _)| id));
-        nodes.directory.get_each(
-            &ids,
-            (record.epoch, Time::MIN),
-            |_| false,
-            |life| {
-                if let Some(life) = life {
-                    times.entry(life.handle).or_insert(life.active);
-                }
-            },
-        );
+        nodes.directory.get_each(&ids, (record.epoch, Time::MIN), |life| {
+            if let Some(life) = life {
+                times.entry(life.handle).or_insert(life.active);
+            }
+        });
     }
 }
 

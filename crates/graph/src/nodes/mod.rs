@@ -10,7 +10,6 @@
 //! | `directory`, `imported` | from an id to a handle |
 //! | `slots` | from a handle to a slot, and from a slot to an id |
 //! | `life`, `created` | at which epochs a node exists, and from what time |
-//! | `erased` | which nodes have been erased |
 //! | `price` | what the nodes take |
 //! | `census` | how many nodes exist now, if idle ones are dropped |
 //! | `timeline` | the clock and the number of nodes at each epoch |
@@ -20,7 +19,6 @@ mod census;
 mod checked;
 pub(crate) mod created;
 mod directory;
-pub(crate) mod erased;
 pub(crate) mod files;
 pub(crate) mod frozen;
 pub(crate) mod imported;
@@ -29,7 +27,6 @@ pub(crate) mod price;
 mod slots;
 pub(crate) mod timeline;
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -37,7 +34,6 @@ use parking_lot::Mutex;
 use self::census::Census;
 use self::checked::BLOCK_WORDS;
 use self::directory::{Directory, PIECES};
-use self::erased::{Blanks, Erased};
 use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
@@ -47,7 +43,7 @@ use crate::record::Record;
 use crate::retention::Retention;
 use crate::row_times::RowTimes;
 use crate::sections::{Sections, sections};
-use crate::{Epoch, Handle, Owners, PartitionId, Relation, Schema, TableId, Time};
+use crate::{Epoch, Handle, Owners, PartitionId, Schema, TableId, Time};
 
 /// How many handles ahead the tables are prefetched.
 const AHEAD: usize = 16;
@@ -70,9 +66,6 @@ pub(crate) struct Nodes {
     table: SlotTable,
     pub directory: Arc<Directory>,
     pub timeline: Timeline,
-    pub erased: Arc<Erased>,
-    /// How many of those are this partition's.
-    own_erased: u64,
     /// For each relation that ends here, the entries that are later than the clock of some epoch in the timeline.
     pub ahead: Sections<Ahead>,
     /// For each of the type's groups.
@@ -100,18 +93,6 @@ pub(crate) struct When {
     pub rows: u64,
 }
 
-/// What is stored in place of the entries of a relation that some epochs erased, given the nodes of all types.
-pub(crate) fn blanks<'a>(
-    all: &'a [Nodes],
-    relation: &Relation,
-    epochs: RangeInclusive<Epoch>,
-) -> Blanks<'a> {
-    let [owners, neighbors] = [relation.target, relation.source].map(|table| {
-        &*all.iter().find(|it| it.of_type == table).expect("the schema has been checked").erased
-    });
-    Blanks { owners, neighbors, epochs }
-}
-
 impl Nodes {
     pub fn when(&self, epoch: Epoch, schema: &Schema) -> When {
         let Moment { clock, nodes, .. } = self.timeline.at(epoch);
@@ -129,10 +110,6 @@ impl Nodes {
     /// The handle of the node in a slot, if it has been there since `epoch`.
     pub fn handle_since(&self, slot: u32, epoch: Epoch) -> Option<Handle> {
         (!self.drops_idle || self.slots.life(slot).born <= epoch).then(|| self.handle(slot))
-    }
-
-    pub fn owns(&self, node: Handle) -> bool {
-        self.owners.of(node) == self.partition
     }
 
     pub fn handle_of_row(&self, row: u64) -> Handle {
@@ -224,9 +201,6 @@ impl Nodes {
         for &(id, handle) in &changes.named {
             self.directory.insert(Life { id, handle, born, active });
         }
-        if !changes.erased_ids.is_empty() {
-            self.set_erased(self.erased.with(born, &changes.erased, &changes.erased_ids));
-        }
         if self.drops_idle {
             self.directory.note_active(&changes.active_ids);
             for entries in
@@ -248,31 +222,23 @@ impl Nodes {
             if !changes.ahead.lists.is_empty() {
                 self.ahead[table].push(record.epoch, changes.ahead.clone());
             }
-            changes.hidden_ahead.iter().for_each(|&it| self.ahead[table].hide(it, record.epoch));
         }
         for (table, changes) in record.rows.iter() {
             if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
-                self.row_times[table].apply(record.epoch, changes);
+                self.row_times[table].apply(changes);
             }
         }
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
     }
 
-    fn set_erased(&mut self, erased: Erased) {
-        let all = erased.within(Epoch::default()..=erased.last);
-        self.own_erased = all.filter(|&node| self.owns(node)).count() as u64;
-        self.erased = Arc::new(erased);
-    }
-
     /// Forgets what only the epochs outside `kept` need.
     pub fn keep(&mut self, kept: &Retention) {
-        self.keep_times(kept);
+        self.keep_ahead(kept);
         self.timeline = self.timeline.keeping(kept);
     }
 
-    /// Forgets the entries that wait for the clock at none of the `kept` epochs, and the bars that none had.
-    pub fn keep_times(&mut self, kept: &Retention) {
-        self.row_times.iter_mut().for_each(|(_, times)| times.former.keep(kept));
+    /// Forgets the entries that wait for the clock at none of the `kept` epochs.
+    pub fn keep_ahead(&mut self, kept: &Retention) {
         for (_, ahead) in self.ahead.iter_mut() {
             ahead.forget(|epoch| self.timeline.at(kept.first_from(epoch)).clock);
         }
@@ -282,20 +248,10 @@ impl Nodes {
     /// since the last call.
     pub fn recount(&mut self, filled: impl Iterator<Item = u32>, epoch: Epoch, schema: &Schema) {
         let when = self.when(epoch, schema);
-        if !self.drops_idle {
-            // Some of the erased nodes may be in the archive, whose count is added to this one.
-            self.count = when.rows.wrapping_sub(self.own_erased);
-            return;
-        }
-        let erased = (self.erased.last == epoch).then(|| self.erased.within(epoch..=epoch));
-        let erased = erased.into_iter().flatten().filter(|&node| self.owns(node));
-        let changed = filled.chain(erased.flat_map(|node| self.candidates(node)));
-        self.count = self.census.lock().advance(
-            (&self.slots, &self.erased),
-            self.slot_count,
-            changed,
-            &when,
-        );
+        self.count = match self.drops_idle {
+            true => self.census.lock().advance(&self.slots, self.slot_count, filled, &when),
+            false => when.rows,
+        };
     }
 
     /// Puts a node in a slot that is vacant, or is the next that was never used.
@@ -377,7 +333,6 @@ impl Nodes {
         (0..PIECES).inspect(|_| pace(piece_bytes)).all(|piece| self.directory.is_intact(piece))
             && self.directory.imported.0.is_intact()
             && self.timeline.is_intact()
-            && self.erased.is_intact()
             && self.ahead.values().all(Ahead::is_intact)
             && self.row_times.values().all(RowTimes::is_intact)
     }
@@ -396,7 +351,6 @@ impl Nodes {
             + self.slots.created.0.bytes()
             + self.table.bytes()
             + self.directory.bytes()
-            + self.erased.bytes()
             + self.times_bytes()
     }
 

@@ -61,7 +61,7 @@ impl Slots {
     /// [`Slots::set_life`], so whoever sees a new node's `active` time sees its `handle` and `born`
     /// too.
     #[inline(always)]
-    pub fn life(&self, slot: u32) -> Life {
+    pub(super) fn life(&self, slot: u32) -> Life {
         let word = |at| self.lives.read().get(u64::from(slot) * LIFE_WORDS + at);
         let (active, born, handle) = (word(2) as Time, Epoch(word(1)), Handle(word(0)));
         Life { handle, born, active, ..VACANT }

@@ -14,7 +14,7 @@ use super::draft::Draft;
 use crate::lists::count::EntryCount;
 use crate::rows::RowStore;
 use crate::state::RowsState;
-use crate::{ApplyError, Epoch, Handle, Part, Repeats, StoreError, Time, View};
+use crate::{ApplyError, Epoch, Handle, Part, Repeats, StoreError, Time};
 
 /// For [`View::changed_since`](crate::View::changed_since), a replica remembers as many recent row
 /// updates of a group as it has nodes, within these bounds. A client's cache that has missed more updates than
@@ -51,11 +51,10 @@ impl Replica {
         draft.require(epoch > state.applied, || {
             format!("the replica is at epoch {}", state.applied)
         })?;
-        let mut parts = parts.into_iter().peekable();
+        let mut parts = parts.into_iter();
         let (archive, archived) = self.archive(&state, epoch, &mut parts)?;
         parts.try_for_each(|part| draft.add(part))?;
         draft.drop_superseded();
-        draft.hide(|relation| View::of_newest_lists(state.clone(), relation))?;
         draft.hold_back();
         let can_number = draft.rows.iter().all(|it| RowStore::can_number(epoch, &it.rows));
         draft.require(can_number, || "its rows cannot be numbered".into())?;
@@ -85,7 +84,6 @@ impl Replica {
         let relations = state.lists.iter().zip(&mut applier.lists).zip(&mut added);
         for ((lists, (appender, expiry)), added) in relations {
             let (nodes, table) = (&nodes[lists.of_type], lists.table());
-            appender.make_holes(&record);
             if lists.schema.repeats() == Repeats::Merge && added.entries > 0 {
                 let new = &mut record.lists[table].appended;
                 appender.drop_repeats(new);

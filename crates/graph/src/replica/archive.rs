@@ -28,13 +28,13 @@ impl Replica {
         !self.state.load().archive.is_empty()
     }
 
-    /// The archive of `state` with the new nodes of an epoch's parts, which this takes. It leaves an erasure, which
-    /// comes last. It takes none if the replica keeps its nodes in slots.
+    /// The archive of `state` with the new nodes of an epoch's parts, which this takes. It takes none if the
+    /// replica keeps its nodes in slots.
     pub(super) fn archive<'a>(
         &self,
         state: &State,
         epoch: Epoch,
-        parts: &mut std::iter::Peekable<impl Iterator<Item = &'a Part>>,
+        parts: impl Iterator<Item = &'a Part>,
     ) -> Result<(Archive, Added), BrokenInvariant> {
         let (mut archive, mut added) = (state.archive.clone(), Added::default());
         if archive.is_empty() && !self.archives.load(Relaxed) {
@@ -42,7 +42,7 @@ impl Replica {
         }
         let (broken, width) =
             (|it: &str| BrokenInvariant { epoch, problem: it.into() }, self.schema.row_bytes());
-        while let Some(part) = parts.next_if(|it| it.nodes[TableId::NODES].erased_ids.is_empty()) {
+        for part in parts {
             if !part.fits(&self.schema) {
                 return Err(broken("a part does not fit the schema"));
             }
@@ -81,12 +81,9 @@ impl Replica {
     ) -> Result<(), StoreError> {
         let (archive, epoch) = (self.state.load().archive.clone(), order.epoch);
         let mut manifest = self.manifest_after(order);
-        archive.merge_stripe(
-            &order.nodes[0],
-            &mut || saver.next_files(),
-            &mut manifest,
-            &mut |bytes| pacer.add(bytes),
-        )?;
+        archive.merge_stripe(&mut || saver.next_files(), &mut manifest, &mut |bytes| {
+            pacer.add(bytes)
+        })?;
         let files = archive.prepare(&self.folder, &manifest)?;
         self.commit(saver, manifest)?;
         self.publish(&mut self.applier.lock(), |state| state.archive.adopt(files, epoch));

@@ -45,9 +45,7 @@ impl Replica {
         }
         (manifest.epoch, manifest.save) = (epoch, mark);
         let (state, layout) = (self.state.load_full(), &mut manifest.layout);
-        // Replicas hear of removals and erasures at different moments, and have no need to.
-        let crate::Schema { has_removals, erased, .. } = manifest.schema;
-        manifest.schema = crate::Schema { has_removals, erased, ..state.schema.at(epoch) };
+        manifest.schema = state.schema.at(epoch);
         (layout.logged, layout.kept) = (order.logged, kept.clone());
         order.nodes.iter().for_each(|nodes| layout.nodes[nodes.of_type].slots = nodes.slot_count);
         for (lists, &entries) in state.lists.iter().zip(&order.entries) {
@@ -58,11 +56,8 @@ impl Replica {
         let (set, archive) = (saver.next_files(), state.archive.clone());
         let groups = state.rows.clone();
         drop(state);
-        // A purge waits for the log's older files to go, so they must not live on in a new one.
-        let purge = manifest.layout.purge;
-        let apart = if purge.is_running() { purge.begun.epoch } else { Epoch::default() };
-        save_log(&unsaved, (&set, apart), &mut manifest.files, pacer)?;
-        archive.save((&set, &order.nodes[0]), &mut manifest, &mut |bytes| pacer.add(bytes))?;
+        save_log(&unsaved, &set, &mut manifest.files, pacer)?;
+        archive.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
         let archive_files = archive.prepare(&self.folder, &manifest)?;
         let mut first = Some(set);
         let (mut saved, mut gone) = (Vec::new(), Vec::new());
@@ -97,7 +92,7 @@ impl Replica {
         applier.unsaved.drain(..unsaved.len());
         self.publish(&mut applier, |state| {
             state.unsaved_bytes -= order.unsaved_bytes;
-            state.nodes.iter_mut().for_each(|nodes| nodes.keep_times(&readable.epochs));
+            state.nodes.iter_mut().for_each(|nodes| nodes.keep_ahead(&readable.epochs));
             state.rows.retain(|rows| !gone.contains(&rows.table()));
             state.readable = readable;
             state.archive.adopt(archive_files, epoch);
@@ -108,14 +103,14 @@ impl Replica {
 
 fn save_log(
     unsaved: &[Arc<Record>],
-    (set, apart): (&FileSet, Epoch),
+    set: &FileSet,
     files: &mut Vec<FileEntry>,
     pacer: &mut Pacer,
 ) -> Result<(), StoreError> {
     let mut file = set.create(Kind::Log);
     // A record takes about a third less on disk than in memory.
     let bytes = unsaved.iter().map(|record| record.bytes() * 2 / 3).sum();
-    for small in take_small(files, Kind::Log, bytes, apart) {
+    for small in take_small(files, Kind::Log, bytes) {
         small.read(&set.folder.dir, &mut |piece| file.write(piece))?;
         pacer.add(small.bytes as usize);
     }
@@ -132,16 +127,10 @@ fn save_log(
 
 /// Picks the latest files of a kind that the new file of `bytes` should absorb, and removes them from
 /// `files`. It takes those that are small and not much larger than the new one, so each byte is copied
-/// only a logarithmic number of times. All are from `after` an epoch.
-fn take_small(
-    files: &mut Vec<FileEntry>,
-    kind: Kind,
-    mut bytes: u64,
-    after: Epoch,
-) -> Vec<FileEntry> {
+/// only a logarithmic number of times.
+fn take_small(files: &mut Vec<FileEntry>, kind: Kind, mut bytes: u64) -> Vec<FileEntry> {
     let mut taken = Vec::new();
     while let Some(last) = files.iter().rposition(|file| file.is(kind))
-        && files[last].set().epoch > after
         && files[last].bytes < SMALL_FILE_BYTES.min(2 * bytes)
     {
         bytes += files[last].bytes;

@@ -6,21 +6,17 @@
 
 use std::mem::take;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 
 use super::FreeSlots;
-use super::hiding::{Hiding, Target};
 use crate::lists::count::EntryCount;
-use crate::nodes::{Nodes, When, blanks};
+use crate::nodes::{Nodes, When};
 use crate::part::{ListsPart, NodesPart, RowsPart};
 use crate::record::Record;
 use crate::row_times::Claim;
 use crate::rows::NewRow;
 use crate::state::State;
-use crate::{
-    ApplyError, BrokenInvariant, Epoch, Handle, NodeId, Part, Position, ReadError, Schema,
-    StoreError, TableId, Time, View,
-};
+use crate::{BrokenInvariant, Epoch, Handle, NodeId, Part, Position, Schema, TableId, Time};
 
 /// An epoch's changes, while they are being checked. Its lists follow those of the state.
 pub(super) struct Draft<'a, 'f> {
@@ -30,8 +26,6 @@ pub(super) struct Draft<'a, 'f> {
     pub rows: Vec<RowsDraft<'a>>,
     /// For each relation, the entries that the epoch commits.
     pub added: Vec<EntryCount>,
-    /// And those that it removes or erases.
-    hiding: Vec<Hiding>,
 }
 
 pub(super) struct NodesDraft<'a, 'f> {
@@ -72,7 +66,6 @@ impl<'a, 'f> Draft<'a, 'f> {
             nodes: nodes.collect(),
             rows: state.rows.iter().map(|_| RowsDraft::default()).collect(),
             added: vec![EntryCount::default(); state.lists.len()],
-            hiding: state.lists.iter().map(|_| Hiding::default()).collect(),
         }
     }
 
@@ -94,7 +87,6 @@ impl<'a, 'f> Draft<'a, 'f> {
             let slots = slots.iter().find(|it| it.0 == group.table()).map_or(&[][..], |it| &it.1);
             self.add_rows(at, (&part.rows[group.table()], slots), part.position);
         }
-        part.lists.iter().for_each(|(table, lists)| self.add_removals(table, lists, part.clock));
         part.lists.iter().try_for_each(|(table, lists)| self.add_entries(table, lists))
     }
 
@@ -118,9 +110,6 @@ impl<'a, 'f> Draft<'a, 'f> {
             self.require(slot < Schema::MAX_PARTITION_NODES, || "the partition is full".into())?;
             self.record.nodes[table].created.push((slot, id));
         }
-        if !part.erased_ids.is_empty() {
-            self.erase(at, part);
-        }
         if part.named.is_empty() && part.active_ids.is_empty() && part.active_sources.is_empty() {
             return Ok(());
         }
@@ -130,27 +119,6 @@ impl<'a, 'f> Draft<'a, 'f> {
         changes.active_ids.extend(&part.active_ids);
         changes.active_slots.extend(slots.into_iter().zip(times));
         Ok(())
-    }
-
-    fn erase(&mut self, of_type: usize, part: &NodesPart) {
-        let held = self.nodes[of_type].held;
-        let new = Vec::from_iter(
-            part.erased.iter().copied().filter(|&it| held.erased.epoch_of(it).is_none()),
-        );
-        // A node that has been dropped as idle has no edge left.
-        let own = new.iter().filter(|&&it| held.owns(it));
-        let mut slots = Vec::from_iter(own.flat_map(|&it| self.slots_of(of_type, &[it])).flatten());
-        slots.sort_unstable();
-        for (lists, hiding) in self.state.lists.iter().zip(&mut self.hiding) {
-            if lists.of_type == of_type {
-                hiding.erased_slots.clone_from(&slots);
-            }
-            if lists.schema.relation().source == held.of_type {
-                hiding.erased_neighbors.clone_from(&new);
-            }
-        }
-        let changes = &mut self.record.nodes[held.of_type];
-        (changes.erased, changes.erased_ids) = (new, part.erased_ids.clone());
     }
 
     /// Notes what some rows mean for their nodes: when the new ones are created, and that all `are_active`.
@@ -239,50 +207,6 @@ impl<'a, 'f> Draft<'a, 'f> {
         }
     }
 
-    fn add_removals(&mut self, table: TableId, part: &ListsPart, clock: Option<Time>) {
-        let at = self.state.lists_index(table).expect("the part fits the schema");
-        let (of_type, by_id) =
-            (self.state.lists[at].of_type, part.removed_by_id.iter().zip(&part.removed_ids));
-        let clock =
-            clock.unwrap_or(Time::MIN).clamp(self.nodes[of_type].before.clock, self.record.clock);
-        let added = self.record.lists.get(table).map_or(0, |it| it.appended.lists.len());
-        for (&(node, neighbor), id) in
-            part.removed.iter().map(|it| (it, None)).chain(by_id.map(|(it, &id)| (it, Some(id))))
-        {
-            // A node that has been dropped as idle has no edge left.
-            if let Ok(slots) = self.slots_of(of_type, &[node]) {
-                self.hiding[at].remove((slots[0], neighbor, id), added, clock);
-            }
-        }
-    }
-
-    /// Finds the entries that the epoch hides, given a view of the epoch before. It may read the disk.
-    pub fn hide(&mut self, view_of: impl Fn(usize) -> View) -> Result<(), ApplyError> {
-        let Record { epoch, clock, .. } = self.record;
-        for (at, (lists, hiding)) in self.state.lists.iter().zip(&self.hiding).enumerate() {
-            let NodesDraft { held, before, .. } = &self.nodes[lists.of_type];
-            let ahead = &held.ahead[lists.table()];
-            if hiding.is_empty()
-                && (clock == before.clock || ahead.hidden_after(before.clock).next().is_none())
-            {
-                continue;
-            }
-            let created = self.created(lists.of_type).iter().zip(before.rows..);
-            let created =
-                HashMap::from_iter(created.map(|(it, row)| (it.0, held.handle_of_row(row))));
-            let handle_of =
-                &|slot| created.get(&slot).copied().unwrap_or_else(|| held.handle(slot));
-            let (view, slots) = (&view_of(at), held.slot_count);
-            let target = Target { view, lists, ahead, slots, handle_of, epoch, clock };
-            let left_out = hiding.apply(&target, &mut self.record.lists[lists.table()]);
-            self.added[at] = self.added[at].without(left_out.map_err(|error| match error {
-                ReadError::Damaged(damage) => ApplyError::from(StoreError::from(damage)),
-                other => BrokenInvariant { epoch, problem: other.to_string() }.into(),
-            })?);
-        }
-        Ok(())
-    }
-
     fn add_entries(&mut self, table: TableId, part: &ListsPart) -> Result<(), BrokenInvariant> {
         let at = self.state.lists_index(table).expect("the part fits the schema");
         let of_type = self.state.lists[at].of_type;
@@ -327,25 +251,13 @@ impl<'a, 'f> Draft<'a, 'f> {
             let (waiting, clock) = (&held.ahead[table], before.clock..=self.record.clock);
             if waiting.bytes() > 0 || self.record.lists.get(table).is_some() {
                 let changes = &mut self.record.lists[table];
-                let [mut due, ahead] =
+                let [due, ahead] =
                     waiting.sort_out(take(&mut changes.appended), clock, &lists.schema);
-                // An entry that was erased while it waited may end its wait after the purge.
-                if waiting.hidden().next().is_some() {
-                    let created = HashSet::from_iter(
-                        self.record.nodes[held.of_type].created.iter().map(|it| it.0),
-                    );
-                    let handle_of = |slot| {
-                        if created.contains(&slot) { Handle::MAX } else { held.handle(slot) }
-                    };
-                    let all = Epoch::default()..=self.record.epoch;
-                    blanks(&self.state.nodes, lists.schema.relation(), all)
-                        .apply(&mut due, handle_of);
-                }
                 (changes.appended, changes.ahead) = (due, ahead.into());
             }
         }
         // Whether a section was made must not depend on what this replica has yet to forget.
-        self.record.lists.retain(|it| it.weight() > 0);
+        self.record.lists.retain(|it| !(it.appended.lists.is_empty() && it.ahead.lists.is_empty()));
     }
 
     /// The slot of each node of a type, which must exist or have been created by this epoch so far.

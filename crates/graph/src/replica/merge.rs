@@ -19,15 +19,14 @@ use crate::disk::layout::{Layout, Progress};
 use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
 use crate::lists::late::Late;
-use crate::lists::merge::{Merge, Merger, changes_holes, has_erased, most_kept, width_for};
+use crate::lists::merge::{Merge, Merger, most_kept, width_for};
 use crate::lists::sealed::shelf::Shelves;
 use crate::lists::stripe::{LOADING_NODE_BYTES, Stripe, StripeLayout, entry_bytes, loading_bytes};
 use crate::lists::tails::Filled;
 use crate::lists::writer::{ListsWriter, Plan};
 use crate::lists::{Lists, LiveStripe};
-use crate::nodes::erased::Blanks;
+use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
-use crate::nodes::{Nodes, blanks};
 use crate::state::{ListsState, State};
 use crate::{Epoch, FileEntry, Handle, Schema, StoreError, TableId};
 
@@ -76,7 +75,6 @@ impl Source {
                 + Late::most_bytes(late.min(kept), kept)
                 + u64::from(nodes) * LOADING_NODE_BYTES
                 + past
-                + 2 * live.holes.bytes
         };
         run.zip(old).map(bytes).sum()
     }
@@ -124,7 +122,7 @@ impl Replica {
         let (filled, nodes) = (order.filled[at].clone(), order.nodes[of_type].clone());
         let source = &Source {
             schema,
-            progress: order.progress(&self.manifest.load().layout),
+            progress: order.progress(),
             lists,
             shelves: shelves.without_memory(),
             filled,
@@ -135,16 +133,9 @@ impl Replica {
         let (old, epoch) = (&source.lists.stripes[run.clone()], source.progress.epoch);
         let kept = manifest.layout.kept.clone();
         let readable = Readable::new(kept, &source.nodes.timeline, schema);
-        let purge = manifest.layout.purge;
-        let stripes = &manifest.layout.lists[table].stripes[run.clone()];
-        let blanks = (stripes.iter().any(|it| it.1.purged < purge.target))
-            .then(|| blanks(&order.nodes, schema.relation(), purge.epochs()));
-        let work = &mut Writing { saver, table, nodes: &source.nodes, epoch, pacer };
         if let [only] = old
             && source.filled[run.start].entries == 0
             && !only.stripe.has_needless(&readable)
-            && !changes_holes(only, epoch, &readable, schema)
-            && !blanks.as_ref().is_some_and(|blanks| has_erased(only, epoch, blanks, work))
             && let StripeLayout { files, first, .. } = only.stripe.layout
             && source.shelves.copies_in(files, first..source.end_of(run.start)).is_none()
         {
@@ -156,18 +147,18 @@ impl Replica {
 
         let end = source.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
         let mut files = Vec::new();
+        let work = &mut Writing { saver, table, nodes: &source.nodes, epoch, pacer };
         // The first check keeps the merge from following damaged positions. The second finds what was
         // damaged while it ran.
         let slots = source.nodes.slot_count;
-        let own = old[0].stripe.layout.first..end.unwrap_or(u32::MAX);
-        let check = || self.check_lists(&source.lists, own.clone(), &source.filled, epoch, slots);
+        let check = || self.check_lists(&source.lists, run.clone(), &source.filled, epoch, slots);
         check()?;
         // The room is not held while the files are written, which takes long. It is asked for beforehand
         // too, so that they are not written in vain.
         let bytes = source.merged_bytes(run.clone(), &readable, schema);
         drop(self.room(bytes)?);
         let (new_layouts, expired) =
-            self.write_stripes(source, run.clone(), (&readable, blanks), work, &mut files)?;
+            self.write_stripes(source, run.clone(), &readable, work, &mut files)?;
         check()?;
         let room = self.room(bytes)?;
         let load = |layout| {
@@ -200,7 +191,7 @@ impl Replica {
         &self,
         source: &Source,
         run: Range<usize>,
-        (readable, blanks): (&Readable, Option<Blanks>),
+        readable: &Readable,
         work: &mut Writing,
         files: &mut Vec<FileEntry>,
     ) -> Result<(Vec<StripeLayout>, EntryCount), StoreError> {
@@ -221,7 +212,6 @@ impl Replica {
         let mut writer = ListsWriter::new(plan(), old[0].stripe.layout.first, &work.next_files())?;
         let plan = plan();
         let mut merge = Merge::new(progress.epoch, &plan, readable, shelves);
-        merge.blanks = blanks;
         for index in run {
             merge.add(&lists.stripes[index], source.end_of(index), &mut writer, work)?;
         }
@@ -265,9 +255,7 @@ impl Replica {
     pub(super) fn publish(&self, applier: &mut super::Applier, change: impl FnOnce(&mut State)) {
         let mut state = State::clone(&self.state.load());
         change(&mut state);
-        let clock = state.timeline().last().clock;
-        for (lists, (appender, expiry)) in state.lists.iter_mut().zip(&mut applier.lists) {
-            lists.holes = appender.count_holes(lists.schema.horizon(state.applied, clock));
+        for (lists, (appender, expiry)) in state.lists.iter_mut().zip(&applier.lists) {
             lists.lists = appender.lists.clone();
             lists.filled = appender.filled();
             lists.tail_bytes = appender.bytes();

@@ -13,7 +13,6 @@ mod archive;
 mod checkpoint;
 mod draft;
 mod groups;
-mod hiding;
 mod load;
 mod merge;
 mod nodes;
@@ -21,7 +20,6 @@ mod orders;
 mod parallel;
 mod pending;
 mod price;
-mod purge;
 mod room;
 mod round;
 mod rows;
@@ -33,7 +31,7 @@ mod sealing;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
@@ -84,8 +82,6 @@ pub struct Replica {
     seals_lists: AtomicBool,
     /// See [`Replica::set_disk_short`].
     is_disk_short: AtomicBool,
-    /// See [`Replica::purged`].
-    purged: AtomicU64,
     sealed: SealedMemory,
     leftovers: Mutex<Leftovers>,
 }
@@ -183,7 +179,6 @@ impl Replica {
         let (schema, partition, epoch) =
             (manifest.schema.clone(), manifest.partition, manifest.epoch);
         let folder = Folder::new(dir);
-        crate::rows::Patch::apply_all(dir, &manifest, &mut |_| ())?;
         let layout = &manifest.layout;
         let (loaded, rows) = parallel::join(
             manifest.bytes(),
@@ -198,13 +193,12 @@ impl Replica {
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));
         let (mut lists, mut writers, sealed) = (Vec::new(), Vec::new(), SealedMemory::default());
-        for (relation, mut appender) in schema.relations.iter().zip(appenders) {
+        for (relation, appender) in schema.relations.iter().zip(appenders) {
             let (own, of_type) = load::own_schema(&schema, relation.table);
             let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
             let expiry = Expiry::new(&appender.lists, &shelves, &nodes[of_type], &own, epoch);
             let entries = layout.lists[relation.table].entries;
             lists.push(ListsState {
-                holes: appender.count_holes(own.horizon(epoch, nodes[0].timeline.last().clock)),
                 backlog: load::backlog(&appender.lists, &nodes[of_type], &own).into(),
                 schema: own,
                 shelves,
@@ -232,7 +226,6 @@ impl Replica {
             archive: Archive::open(&folder, &manifest)?,
             readable,
             layout: Arc::new(layout.clone()),
-            purging: Arc::new(layout.purge.target),
             vacant: free.iter().map(FreeSlots::count).sum(),
             unsaved_bytes: 0,
         };
@@ -257,7 +250,6 @@ impl Replica {
             archives: false.into(),
             seals_lists: false.into(),
             is_disk_short: false.into(),
-            purged: 0.into(),
             sealed,
             leftovers: Mutex::new(leftovers),
             manifest: ArcSwap::new(manifest),
@@ -295,19 +287,13 @@ impl Replica {
         let lists = Vec::from_iter(state.lists.iter().map(|it| (it, state.held(it))));
         Stats {
             nodes: state.stored_nodes(),
-            existing_nodes: state
-                .nodes
-                .iter()
-                .map(|it| it.count)
-                .fold(state.archive.nodes, u64::wrapping_add),
+            existing_nodes: state.nodes.iter().map(|it| it.count).sum::<u64>()
+                + state.archive.nodes,
             entries: lists
                 .iter()
                 .map(|(it, all)| stored(it).entries + all.without(it.held).entries)
                 .sum(),
-            edge_ends: lists
-                .iter()
-                .map(|(it, _)| state.shown(it).edge_ends(it.schema.relation()))
-                .sum(),
+            edge_ends: lists.iter().map(|(it, all)| all.edge_ends(it.schema.relation())).sum(),
             memory_bytes: self.fixed_bytes() + self.row_memory().wanted_bytes,
             disk_bytes: manifest.bytes(),
         }
@@ -316,13 +302,9 @@ impl Replica {
     /// The nodes of each type, and the entries of each relation, that the last epoch applied has.
     pub fn counts_by_table(&self) -> Vec<(crate::TableId, u64)> {
         let state = self.state.load();
-        let types = state
-            .schema
-            .node_types
-            .iter()
-            .zip(&state.nodes)
-            .map(|(of, it)| (of.table, it.count.wrapping_add(state.archive.nodes)));
-        types.chain(state.lists.iter().map(|it| (it.table(), state.shown(it).entries))).collect()
+        let types =
+            state.schema.node_types.iter().zip(&state.nodes).map(|(of, it)| (of.table, it.count));
+        types.chain(state.lists.iter().map(|it| (it.table(), state.held(it).entries))).collect()
     }
 
     /// An estimate of the memory that it cannot do without: all but the feature rows.

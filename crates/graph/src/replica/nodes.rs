@@ -6,7 +6,7 @@ use zerocopy::IntoBytes;
 
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
-use super::{FreeSlots, Replica, Work};
+use super::{FreeSlots, Replica};
 use crate::disk::folder::Kind;
 use crate::disk::loaded::Loaded;
 use crate::nodes::Nodes;
@@ -32,18 +32,7 @@ impl Replica {
         for (at, (nodes, frozen)) in order.nodes.iter().zip(&*order.frozen).enumerate() {
             let mut nodes = nodes.clone();
             let freed = self.drop_idle((at, &nodes), &readable, order.epoch)?;
-            let forget = |nodes: &mut Nodes| {
-                nodes.keep(&readable.epochs);
-                if order.number.is_some() && order.work == Some(Work::Nodes) {
-                    nodes
-                        .row_times
-                        .iter_mut()
-                        .for_each(|it| drop(it.1.former.take_through(order.epoch)));
-                }
-            };
-            forget(&mut nodes);
-            nodes.blank_ahead(&order.nodes, &self.schema, self.manifest.load().layout.purge.target);
-            self.publish(&mut self.applier.lock(), |state| forget(&mut state.nodes[at]));
+            nodes.keep(&readable.epochs);
             nodes.save((&readable, frozen), &set, &mut files, &mut |bytes| pacer.add(bytes))?;
             let mut file = set.of_table(nodes.of_type).create(Kind::Freed);
             file.write(freed.as_bytes())?;
@@ -54,7 +43,7 @@ impl Replica {
         manifest.files.retain(|file| !nodes::files::KINDS.iter().any(|&kind| file.is(kind)));
         manifest.files.extend(files);
         (manifest.layout.nodes_saved, manifest.layout.dropped_before) =
-            (order.progress(&manifest.layout), readable.at_oldest);
+            (order.progress(), readable.at_oldest);
         let layout = self.commit_layout(saver, manifest)?;
         self.publish(&mut self.applier.lock(), |state| state.layout = layout);
         Ok(())
@@ -83,6 +72,7 @@ impl Replica {
         let mut applier = self.applier.lock();
         // An attempt that failed has left its slots there.
         applier.free[of_type].freed.extend(idle);
+        self.publish(&mut applier, |state| state.nodes[of_type].keep(&readable.epochs));
         Ok(applier.free[of_type].freed.clone())
     }
 }

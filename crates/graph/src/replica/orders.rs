@@ -130,7 +130,7 @@ impl Replica {
             Some(Work::Shelf { table, shelf }) => {
                 self.seal_shelf(saver, &order, (*table, *shelf), pacer)
             }
-            Some(Work::Nodes | Work::NodesWithFormerBars) => self.save_nodes(saver, &order, pacer),
+            Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
             Some(Work::Rows { files }) => self.rewrite_rows(saver, &order, files, pacer),
             Some(Work::Seal { table, through }) => {
                 self.seal_rows(saver, &order, (*table, *through, false), pacer)
@@ -138,7 +138,6 @@ impl Replica {
             Some(Work::SealSpan { table, through }) => {
                 self.seal_rows(saver, &order, (*table, *through, true), pacer)
             }
-            Some(Work::Purge { through }) => self.purge(saver, &order, *through, pacer),
             Some(Work::Strings) => self.merge_archive(saver, &order, pacer),
             None => self.commit(saver, self.manifest_after(&order)),
         });

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::schedule::Work;
-use crate::disk::layout::{Layout, Progress};
+use crate::disk::layout::Progress;
 use crate::lists::count::EntryCount;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
@@ -38,13 +38,8 @@ pub(super) struct Pending {
 
 impl Pending {
     /// How much of the replica's log the files of this order include.
-    pub fn progress(&self, layout: &Layout) -> Progress {
-        Progress {
-            epoch: self.epoch,
-            logged: self.logged,
-            clock: self.timeline().last().clock,
-            purged: layout.purge.target,
-        }
+    pub fn progress(&self) -> Progress {
+        Progress { epoch: self.epoch, logged: self.logged, clock: self.timeline().last().clock }
     }
 
     /// A timeline for its clocks.
@@ -53,8 +48,7 @@ impl Pending {
     }
 
     pub fn frees_slots(&self) -> bool {
-        self.nodes[0].drops_idle
-            && matches!(self.work, Some(Work::Nodes | Work::NodesWithFormerBars))
+        self.nodes[0].drops_idle && self.work == Some(Work::Nodes)
     }
 
     /// The mark of the manifest that follows one with the mark `last`.

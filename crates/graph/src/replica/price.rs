@@ -53,9 +53,8 @@ impl Counts {
                         }
                         None => Cost::logged(16) * rows,
                     },
-                    Outline::Lists { entries, removals } => {
+                    Outline::Lists(entries) => {
                         lists::price::cost(&own, self.nodes() + new, entries)
-                            + lists::price::cost_of_holes(removals)
                     }
                 };
         }
@@ -124,7 +123,7 @@ impl Manifest {
         let archive = self.bytes_of(&[Kind::Strings, Kind::NewStrings]) / BLOCK_BYTES * 16;
         of_nodes.chain(of_lists).sum::<u64>()
             + self.interleaving_bytes()
-            + self.bytes_of(&[Kind::Ahead, Kind::RowTimes, Kind::Runs, Kind::Sums])
+            + self.bytes_of(&[Kind::Ahead, Kind::RowTimes, Kind::Runs])
             + archive
             + log
     }

@@ -199,13 +199,8 @@ impl Replica {
         let horizon_at = &|epoch| schema.horizon(epoch, timeline.clock_by(epoch));
         let next_set = &mut || saver.next_files().of_table(table);
         let steps = manifest.change_group(&rows.schema, |own| {
-            rows.store.seal(
-                (through, is_span, horizon_at),
-                &order.nodes[rows.of_type].erased,
-                next_set,
-                own,
-                &mut |bytes| pacer.add(bytes),
-            )
+            rows.store
+                .seal((through, is_span, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
         })?;
         self.commit(saver, manifest)?;
         rows.store.adopt_steps(steps);

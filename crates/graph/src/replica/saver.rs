@@ -1,8 +1,6 @@
 //! What all steps of saving share: naming new files, replacing the manifest, and freeing what was replaced.
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -62,8 +60,6 @@ pub(super) struct Leftovers {
     /// The readable epochs of each earlier state of the replica, oldest first. An idle node is kept for
     /// as long as a reader holds a state in which it can be seen.
     pub readable: Vec<Weak<Readable>>,
-    /// It lives for as long as any state from before the last purge began.
-    pub unpurged: Weak<Epoch>,
 }
 
 /// Gathers small amounts of work into calls of the caller's `pace`.
@@ -148,17 +144,6 @@ impl Replica {
         Err(StoreError::InUse)
     }
 
-    /// Waits a while for some readers to have gone.
-    pub(super) fn await_readers(&self, have_gone: impl Fn() -> bool) -> Result<(), StoreError> {
-        for _ in 0..READERS_PATIENCE_MS {
-            if have_gone() {
-                return Ok(());
-            }
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        Err(StoreError::InUse)
-    }
-
     /// The present manifest, marked as having had an order's work.
     pub(super) fn manifest_after(&self, order: &Pending) -> Manifest {
         let last = self.manifest.load();
@@ -227,14 +212,7 @@ impl Replica {
         let manifests = held.iter().map(|manifest| &**manifest).chain(&saver.in_doubt);
         let needed: HashSet<&str> =
             manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
-        let mut swept = self.folder.sweep(|name| needed.contains(name));
-        let purged = held.iter().map(|it| it.layout.purge.done).min().unwrap_or_default();
-        if swept.is_ok() && purged > self.purged() {
-            // A crash must not bring the deleted files back.
-            let dir = &self.folder.dir;
-            swept = File::open(dir).and_then(|it| it.sync_all()).map_err(StoreError::at(dir));
-            swept.iter().for_each(|()| self.purged.store(purged.0, Relaxed));
-        }
+        let swept = self.folder.sweep(|name| needed.contains(name));
         self.leftovers.lock().readable.retain(|readable| readable.strong_count() > 0);
         self.free_unused_memory();
         swept

@@ -29,8 +29,6 @@ const LARGE_SHARE: u64 = 14;
 /// A small partition grows by its size divided by this, but by no more than `SMALL_TAIL_BYTES` on disk.
 const SMALL_SHARE: u64 = 4;
 const SMALL_TAIL_BYTES: u64 = 64 << 20;
-/// Within those bytes, it also grows by this many entries for each sealed list, which has at least 16 on average.
-const SEALED_LIST_GROWTH: u64 = 6;
 
 /// A round lasts for at least this many written entries, since a shorter one would not be worth its
 /// fsyncs.
@@ -40,9 +38,6 @@ const LEAST_ROUND: u64 = 1 << 19;
 /// grown by its size divided by this, and by at least `LEAST_EARLY_BYTES` on disk.
 const EARLY_SHARE: u64 = 32;
 const LEAST_EARLY_BYTES: u64 = 1 << 20;
-
-/// A merge spends about as long on a list, even an empty one, as on this many entries.
-const LIST_COST: u64 = 2;
 
 /// If compaction falls this many rounds behind, applying waits until it has taken a step.
 const MOST_ROUNDS: u64 = 3;
@@ -75,8 +70,6 @@ pub enum Work {
     },
     /// Saving the nodes, and dropping the idle ones.
     Nodes,
-    /// The same, keeping the bars that rows had in earlier epochs. It needs format 13.
-    NodesWithFormerBars,
     /// Copying the rows that are still needed out of some files.
     Rows {
         /// Their names. All are of one group.
@@ -98,17 +91,11 @@ pub enum Work {
     },
     /// Merging the oldest stripe of archived string ids.
     Strings,
-    /// Beginning a [purge](Replica::due_purge), or checking some rows and segments for one. It needs format 13.
-    Purge {
-        /// The last epoch whose erasures it is for.
-        through: Epoch,
-    },
 }
 shoal_wire::oneof! {
     Work {
-        1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings, 25: NodesWithFormerBars,
+        1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
         9: Seal { 1: through, 2: table }, 12: Shelf { 1: shelf, 2: table }, 19: SealSpan { 1: through, 2: table },
-        30: Purge { 1: through },
     }
 }
 
@@ -178,12 +165,8 @@ impl Replica {
                     .map(bytes)
                     .sum()
             }),
-            Work::Shelf { .. } | Work::Purge { .. } => {
-                manifest.layout.stripe_bytes.min(manifest.bytes()) / 4
-            }
-            Work::Nodes | Work::NodesWithFormerBars => {
-                state.nodes.iter().map(|nodes| nodes.saved_bytes()).sum()
-            }
+            Work::Shelf { .. } => manifest.layout.stripe_bytes.min(manifest.bytes()) / 4,
+            Work::Nodes => state.nodes.iter().map(|nodes| nodes.saved_bytes()).sum(),
             Work::Rows { files } => {
                 manifest.files.iter().filter(|it| files.contains(&it.name)).map(|it| it.bytes).sum()
             }
@@ -232,8 +215,7 @@ impl<'a> Schedule<'a> {
             .then(|| self.step(oldest.stripe))
     }
 
-    /// A step for a stripe with copies of sealed entries, if those may be a quarter of what merging all the stripes of
-    /// its shelves costs.
+    /// A step for a stripe with copies of sealed entries, if those may be a quarter of all the stripes of its shelves.
     pub fn mostly_sealed(&self, is_disk_short: bool) -> Option<Work> {
         self.find_stripe(|ListsState { lists, shelves, filled, of_type, .. }| {
             let slots = self.state.nodes[*of_type].slot_count;
@@ -245,8 +227,7 @@ impl<'a> Schedule<'a> {
                     let all = lists.index_of(first.start)..=lists.index_of(last.end - 1);
                     let entries =
                         all.map(|at| lists.stripes[at].stripe.entries.count() + filled[at].entries);
-                    let cost = entries.sum::<u64>() + LIST_COST * u64::from(end - own.first);
-                    is_disk_short || 4 * copies >= cost
+                    is_disk_short || 4 * copies >= entries.sum()
                 })
             })
         })
@@ -319,10 +300,7 @@ impl<'a> Schedule<'a> {
     fn round(&self) -> u64 {
         let size: u64 = self.turns().map(|turn| turn.size).sum();
         let small = SMALL_TAIL_BYTES / entry_bytes(&self.state.schema, 4);
-        // Sealed entries are not rewritten, but every round still visits their lists.
-        let sealed = self.state.lists.iter().flat_map(|it| it.shelves.iter());
-        let sealed: u64 = sealed.map(|it| u64::from(it.layout.nodes) * SEALED_LIST_GROWTH).sum();
-        (size / LARGE_SHARE).max((size / SMALL_SHARE + sealed).min(small)).max(LEAST_ROUND)
+        (size / LARGE_SHARE).max((size / SMALL_SHARE).min(small)).max(LEAST_ROUND)
     }
 
     fn since(&self, progress: Progress) -> u64 {

@@ -8,7 +8,6 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use super::{Checkpoint, Replica};
-use crate::disk::folder::Kind;
 use crate::lists::Lists;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
@@ -60,13 +59,7 @@ impl Checkpoint {
         files.rotate_left(start.checked_rem(manifest.files.len()).unwrap_or(0));
         drop(manifest);
         files.iter().try_for_each(|file| {
-            // While a manifest has patches, they may be only partly written.
-            let is_settled =
-                |it: &Manifest| !file.has_rows() || it.files_of(Kind::Patches).next().is_none();
-            let is_in_use = || {
-                current()
-                    .is_some_and(|it| it.manifest.files.contains(file) && is_settled(&it.manifest))
-            };
+            let is_in_use = || current().is_some_and(|it| it.manifest.files.contains(file));
             let goes_on = &mut |bytes| {
                 pace(bytes);
                 is_in_use()
@@ -103,12 +96,11 @@ impl Replica {
             let state = self.state.load_full();
             let ListsState { lists, filled, of_type, .. } = &state.lists[relation];
             let (index, slots) = (lists.index_of(slot), state.nodes[*of_type].slot_count);
+            self.check_lists(lists, index..index + 1, filled, state.applied, slots)?;
             let live = &lists.stripes[index];
-            next = lists.stripes.get(index + 1).map(|next| next.stripe.layout.first);
-            let own = live.stripe.layout.first..next.unwrap_or(u32::MAX);
-            self.check_lists(lists, own, filled, state.applied, slots)?;
             live.forget_wrong_cuts();
             let bytes = live.stripe.memory_bytes() + live.tails.bytes(&filled[index]);
+            next = lists.stripes.get(index + 1).map(|next| next.stripe.layout.first);
             drop(state);
             pace(bytes);
         }
@@ -140,23 +132,20 @@ impl Replica {
         is_intact.then_some(()).ok_or_else(|| Damage::new(&self.folder.dir, problem))
     }
 
-    /// Checks the stripes of the `wanted` slots, and their tails up to `epoch`. At that epoch the tails were filled as
+    /// Checks a run of stripes, and their tails up to `epoch`. At that epoch the tails were filled as
     /// `filled` says, and the partition had this many `slots`.
     pub(super) fn check_lists(
         &self,
         lists: &Lists,
-        wanted: Range<u32>,
+        mut run: Range<usize>,
         filled: &[Filled],
         epoch: Epoch,
         slots: u32,
     ) -> Result<(), Damage> {
-        let mut run = lists.index_of(wanted.start)..=lists.index_of(wanted.end - 1);
-        let wanted = Filled::checked_with(wanted);
         let is_intact = run.all(|index| {
             let live = &lists.stripes[index];
             let end = lists.stripes.get(index + 1).map_or(slots, |next| next.stripe.layout.first);
-            let own = wanted.start.max(live.stripe.layout.first)..wanted.end.min(end);
-            live.is_intact(own, epoch, &filled[index])
+            live.is_intact(end - live.stripe.layout.first, epoch, &filled[index])
         });
         is_intact.then_some(()).ok_or_else(|| changed_in_memory(&self.folder.dir))
     }

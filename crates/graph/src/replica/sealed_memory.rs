@@ -38,8 +38,6 @@ pub struct ListMemory {
     pub focus_bytes: u64,
     /// About how many sealed entries have been read lately, unless all fit.
     pub demand: f64,
-    /// The same for readers of the newest graph alone.
-    pub newest_demand: f64,
 }
 
 #[derive(Default)]
@@ -135,7 +133,6 @@ impl Replica {
             newest_bytes,
             focus_bytes: focus_bytes.min(all_bytes - newest_bytes),
             demand: plan.memory.demand,
-            newest_demand: claims.iter().map(|it| it.newest_reads).sum(),
         };
         self.sealed.cache.is_short.store(limit < all_bytes, Relaxed);
         residency::choose(&mut claims, limit);

@@ -141,7 +141,7 @@ impl RowStore {
             }
         }
         sources.iter().try_for_each(|file| file.keep_open())?;
-        manifest.files.retain(|entry| !sources.iter().any(|file| file.entry.name == entry.name));
+        manifest.files.retain(|entry| !sources.iter().any(|file| file.entry == *entry));
         self.finish(writer, moved, sources, manifest)
     }
 

@@ -10,10 +10,8 @@
 //! These files are never mapped. Bytes are read into a buffer and checked there, once.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 
-use parking_lot::Mutex;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::version::{Location, Stamp};
@@ -21,14 +19,9 @@ use crate::disk::folder::{FileEntry, FileWriter, Folder, Salt};
 use crate::disk::scattered::{self, ScatteredFile};
 use crate::machine::HUGE_PAGE_BYTES;
 use crate::mix;
-use crate::{Damage, Epoch, NodeId, Schema, StoreError};
+use crate::{Damage, Epoch, NodeId, StoreError};
 
 const MAX_BLOCK_CELLS: usize = 4096;
-
-/// It is held while a cell of any file is [overwritten](super::blanking).
-pub(super) static OVERWRITING: Mutex<()> = Mutex::new(());
-/// Its pages are never written, and so take no memory.
-static ZEROS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; Schema::MAX_ROW_BYTES]);
 
 /// What a cell holds.
 #[derive(Clone, Copy)]
@@ -211,58 +204,12 @@ impl RowFile {
     pub fn check<'a>(&self, location: Location, bytes: &'a [u8]) -> Result<Cell<'a>, Damage> {
         let (cell, stored) = Cell::decode(bytes);
         let expected = checksum(cell.digest, self.salt, location - self.locations.start);
-        if expected == stored { Ok(cell) } else { self.check_again(location, cell.id) }
-    }
-
-    /// A cell that fails its checksum may have been read just while its row was being erased.
-    #[cold]
-    fn check_again(&self, location: Location, id: NodeId) -> Result<Cell<'static>, Damage> {
-        let ((offset, zeros), _no_write) = (self.zeros_at(location, id), OVERWRITING.lock());
-        let mut bytes = vec![0; zeros.len()];
-        self.read(location, &mut bytes)?;
-        if bytes != zeros {
-            return Err(self.damage(format!("the checksum fails at byte {offset}")));
+        if expected != stored {
+            return Err(
+                self.damage(format!("the checksum fails at byte {}", self.offset(location)))
+            );
         }
-        Ok(Cell::new(id, &ZEROS[..Cell::decode(&bytes).0.row.len()]))
-    }
-
-    /// The offset and the bytes of a cell whose row is zeros.
-    pub fn zeros_at(&self, location: Location, id: NodeId) -> (u64, Vec<u8>) {
-        let mut bytes = id.0.to_le_bytes().to_vec();
-        bytes.resize(self.shape.cell_bytes - size_of::<u64>(), 0);
-        let digest = Cell::new(id, &bytes[size_of::<NodeId>()..]).digest;
-        bytes.extend(checksum(digest, self.salt, location - self.locations.start).to_le_bytes());
-        (self.offset(location), bytes)
-    }
-
-    /// Checks every cell and key. Returns the checksum that the file would have if the cells that are `chosen` had rows of zeros.
-    pub fn checksum_with_zeros(
-        &self,
-        pace: &mut dyn FnMut(usize),
-        mut is_chosen: impl FnMut(Location, Key, Cell) -> bool,
-    ) -> Result<u64, Damage> {
-        let (mut hasher, mut buffer) = (Xxh3Default::new(), Vec::new());
-        for block in self.blocks() {
-            buffer.resize(self.cells_bytes(&block), 0);
-            self.read(block.start, &mut buffer)?;
-            let keys = block.clone().zip(self.keys(block)?);
-            for ((location, key), bytes) in
-                keys.clone().zip(buffer.chunks_exact_mut(self.shape.cell_bytes))
-            {
-                let cell @ Cell { id, .. } = self.check(location, bytes)?;
-                if is_chosen(location, key, cell) {
-                    bytes.copy_from_slice(&self.zeros_at(location, id).1);
-                }
-            }
-            hasher.update(&buffer);
-            for (location, key) in keys.filter(|_| self.has_keys()) {
-                hasher.update(
-                    StoredKey::new(key, self.salt, location - self.locations.start).as_bytes(),
-                );
-            }
-            pace(buffer.len());
-        }
-        Ok(hasher.digest())
+        Ok(cell)
     }
 
     pub fn damage(&self, problem: impl ToString) -> Damage {

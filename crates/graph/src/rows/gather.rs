@@ -1,9 +1,11 @@
 //! Finds many rows at once, and passes them to a reader without copying them.
 //!
 //! A row costs two cache misses in a chain: its node's entry in the index of row versions (its *head*),
-//! and then the row itself. Usually the head leads straight to a row in memory. The heads of a block of rows are
-//! read in short loops of their own, so that their misses overlap. The rows then go through a pipeline, a small
-//! group at a time. The reader prefetches the next group while it gets one, so that memory works while it does.
+//! and then the row itself. Usually the head leads straight to a row in memory. The rows then go
+//! through a pipeline, a small group at a time. While the reader gets one group, the rows of the next
+//! are being prefetched, and so are the heads of the group after that. The heads have a short loop of
+//! their own, so that their TLB misses overlap. The reader prefetches the rows, so that memory
+//! works while the reader does.
 //!
 //! Rows as of a time need a [search](super::search), and rows that are only on disk are best read together. Those are
 //! all found first, and the pipeline then only prefetches them and passes them on. The rows on disk are
@@ -17,15 +19,14 @@ use std::ops::Range;
 
 use super::file::{RowFile, Shape, read_cells};
 use super::files::file_at;
-use super::index::{Head, History};
+use super::index::History;
 use super::lease::Lease;
 use super::past::PastRow;
 use super::plan::Plan;
-use super::sealed::Near;
 use super::search::BLOCK;
 use super::version::{Location, Stamp, Version};
 use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
-use crate::machine::{Frame, LINE_BYTES, LaterRow, Subset, prefetched};
+use crate::machine::{Frame, LINE_BYTES, LaterRow, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError};
 
 /// How many rows go through each stage of the pipeline together.
@@ -125,6 +126,7 @@ impl<'a> Gathered<'a> {
         if store.heat.is_crowded() {
             return self.find_rest(lease).inspect_err(|_| self.reset(&[]));
         }
+        slots.iter().take(GROUP).for_each(|&slot| store.index.prefetch_head(slot));
         Ok(())
     }
 
@@ -184,7 +186,18 @@ impl<'a> Gathered<'a> {
     fn advance(&mut self, lease: &'a Lease) -> Result<(), ReadError> {
         let group = self.prefetched..self.slots.len().min(self.prefetched + GROUP);
         if self.found.len() < group.end {
-            self.find_newest(lease);
+            let (index, mut heads) = (&lease.store.index, [std::ptr::null(); GROUP]);
+            for (head, &later) in heads.iter_mut().zip(&self.slots[group.end..]) {
+                *head = index.head_address(later);
+            }
+            heads.into_iter().for_each(prefetch);
+            for &slot in &self.slots[self.found.len()..group.end] {
+                let newest = index.newest_at(slot, lease.epoch);
+                let Some((id, frame)) = newest.or_else(|| lease.older_in_memory(slot)) else {
+                    break;
+                };
+                self.found.push((id, Some(lease.row(frame))));
+            }
         }
         if self.found.len() < group.end {
             self.find_rest(lease)?;
@@ -195,28 +208,6 @@ impl<'a> Gathered<'a> {
             rows.for_each(|row| LaterRow::default().fetch_all(row));
         }
         Ok(())
-    }
-
-    /// Finds the rows of one more block, as far as they are in memory.
-    #[inline(never)]
-    fn find_newest(&mut self, lease: &'a Lease) {
-        let (first, mut others) = (self.found.len(), Subset::<BLOCK>::default());
-        let slots = &self.slots[first..self.slots.len().min(first + BLOCK)];
-        let heads = lease.heads(slots);
-        self.found.extend(prefetched(&heads[..slots.len()], Head::prefetch).enumerate().map(
-            |(at, head)| {
-                let (id, frame) = head.newest_at(lease.epoch);
-                others.add_if(frame.is_none(), at);
-                (id, lease.row_if(frame))
-            },
-        ));
-        lease.store.index.prefetch_histories(others.iter().map(|at| slots[at]));
-        for at in others.iter() {
-            let Some((id, frame)) = lease.older_in_memory(slots[at]) else {
-                return self.found.truncate(first + at);
-            };
-            self.found[first + at] = (id, Some(lease.row(frame)));
-        }
     }
 
     /// Finds all the rows that have not been found yet, and notes those that are only on disk.
@@ -246,35 +237,29 @@ impl<'a> Gathered<'a> {
         let (Self { slots, found, misses, .. }, store, sealed) =
             (self, &*lease.store, lease.sealed());
         let (index, is_counted) = (&store.index, store.past.is_short());
-        let blocks = slots.chunks(BLOCK).zip(times.chunks(BLOCK));
-        for (first, (slots, times)) in (0..).step_by(BLOCK).zip(blocks) {
-            let heads = lease.heads(slots);
+        found.resize(slots.len(), (NodeId(0), None));
+        let blocks = slots.chunks(BLOCK).zip(times.chunks(BLOCK)).zip(found.chunks_mut(BLOCK));
+        for (first, ((slots, times), found)) in (0..).step_by(BLOCK).zip(blocks) {
+            prefetch_all(slots, |&slot, fetch| index.prefetch_head_with(slot, fetch));
             let mut rows = lease.divide(slots, times).map_err(|error| error.after(first))?;
-            let count = rows.sealed.iter().count();
-            if count > 0 {
+            if let count @ 1.. = rows.sealed.iter().count() {
                 store.past.count_reads(sealed, count, times[0]);
             }
             let (steps, keys, first_miss) = (&rows.steps, &rows.keys, misses.len());
             let table = |at: usize| &sealed.tables[steps[at] as usize];
+            prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(keys[at])));
             if store.heat.is_crowded() {
                 store.heat.count_reads(&Vec::from_iter(rows.unsealed.iter().map(|at| slots[at])));
             }
-            found.extend(prefetched(&heads[..slots.len()], Head::prefetch).map(|head| {
-                let (id, frame) = head.only_at(lease.epoch);
-                (id, lease.row_if(frame))
-            }));
-            let found = &mut found[first..];
-            rows.unsealed.retain(|at| found[at].1.is_none());
-            let mut homes = [Near::none(); BLOCK];
-            let sought = homes.iter_mut().zip(rows.sealed.iter());
-            sought.for_each(|(home, at)| *home = table(at).near(keys[at]));
-            for (home, at) in prefetched(&homes[..count], Near::prefetch).zip(rows.sealed.iter()) {
+            rows.unsealed.retain(|at| {
+                let only = index.only_at(slots[at], lease.epoch);
+                only.map(|(id, frame)| found[at] = (id, Some(lease.row(frame)))).is_none()
+            });
+            for at in rows.sealed.iter() {
                 let (slot, step) = (slots[at], steps[at]);
-                let near = home.get(keys[at]).filter(|_| !is_counted);
-                if let Some(frame) = near.or_else(|| table(at).get(keys[at], is_counted)) {
-                    found[at] = (heads[at].id(), Some(lease.past_row(frame)));
+                if let Some(frame) = table(at).get(keys[at], is_counted) {
+                    found[at] = (index.id(slot), Some(lease.past_row(frame)));
                 } else {
-                    found[at].1 = None;
                     let location = sealed.steps[step as usize].location_of(keys[at]);
                     misses.push(Miss { at: first + at, slot, home: Home::Step(step), location });
                 }
@@ -365,14 +350,6 @@ impl Lease {
     /// Whether a slot has a version at this epoch.
     pub fn has_row(&self, slot: u32) -> bool {
         self.store.index.history(slot).count_at(self.epoch) > 0
-    }
-
-    /// The heads of up to [`BLOCK`] slots.
-    #[inline(always)]
-    fn heads(&self, slots: &[u32]) -> [Head<'_>; BLOCK] {
-        let (index, mut heads) = (&self.store.index, [Head::none(); BLOCK]);
-        heads.iter_mut().zip(slots).for_each(|(head, &slot)| *head = index.head(slot));
-        heads
     }
 
     /// A node's id and row, if it has been rewritten since the epoch and the earlier row is in memory.

@@ -37,11 +37,9 @@
 //! | `residency` | loading, evicting, moving and scrubbing the rows in memory |
 //! | `past` | the same for sealed rows |
 //! | `sealing` | sealing steps, and deleting those that have left the window |
-//! | `blanking` | overwriting the rows of erased nodes |
 //! | `compaction` | checkpoints, dropping expired versions, and rewriting sparse files |
 
 mod arena;
-mod blanking;
 mod cold;
 mod compaction;
 mod file;
@@ -68,7 +66,6 @@ mod search;
 mod store;
 mod version;
 
-pub(crate) use blanking::Patch;
 pub(crate) use gather::{Gathered, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;

@@ -4,7 +4,6 @@ use super::file::Shape;
 use super::history::records_for;
 use super::index::Index;
 use super::sealed::{FrameTable, Sealed, Span, is_worth_sealing, least_span};
-use crate::former_bars::FormerBars;
 use crate::price::{Cost, Counts};
 use crate::row_times::RowTimes;
 use crate::{Group, Schema};
@@ -37,7 +36,7 @@ pub(super) fn index_bytes(is_timed: bool, nodes: u64, records: u64) -> u64 {
 pub(crate) fn cost(schema: &Schema, group: &Group, held: Counts, rows: u64, created: u64) -> Cost {
     let (row_bytes, is_timed) = (group.row_bytes() as u64, schema.timed.is_some());
     // A row cannot leave memory until it has been saved, and is in several queues until then.
-    let bar_bytes = if is_timed { RowTimes::ITEM_BYTES + FormerBars::ITEM_BYTES } else { 0 };
+    let bar_bytes = if is_timed { RowTimes::ITEM_BYTES } else { 0 };
     let judging_bytes = if is_timed { 128 } else { 0 };
     let row = Cost::new(row_bytes + 96 + bar_bytes, 128 + judging_bytes, row_bytes + 56);
     let further = rows.saturating_sub(created);

@@ -15,7 +15,6 @@ use super::sealed::{NewSteps, SealedStep, StepWriter, least_span};
 use super::store::RowStore;
 use super::version::{HorizonAt, Step, Version};
 use crate::disk::folder::FileSet;
-use crate::nodes::erased::Erased;
 use crate::retention::Retention;
 use crate::{Epoch, Manifest, StoreError, Time};
 
@@ -41,7 +40,6 @@ struct Ends<'a> {
     after: Time,
     through: Time,
     is_span: bool,
-    erased: &'a Erased,
 }
 
 /// The first epoch in `kept` that needs a step, if any does.
@@ -96,7 +94,6 @@ impl RowStore {
     pub fn seal(
         self: &Arc<Self>,
         (through, is_span, horizon_at): (Time, bool, HorizonAt),
-        erased: &Erased,
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
@@ -116,7 +113,7 @@ impl RowStore {
                 step.shows(version, next, horizon_at(reader)).then_some((end, reader))
             };
             listing.through = through;
-            let ends = Ends { step: &step, after, through, is_span, erased };
+            let ends = Ends { step: &step, after, through, is_span };
             for writer in self.write_steps(ends, ended, next_set, manifest, pace)? {
                 listing.steps.push(writer.finish(&mut manifest.files)?);
             }
@@ -130,7 +127,7 @@ impl RowStore {
     /// Writes each version of some steps for which `ended` gives an end and a first reader.
     fn write_steps(
         self: &Arc<Self>,
-        Ends { step, after, through, is_span, erased }: Ends,
+        Ends { step, after, through, is_span }: Ends,
         ended: impl Fn(&Version, &Version) -> Option<(Time, Epoch)>,
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &Manifest,
@@ -150,11 +147,7 @@ impl RowStore {
                 let later = later.skip_while(move |(_, next)| step.ceiling(next.time) <= after);
                 let due = later.take_while(move |(_, next)| step.ceiling(next.time) <= through);
                 due.filter_map(move |(at, next)| {
-                    let mut version = history.get(at - 1);
-                    // An erased row is overwritten only on disk.
-                    version.frame.take_if(|_| {
-                        erased.has_id(self.index.id(slot), version.stamp.epoch()..=manifest.epoch)
-                    });
+                    let version = history.get(at - 1);
                     let (end, first_reader) = ended(&version, &next)?;
                     Some(Ended { slot, version, end, first_reader })
                 })

@@ -18,11 +18,9 @@ impl View {
         let mut in_memory = Vec::with_capacity(ids.len());
         self.locate_in_memory(epoch, ids, |found| in_memory.push(found));
         let missing = ids.iter().zip(&in_memory).filter(|(_, found)| found.is_none());
-        let archived =
-            self.state.archive.handles(missing.map(|(&id, _)| id), epoch, &self.nodes().erased)?;
+        let archived = self.state.archive.handles(missing.map(|(&id, _)| id), epoch)?;
         for (id, found) in ids.iter().zip(in_memory) {
-            let archived = archived.get(id).filter(|&&node| !self.is_erased(node));
-            each(found.or(archived.map(|&node| (node, Time::MAX))));
+            each(found.or_else(|| Some((*archived.get(id)?, Time::MAX))));
         }
         Ok(())
     }
@@ -33,7 +31,6 @@ impl View {
         nodes: &[Handle],
         each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
-        self.first_erased(nodes).map_or(Ok(()), |at| Err(ReadError::Unknown(at)))?;
         let schema = &self.state.schema;
         let archived_row = |node: Handle| {
             let row = schema.owners().place(node).1;

@@ -3,14 +3,12 @@
 //! Nodes are taken a block at a time, and each block goes through three stages. [`Spans`] finds each
 //! list's *span*, the range of it that may be drawn from. The positions are then drawn, which is only
 //! arithmetic. Last, [`Picks`] reads the entries at those positions. A relation with sealed entries goes through
-//! the same stages in [`Wholes`] and [`Answer`]. If any list has holes, [`Gaps`] stands between the stages.
+//! the same stages in [`Wholes`] and [`Answer`].
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use super::View;
 use super::answer::Answer;
-use super::gaps::{Gaps, Skipping};
 use super::picks::{Picker, Picks};
 use super::spans::{BLOCK, Spans};
 use super::wholes::Wholes;
@@ -83,63 +81,29 @@ impl View {
         assert!(subgraphs.is_none() || seeds.len() == nodes.len());
         assert!(until.is_empty() || until.len() == nodes.len());
         let take = if last { Take::Last } else { Take::Uniformly { seed, seeds } };
-        let gaps = self.lists().and_then(|lists| Gaps::new(self, lists, until, window));
-        let choice = Choice { take, fanout, room: limit, counts, gaps, removed_at: None };
-        self.read_nodes(nodes, (until, window), choice, neighbors, edges)
-    }
-
-    fn read_nodes(
-        &self,
-        nodes: &[Handle],
-        bounds: (&[Time], Option<i64>),
-        choice: Choice,
-        neighbors: &mut Vec<Handle>,
-        mut edges: Option<&mut EdgeData>,
-    ) -> Result<(), ReadError> {
-        let new = (neighbors.len(), choice.removed_at.is_some());
-        self.with_slots(nodes, |slots| {
-            self.read(slots, bounds, choice, neighbors, edges.as_deref_mut())
-        })?;
-        self.blank_entries(new, neighbors, edges);
-        Ok(())
-    }
-
-    /// Appends a range of the [stored](super::stored) entries of each of some slots.
-    pub(super) fn read_stored(
-        &self,
-        ranges: &[(u32, Range<u64>)],
-        neighbors: &mut Vec<Handle>,
-        edges: Option<&mut EdgeData>,
-    ) -> Result<(), ReadError> {
-        let (take, counts, slots) =
-            (Take::Ranges(ranges), &mut Vec::new(), Vec::from_iter(ranges.iter().map(|it| it.0)));
-        let choice = Choice {
-            take,
-            fanout: Fanout::ALL,
-            room: usize::MAX,
-            counts,
-            gaps: None,
-            removed_at: None,
-        };
-        self.read(&slots, (&[], None), choice, neighbors, edges)
+        self.read(
+            nodes,
+            (until, window),
+            Choice { take, fanout, room: limit, counts },
+            neighbors,
+            edges,
+        )
     }
 
     fn read(
         &self,
-        slots: &[u32],
+        nodes: &[Handle],
         (until, window): (&[Time], Option<i64>),
         mut choice: Choice,
         neighbors: &mut Vec<Handle>,
         mut edges: Option<&mut EdgeData>,
     ) -> Result<(), ReadError> {
         let Some(lists) = self.lists() else {
-            choice.counts.resize(choice.counts.len() + slots.len(), 0);
+            choice.counts.resize(choice.counts.len() + nodes.len(), 0);
             return Ok(());
         };
-        let is_listing = matches!(choice.take, Take::From(_) | Take::Ranges(_))
-            && lists.schema.timed.is_some()
-            && edges.is_some();
-        let expected = slots.len().saturating_mul(choice.fanout.0 as usize);
+        let is_listing = matches!(choice.take, Take::From(_)) && lists.schema.timed.is_some();
+        let expected = nodes.len().saturating_mul(choice.fanout.0 as usize);
         let waiting = self.waiting(lists, until);
         let waiting = waiting.as_deref();
         if !lists.shelves.is_empty() {
@@ -148,26 +112,31 @@ impl View {
                 wholes = wholes.for_listing();
             }
             let mut answer = Answer::new(&lists.schema, neighbors, edges, is_listing);
-            for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
-                wholes.find(first, slots)?;
-                let total = choice.count((first, slots), wholes.found.iter().map(|it| it.len))?;
-                answer.append(&wholes, total, |picks| choice.pick(first, &wholes.found, picks))?;
-            }
-            return Ok(());
+            return self.with_slots(nodes, |slots| {
+                (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)).try_for_each(|(first, slots)| {
+                    wholes.find(first, slots)?;
+                    let total = choice.count(wholes.found.iter().map(|it| it.len))?;
+                    Ok(answer
+                        .append(&wholes, total, |picks| choice.pick(first, &wholes.found, picks))?)
+                })
+            });
         }
         let mut picks = Picks::new(lists, waiting, expected, neighbors, edges.as_deref_mut());
         let mut known_at = Vec::new();
         let mut spans = Spans::new(self, lists, waiting, until, window)?;
-        for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
-            let block = spans.find(first, slots);
-            choice.count((first, slots), block.iter().map(|span| span.len))?;
-            choice.pick(first, block, &mut picks);
-            picks.read(block);
-            for (at, span) in (first..).zip(if is_listing { block } else { &[] }) {
-                let entries = choice.range(at, span.len);
-                known_at.extend(entries.map(|at| span.known_at(span.first + at, waiting)));
+        self.with_slots(nodes, |slots| {
+            for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
+                let block = spans.find(first, slots);
+                choice.count(block.iter().map(|span| span.len))?;
+                choice.pick(first, block, &mut picks);
+                picks.read(block);
+                for span in if is_listing { block } else { &[] } {
+                    let entries = (choice.skipped()..span.len).take(choice.fanout.0 as usize);
+                    known_at.extend(entries.map(|at| span.known_at(span.first + at, waiting)));
+                }
             }
-        }
+            Ok(())
+        })?;
         edges.into_iter().for_each(|edges| edges.known_at.append(&mut known_at));
         Ok(())
     }
@@ -178,20 +147,13 @@ impl View {
             degrees.resize(degrees.len() + nodes.len(), 0);
             return Ok(());
         };
-        let (waiting, mut gaps) = (self.waiting(lists, &[]), Gaps::new(self, lists, &[], None));
-        let mut append = |slots: &[u32], lengths: &mut dyn Iterator<Item = u64>| {
-            let start = degrees.len();
-            degrees.extend(lengths);
-            let Some(gaps) = &mut gaps else { return Ok(()) };
-            gaps.find(0, slots)
-                .map(|()| gaps.found.iter().for_each(|it| degrees[start + it.list] -= it.within))
-        };
+        let waiting = self.waiting(lists, &[]);
         if !lists.shelves.is_empty() {
             let mut wholes = Wholes::new(self, lists, waiting.as_deref(), &[], None)?;
             return self.with_slots(nodes, |slots| {
                 for slots in slots.chunks(BLOCK) {
                     wholes.find(0, slots)?;
-                    append(slots, &mut wholes.found.iter().map(|it| it.len))?;
+                    degrees.extend(wholes.found.iter().map(|it| it.len));
                 }
                 Ok(())
             });
@@ -199,7 +161,7 @@ impl View {
         let mut spans = Spans::new(self, lists, waiting.as_deref(), &[], None)?;
         self.with_slots(nodes, |slots| {
             for slots in slots.chunks(BLOCK) {
-                append(slots, &mut spans.find(0, slots).iter().map(|span| span.len))?;
+                degrees.extend(spans.find(0, slots).iter().map(|span| span.len));
             }
             Ok(())
         })
@@ -228,25 +190,12 @@ impl View {
     ) -> Result<u64, ReadError> {
         let (mut degrees, limit) = (Vec::new(), limit.try_into().unwrap_or(u32::MAX));
         self.degrees(&[node], &mut degrees)?;
-        let (take, counts) = (Take::From(from), &mut Vec::new());
-        let gaps = self.lists().and_then(|lists| Gaps::new(self, lists, &[], None));
-        let choice = Choice {
-            take,
-            fanout: Fanout(limit),
-            room: usize::MAX,
-            counts,
-            gaps,
-            removed_at: None,
-        };
-        self.read_nodes(&[node], (&[], None), choice, neighbors, edges)?;
+        self.list_all(&[node], (from, limit), usize::MAX, &mut Vec::new(), neighbors, edges)?;
         Ok(degrees[0])
     }
 
     /// As [`View::list_with`] for several nodes, whose entries on disk are read together. It appends how many
     /// each has given to `counts`. Fails if they would be more than `room` in all.
-    ///
-    /// With times, hidden entries are listed too, since reads of the past may see them. If any list of the relation has
-    /// a hole, `edges` then says when each entry was removed. That is [`Time::MIN`] if it was erased.
     pub fn list_all(
         &self,
         nodes: &[Handle],
@@ -254,30 +203,18 @@ impl View {
         room: usize,
         counts: &mut Vec<u32>,
         neighbors: &mut Vec<Handle>,
-        mut edges: Option<&mut EdgeData>,
+        edges: Option<&mut EdgeData>,
     ) -> Result<(), ReadError> {
-        let (gaps, mut times) =
-            (self.lists().and_then(|it| Gaps::new(self, it, &[], None)), Vec::new());
-        let removed_at = self.lists().and_then(|it| it.schema.timed).map(|_| &mut times);
-        let choice = Choice {
-            take: Take::From(from),
-            fanout: Fanout(limit),
-            room,
-            counts,
-            gaps,
-            removed_at,
-        };
-        self.read_nodes(nodes, (&[], None), choice, neighbors, edges.as_deref_mut())?;
-        edges.into_iter().for_each(|edges| edges.removed_at.append(&mut times));
-        Ok(())
+        let choice = Choice { take: Take::From(from), fanout: Fanout(limit), room, counts };
+        self.read(nodes, (&[], None), choice, neighbors, edges)
     }
 
-    pub(super) fn lists(&self) -> Option<&ListsState> {
+    fn lists(&self) -> Option<&ListsState> {
         self.relation.map(|at| &self.state.lists[at])
     }
 
     /// The entries that are ahead of this epoch's clock, unless a read with these bounds sees none.
-    pub(super) fn waiting(&self, lists: &ListsState, until: &[Time]) -> Option<Arc<Waiting>> {
+    fn waiting(&self, lists: &ListsState, until: &[Time]) -> Option<Arc<Waiting>> {
         let (ahead, clock) = (self.nodes().ahead.get(lists.table())?, self.when.clock);
         let is_past = || !until.is_empty() && until.iter().all(|&until| until <= clock);
         if ahead.bytes() == 0 || is_past() { None } else { ahead.at(self.when.epoch, clock) }
@@ -295,8 +232,6 @@ enum Take<'a> {
     Last,
     /// In order, from this position.
     From(u64),
-    /// In order, with a range for each slot.
-    Ranges(&'a [(u32, Range<u64>)]),
 }
 
 /// Chooses the entries of one request.
@@ -306,69 +241,27 @@ struct Choice<'a> {
     /// How many more entries it may give.
     room: usize,
     counts: &'a mut Vec<u32>,
-    gaps: Option<Gaps<'a>>,
-    /// If this is set, hidden entries are taken too, and it gets the time from which each entry is hidden.
-    removed_at: Option<&'a mut Vec<Time>>,
 }
 
 impl Choice<'_> {
-    /// What it takes of the list of the request's `at`th node, if it takes entries in order.
     #[inline(always)]
-    fn range(&self, at: usize, len: u64) -> Range<u64> {
-        let from = match self.take {
-            Take::Ranges(ranges) => return ranges[at].1.clone(),
-            Take::From(from) => from.min(len),
-            _ => 0,
-        };
-        from..len.min(from + u64::from(self.fanout.0))
+    fn skipped(&self) -> u64 {
+        if let Take::From(from) = self.take { from } else { 0 }
     }
 
-    /// Appends how many entries it takes of each list of a block, given their lengths. Returns the sum. The block has
-    /// these `slots`, and begins at the request's node number `first`.
+    /// Appends how many entries it takes of each list of a block, given their lengths. Returns the sum.
     #[inline(always)]
-    fn count(
-        &mut self,
-        (first, slots): (usize, &[u32]),
-        lengths: impl Iterator<Item = u64>,
-    ) -> Result<usize, ReadError> {
-        self.gaps.iter_mut().try_for_each(|gaps| gaps.find(first, slots))?;
-        let (start, mut counts) = (self.counts.len(), std::mem::take(self.counts));
-        let count = |(at, len)| self.range(at, len).count() as u32;
-        match self.gaps.as_ref().filter(|_| self.removed_at.is_none()) {
-            None => counts.extend((first..).zip(lengths).map(count)),
-            Some(gaps) => counts.extend(
-                (first..)
-                    .zip(lengths.zip(gaps.hidden()).map(|(len, hidden)| len - hidden))
-                    .map(count),
-            ),
-        }
-        *self.counts = counts;
+    fn count(&mut self, lengths: impl Iterator<Item = u64>) -> Result<usize, ReadError> {
+        let (start, fanout, skipped) = (self.counts.len(), self.fanout.0.into(), self.skipped());
+        self.counts.extend(lengths.map(|len| len.saturating_sub(skipped).min(fanout) as u32));
         let total = self.counts[start..].iter().map(|&count| count as usize).sum();
         self.room = self.room.checked_sub(total).ok_or(ReadError::TooLarge)?;
         Ok(total)
     }
 
-    /// Picks from the block that was counted last.
+    /// Picks from the block that was counted last, which begins at the request's node number `first`.
     #[inline(always)]
-    fn pick<L, P: Picker<L>>(&mut self, first: usize, block: &[L], picks: &mut P) {
-        match (&self.gaps, &mut self.removed_at, self.take) {
-            (Some(gaps), Some(removed_at), Take::From(from)) => {
-                gaps.list(from, &self.counts[self.counts.len() - block.len()..], removed_at);
-            }
-            (Some(gaps), ..) if !gaps.found.is_empty() => {
-                let shown = block.iter().map(P::describe).zip(gaps.hidden());
-                let shown = Vec::from_iter(shown.map(|((id, len), hidden)| (id, len - hidden)));
-                let skipping =
-                    &mut Skipping { block, picks, gaps: &gaps.found, entries: Vec::new() };
-                return self.pick_among(first, &shown, skipping);
-            }
-            _ => {}
-        }
-        self.pick_among(first, block, picks);
-    }
-
-    #[inline(always)]
-    fn pick_among<L, P: Picker<L>>(&self, first: usize, block: &[L], picks: &mut P) {
+    fn pick<L, P: Picker<L>>(&self, first: usize, block: &[L], picks: &mut P) {
         let counts = &self.counts[self.counts.len() - block.len()..];
         match self.take {
             Take::Uniformly { ref seed, seeds } => {
@@ -377,29 +270,17 @@ impl Choice<'_> {
                 let seed_of = |at| seeds.get(first + at).copied().unwrap_or(*seed);
                 pick_uniformly(block, counts, seed_of, picks);
             }
-            Take::Last => pick_in_order(block, counts, |_| u64::MAX, picks),
-            Take::From(_) | Take::Ranges(_) => {
-                pick_in_order(
-                    block,
-                    counts,
-                    |at| self.range(first + at, P::describe(&block[at]).1).start,
-                    picks,
-                );
-            }
+            Take::Last => pick_in_order(block, counts, u64::MAX, picks),
+            Take::From(from) => pick_in_order(block, counts, from, picks),
         }
     }
 }
 
 /// Picks as many consecutive entries of each list as `counts` says, from a position or as near to it as they fit.
-fn pick_in_order<L, P: Picker<L>>(
-    block: &[L],
-    counts: &[u32],
-    from: impl Fn(usize) -> u64,
-    picks: &mut P,
-) {
+fn pick_in_order<L, P: Picker<L>>(block: &[L], counts: &[u32], from: u64, picks: &mut P) {
     let mut places = 0..0;
     for (at, (list, &count)) in block.iter().zip(counts).enumerate() {
-        let first = from(at).min(P::describe(list).1 - u64::from(count));
+        let first = from.min(P::describe(list).1 - u64::from(count));
         places = places.end..places.end + count as usize;
         picks.pick(block, at, places.clone(), |pick| first + pick as u64);
     }

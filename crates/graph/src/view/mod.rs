@@ -9,15 +9,11 @@
 
 mod answer;
 mod archived;
-mod erased;
-mod gaps;
 mod lists;
 mod picks;
 mod rows;
 mod runs;
 mod spans;
-mod stored;
-mod weighted;
 mod wholes;
 
 use std::cell::Cell;
@@ -49,8 +45,6 @@ thread_local! {
 pub struct View {
     state: Arc<State>,
     when: When,
-    /// It shows no node that had been erased by this epoch.
-    cutoff: Epoch,
     /// The places of its tables in the state.
     of_type: usize,
     relation: Option<usize>,
@@ -65,12 +59,6 @@ impl View {
         Self::with(state, epoch, 0, is_plain.then_some(0), (is_plain && is_there).then_some(0))
     }
 
-    /// A view of the relation at this place in the state, at the last epoch applied.
-    pub(crate) fn of_newest_lists(state: Arc<State>, relation: usize) -> Self {
-        let (epoch, of_type) = (state.applied, state.lists[relation].of_type);
-        Self::with(state, epoch, of_type, Some(relation), None).expect("only rows expire")
-    }
-
     /// A view of a type, a group or a relation, at the same epoch. It is `None` if the epoch has no such table.
     pub fn of(&self, table: TableId) -> Result<Option<Self>, ViewError> {
         let (state, epoch) = (&self.state, self.when.epoch);
@@ -79,7 +67,6 @@ impl View {
         let (relation, group) = (state.lists_index(table), state.rows_index(table));
         of_type
             .map(|of_type| Self::with(state.clone(), epoch, of_type, relation, group))
-            .map(|view| view.map(|view| Self { cutoff: self.cutoff, ..view }))
             .transpose()
     }
 
@@ -93,7 +80,7 @@ impl View {
         let lease = |at: usize| Lease::new(&state.rows[at].store, epoch).map(|it| (at, it));
         let group = group.map(|at| lease(at).ok_or(ViewError::Expired)).transpose()?;
         let when = state.nodes[of_type].when(epoch, &state.schema);
-        Ok(Self { cutoff: state.applied, state, when, of_type, relation, group })
+        Ok(Self { state, when, of_type, relation, group })
     }
 
     #[inline(always)]
@@ -183,14 +170,9 @@ impl View {
         ids: &[NodeId],
         mut each: impl FnMut(Option<(Handle, Time)>),
     ) {
-        self.nodes().directory.get_each(
-            ids,
-            (epoch, self.when.horizon),
-            |it| self.is_erased(it),
-            |life| {
-                each(life.map(|life| (life.handle, life.active)));
-            },
-        );
+        self.nodes().directory.get_each(ids, (epoch, self.when.horizon), |life| {
+            each(life.map(|life| (life.handle, life.active)));
+        });
     }
 
     /// The id of each node.
@@ -218,17 +200,10 @@ impl View {
     }
 
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no
-    /// more. The order is that of their row numbers, so it is the same on every replica. An erased node may leave
-    /// a [blank](Handle::blank), so that the others keep their places.
+    /// more. The order is that of their row numbers, so it is the same on every replica.
     pub fn scan(&self, from: u64, limit: usize, nodes: &mut Vec<Handle>) -> Result<(), ReadError> {
-        let first = nodes.len();
         self.nodes().scan(&self.when, from, limit, nodes);
-        self.scan_archive(from, limit, nodes)?;
-        nodes[first..]
-            .iter_mut()
-            .filter(|it| self.is_erased(**it))
-            .for_each(|it| *it = Handle::blank(0));
-        Ok(())
+        Ok(self.scan_archive(from, limit, nodes)?)
     }
 
     /// Checks that the nodes exist here, and calls `rest` with their slots. Every kind of read begins
@@ -241,7 +216,6 @@ impl View {
     ) -> Result<(), ReadError> {
         let mut slots = SLOTS.take();
         let found = self.nodes().find(nodes, &self.when, &mut slots);
-        let found = found.and_then(|()| self.first_erased(nodes).map_or(Ok(()), Err));
         let result = found.map_err(ReadError::Unknown).and_then(|()| rest(&slots));
         slots.clear();
         slots.shrink_to(KEPT_SLOTS);

@@ -286,29 +286,6 @@ impl View {
         })
     }
 
-    /// Appends two times for each node. The first is the latest `row_time` that its rows had been given by this
-    /// epoch, or `Time::MAX` if that is the time of its newest version. The second is when it was last active, as
-    /// of this epoch or a later one, or `Time::MAX` if it is never dropped.
-    pub fn last_times(
-        &self,
-        nodes: &[Handle],
-        times: &mut Vec<[Time; 2]>,
-    ) -> Result<(), ReadError> {
-        self.with_slots(nodes, |slots| {
-            let own = self.nodes();
-            let bars = match self.group {
-                Some((at, _)) => {
-                    own.row_times[self.state.rows[at].table()].bars_at(self.when.epoch, slots)
-                }
-                None => vec![Time::MAX; slots.len()],
-            };
-            let active =
-                |slot| if own.drops_idle { own.slots.life(slot).active } else { Time::MAX };
-            times.extend(bars.into_iter().zip(slots).map(|(bar, &slot)| [bar, active(slot)]));
-            Ok(())
-        })
-    }
-
     /// Appends all of [`View::rows`] at once.
     pub fn append_rows(&self, nodes: &[Handle], out: &mut Vec<u8>) -> Result<(), ReadError> {
         self.rows(nodes).append(nodes.len(), out)

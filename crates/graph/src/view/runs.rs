@@ -113,18 +113,6 @@ impl<'a> Runs<'a> {
         if self.cuts.is_empty() { Ok(()) } else { self.leave_cuts() }
     }
 
-    /// The segments of a reach, each with the positions of its entries there.
-    #[inline(always)]
-    pub fn ranges(&self, at: usize) -> impl Iterator<Item = (&'a Segment, Range<u64>)> + use<'a> {
-        let Reach { segments, starts, ends, mut skipped, mut len, .. } = self.found[at];
-        segments.iter().zip(starts.iter().zip(ends)).map(move |(segment, (start, end))| {
-            let first = number(end).min(number(start) + skipped);
-            let count = len.min(number(end) - first);
-            (skipped, len) = (skipped - (first - number(start)), len - count);
-            (segment, first..first + count)
-        })
-    }
-
     /// Returns a function that gives the segment and the position of each entry of a reach.
     #[inline(always)]
     pub fn locator(&self, at: usize) -> impl Fn(u64) -> (&'a Segment, u32) {
@@ -233,23 +221,22 @@ impl<'a> Runs<'a> {
             on_disk.add_if(bracket.is_open() & segment.memory.is_none(), at);
         }
         while !open.is_empty() {
-            open.step(
-                &mut self.cuttings,
+            for at in open.iter() {
+                let Cutting { bracket, segment, bytes, count, .. } = &mut self.cuttings[at];
+                bracket.aim();
+                let (first, wanted) = bracket.window();
+                let (found, in_page) = segment.in_memory(first as u32).expect("it is in memory");
+                (*bytes, *count) = (found, wanted.min(in_page.into()) as u8);
+                let last =
+                    (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
+                [0, last / 2, last]
+                    .into_iter()
+                    .for_each(|at| prefetch_far(found.as_ptr().wrapping_add(at)));
+            }
+            open.retain(
                 #[inline(always)]
-                |Cutting { bracket, segment, bytes, count, .. }| {
-                    bracket.aim();
-                    let (first, wanted) = bracket.window();
-                    let (found, in_page) =
-                        segment.in_memory(first as u32).expect("it is in memory");
-                    (*bytes, *count) = (found, wanted.min(in_page.into()) as u8);
-                    let last =
-                        (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
-                    [0, last / 2, last]
-                        .into_iter()
-                        .for_each(|at| prefetch_far(found.as_ptr().wrapping_add(at)));
-                },
-                #[inline(always)]
-                |&mut Cutting { ref mut bracket, segment, bytes, count, .. }| {
+                |at| {
+                    let Cutting { ref mut bracket, segment, bytes, count, .. } = self.cuttings[at];
                     let (times, count) = (segment.format.times(bytes), count.into());
                     bracket.narrow(
                         bracket.window().0,

@@ -139,7 +139,6 @@ impl<'a> Spans<'a> {
     fn find_lists(&mut self, slots: &[u32]) {
         let (lists, ids, epoch) = (self.lists, &*self.view.nodes().slots, self.view.when.epoch);
         let Self { places, records, found, .. } = self;
-        lists.prefetch_places(slots.iter().copied());
         places.clear();
         places.extend(slots.iter().map(|&it| (lists.place(it), ids.id_word(it))));
         prefetch_all(&*places, |(place, id), fetch| {
@@ -270,16 +269,14 @@ impl<'a> Spans<'a> {
 
 /// Takes the steps of some searches in turn, until none has any left.
 #[inline(always)]
-pub(super) fn take_steps(searches: &mut [Search]) {
+fn take_steps(searches: &mut [Search]) {
     let mut open = Subset::<{ 2 * BLOCK }>::default();
     searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.bracket.is_open(), at));
     while !open.is_empty() {
-        open.step(
-            searches,
+        open.iter().for_each(|at| searches[at].aim());
+        open.retain(
             #[inline(always)]
-            |it| it.aim(),
-            #[inline(always)]
-            |it| it.read(),
+            |at| searches[at].read(),
         );
     }
 }

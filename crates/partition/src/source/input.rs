@@ -40,10 +40,8 @@ pub struct RelationInput<'a> {
 }
 
 /// What a user may choose for one relation. Each replaces the [option](crate::Options) of its name.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct RelationOptions {
-    /// The attribute by which its edges can be drawn.
-    pub weight: Option<String>,
     /// Whether it gets no reverse.
     pub directed: Option<bool>,
     /// What becomes of repeated edges.
@@ -119,16 +117,10 @@ impl<'a> Input<'a> {
             .chain(self.relations.iter().map(|it| it.edges))
     }
 
-    /// See [`Source::held_bytes`].
-    pub fn held_bytes(&self) -> u64 {
-        self.node_types.iter().map(|it| it.nodes.held_bytes()).sum()
-    }
-
     /// See [`Source::identity`].
     pub(crate) fn identity(&self) -> Option<u64> {
         let types = Vec::from_iter(self.node_types.iter().map(|it| it.name));
-        let relations =
-            Vec::from_iter(self.relations.iter().map(|it| (it.key, it.options.clone())));
+        let relations = Vec::from_iter(self.relations.iter().map(|it| (it.key, it.options)));
         let names = xxh3_64(format!("{types:?} {relations:?}").as_bytes());
         self.sources().try_fold(names, |digest, source| Some(mix(digest) ^ source.identity()?))
     }

@@ -60,7 +60,6 @@ impl Source for Memory {
             ids: &self.ids[rows],
             time: &[],
             is_first: &[],
-            last_times: [&[]; 2],
             near: &[],
         })
     }
@@ -115,7 +114,6 @@ impl Source for MemoryWithData {
         let data = EdgeData {
             times: stretch(&self.edges.times, rows(), 1).to_vec(),
             known_at: stretch(&self.edges.known_at, rows(), 1).to_vec(),
-            removed_at: stretch(&self.edges.removed_at, rows(), 1).to_vec(),
             attrs: stretch(&self.edges.attrs, rows(), attr_bytes).to_vec(),
             ids: stretch(&self.edges.ids, rows(), 1).to_vec(),
         };

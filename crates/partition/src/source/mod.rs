@@ -25,9 +25,8 @@ pub use place::Place;
 pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin,
-    REMOVED_AT, ROW_TIME, Role, TableSpec, Tables, TypedTables, is_same_name, open_store,
-    parse_timestamp, read_small_file,
+    Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, Origin, Role, TableSpec,
+    Tables, TypedTables, is_same_name, parse_timestamp, read_small_file,
 };
 
 /// Nodes and edges to import.
@@ -67,15 +66,6 @@ pub trait Source: Sync {
     /// If this is an export of a graph with times, the clock that the graph had.
     fn clock(&self) -> Option<Time> {
         None
-    }
-    /// Whether its rows have the column [`ROW_TIME`].
-    fn has_row_times(&self) -> bool {
-        false
-    }
-
-    /// About the most memory that opening it has taken, for what it holds of every node.
-    fn held_bytes(&self) -> u64 {
-        0
     }
     /// The nodes' string ids, if they have any.
     fn names(&self) -> Option<&Names> {
@@ -142,8 +132,6 @@ pub struct EdgeColumns {
     pub time: bool,
     /// Whether an edge may have become known later than its time.
     pub known_at: bool,
-    /// Whether an edge may have been removed.
-    pub removed_at: bool,
     /// Set if the times are timestamps.
     pub time_unit: Option<TimeUnit>,
     /// How many float32 attributes each edge has.
@@ -173,8 +161,6 @@ pub struct NodeRun<'a> {
     /// Whether each row is marked as its node's first, which orders two rows with the same time. Empty
     /// if the input has no such marks.
     pub is_first: &'a [bool],
-    /// An export's columns [`ROW_TIME`] and [`LAST_ACTIVE`]. Each is empty if the input lacks it.
-    pub last_times: [&'a [Time]; 2],
     /// Placement hints: for each node, the id of a node in whose partition it should be created, or -1
     /// for none. Empty if the input has no hints.
     pub near: &'a [i64],
@@ -184,13 +170,6 @@ impl NodeRun<'_> {
     /// The time from which a row is valid. A row without a time is older than every edge.
     pub fn time_of(&self, at: usize) -> Time {
         self.time.get(at).copied().unwrap_or(Time::MIN)
-    }
-
-    /// A row's [`ROW_TIME`] and [`LAST_ACTIVE`]. Both default to its time.
-    pub fn last_times_of(&self, at: usize) -> [Time; 2] {
-        let time = self.time_of(at);
-        let [given, active] = self.last_times.map(|it| it.get(at).copied().unwrap_or(time));
-        [given.min(time), active]
     }
 
     /// Orders a node's rows that have the same time: 0 for a row that is marked as the first, else 1.

@@ -132,15 +132,7 @@ impl Source for Names {
             self.table.push_row(name, &mut x);
         }
         let place = Place::new("the string ids", (chunk * CHUNK_NAMES) as u64);
-        each(NodeRun {
-            place,
-            ids: &ids,
-            x: &x,
-            time: &[],
-            is_first: &[],
-            last_times: [&[]; 2],
-            near: &[],
-        })
+        each(NodeRun { place, ids: &ids, x: &x, time: &[], is_first: &[], near: &[] })
     }
 
     fn read_edges(&self, _: usize, _: EdgeSink<'_>) -> Result<()> {

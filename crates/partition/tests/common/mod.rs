@@ -7,8 +7,8 @@ use std::path::Path;
 use parking_lot::Mutex;
 use shoal_generated::Generated;
 use shoal_graph::Manifest;
-use shoal_partition::source::{Input, Memory};
-use shoal_partition::{Built, Error, Job, Options, Plan, Progress, Scratch, Silent, Site, Step};
+use shoal_partition::source::Memory;
+use shoal_partition::{Built, Error, Plan, Progress, Silent, Step};
 use shoal_types::mix;
 use shoal_types::{Dtype, GraphId, PartitionId};
 use shoal_workload::{Graph, Shape, Spec};
@@ -37,35 +37,6 @@ pub fn generated(shape: Shape, nodes: u64, edges: u64) -> Generated {
         Graph::new(Spec { shape, nodes, edges, dim: 2, seed: 7, rows: Default::default() })
             .unwrap(),
     )
-}
-
-/// An import that runs in this process.
-pub struct Setup<'a> {
-    pub job: Job<'a>,
-    pub scratch: Scratch,
-}
-
-impl<'a> Setup<'a> {
-    pub fn try_new(
-        input: impl Into<Input<'a>>,
-        partitions: u32,
-        options: &'a Options,
-    ) -> Result<Self, Error> {
-        let job = Job::new(input, partitions, options)?;
-        Ok(Self { scratch: Scratch::open(&options.scratch, job.identity())?, job })
-    }
-
-    pub fn new(input: impl Into<Input<'a>>, partitions: u32, options: &'a Options) -> Self {
-        Self::try_new(input, partitions, options).unwrap()
-    }
-
-    pub fn try_plan(&self, progress: &dyn Progress) -> Result<Plan<'_>, Error> {
-        Plan::new(Site { job: &self.job, scratch: &self.scratch, crew: None }, progress)
-    }
-
-    pub fn plan(&self) -> Plan<'_> {
-        self.try_plan(&Silent).unwrap()
-    }
 }
 
 /// Builds every partition, and shows each to `look`.

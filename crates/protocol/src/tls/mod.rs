@@ -1,9 +1,8 @@
 //! TLS 1.3 for the read protocol, at both ends. Rustls does all of it, and this module only moves
 //! bytes between rustls and a socket.
 //!
-//! A client first sends [`TLS_PREAMBLE`](crate::frames::TLS_PREAMBLE) in the clear, by which a server tells it from an HTTP client.
+//! A client first sends [`TLS_PREAMBLE`] in the clear, by which a server tells it from an HTTP client.
 
-mod client;
 mod headers;
 #[cfg(test)]
 mod tests;
@@ -11,11 +10,11 @@ mod tests;
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::Arc;
 
-use rustls::{ServerConfig, ServerConnection};
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 
-pub use self::client::TlsClient;
 use self::headers::Headers;
-use crate::frames::Malformed;
+use crate::access::SERVER_NAME;
+use crate::frames::{Malformed, TLS_PREAMBLE};
 
 /// The most plaintext that one write takes. It is more than a chunk of rows.
 const WRITE_BYTES: usize = 128 << 10;
@@ -25,11 +24,13 @@ const SMALL_READ_BYTES: usize = 4 << 10;
 /// largest record. Without a limit, it could keep one read from ever returning.
 const MAX_BYTES_WITHOUT_DATA: usize = 48 << 10;
 
-/// A server's end of an encrypted stream, over a socket that may be blocking or not. The first reads and writes make
+/// An encrypted stream over a socket, which may be blocking or not. The first reads and writes make
 /// the handshake.
 pub struct TlsStream<S> {
     socket: S,
-    tls: ServerConnection,
+    tls: Connection,
+    /// What has yet to be sent of the preamble.
+    preamble: &'static [u8],
     /// How many decrypted bytes rustls holds.
     unread_bytes: usize,
     bytes_without_data: usize,
@@ -39,12 +40,30 @@ pub struct TlsStream<S> {
 }
 
 impl<S: Read + Write> TlsStream<S> {
-    /// Begins once the server has read the preamble.
+    /// The client's end.
+    pub(crate) fn connect(socket: S, config: Arc<ClientConfig>) -> io::Result<Self> {
+        let name = SERVER_NAME.try_into().expect("the name is a valid one");
+        let tls = ClientConnection::new(config, name).map_err(io::Error::other)?;
+        Ok(Self::new(socket, tls.into(), &TLS_PREAMBLE))
+    }
+
+    /// The server's end, once it has read the preamble.
     pub fn accept(socket: S, config: Arc<ServerConfig>) -> io::Result<Self> {
-        let mut tls = ServerConnection::new(config).map_err(io::Error::other)?;
+        let tls = ServerConnection::new(config).map_err(io::Error::other)?;
+        Ok(Self::new(socket, tls.into(), &[]))
+    }
+
+    fn new(socket: S, mut tls: Connection, preamble: &'static [u8]) -> Self {
         tls.set_buffer_limit(Some(WRITE_BYTES));
-        let (unread_bytes, bytes_without_data, headers, is_broken) = Default::default();
-        Ok(Self { socket, tls, unread_bytes, bytes_without_data, headers, is_broken })
+        Self {
+            socket,
+            tls,
+            preamble,
+            unread_bytes: 0,
+            bytes_without_data: 0,
+            headers: Headers::default(),
+            is_broken: false,
+        }
     }
 
     /// The socket underneath.
@@ -63,9 +82,9 @@ impl<S: Read + Write> TlsStream<S> {
         self.unread_bytes > 0
     }
 
-    /// Whether it has bytes that wait for the socket to be writable.
-    pub fn wants_write(&self) -> bool {
-        self.tls.wants_write()
+    /// Whether to wait for the socket to be writable, given whether the caller has bytes to send.
+    pub fn wants_write(&self, is_sending: bool) -> bool {
+        self.tls.wants_write() || (is_sending && !self.tls.is_handshaking())
     }
 
     /// Goes on with the handshake until it is done or the socket would block.
@@ -74,7 +93,12 @@ impl<S: Read + Write> TlsStream<S> {
             // Rustls repeats the error of a handshake that has failed.
             self.tls.process_new_packets().map_err(io::Error::other)?;
             self.flush()?;
-            self.receive(&mut [])?;
+            self.receive(&mut []).map_err(|error| match error.kind() {
+                ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => {
+                    io::Error::other("it hung up on TLS: was it started with --keys?")
+                }
+                _ => error,
+            })?;
         }
         Ok(())
     }
@@ -117,7 +141,9 @@ impl<S: Read + Write> TlsStream<S> {
         self.unread_bytes = state.plaintext_bytes_to_read();
         self.bytes_without_data =
             if self.unread_bytes > 0 { 0 } else { self.bytes_without_data + bytes };
-        check_progress(self.bytes_without_data)?;
+        if self.bytes_without_data > MAX_BYTES_WITHOUT_DATA {
+            return Err(Malformed("too many TLS records without data").into());
+        }
         self.is_broken = false;
         Ok(bytes)
     }
@@ -129,13 +155,21 @@ impl<S: Read + Write> TlsStream<S> {
         self.unread_bytes -= bytes;
         Ok(bytes)
     }
+
+    /// Sends as much as the socket has room for.
+    fn send_what_fits(&mut self) -> io::Result<()> {
+        self.flush().or_else(|error| match error.kind() {
+            ErrorKind::WouldBlock | ErrorKind::Interrupted => Ok(()),
+            _ => Err(error),
+        })
+    }
 }
 
 impl<S: Read + Write> Read for TlsStream<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.finish_handshake()?;
         while !self.has_more() && !buffer.is_empty() {
-            unless_blocked(self.flush())?;
+            self.send_what_fits()?;
             if let filled @ 1.. = self.receive(buffer)? {
                 return Ok(filled);
             }
@@ -145,35 +179,24 @@ impl<S: Read + Write> Read for TlsStream<S> {
 }
 
 impl<S: Read + Write> Write for TlsStream<S> {
-    /// Bytes that the socket has no room for are kept for the next write or flush.
+    /// Accepts no bytes until the handshake has authenticated the server. Bytes that the socket has
+    /// no room for are kept for the next write or flush.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.finish_handshake()?;
         self.flush()?;
         let taken = self.tls.writer().write(bytes)?;
-        unless_blocked(self.flush()).map(|()| taken)
+        self.send_what_fits().map(|()| taken)
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        while !self.preamble.is_empty() {
+            self.preamble = &self.preamble[some(self.socket.write(self.preamble)?)?..];
+        }
         while self.tls.wants_write() {
             some(self.tls.write_tls(&mut self.socket)?)?;
         }
         Ok(())
     }
-}
-
-fn check_progress(bytes_without_data: usize) -> io::Result<()> {
-    match bytes_without_data {
-        ..=MAX_BYTES_WITHOUT_DATA => Ok(()),
-        _ => Err(Malformed("too many TLS records without data").into()),
-    }
-}
-
-/// The outcome of a flush, unless that is only that the socket is full.
-fn unless_blocked(flushed: io::Result<()>) -> io::Result<()> {
-    flushed.or_else(|error| match error.kind() {
-        ErrorKind::WouldBlock | ErrorKind::Interrupted => Ok(()),
-        _ => Err(error),
-    })
 }
 
 fn some(written_bytes: usize) -> io::Result<usize> {

@@ -3,11 +3,10 @@
 use std::os::unix::net::UnixStream;
 
 use rustls::pki_types::PrivateKeyDer;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConnection, StreamOwned};
+use rustls::{ClientConnection, RootCertStore, ServerConnection, StreamOwned};
 
 use super::*;
-use crate::access::{SERVER_NAME, ciphers};
-use crate::frames::TLS_PREAMBLE;
+use crate::access::ciphers;
 
 type Outcome<T = ()> = Result<T, Box<dyn std::error::Error>>;
 
@@ -66,9 +65,9 @@ fn exchange(mut asker: impl Read + Write, mut echo: impl Read + Write + Send) ->
 }
 
 /// A client's end and the server's socket, from which the preamble has been read.
-fn connected(config: Arc<ClientConfig>) -> Outcome<(TlsClient<UnixStream>, UnixStream)> {
+fn connected(config: Arc<ClientConfig>) -> Outcome<(TlsStream<UnixStream>, UnixStream)> {
     let (near, mut far) = UnixStream::pair()?;
-    let mut client = TlsClient::connect(near, config)?;
+    let mut client = TlsStream::connect(near, config)?;
     client.flush()?;
     far.read_exact(&mut [0; TLS_PREAMBLE.len()])?;
     Ok((client, far))
@@ -118,21 +117,8 @@ impl Write for Uneven {
 #[test]
 fn bytes_arrive_whole_however_writes_packets_and_reads_divide_them() -> Outcome {
     let ((client, server), mut random) = (configs(0)?, fastrand::Rng::with_seed(1));
-    let (sender, far) = connected(client.clone())?;
-    let receiver = TlsStream::accept(Uneven(far, random.fork()), server.clone())?;
-    send_unevenly(sender, receiver, &mut random)?;
-
-    let (near, mut far) = UnixStream::pair()?;
-    let mut receiver = TlsClient::connect(Uneven(near, random.fork()), client)?;
-    receiver.flush().and_then(|()| far.read_exact(&mut [0; TLS_PREAMBLE.len()]))?;
-    send_unevenly(TlsStream::accept(far, server)?, receiver, &mut random)
-}
-
-fn send_unevenly(
-    mut sender: impl Write,
-    mut receiver: impl Read + Send,
-    random: &mut fastrand::Rng,
-) -> Outcome {
+    let (mut client, far) = connected(client)?;
+    let mut server = TlsStream::accept(Uneven(far, random.fork()), server)?;
     let (mut sent, mut got, mut sizes) = (vec![0; 16 << 20], Vec::new(), random.fork());
     random.fill(&mut sent);
     let (mut rest, length) = (&sent[..], sent.len());
@@ -141,14 +127,14 @@ fn send_unevenly(
         scope.spawn(move || {
             while got.len() < length {
                 let mut buffer = vec![0; any_size(&mut sizes)];
-                let bytes = receiver.read(&mut buffer).expect("the stream is sound");
+                let bytes = server.read(&mut buffer).expect("the stream is sound");
                 got.extend_from_slice(&buffer[..bytes]);
             }
         });
         while !rest.is_empty() {
-            rest = &rest[sender.write(&rest[..any_size(random).min(rest.len())])?..];
+            rest = &rest[client.write(&rest[..any_size(&mut random).min(rest.len())])?..];
         }
-        sender.flush()
+        client.flush()
     })?;
     assert!(got == sent);
     Ok(())
@@ -199,32 +185,6 @@ fn a_peer_that_sends_only_key_updates_is_given_up() -> Outcome {
         peer.read(&mut [0])
     });
     let error = server.read(&mut [0; 4]).err().ok_or("the updates were all accepted")?;
-    assert!(error.to_string().contains("TooManyKeyUpdateRequests"), "{error}");
-    Ok(())
-}
-
-#[test]
-fn a_client_follows_key_updates_but_gives_up_a_server_that_sends_nothing_else() -> Outcome {
-    let (client, server) = configs(0)?;
-    let (mut client, far) = connected(client)?;
-    let mut peer = StreamOwned::new(ServerConnection::new(server)?, far);
-    std::thread::spawn(move || {
-        for updates in [1, 3, 100] {
-            peer.read_exact(&mut [0; 4])?;
-            for _ in 0..updates {
-                peer.conn.refresh_traffic_keys().map_err(io::Error::other)?;
-                peer.flush()?;
-            }
-            peer.write_all(b"pong")?;
-        }
-        peer.read(&mut [0])
-    });
-    let mut ask = || {
-        let mut answer = [0; 4];
-        client.write_all(b"ping").and_then(|()| client.read_exact(&mut answer)).map(|()| answer)
-    };
-    assert_eq!([ask()?, ask()?], [*b"pong"; 2]);
-    let error = ask().err().ok_or("the updates were all accepted")?;
     assert!(error.to_string().contains("TooManyKeyUpdateRequests"), "{error}");
     Ok(())
 }

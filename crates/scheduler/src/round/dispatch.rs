@@ -186,12 +186,6 @@ impl Round {
             return self.candidates(partition, cx, |_| true);
         }
         let mut takers = self.among(cx.map.answerers(partition), partition, cx);
-        let is_free = |it: &Candidate| {
-            !cx.map.spared.contains(&it.server) || cx.health.serves_locally(it.server)
-        };
-        if cost >= SMALL_COST && takers.iter().filter(|it| is_free(it)).count() >= FAVORITES {
-            takers.retain(is_free);
-        }
         // A whole zone may have gone silent. Finding another of its servers in every round would use up the
         // read's time, so the read keeps to those that have answered it.
         let is_wary = self.terms.has_met_silence && takers.len() > voters.len();
@@ -314,9 +308,6 @@ impl Round {
         call.is_at_disk = self.is_for_old_rows
             && !planned.pieces.is_empty()
             && cx.health.expects_disk(planned.server);
-        if self.is_for_old_rows && cx.health.has_old_rows_on_disk(planned.server) {
-            call.kept_nodes = call.nodes_left();
-        }
         if !planned.is_local {
             let bytes = call.nodes_left() * self.step.node_bytes;
             call.window_bytes = bytes.clamp(CALL_BYTES.0, CALL_BYTES.1);

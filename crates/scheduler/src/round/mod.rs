@@ -54,8 +54,6 @@ const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
 /// A call that waits for a disk may be silent for at least this long, and this many times as long as recent ones
 /// were. Another replica has less of the data in memory, and its disk is probably as busy.
 const DISK_PATIENCE: (Duration, u32) = (Duration::from_secs(1), 4);
-/// About what a node takes a replica that is not its partition's keeper, which is a dozen reads of the disk.
-const COLD_NODE: Duration = Duration::from_micros(250);
 /// A round that is waiting for room in the window looks for it this often.
 const YIELDING_TICK: Duration = Duration::from_millis(3);
 /// A read is a *batch* if it has this many seeds, or if a later step has this many nodes. The seeds are the nodes
@@ -170,13 +168,8 @@ impl Terms {
             return self.limits.timeout;
         }
         let usual = cx.health.hedge_delay();
-        let elsewhere = COLD_NODE.mul_f64(call.kept_nodes as f64);
         let at_disk = DISK_PATIENCE.0.max(DISK_PATIENCE.1 * cx.health.disk_silence);
-        let usual = if call.is_at_disk {
-            usual.max(at_disk)
-        } else {
-            usual.max(elsewhere.min(DISK_PATIENCE.0))
-        };
+        let usual = if call.is_at_disk { usual.max(at_disk) } else { usual };
         let patience = match is_last_resort(call, cx) {
             true => (usual * LAST_RESORT.0).min(LAST_RESORT.1).max(usual),
             false => usual,

@@ -89,7 +89,6 @@ impl Round {
             Refusal::Expired => self.fail(Error::expired(self.terms.epoch)),
             Refusal::Stopped => self.fail(Error::unavailable(format!("server {server} {why}"))),
             Refusal::NoFeatures(name) => self.fail(Error::no_features(&name, self.terms.epoch)),
-            Refusal::Erased => self.fail(Error::erased(Vec::new(), self.terms.epoch)),
             Refusal::TooLarge => self.fail(Error::too_large()),
             Refusal::NoRoom => {
                 self.set_back(partition, server, Cause::Refused(why), cx.now);

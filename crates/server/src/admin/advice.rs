@@ -16,9 +16,6 @@ use crate::vitals::Cause;
 /// The status warns about a server that will be full within this many days.
 const WARNING_DAYS: f64 = 14.0;
 
-/// It warns about an erasure that takes longer than this.
-const USUAL_ERASURE: std::time::Duration = std::time::Duration::from_secs(300);
-
 pub(super) fn status(survey: &Survey) -> ClusterStatus {
     let mut status = survey.status();
     status.problems = problems(&status, survey);
@@ -40,7 +37,6 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     problems.extend(of_moves(&status.partitions, survey));
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status, survey)));
 
-    problems.extend(of_erasures(survey));
     problems.extend(of_zones(status, survey));
     problems.extend(of_growth(status, "memory", |days| days.memory));
     problems.extend(of_growth(status, "disk", |days| days.disk));
@@ -204,20 +200,6 @@ fn of_growth(
     (days < WARNING_DAYS).then(|| {
         format!(
             "the {resource} of server {id} {when}: add servers, or remove pins that nobody needs"
-        )
-    })
-}
-
-/// Names the servers that have erased nodes in their files, when they should no longer.
-fn of_erasures(survey: &Survey) -> Option<String> {
-    let erasures = survey.state.layout.erasures.as_ref()?;
-    let overdue = erasures.pending.iter().rfind(|it| survey.state.now.since(it.at) > USUAL_ERASURE);
-    let epoch = overdue.unwrap_or(&erasures.finished).epoch;
-    let servers = Vec::from_iter(survey.state.layout.unpurged(epoch));
-    (!servers.is_empty()).then(|| {
-        format!(
-            "the erasure of epoch {epoch} is still going on at these servers: {}",
-            listed(&servers)
         )
     })
 }

@@ -22,9 +22,6 @@ pub(crate) struct Report {
     pub started: bool,
     /// If this server should be taking part in the catalog and is not, the reason.
     pub waiting: Option<String>,
-    /// Whether this process has no vote in the catalog. After a disk is lost, the leader may take the lost disk's seat
-    /// for a sound one until that has been silent for a while.
-    pub lacks_vote: bool,
     /// Each catalog member's address, and whether that member votes and keeps up. Only the leader fills
     /// this in.
     pub seats: Option<Vec<(String, bool)>>,
@@ -40,7 +37,7 @@ pub(crate) struct Report {
 shoal_wire::message! {
     Report {
         1: started, 2: waiting, 3: seats, 4: replicas, 5: memory_bytes, 6: memory_limit_bytes,
-        7: free_bytes, 8: reserve_bytes, 9: vitals, 30: lacks_vote
+        7: free_bytes, 8: reserve_bytes, 9: vitals
     }
 }
 
@@ -67,7 +64,6 @@ impl Server {
         Report {
             started: self.serving.get().is_some(),
             waiting,
-            lacks_vote: !matches!(status.role, Role::Leader | Role::Follower),
             seats: (status.role == Role::Leader).then(|| seats.collect()),
             replicas: self.serving.get().map(|serving| serving.replicas()).unwrap_or_default(),
             memory_bytes: resident + rows_on_disk,

@@ -190,7 +190,6 @@ impl Survey {
             node_types,
             edge_types,
             clock: None,
-            backup: state.backup_status(),
             format_version: state.layout.format,
             catalog: CatalogStatus {
                 leader: self.leader.as_deref().and_then(|leader| self.server_at(leader)),
@@ -216,9 +215,7 @@ impl Survey {
             || self.members.iter().map(|address| (address.clone(), !self.majority)).collect();
         let seats = leader.and_then(|leader| leader.seats.clone()).unwrap_or_else(unknown);
         let takes_part = |id| {
-            self.reports
-                .get(&id)
-                .is_some_and(|it| it.started && it.waiting.is_none() && !it.lacks_vote)
+            self.reports.get(&id).is_some_and(|report| report.started && report.waiting.is_none())
         };
         let seats = seats
             .iter()

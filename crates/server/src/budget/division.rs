@@ -6,8 +6,6 @@
 
 /// A replica is being read if it has one in this many of the reads that the busiest has.
 const READ_SHARE: f64 = 2.0;
-/// Its reads of the newest graph are only strays, such as hedges, if the busiest has this many times as many.
-const STRAY_SHARE: f64 = 8.0;
 
 /// What one replica's rows, or its sealed lists, could use.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,8 +17,6 @@ pub(super) struct Wish {
     pub focus_bytes: u64,
     /// How much of its history has been read lately.
     pub demand: f64,
-    /// For lists, how much of that was for the newest graph.
-    pub newest_demand: f64,
 }
 
 /// The limits for the rows and for the lists of each replica. Any surplus goes equally to the rows and the lists
@@ -34,14 +30,11 @@ pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
     let all = |it: &Wish| it.newest_bytes + it.past_bytes;
     let by_size = |_: &Wish, lacking: u64| lacking as f64;
     division.raise(|at, it| it.newest_bytes * u64::from(at % 2 == 0), by_size);
-    let most_newest = wishes.iter().map(|it| it.newest_demand).fold(0.0, f64::max);
-    let is_asked = |it: &Wish| STRAY_SHARE * it.newest_demand >= most_newest;
-    division.raise(|_, it| it.newest_bytes * u64::from(is_asked(it)), by_size);
+    division.raise(|_, it| it.newest_bytes, by_size);
     let slice = |it: &Wish| it.newest_bytes + it.focus_bytes.min(it.past_bytes);
     division.raise(|at, it| slice(it) * u64::from(is_read(at) && at % 2 == 0), by_size);
     division.raise(|at, it| slice(it) * u64::from(is_read(at)), by_size);
     division.raise(|at, it| all(it) * u64::from(is_read(at)), |it, _| it.demand);
-    division.raise(|_, it| it.newest_bytes, by_size);
     division.raise(|_, it| all(it), by_size);
 
     let may_grow = |at: &usize| at.is_multiple_of(2) || all(&wishes[*at]) > 0;
@@ -83,7 +76,7 @@ mod tests {
 
     fn of_rows(budget: u64, rows: [(u64, u64, f64); 3]) -> Vec<u64> {
         let wishes = rows.map(|(newest_bytes, past_bytes, demand)| {
-            [Wish { newest_bytes, past_bytes, demand, ..Wish::default() }, Wish::default()]
+            [Wish { newest_bytes, past_bytes, focus_bytes: 0, demand }, Wish::default()]
         });
         divide(budget, &wishes).into_iter().map(|[rows, _]| rows).collect()
     }
@@ -105,27 +98,12 @@ mod tests {
     }
 
     #[test]
-    fn stray_reads_of_the_newest_graph_take_nothing_from_the_replica_that_is_asked() {
-        let lists = |demand| Wish {
-            newest_bytes: 80,
-            past_bytes: 900,
-            focus_bytes: 0,
-            demand,
-            newest_demand: demand,
-        };
-        let shares = |other| divide(200, &[100.0, other].map(|it| [Wish::default(), lists(it)]));
-        assert_eq!(shares(5.0), [[0, 200], [0, 0]]);
-        assert_eq!(shares(20.0), [[0, 120], [0, 80]]);
-    }
-
-    #[test]
     fn a_slice_comes_after_the_newest_graph_and_before_other_history() {
         let wish = |newest_bytes, focus_bytes, demand| Wish {
             newest_bytes,
             past_bytes: 900,
             focus_bytes,
             demand,
-            newest_demand: 0.0,
         };
         let wishes =
             [[wish(10, 20, 900.0), wish(0, 100, 100.0)], [wish(10, 20, 0.0), wish(50, 100, 9.0)]];

@@ -8,9 +8,9 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use shoal_graph::{Memory, MergeRoom};
+use shoal_graph::MergeRoom;
 
-/// Up to this much of the reserve is for requests, and the rest can serve a merge.
+/// This much of the reserve is for requests, and the rest can serve a merge.
 pub(super) const REQUEST_BYTES: u64 = 32 << 20;
 /// A merge leaves this much free. It is less than [`REQUEST_BYTES`], so that a full server can merge.
 pub(super) const MARGIN_BYTES: u64 = 24 << 20;
@@ -53,13 +53,8 @@ impl Merges {
 
 impl Merging {
     /// The memory to keep from writes besides what is pending, if the largest merge takes `largest` bytes.
-    pub fn kept_bytes(self, largest: u64, memory: Memory, fixed_bytes: u64) -> u64 {
-        // A larger merge must leave its margin, however small the server is.
-        let left =
-            if largest <= SMALL_BYTES { memory.request_reserve_bytes() } else { REQUEST_BYTES };
-        let covered = self.pending
-            + self.taken
-            + memory.write_reserve_bytes(fixed_bytes).saturating_sub(left);
+    pub fn kept_bytes(self, largest: u64, reserve: u64) -> u64 {
+        let covered = self.pending + self.taken + reserve.saturating_sub(REQUEST_BYTES);
         largest.saturating_sub(covered)
     }
 }

@@ -15,7 +15,6 @@ pub(crate) mod intake;
 mod merging;
 pub(crate) mod rivals;
 pub(crate) mod small_jobs;
-mod steady;
 pub(crate) mod turns;
 
 use std::ops::Range;
@@ -34,7 +33,6 @@ use self::division::Wish;
 use self::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
 use self::merging::Merges;
 use self::small_jobs::SmallJobs;
-use self::steady::Steady;
 use self::turns::Turns;
 use crate::allocator;
 use crate::ports::Disk;
@@ -64,26 +62,14 @@ fn gauge(
     settled_bytes: u64,
 ) -> Gauge {
     let free = spare.saturating_sub(owed_bytes);
-    let for_requests = memory.request_reserve_bytes().max(headroom::ALLOWANCE_BYTES);
     let (free, reserve) = match GRANTED_BYTES.checked_sub(fixed_bytes) {
-        Some(granted) => (free.saturating_sub(for_requests).max(granted), 0),
+        Some(granted) => (free.saturating_sub(PROCESS_BYTES).max(granted), 0),
         None => (free, memory.write_reserve_bytes(fixed_bytes)),
     };
     // A write is refused for good only if it would not fit after a compaction either.
     let least_reserve = reserve.min(memory.write_reserve_bytes(settled_bytes));
     let held = settled_bytes + 2 * PROCESS_BYTES;
     Gauge { reserve, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
-}
-
-/// The part of the rows' reserve that is kept for what nobody asks a promise for, such as the buffers of connections.
-fn unpromised_bytes(memory: Memory) -> u64 {
-    let reserve = memory.row_reserve_bytes();
-    (reserve / 3).max(UNPROMISED_BYTES.min(reserve))
-}
-
-/// Whether rows have taken all the memory but that which is kept for buffers.
-pub(crate) fn is_exhausted(memory: Memory) -> bool {
-    memory.available_bytes.is_some_and(|bytes| bytes < unpromised_bytes(memory))
 }
 
 /// The most memory that this server's replicas can have.
@@ -110,7 +96,6 @@ pub struct Budget {
     pub(crate) log_bytes: AtomicU64,
     pub(crate) turns: Mutex<Turns>,
     merges: Merges,
-    steady: Mutex<Steady>,
     pub(crate) small_checkpoints: SmallJobs,
     pub(crate) earlier_checkpoints: SmallJobs,
     /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
@@ -134,7 +119,6 @@ impl Default for Budget {
             log_bytes,
             turns,
             merges,
-            steady: Mutex::default(),
             small_checkpoints,
             earlier_checkpoints,
             measurements,
@@ -318,6 +302,9 @@ impl Budget {
         // Merges are counted first, so that what they allocate meanwhile is counted at least once.
         let (merging, memory) = (self.merges.now(), disk.memory());
         let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
+        if available_bytes < 2 * reserve {
+            allocator::release_freed();
+        }
         let unsaved = reserve / 4 / replicas.len().max(1) as u64;
         self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);
 
@@ -329,37 +316,18 @@ impl Budget {
         let spare = available_bytes.saturating_add(used + checksums);
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
-        let unpromised = unpromised_bytes(memory);
-        let history: u64 =
-            rows.iter().zip(&lists).map(|it| it.0.past_bytes + it.1.used_bytes).sum();
-        let slack = ((reserve - unpromised) / 2).min(history);
-        // A server whose history fills its memory is not short of any, as long as its buffers have room.
-        if history >= reserve / 2 && (unpromised..2 * reserve).contains(&available_bytes) {
-            allocator::release_freed_soon();
-        } else if available_bytes < 2 * reserve {
-            allocator::release_freed();
-        }
-        let steady = self.steady.lock().follow(spare, slack, Instant::now());
-        let budget = steady.saturating_sub(reserve + promised + copies + merging.pending);
+        let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let of_rows = Wish {
                 newest_bytes: rows.with_checksums(rows.wanted_bytes),
                 past_bytes: rows.with_checksums(rows.wanted_past_bytes),
                 focus_bytes: rows.with_checksums(rows.focus_bytes),
                 demand: replica.demand_for_old_rows(),
-                newest_demand: 0.0,
             };
-            let ListMemory { newest_bytes, all_bytes, focus_bytes, demand, newest_demand, .. } =
-                *lists;
+            let ListMemory { newest_bytes, all_bytes, focus_bytes, demand, .. } = *lists;
             [
                 of_rows,
-                Wish {
-                    newest_bytes,
-                    past_bytes: all_bytes - newest_bytes,
-                    focus_bytes,
-                    demand,
-                    newest_demand,
-                },
+                Wish { newest_bytes, past_bytes: all_bytes - newest_bytes, focus_bytes, demand },
             ]
         });
         let wishes = Vec::from_iter(wishes);
@@ -372,15 +340,18 @@ impl Budget {
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
         // A large snapshot of the catalog is replaced only as writes go on, so it must not stop them all.
         let owed = sum(|replica| replica.owed().memory) + copies.min(memory.total_bytes / 16);
+        // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
+        // for, such as the buffers of connections.
         let at_hand = match used > LEAST_EVICTION_BYTES {
-            true => available_bytes.saturating_sub(unpromised + merging.pending),
+            true => available_bytes
+                .saturating_sub((reserve / 3).max(UNPROMISED_BYTES.min(reserve)) + merging.pending),
             false => u64::MAX,
         };
         let fixed = u64::saturating_sub(sum(Replica::fixed_bytes), checksums);
         let settled = sum(Replica::settled_bytes);
         let largest = replicas.iter().map(|it| it.largest_merge_bytes()).max().unwrap_or(0);
         let owed = owed + merging.pending;
-        let for_merging = merging.kept_bytes(largest, memory, fixed);
+        let for_merging = merging.kept_bytes(largest, memory.write_reserve_bytes(fixed));
         let for_merging = for_merging.min(spare.saturating_sub(owed));
         let gauge = gauge(memory, spare, owed + for_merging, fixed, settled);
         Some((Gauge { for_merging, ..gauge }, at_hand))
@@ -390,16 +361,6 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_small_server_has_room_for_writes_and_saves_early_on_both_sides_of_the_grant() {
-        let memory = Memory { total_bytes: 96 << 20, available_bytes: None };
-        for fixed in [GRANTED_BYTES - 1, GRANTED_BYTES + 1] {
-            let headroom = Headroom::default();
-            headroom.measure_memory(|| Some((gauge(memory, 42 << 20, 10 << 20, fixed, fixed), 0)));
-            assert!(headroom.spare_memory() > 8 << 20 && headroom.is_memory_short());
-        }
-    }
 
     #[test]
     fn what_compaction_will_free_makes_no_write_too_large_for_good() {

@@ -67,7 +67,6 @@ pub(crate) struct Caller {
     admission: OnceLock<(Right, Arc<Place>)>,
     /// This is set once the connection has moved to the server's own threads.
     is_inside: SetOnce<()>,
-    is_dismissed: SetOnce<()>,
 }
 
 trait Wire: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -102,7 +101,6 @@ impl Callers {
             requests: 0.into(),
             admission: OnceLock::new(),
             is_inside: SetOnce::new(),
-            is_dismissed: SetOnce::new(),
         });
         let mut connection = place.on_probation(caller.open(stream)).await??;
         if place.on_probation(caller.serve_stranger(&mut connection)).await? {
@@ -127,11 +125,6 @@ impl Caller {
     /// The connection's right and place, unless it is a stranger.
     pub fn admission(&self) -> Option<&(Right, Arc<Place>)> {
         self.admission.get()
-    }
-
-    /// Closes the connection once its calls have been answered.
-    pub fn dismiss(&self) {
-        self.is_dismissed.set(()).ok();
     }
 
     /// Makes the TLS handshake, if there is one, and starts to speak HTTP.
@@ -198,7 +191,6 @@ impl Caller {
             tokio::select! {
                 () = poll_fn(|context| self.take_turn(&mut connection, context)) => return,
                 () = place.asked_to_leave() => connection.as_mut().graceful_shutdown(),
-                () = self.is_dismissed.wait() => connection.as_mut().graceful_shutdown(),
             }
             poll_fn(|context| self.take_turn(&mut connection, context)).await;
         };
@@ -220,7 +212,7 @@ impl Caller {
     /// Lets the connection read, write and start calls. It is ready once the connection has ended.
     fn take_turn(&self, connection: &mut Connection, context: &mut Context) -> Poll<()> {
         let bytes = match self.admission() {
-            None | Some((Right::Read | Right::Pin, _)) => TURN_BYTES.0,
+            None | Some((Right::Read, _)) => TURN_BYTES.0,
             Some((Right::Write, _)) => TURN_BYTES.1,
             Some((Right::Admin | Right::Server, _)) => UNLIMITED,
         };
@@ -238,7 +230,7 @@ impl Caller {
             return;
         };
         let room = match right {
-            Right::Read | Right::Pin => readers,
+            Right::Read => readers,
             Right::Write => writers,
             Right::Admin | Right::Server => trusted,
         };

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use rand::seq::{IteratorRandom, SliceRandom};
-use shoal_catalog::{Server, States};
+use shoal_catalog::States;
 use shoal_protocol::hedging::Hedged;
 use shoal_replication::Group;
 use tokio::time::{Instant, sleep, timeout};
@@ -166,20 +166,18 @@ impl Feeder {
         }
     }
 
-    /// The servers above this one in the tree that are fit to ask, nearest first, and then a stand-in.
+    /// The servers above this one in the tree that are fit to ask, nearest first.
     fn above(&self, failed: Option<&String>) -> Vec<String> {
         let (state, seats) = (self.mirror.state(), self.mirror.seats().borrow().clone());
         if seats.members.contains(&self.own) {
             return Vec::new();
         }
-        let is_fit = |it: &&Server| {
-            it.silent_since.is_none()
-                && ![seats.leader.as_ref(), failed].contains(&Some(&it.address))
-        };
-        let mut others = tree::stand_ins(&state.layout, &self.own).into_iter().filter(is_fit);
-        let other = others.find(|it| !seats.members.contains(&it.address));
-        let above = tree::ancestors(&state.layout, &self.own).into_iter().filter(is_fit);
-        above.chain(other).map(|it| it.address.clone()).collect()
+        let above = tree::ancestors(&state.layout, &self.own).into_iter();
+        let above = above.filter(|it| it.silent_since.is_none()).map(|it| &it.address);
+        above
+            .filter(|&it| Some(it) != seats.leader.as_ref() && Some(it) != failed)
+            .cloned()
+            .collect()
     }
 
     /// The members to ask, in order: this server's own, then the last one used if it was healthy, then the others.

@@ -25,7 +25,7 @@ use super::hold::Hold;
 use super::machine::Machine;
 use super::moment::Moment;
 use super::past::Past;
-use super::sending::{BEAT, Offer, Streams};
+use super::sending::{BEAT, Offer, stream};
 use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
@@ -41,7 +41,6 @@ pub(crate) struct Member {
     /// The latest round whose result this member holds, and when its question was asked.
     round: watch::Sender<Option<(Newest, Moment)>>,
     fence: Fence,
-    streams: Streams,
 }
 
 impl Member {
@@ -59,8 +58,7 @@ impl Member {
         let group = Group::start(config, disk, fence.clone(), machine);
         let (committer, committing) = Committer::new(group.clone(), retention, state.clone());
         let comparing = agreement::keep_comparing(group.clone(), state.clone(), peers.clone());
-        let member =
-            Self { group, state, recent, committer, round, fence, streams: Streams::default() };
+        let member = Self { group, state, recent, committer, round, fence };
         let confirming = member.clone().keep_confirming(peers.clone());
         (member, async {
             tokio::join!(committing, confirming, comparing);
@@ -149,27 +147,18 @@ impl Member {
         // A cursor says which history it is in, unless its mirror is still empty.
         let is_proved = cursor.root.revision > 0
             || (root.revision >= past.trail.revision && !past.has_parted_from(&root));
-        let messages = self.streams.open(cursor, move |cursor| member.clone().next_offer(cursor));
+        let messages = stream(cursor, move |cursor| member.clone().next_offer(cursor));
         (is_proved && self.group.status().role.is_serving()).then_some(messages)
     }
 
     async fn next_offer(mut self, cursor: Cursors) -> Offer {
         let has_news = |states: &Arc<States>| states.has_news_for(&cursor);
         timeout(BEAT, self.state.wait_for(has_news)).await.ok();
-        self.offer()
-    }
-
-    fn offer(&self) -> Offer {
         let status = self.group.status();
         let members = status.seats.into_iter().map(|seat| seat.address).collect();
         let seats = Seats { term: status.term, leader: status.leader, members };
         let round = self.round.borrow().clone();
         Offer { seats, states: status.role.is_serving().then(|| self.state()), round }
-    }
-
-    /// Who the members are, if this one leads them.
-    pub fn seats_if_leading(&self) -> Option<Seats> {
-        (self.group.status().role == Role::Leader).then(|| self.offer().seats)
     }
 
     async fn keep_confirming(self, peers: Peers) {

@@ -6,27 +6,25 @@
 //! A mirror only moves forward, and shows only complete states. It may be out of date by any amount, so
 //! a decision made from it must be safe with an old state, or be checked again by the catalog.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use futures::Stream;
 use parking_lot::{Mutex, RwLock};
-use shoal_catalog::{Cursors, Placement, State, States};
+use shoal_catalog::{Cursors, State, States};
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, GraphId};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::moment::Moment;
-use super::sending::{BEAT, Offer, Streams};
+use super::sending::{BEAT, Offer, stream};
 use super::tree;
 use super::wire::{Feed, Newest, STALE, Seats};
 
 /// The most entries in [`Shared::confirmations`]. Under load they cover a quarter of an hour.
 const MAX_CONFIRMATIONS: usize = 10_000;
-/// With this many readers, a partition loses at most a sixth of its capacity if two voters serve no rows.
-const STAND_INS: usize = 10;
 
 /// A copy of one catalog. It is cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -48,7 +46,6 @@ struct Shared {
     confirmations: RwLock<VecDeque<(Epoch, Moment)>>,
     /// What the root's mirror passes on to others.
     offer: watch::Sender<Offer>,
-    streams: Streams,
 }
 
 impl Mirror {
@@ -58,8 +55,8 @@ impl Mirror {
     }
 
     fn with_seats(seats: watch::Sender<Seats>) -> Self {
-        let (state, map, graphs, absent, confirmations, offer, streams) = Default::default();
-        Self(Arc::new(Shared { state, map, seats, graphs, absent, confirmations, offer, streams }))
+        let (state, map, graphs, absent, confirmations, offer) = Default::default();
+        Self(Arc::new(Shared { state, map, seats, graphs, absent, confirmations, offer }))
     }
 
     /// The mirror of a graph's catalog. It stops changing once the graph has been dropped. While anyone
@@ -72,12 +69,6 @@ impl Mirror {
     pub fn named(&self, name: &str) -> Option<(GraphId, Self)> {
         let id = *self.state().layout.names.get(name)?;
         Some((id, self.graph(id)?))
-    }
-
-    /// The name that a graph has now. It is empty while the graph is appearing or being dropped.
-    pub fn name_of(&self, id: GraphId) -> Option<String> {
-        let name = self.state().layout.names.iter().find(|it| *it.1 == id).map(|it| it.0.clone());
-        name.or_else(|| self.graph(id).map(|_| String::new()))
     }
 
     /// The name, id and mirror of every graph, in the order of their names.
@@ -145,7 +136,7 @@ impl Mirror {
         }
         // Each message that arrives is passed on at once, so that no level of the tree adds a beat of its own.
         let mut is_first = true;
-        Some(self.0.streams.open(cursors, move |cursors| {
+        Some(stream(cursors, move |cursors| {
             let (mut offers, is_first) = (offers.clone(), std::mem::take(&mut is_first));
             async move {
                 let has_news =
@@ -247,15 +238,9 @@ fn map_of(state: &State) -> ClusterMap {
     let is_imported = schema.is_some();
     let placements = layout.placements().iter().filter(|_| is_imported);
     let is_up = |id: &ServerId| layout.servers[id].silent_since.is_none();
-    let is_strained = |it: &&Placement| {
-        !it.replicas.iter().all(is_up) && it.ready_readers().filter(is_up).count() >= STAND_INS
-    };
-    let strained = placements.clone().filter(is_strained).flat_map(|it| &it.replicas);
     ClusterMap {
-        spared: BTreeSet::from_iter(strained.copied().filter(is_up)).into_iter().collect(),
         version: layout.version,
         mixes_tables: layout.uses(12),
-        format: layout.format.unwrap_or(0),
         schema,
         lineage: layout.lineage.clone(),
         newest: state.newest(),

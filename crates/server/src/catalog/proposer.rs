@@ -4,21 +4,19 @@
 //! another. So a paused leader delays it only until the next election, and not until a timeout. That is
 //! safe because every command may be repeated.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use shoal_catalog::{Command, Order, Outcome, Refusal, State, Verdict};
 use shoal_protocol::Error;
 use shoal_types::{Epoch, GraphId};
 use shoal_wire::Wire;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::moment::Moment;
 use super::peers::Unanswered;
-use super::wire::{self, Led, Newest, Request, STALE, Undecided};
+use super::wire::{self, Led, Newest, Request, Undecided};
 use super::{Member, Mirror, Peers};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -41,7 +39,6 @@ pub(crate) struct Proposer {
     /// When [`Proposer::newest_names`] last asked the leader, and the revision that it was told. The
     /// lock is held while the leader is asked.
     names_confirmed: Arc<Mutex<Option<(Instant, u64)>>>,
-    seeking: Arc<Mutex<()>>,
 }
 
 /// Why a command gave no outcome.
@@ -75,7 +72,6 @@ impl From<ProposeError> for Error {
     fn from(error: ProposeError) -> Self {
         match error {
             ProposeError::Refused(Refusal::Expired(epoch)) => Self::expired(epoch),
-            ProposeError::Refused(Refusal::AnothersPin(_)) => Self::Unauthorized(error.to_string()),
             ProposeError::Refused(
                 Refusal::Invalid(_) | Refusal::KeyReused | Refusal::AlreadyImported,
             ) => Self::InvalidArgument(error.to_string()),
@@ -92,7 +88,7 @@ impl From<ProposeError> for Error {
 impl Proposer {
     pub fn new(mirror: Mirror, peers: Peers, member: Member, address: &str) -> Self {
         let (own, names_confirmed) = ((member, address.into()), Arc::default());
-        Self { mirror, graph: None, peers, own, names_confirmed, seeking: Arc::default() }
+        Self { mirror, graph: None, peers, own, names_confirmed }
     }
 
     /// A proposer for the catalog of one graph.
@@ -112,13 +108,7 @@ impl Proposer {
     /// As [`Proposer::propose`], but for an [`Order`], which may also create, drop or swap graphs.
     pub async fn order(&self, order: Order, deadline: Instant) -> Result<Outcome, ProposeError> {
         let mut doubt = false;
-        let is_write = order.command().and_then(Command::commit).is_some();
-        let request = Request::Propose(order);
-        let answer = tokio::select! {
-            answer = self.ask_leader::<Verdict>(&request, deadline, &mut doubt) => answer,
-            never = self.seek_leader(), if is_write => match never {},
-        };
-        match answer {
+        match self.ask_leader::<Verdict>(&Request::Propose(order), deadline, &mut doubt).await {
             // The write's bookmark (its writer's position in its input) had the wrong value, or its
             // times did not fit the graph's clock. But both can change, so an earlier copy of the commit
             // that is still on its way might be accepted.
@@ -223,23 +213,6 @@ impl Proposer {
             timeout_at(deadline.min(Instant::now() + pause), news).await.ok();
         }
         Err(cause)
-    }
-
-    /// Asks the members who leads, for as long as the mirror is stale. News of an election takes up to a second to
-    /// come down the tree of mirrors, and only the few gateways are in such a hurry. One write asks for all.
-    async fn seek_leader(&self) -> Infallible {
-        sleep(STALE).await;
-        let _alone = self.seeking.lock().await;
-        let keep_asking = async |member: String| loop {
-            if self.mirror.confirmed(Epoch(u64::MAX)).is_none_or(|it| it.elapsed() > STALE)
-                && let Ok(Some(seats)) = self.peers.ask(&member, &Request::Leading).await
-            {
-                self.mirror.hear_of(seats, false);
-            }
-            sleep(RETRY_AFTER).await;
-        };
-        join_all(self.mirror.members().into_iter().map(keep_asking)).await;
-        std::future::pending().await
     }
 
     /// Asks once. A proposal to this server's own member skips the network.

@@ -4,7 +4,6 @@
 //! sends more than a few copies of an update, and a thousand mirrors are at most two others away from a member. A
 //! server's parent has a lower id, so there is no circle even while mirrors disagree about the roster.
 
-use rand::seq::SliceRandom;
 use shoal_catalog::{Layout, Server};
 
 /// The members feed this many mirrors between them.
@@ -23,15 +22,6 @@ pub(super) fn ancestors<'a>(layout: &'a Layout, address: &str) -> Vec<&'a Server
     let own = servers.iter().position(|server| server.address == address);
     let parent = |place: &usize| Some(place.checked_sub(ROOTS)? / CHILDREN);
     std::iter::successors(own, parent).skip(1).map(|place| servers[place]).collect()
-}
-
-/// Some mirrors that the members feed, for the server at this address to ask if those above it have failed. When a
-/// zone dies, a quarter of all mirrors would otherwise turn to the members, perhaps during an election.
-pub(super) fn stand_ins<'a>(layout: &'a Layout, address: &str) -> Vec<&'a Server> {
-    let mut roots = Vec::from_iter(layout.roster().take(ROOTS).map(|(_, server)| server));
-    roots.shuffle(&mut rand::rng());
-    let is_below = has_branches(layout) && roots.iter().all(|it| it.address != address);
-    if is_below { roots } else { Vec::new() }
 }
 
 #[cfg(test)]

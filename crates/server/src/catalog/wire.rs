@@ -50,14 +50,12 @@ pub(crate) enum Request {
     HasLeft(ClusterId),
     /// Any server greets these, and answers with a `Vec<ServerId>` of those that are well.
     Probe(Vec<ServerId>),
-    /// Any server answers with `Option<Seats>`, which only the leader fills.
-    Leading,
 }
 shoal_wire::oneof! {
     Request {
         1: Hello, 2: Propose(1: it), 3: Confirm, 4: NextRound, 5: Report(1: it), 6: Reach(1: it),
         8: Fingerprints(1: it), 9: Restore(1: it), 10: IsRemoved(1: it),
-        11: HasLeft(1: it), 20: Probe(1: it), 40: Leading,
+        11: HasLeft(1: it), 20: Probe(1: it),
     }
 }
 

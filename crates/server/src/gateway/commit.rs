@@ -25,8 +25,6 @@ pub(super) enum Verdict {
     StoreAgain,
     /// The nodes must be looked up again.
     LostRace,
-    /// This epoch has erased nodes, which may be those of the write.
-    Erased(Epoch),
 }
 
 impl Gateway {
@@ -34,28 +32,24 @@ impl Gateway {
         &self,
         job: &mut Job,
         split: &Split,
-        attempt: &mut Attempt,
+        mut attempt: Attempt,
     ) -> Result<Verdict, Error> {
         let (name, deadline, state) = (&job.name, job.call.deadline, attempt.state.clone());
-        self.reserve_at_members(job, attempt, split.unsettled().count()).await?;
+        self.reserve_at_members(job, &mut attempt, split.unsettled().count()).await?;
         let commit = Commit {
             write: attempt.write,
             key: name.key_digest(),
             contents: name.contents,
             partitions: split.parts.keys().copied().collect(),
-            receipts: attempt.receipts.clone(),
+            receipts: std::mem::take(&mut attempt.receipts),
             layout: state.layout.version,
             active_since: split.active_since,
             edges: split.edges,
             rows: split.rows,
             urgent: self.traffic.is_urgent(),
-            express: super::express::is_on(),
             bookmark: name.bookmark.clone(),
             times: name.times,
             groups: split.row_tables.clone(),
-            removes: split.removes,
-            after_erasure: job.schema.erased,
-            erases: split.erases,
         };
         let command = self.list(commit, split, deadline).await?;
         job.rows.attempt = Some((attempt.write, split.with_rows.clone()));
@@ -89,7 +83,6 @@ impl Gateway {
             | Refusal::NoMoreRows(_) => {
                 return Err(Error::InvalidArgument(refusal.to_string()));
             }
-            Refusal::Erased(epoch) => return Ok(Verdict::Erased(*epoch)),
             Refusal::NodesChanged => return Ok(Verdict::LostRace),
             // The call that was withdrawn may be another one, so ask to have a new attempt admitted.
             Refusal::Withdrawn => {

@@ -291,7 +291,6 @@ impl Open {
     fn is_settled_by(&self, answer: &Located, at_least: Epoch, schema: &Schema) -> bool {
         // A node that was found at an older epoch is still there, unless idle nodes are dropped.
         answer.handles.len() == self.places.len()
-            && answer.epoch >= schema.erased
             && (answer.epoch >= at_least
                 || (!schema.drops_idle() && answer.handles.iter().all(Option::is_some)))
     }

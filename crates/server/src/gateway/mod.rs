@@ -1,6 +1,6 @@
 //! The gateway: any server takes a write, and carries it through to its acknowledgement.
 //!
-//! A write waits in the [`queue`], and [`request`] validates it and matches its [`runs`] and its [`removals`] to the graph's tables. It then takes five steps:
+//! A write waits in the [`queue`], and [`request`] validates it and matches its [`runs`] to the graph's tables. It then takes five steps:
 //!
 //! 1. [`resolve`] asks the directory where its nodes live.
 //! 2. [`placing`] chooses partitions for those that it creates.
@@ -24,7 +24,7 @@
 //! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), which in a large cluster go through
-//! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no other ([`express`]).
+//! [`relays`]. [`choice`] tells writers which gateways to use.
 //!
 //! A gateway keeps nothing that correctness depends on, so losing one loses no data. Its errors are
 //! exact: `Unavailable` means that no commit of this call can ever be accepted, and `WriteInDoubt` that
@@ -35,8 +35,6 @@
 mod attempt;
 mod choice;
 mod commit;
-mod erasing;
-mod express;
 mod fading;
 pub(crate) mod future;
 mod held_up;
@@ -48,7 +46,6 @@ mod newcomers;
 mod placing;
 mod queue;
 mod relays;
-mod removals;
 mod repeats;
 pub(crate) mod request;
 mod resolve;
@@ -67,19 +64,20 @@ mod turn;
 mod window;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_catalog::{Ack, Refusal, State, WriteId};
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_protocol::proto::WriteRequest;
-use shoal_protocol::{Error, Priority, ServerId};
+use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, PartitionId, Schema};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use self::commit::Verdict;
 use self::future::{check_backfill, refuse_future};
 use self::held_up::HeldUp;
 use self::locate::Directory;
@@ -106,8 +104,6 @@ const INLINE_BYTES: usize = 256 << 10;
 /// The pause before parts are stored again. With less time than this left, a write is not tried again.
 const RETRY: Duration = Duration::from_millis(10);
 
-/// How long a write that needs a newer format waits for word of an upgrade.
-const UPGRADE_NEWS: Duration = Duration::from_secs(2);
 const HOLDS_NAMES: &str =
     "this graph holds another's string ids, which never change: write to that other graph";
 
@@ -115,7 +111,6 @@ const HOLDS_NAMES: &str =
 pub struct Gateway {
     replicas: Arc<Replicas>,
     queue: Queue,
-    express: express::Places,
     directory: Directory,
     stores: Arc<Rounds<Store>>,
     releases: Arc<Rounds<Releases>>,
@@ -133,8 +128,6 @@ pub struct Gateway {
     put_off: Arc<Mutex<Option<Instant>>>,
     look_ups: Semaphore,
     attempts: AtomicU32,
-    /// The gateway of the graph that holds this one's string ids.
-    pub(crate) names: Mutex<Weak<Self>>,
 }
 
 /// Who has sent a write, and how long it waits.
@@ -146,8 +139,6 @@ pub struct Call {
     pub began: Instant,
     /// When its answer is due.
     pub deadline: Instant,
-    /// Which writes it goes ahead of.
-    pub priority: Priority,
 }
 
 /// What a write's steps share.
@@ -169,7 +160,6 @@ impl Gateway {
         let traffic = Traffic::new(replicas.clone());
         Self {
             queue: Queue::default(),
-            express: Default::default(),
             directory: Directory::new(replicas.clone(), &traffic),
             stores: Rounds::new(replicas.clone(), &traffic),
             releases: Rounds::new(replicas.clone(), &traffic),
@@ -186,7 +176,6 @@ impl Gateway {
             replicas,
             look_ups: Semaphore::new(repeats::MAX_LOOK_UPS),
             attempts: 0.into(),
-            names: Mutex::default(),
         }
     }
 
@@ -200,18 +189,10 @@ impl Gateway {
     /// The acknowledgement comes with the number of the write's rows that were superseded.
     pub async fn write(&self, request: WriteRequest, mut call: Call) -> Result<(Ack, u64), Error> {
         call.deadline = call.deadline.min(Instant::now() + LONGEST_WRITE);
-        let place = self.express.enter(&request, call.priority);
-        express::scope(place.is_some(), self.see_through(request, call)).await
-    }
-
-    async fn see_through(&self, request: WriteRequest, call: Call) -> Result<(Ack, u64), Error> {
-        let is_urgent = match call.priority {
-            Priority::Normal => request.urgent,
-            other => other == Priority::High,
-        };
+        let is_urgent = request.urgent;
         let (mut ticket, mut job, write) = self.admit(request, call).await?;
-        let (servers, name) = (self.ports().state().layout.servers.len(), job.name.clone());
-        let _under_way = (!express::is_on()).then(|| self.traffic.enter(is_urgent, servers));
+        let servers = self.ports().state().layout.servers.len();
+        let (_under_way, name) = (self.traffic.enter(is_urgent, servers), job.name.clone());
         let carrying = self.carry(&mut job, &mut ticket, write);
         let outcome = self.unless_committed(&name, carrying, call.deadline).await;
         ticket.end(outcome.is_ok());
@@ -251,9 +232,6 @@ impl Gateway {
                 return Err(self.turn_away(key, refusal, deadline).await);
             }
         };
-        if !request.remove.is_empty() {
-            self.require_format(13, "removing edges", deadline).await?;
-        }
         let only_adds_nodes = request.keep_rows && request.counts().0 == 0;
         if !only_adds_nodes && self.ports().catalog.named_graph().is_some() {
             return Err(Error::InvalidArgument(HOLDS_NAMES.into()));
@@ -289,9 +267,7 @@ impl Gateway {
         loop {
             let began = Instant::now();
             let room = self.reserve(given.price(&job.schema), deadline).await?;
-            job.schema.erased = self.ports().state().schema().map_or(Epoch(0), |it| it.erased);
             let resolved = self.resolve(job, &write, given.bytes).await?;
-            self.require_names(job, &resolved.created).await?;
             job.bytes = given.bytes + resolved.zero_bytes;
             ticket.grow(job.bytes, self.free_memory()).await?;
             let room = self.raise(room, given.with(&resolved).price(&job.schema), job.call).await?;
@@ -301,8 +277,13 @@ impl Gateway {
             (split, write) = self.split(job, room, placed).await?;
             let servers = self.ports().state().layout.servers.len();
             self.cost.lock().note(job.bytes, split.touched.len(), servers);
-            if let Some(ack) = self.store_and_commit(job, &split, &|| write.all_nodes()).await? {
-                return Ok(ack);
+            loop {
+                let attempt = self.store(job, &split).await?;
+                match self.commit(job, &split, attempt).await? {
+                    Verdict::Committed(ack) => return Ok(ack),
+                    Verdict::StoreAgain => {}
+                    Verdict::LostRace => break,
+                }
             }
             job.losses.note(began, deadline)?;
         }
@@ -359,18 +340,6 @@ impl Gateway {
         }
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
         schema.cloned().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
-    }
-
-    /// Refuses some `work` unless the cluster uses a format version.
-    async fn require_format(&self, format: u8, work: &str, deadline: Instant) -> Result<(), Error> {
-        let heard = self.ports().state_where(|state| state.layout.uses(format));
-        timeout_at(deadline.min(Instant::now() + UPGRADE_NEWS), heard).await.map(drop).map_err(
-            |_| {
-                Error::InvalidArgument(format!(
-                    "{work} needs format version {format}: run `shoal upgrade`"
-                ))
-            },
-        )
     }
 
     /// A name for one attempt's parts, which no other attempt of any gateway has.

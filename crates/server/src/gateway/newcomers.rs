@@ -42,9 +42,6 @@ impl Newcomers {
         let record = state.log.record(ack.epoch)?.writes.iter().find(|it| it.write == *write)?;
         let handle =
             Settlement::of(&record.nodes, id.table).handle(*unborn, state.schema()?.owners());
-        if ack.epoch <= state.schema()?.erased {
-            return None;
-        }
         let drops_idle = state.schema()?.drops_idle();
         let active = ack.clock.filter(|_| drops_idle).unwrap_or(Time::MAX);
         Some(Found { handle, active, exact_at: None })

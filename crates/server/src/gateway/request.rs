@@ -12,7 +12,6 @@ use shoal_types::{Group, Node, Schema, TableId, Time};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
-use super::removals::RemovalRun;
 use super::row_order::RowOrder;
 use super::runs::{EdgeRun, RowRun, Runs};
 use super::times::Times;
@@ -27,7 +26,6 @@ pub(crate) struct Write {
     edges: usize,
     pub edge_runs: Vec<EdgeRun>,
     pub row_runs: Vec<RowRun>,
-    pub removals: Vec<RemovalRun>,
     pub row_order: RowOrder,
     pub times: Times,
     /// Whether a node that an edge names, and that neither exists nor has a row here, is created with a
@@ -74,13 +72,6 @@ impl Write {
         if schema.timed.is_some() && request.sequence.is_none() && has_known {
             return invalid("only a sequence can have row_known_at".into());
         }
-        let removals = request.remove.drain(..).map(|it| RemovalRun::check(it, schema));
-        let mut removals: Vec<_> =
-            removals.collect::<Result<_, _>>().map_err(Error::InvalidArgument)?;
-        removals.retain(|run| run.len() > 0);
-        if request.backfill.is_some() && !removals.is_empty() {
-            return invalid("a backfill has only rows of its group".into());
-        }
         let mut runs = Runs::take(&mut request, schema)?;
         let times = Times::take(&mut runs, schema);
         let Runs { edges: edge_runs, rows: row_runs, ids, near, ends_near, outdated, .. } = runs;
@@ -106,7 +97,6 @@ impl Write {
             edges,
             edge_runs,
             row_runs,
-            removals,
             times,
             creates_missing: request.create_missing && request.backfill.is_none(),
             hints: of_rows.chain(of_edges).collect(),
@@ -234,7 +224,6 @@ impl Write {
             hasher.update(field);
             hasher.update(&(field.len() as u64).to_le_bytes());
         }
-        self.removals.iter().for_each(|run| run.hash(&mut hasher));
         hasher.digest128().into()
     }
 }

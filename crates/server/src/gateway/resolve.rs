@@ -61,8 +61,8 @@ impl Gateway {
     ) -> Result<Resolved, Error> {
         let (schema, deadline) = (&job.schema, job.call.deadline);
         let newest = || self.ports().catalog.newest_epoch(deadline);
-        let (ids, at_least) = (write.ids(), if is_retry { newest().await? } else { Epoch(0) });
-        let mut answers = self.directory.locate(schema, ids, at_least, deadline).await?;
+        let (ids, mut looked) = (write.ids(), if is_retry { newest().await? } else { Epoch(0) });
+        let mut answers = self.directory.locate(schema, ids, looked, deadline).await?;
         let state = self.ports().state();
         let mut absent = Vec::new();
         if answers.iter().any(Result::is_err) {
@@ -127,7 +127,7 @@ impl Gateway {
             active_since =
                 node.filter(|_| !is_fading).map_or(active_since, |it| it.active.min(active_since));
         }
-        let looked = first_look.unwrap_or(at_least);
+        looked = first_look.unwrap_or(looked);
         let created =
             write.rows().filter(|&place| found[place].is_none() && write.is_first_row(place));
         let (zero_rows, zero_bytes) = (missing.len(), zero_bytes(&missing));
@@ -140,21 +140,7 @@ impl Gateway {
             near.entry(ids[place]).or_insert(hint);
         }
         let hints = self.follow_hints(schema, &near, deadline).await?;
-        let (removed_ends, absent) = Default::default();
-        let mut resolved = Resolved {
-            hints,
-            zero_rows,
-            zero_bytes,
-            created,
-            looked,
-            active_since,
-            fading,
-            found,
-            removed_ends,
-            absent,
-        };
-        self.resolve_removals(job, (&write.removals, ids), at_least, &mut resolved).await?;
-        Ok(resolved)
+        Ok(Resolved { hints, zero_rows, zero_bytes, created, looked, active_since, fading, found })
     }
 
     /// A hint names a node beside which a new node should be stored. This looks up those nodes'

@@ -1,6 +1,6 @@
 //! The result of looking up a write's nodes, from which the write is placed, split and committed.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use shoal_types::{Epoch, Handle, Node, PartitionId, Time};
 
@@ -28,8 +28,4 @@ pub(super) struct Resolved {
     /// The writer may name a node whose partition a new node should share. This has that partition, for
     /// each node in `created` that has such a hint.
     pub hints: BTreeMap<Node, PartitionId>,
-    /// The handles of the ends of its removals, apart from those that it may create.
-    pub removed_ends: HashMap<Node, Handle>,
-    /// The ends that were not found, and that it does not create.
-    pub absent: Vec<Node>,
 }

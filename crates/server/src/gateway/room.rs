@@ -97,10 +97,8 @@ impl Counts {
     }
 
     pub(super) fn of(write: &Write, bytes: usize, schema: &Schema) -> Self {
-        let removals: usize = write.removals.iter().map(|run| run.len()).sum();
-        let counts = Self::new(bytes, write.src().len() + removals, write.rows().len());
-        let mentions =
-            4 * removals + if write.keeps_rows || removals > 0 { counts.edges } else { 0 };
+        let counts = Self::new(bytes, write.src().len(), write.rows().len());
+        let mentions = if write.keeps_rows { counts.edges } else { 0 };
         let of_edges = write.edge_runs.iter().map(|run| {
             ListsPart::bytes_for(&run.schema, run.places.len())
                 * (1 + usize::from(run.reverse.is_some()))
@@ -110,8 +108,7 @@ impl Counts {
                 .iter()
                 .map(|(_, rows)| RowsPart::bytes_for(schema, run.places.len(), rows.len()))
         });
-        let sections =
-            Some(of_edges.chain(of_rows).chain([2 * removals * size_of::<[Handle; 3]>()]).sum());
+        let sections = Some(of_edges.chain(of_rows).sum());
         Self { mentions, sections, hints: write.hints.len(), ..counts }
     }
 

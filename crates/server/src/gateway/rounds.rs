@@ -26,12 +26,10 @@ use shoal_types::GraphId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::express;
 use super::relays::{MOST_DIRECT, Parcel, Relays};
 use crate::peers::messages::{
     Addressed, Locate, LocateActive, Question, Releases, Store, Superseded,
 };
-use crate::ports::Lane;
 use crate::replicas::Replicas;
 use crate::shortage::{Declined, Problem, Shortage};
 
@@ -52,8 +50,6 @@ const STRAGGLERS: Duration = Duration::from_millis(1);
 /// While no write is urgent, a round waits for stragglers again and again for as long as they come, up to this often.
 const MOST_WAITS: usize = 8;
 /// Only questions up to this size wait for a round. A larger one would gain nothing.
-const WAITING_BYTES: usize = 256 << 10;
-/// A larger question reserves the memory to send it, and is not relayed.
 const SMALL_BYTES: usize = 64 << 10;
 /// A question is encoded, and then copied to its connection.
 pub(super) const SENT_COPIES: usize = 2;
@@ -249,7 +245,7 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
 
     /// About when a question that is asked now will be sent.
     pub fn departure(&self) -> Instant {
-        if self.is_alone() || express::is_on() {
+        if self.is_alone() {
             Instant::now()
         } else {
             self.next.lock().departure.max(Instant::now())
@@ -279,11 +275,8 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
                     why: Shortage::Busy.into(),
                 })?);
         }
-        if express::is_on() {
-            return Box::pin(self.replicas.ask_on(Lane::Express, graph, to, question)).await;
-        }
         let is_alone = self.is_alone();
-        if (is_alone && !self.traffic.is_wide.load(Ordering::Relaxed)) || bytes > WAITING_BYTES {
+        if (is_alone && !self.traffic.is_wide.load(Ordering::Relaxed)) || bytes > SMALL_BYTES {
             // This future is large and seldom needed, and a write has one of its own for each server.
             return Box::pin(self.replicas.ask(graph, to, question)).await;
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shoal_graph::EdgeData;
 use shoal_protocol::Error;
 use shoal_protocol::proto::{Edges, Features, Nodes, WriteRequest};
-use shoal_types::{Epoch, Group, Node, NodeId, NodeType, Relation, Schema, TableId, Time, Timed};
+use shoal_types::{Epoch, Group, Node, NodeId, NodeType, Schema, TableId, Time, Timed};
 
 /// Some of a write's edges, all of one relation.
 pub(crate) struct EdgeRun {
@@ -88,15 +88,15 @@ impl Runs {
             src_type, relation, dst_type, src, dst, time, edge_attr, e_id, known_at, ..
         } = edges;
         let names = (&*src_type, &*relation, &*dst_type);
-        let relation = forward_relation(names, schema)?;
+        let relation = schema.relation_named(names)?;
+        if let Some(forward) = relation.reverse_of.and_then(|it| schema.relation_of(it)) {
+            let forward = schema.triple(forward);
+            return Err(format!(
+                "the edge type {names:?} is a reverse, which is filled by itself: write {forward:?}"
+            ));
+        }
         let own = schema.only(relation.table).expect("the relation was found");
-        let data = EdgeData {
-            times: time,
-            attrs: edge_attr.into(),
-            ids: e_id,
-            known_at,
-            ..EdgeData::default()
-        };
+        let data = EdgeData { times: time, attrs: edge_attr.into(), ids: e_id, known_at };
         check_edges([src.len(), dst.len()], &data, &own).map_err(|problem| {
             match schema.is_typed() {
                 true => format!(
@@ -163,21 +163,6 @@ impl Runs {
         self.rows.push(RowRun { places, tables, names });
         Ok(())
     }
-}
-
-/// The relation with these names, which a write may name only if it is no reverse.
-pub(super) fn forward_relation<'a>(
-    names: (&str, &str, &str),
-    schema: &'a Schema,
-) -> Result<&'a Relation, String> {
-    let relation = schema.relation_named(names)?;
-    if let Some(forward) = relation.reverse_of.and_then(|it| schema.relation_of(it)) {
-        let forward = schema.triple(forward);
-        return Err(format!(
-            "the edge type {names:?} is a reverse, which is filled by itself: write {forward:?}"
-        ));
-    }
-    Ok(relation)
 }
 
 /// Says which of the groups in these tables has been replaced by one of another shape, if any.
@@ -338,7 +323,6 @@ fn check_edges([src, dst]: [usize; 2], data: &EdgeData, schema: &Schema) -> Resu
     }
     let floats = (schema.attr_dim() > 0).then(|| src.saturating_mul(schema.attr_dim() as usize));
     check_column("edge_attr", "--edge-attr", data.attrs.len() / size_of::<f32>(), floats)?;
-    schema.check_weights(&data.attrs)?;
     check_known("known_at", &data.known_at, "time", &data.times)?;
     check_times(data.times.iter().chain(&data.known_at))?;
     if src != dst {

@@ -33,9 +33,6 @@ pub(super) struct Split {
     /// The tables for which the writer gave rows.
     pub row_tables: Vec<(TableId, bool)>,
     pub edges: u64,
-    pub removes: bool,
-    /// As in a [`Commit`](shoal_catalog::Commit).
-    pub erases: Option<bool>,
     /// The rows that the writer gave.
     pub rows: u64,
     /// The nodes that it may create, and those that may be dropped as idle before its commit, in
@@ -64,17 +61,7 @@ impl Gateway {
 impl Split {
     /// `homes` has the partition of each node that the write may create.
     fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
-        let Resolved {
-            found,
-            created,
-            zero_rows,
-            fading,
-            looked,
-            active_since,
-            removed_ends,
-            absent,
-            ..
-        } = resolved;
+        let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let mut parts = vec![
             Part { is_backfill: write.is_backfill, ..Part::default() };
@@ -94,9 +81,6 @@ impl Split {
             note_edges(schema, write, handles, &mut parts);
         }
         write.edge_runs.iter().for_each(|run| add_edges(run, write, handles, &mut parts));
-        let end = |id| removed_ends.get(&id).or(unborn.get(&id)).copied();
-        write.removals.iter().for_each(|run| run.split(schema, end, &mut parts));
-
         let zeroed = &created[created.len() - zero_rows..];
         let mut first_edges = vec![TIMELESS; zeroed.len()];
         if !zeroed.is_empty() {
@@ -120,26 +104,22 @@ impl Split {
         }
         add_rows(schema, write, handles, &mut parts);
 
-        let mut is_touched = Vec::from_iter(parts.iter().map(|part| !part.is_empty()));
+        let mut is_touched = vec![false; parts.len()];
         for (&id, &node) in write.ids().iter().zip(handles) {
             is_touched[owners.shard_of(id.id).index()] = true;
             is_touched[owners.of(node).index()] = true;
         }
         let partitions = || (0..schema.partitions).map(PartitionId);
-        let has_idle_rows = write.keeps_rows || write.is_backfill;
-        let refreshed =
-            &write.ids()[..if has_idle_rows { write.rows().start } else { write.rows().end }];
-        let refreshed: Option<HashSet<_>> =
-            (has_idle_rows || !write.removals.is_empty()).then(|| refreshed.iter().collect());
+        let refreshed: Option<HashSet<_>> = (write.keeps_rows || write.is_backfill)
+            .then(|| write.ids()[..write.rows().start].iter().collect());
         let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
-        let mut unsettled =
-            Vec::from_iter(created.iter().chain(only_fading).chain(&absent).map(|id| Unsettled {
-                table: id.table,
-                id: id.id,
-                unborn: unborn.get(id).and_then(|node| node.unborn_place()),
-                found: fading.get(id).map(|node| (node.handle, node.active)),
-                is_refreshed: refreshed.as_ref().is_none_or(|ends| ends.contains(id)),
-            }));
+        let mut unsettled = Vec::from_iter(created.iter().chain(only_fading).map(|id| Unsettled {
+            table: id.table,
+            id: id.id,
+            unborn: unborn.get(id).and_then(|node| node.unborn_place()),
+            found: fading.get(id).map(|node| (node.handle, node.active)),
+            is_refreshed: refreshed.as_ref().is_none_or(|ends| ends.contains(id)),
+        }));
         unsettled.sort_unstable_by_key(Unsettled::node);
         let (whole, rest) = unsettled.as_chunks::<{ Listing::COMMAND_NODES }>();
         let pieces = whole.iter().map(|it| &it[..]).chain([rest]).filter(|_| !unsettled.is_empty());
@@ -153,8 +133,6 @@ impl Split {
             with_rows,
             row_tables: write.row_tables(),
             edges: write.src().len() as u64,
-            removes: !write.removals.is_empty(),
-            erases: None,
             rows: write.rows().len() as u64,
             pieces: pieces.map(|piece| Arc::new(piece.to_vec())).collect(),
             looked,

@@ -11,7 +11,7 @@ use shoal_catalog::{Digest, Receipt, WriteId};
 use shoal_graph::{FileEntry, SaveMark};
 use shoal_protocol::ServerId;
 use shoal_protocol::reads::Witness;
-use shoal_types::{Epoch, GraphId, Handle, Node, NodeId, PartitionId, Position};
+use shoal_types::{Epoch, GraphId, Handle, Node, PartitionId, Position};
 use shoal_wire::Wire;
 
 use crate::budget::turns::Turn;
@@ -66,7 +66,6 @@ questions! {
     31: Collect on Writes gives Relayed;
     32: CallRoll on Writes gives Vec<Witness>;
     33: Testify on Writes gives Witness;
-    40: Lives on Writes gives Option<Handles>;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -88,19 +87,6 @@ pub(crate) struct Located {
     pub nodes: u64,
 }
 shoal_wire::message! { Located { 1: epoch, 2: handles, 3: active_since, 4: nodes } }
-
-/// Asks a shard of the directory for the handles that some ids have in any epoch, once it has `at_least` this one.
-pub(crate) struct Lives {
-    pub shard: PartitionId,
-    pub nodes: Vec<Node>,
-    pub at_least: Epoch,
-}
-shoal_wire::message! { Lives { 1: shard, 2: nodes, 3: at_least } }
-
-pub(crate) struct Handles {
-    pub all: Vec<(NodeId, Handle)>,
-}
-shoal_wire::message! { Handles { 1: all } }
 
 /// As [`Locate`], and asks how close each node is to going idle.
 pub(crate) struct LocateActive(pub Locate);

@@ -7,7 +7,7 @@ use std::time::Instant;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
 use shoal_protocol::urgency::send_buffer_bytes;
-use shoal_protocol::{ClusterMap, columns, handles};
+use shoal_protocol::{ClusterMap, handles};
 use shoal_types::{NodeId, Schema};
 
 use super::call::Call;
@@ -31,7 +31,7 @@ impl Call<'_> {
             return Err(Malformed("a partition with two pieces").into());
         }
         sections::check(read)?;
-        let (counted, priority) = (shared.calls.enter(), read.urgency.priority.unwrap_or_default());
+        let counted = shared.calls.enter();
         let nodes: usize = read.pieces.iter().map(|piece| piece.1 as usize).sum();
         let is_bulk = matches!(read.work, Work::Rows | Work::RowsInPlace) && nodes > BULK_NODES;
         self.stream.watch.set_bulk(is_bulk);
@@ -52,8 +52,7 @@ impl Call<'_> {
             self.stream.set_send_buffer(send_buffer_bytes(1.0 / calls as f64, calls, 0))?;
         }
         let bytes = admission::call_bytes(read, body_bytes, early.as_deref().unwrap_or_default());
-        let admitted =
-            shared.lines.enter(&shared.admission, priority, bytes, self.wait_limit()).await;
+        let admitted = shared.admission.call(bytes, self.wait_limit()).await;
         let mut buffers = shared.take_buffers();
         let mut body = std::mem::take(&mut buffers.body);
         self.receive(&mut body, body_bytes, admitted.is_ok()).await?;
@@ -70,15 +69,6 @@ impl Call<'_> {
             _ => Vec::new(),
         };
         let map = newest_map();
-        if map.as_ref().and_then(|it| it.schema.as_ref()).is_some_and(|it| would_misread(read, it))
-        {
-            let problem = "this graph has removed edges or erased nodes, for which this program is too old: upgrade it";
-            frames::put(&mut buffers.out, &Reply::Unauthorized(problem.into()), |_| ());
-            return self
-                .flush(&mut buffers.out)
-                .await
-                .and(Err(Malformed("a client that is too old").into()));
-        }
         if let Some(map) = &map
             && (map.version > read.map_version || map.lineage.last() != read.claim.last)
         {
@@ -107,19 +97,22 @@ impl Call<'_> {
                     nodes.clear();
                     let place = (partition, schema.partitions);
                     handles::take_piece(&mut rest, place, count as usize, nodes)?;
-                    let (count, is_compact) = (count as usize, read.per_node.is_compact);
                     places.clear();
                     if read.work == Work::RowsInPlace {
-                        columns::take_places(&mut rest, is_compact, count, places)?;
+                        let sent = frames::take_array(&mut rest, count as usize)?;
+                        places.extend(sent.iter().map(|place| u32::from_le_bytes(*place)));
                     }
+                    let mut column = |is_sent: bool| {
+                        frames::take_array(&mut rest, if is_sent { count as usize } else { 0 })
+                    };
                     seeds.clear();
-                    if read.per_node.seeds {
-                        columns::take_values(&mut rest, is_compact, count, seeds)?;
-                    }
+                    seeds.extend(
+                        column(read.per_node.seeds)?.iter().map(|it| u64::from_le_bytes(*it)),
+                    );
                     times.clear();
-                    if read.per_node.times {
-                        columns::take_values(&mut rest, is_compact, count, times)?;
-                    }
+                    times.extend(
+                        column(read.per_node.times)?.iter().map(|it| i64::from_le_bytes(*it)),
+                    );
                     let piece = Piece {
                         holdings: &**holdings,
                         partition,
@@ -183,18 +176,11 @@ impl Call<'_> {
             local_socket,
             host_pace: self.shared.host_pace.lock().at(Instant::now()),
             is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
-            pass: pass.map(|it| it.for_holder(self.stream.grant.holder)),
+            pass,
             disk_reads: self.disk_reads,
             has_old_rows_on_disk: holdings.is_some_and(Holdings::has_old_rows_on_disk),
-            takes_compact: true,
         }
     }
-}
-
-/// Whether the client would take removed edges for live ones, or serve erased nodes from its own memory.
-fn would_misread(read: &Read, schema: &Schema) -> bool {
-    let lists_removed = schema.has_removals && matches!(read.work, Work::Lists { .. });
-    read.erased.is_none() && (lists_removed || schema.erased.0 > 0)
 }
 
 /// A reply tells pieces apart by their partitions, so no correct client names one twice.

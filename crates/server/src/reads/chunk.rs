@@ -55,8 +55,6 @@ pub struct Chunk<'a, 'p> {
     pub schema: &'a Schema,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
     pub asked_epoch: Epoch,
-    /// See [`PerNode::by_weight`](shoal_protocol::reads::PerNode::by_weight).
-    pub by_weight: Option<bool>,
 }
 
 impl Answer {
@@ -106,7 +104,6 @@ impl Answer {
             subgraphs,
             schema,
             asked_epoch,
-            by_weight,
         }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<usize, ReadError> {
@@ -124,11 +121,7 @@ impl Answer {
                 } else {
                     view.locate(ids, located)?;
                 }
-                let blank = |at: usize| view.blank_of(ids[at]).filter(|_| !or_newer);
-                handles.extend(
-                    (0..nodes.len())
-                        .map(|at| located[at].or_else(|| blank(at)).unwrap_or(nodes[at])),
-                );
+                handles.extend(located.iter().zip(nodes).map(|(found, id)| found.unwrap_or(*id)));
                 handles::put(out, handles);
             }
             Work::Draw { seed, fanout } => {
@@ -136,13 +129,13 @@ impl Answer {
                 let subgraphs = Some(subgraphs).filter(|it| !it.seeds.is_empty());
                 let (draw, edges) =
                     (Draw { seed, fanout, limit: max_edges, subgraphs }, Some(&mut *edges));
-                let edges = edges.filter(|_| schema.has_edge_data());
-                match by_weight {
-                    Some(allows_erased) => {
-                        view.draw_by_weight(nodes, (draw, allows_erased), counts, handles, edges)?
-                    }
-                    None => view.draw_with(nodes, draw, counts, handles, edges)?,
-                }
+                view.draw_with(
+                    nodes,
+                    draw,
+                    counts,
+                    handles,
+                    edges.filter(|_| schema.has_edge_data()),
+                )?;
                 reads::put_drawn(out, fanout, counts, handles);
             }
             Work::Degrees => {
@@ -214,11 +207,6 @@ impl Answer {
                 view.created(nodes, &mut times)?;
                 out.extend_from_slice(times.as_bytes());
             }
-            Work::LastTimes => {
-                let mut times = Vec::with_capacity(nodes.len());
-                view.last_times(nodes, &mut times)?;
-                out.extend_from_slice(times.as_bytes());
-            }
             Work::RowStarts => {
                 let mut ranges = Vec::with_capacity(nodes.len());
                 view.row_ranges(&nodes[..subgraphs.until.len()], subgraphs.until, &mut ranges)?;
@@ -238,10 +226,8 @@ impl Answer {
             }
             Work::Clock => out.extend(view.clock().to_le_bytes()),
         }
-        let EdgeData { times, attrs, ids, known_at, removed_at } = &*edges;
-        for column in
-            [times.as_bytes(), attrs, ids.as_bytes(), known_at.as_bytes(), removed_at.as_bytes()]
-        {
+        let EdgeData { times, attrs, ids, known_at } = &*edges;
+        for column in [times.as_bytes(), attrs, ids.as_bytes(), known_at.as_bytes()] {
             out.extend_from_slice(column);
         }
         Ok(handles.len() * edge_weight(schema))

@@ -3,9 +3,8 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use shoal_protocol::Priority;
 use shoal_protocol::frames::{self, Malformed, PREFIX_BYTES};
-use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request, UnconfirmedMap};
+use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request};
 use shoal_protocol::turns::{STANDING_EVERY, Standing};
 
 use super::call::{Call, REQUEST_TIMEOUT};
@@ -16,63 +15,35 @@ use super::stream::Stream;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const LONGEST_TURN: Duration = Duration::from_secs(20);
 
-/// Serves a client in the pool of a priority, until it leaves. If it has another priority, that is returned.
-pub async fn run(
-    shared: &Shared,
-    stream: &mut Stream,
-    pool: Priority,
-) -> io::Result<Option<Priority>> {
-    let grant = stream.grant.clone();
-    let denial = |graph| {
-        let why = grant.cover(|| shared.graphs.name_of(graph)).err()?;
-        Some(Reply::Unauthorized(why.to_string()))
-    };
-    let mut is_new = pool == Priority::Normal;
+/// Serves a client until it leaves.
+pub async fn run(shared: &Shared, mut stream: Stream) -> io::Result<()> {
     loop {
-        if !std::mem::take(&mut is_new) {
-            tokio::select! {
-                biased;
-                ready = tokio::time::timeout(IDLE_TIMEOUT, stream.idle()) => ready??,
-                () = shared.admission.eviction() => return Ok(None),
-            }
-        }
         let until = Instant::now() + REQUEST_TIMEOUT;
-        let (request, body_bytes, reserved) = receive(shared, stream, until).await?;
+        let (request, body_bytes, reserved) = receive(shared, &mut stream, until).await?;
         match request {
-            Request::Read(mut read) => {
-                let priority = grant.priority(read.urgency.priority);
-                read.urgency.priority = Some(priority);
-                if let Some(denial) = denial(read.graph) {
-                    Call::new(shared, stream, &read)
-                        .receive(&mut Vec::new(), body_bytes, false)
-                        .await?;
-                    return send(stream, &denial, until).await.map(|()| None);
-                }
-                Call::new(shared, stream, &read).answer(body_bytes).await?;
-                if priority != pool {
-                    return Ok(Some(priority));
-                }
+            Request::Read(read) => {
+                Call::new(shared, &mut stream, &read).answer(body_bytes).await?;
             }
             _ if body_bytes > 0 => return Err(Malformed("a needless body").into()),
             Request::Map(name, history) => {
                 let reply = shared.graphs.find_map(&name, history).await;
-                let denial = match &reply {
-                    Reply::Map(map) | Reply::Unconfirmed(UnconfirmedMap { map, .. }) => {
-                        map.schema.as_ref().and_then(|schema| denial(schema.graph))
-                    }
-                    _ => None,
-                };
-                send(stream, &denial.unwrap_or(reply), until).await?;
+                send(&mut stream, &reply, until).await?;
             }
-            Request::Turn { timeout, priority } => {
+            Request::Turn { timeout } => {
                 drop(reserved);
                 return tokio::select! {
                     biased;
-                    ended = give_turn(shared, stream, timeout, grant.priority(priority)) => ended.map(|()| None),
-                    () = shared.admission.eviction() => Ok(None),
+                    ended = give_turn(shared, &mut stream, timeout) => ended,
+                    () = shared.admission.eviction() => Ok(()),
                 };
             }
             Request::EndTurn(_) => return Err(Malformed("the end of no turn").into()),
+        }
+        drop(reserved);
+        tokio::select! {
+            biased;
+            ready = tokio::time::timeout(IDLE_TIMEOUT, stream.idle()) => ready??,
+            () = shared.admission.eviction() => return Ok(()),
         }
     }
 }
@@ -93,13 +64,8 @@ async fn receive<'a>(
 }
 
 /// Queues a batch that has this timeout, and keeps its turn until it ends.
-async fn give_turn(
-    shared: &Shared,
-    stream: &mut Stream,
-    timeout: Duration,
-    priority: Priority,
-) -> io::Result<()> {
-    let mut ticket = shared.turns.ask(priority);
+async fn give_turn(shared: &Shared, stream: &mut Stream, timeout: Duration) -> io::Result<()> {
+    let mut ticket = shared.turns.ask();
     loop {
         if stream.is_closed() {
             return Ok(());

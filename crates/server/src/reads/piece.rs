@@ -85,7 +85,6 @@ impl Piece<'_> {
         // refused here. A draw checks them against its own relation's window.
         let horizon = view.as_ref().map_or(Time::MIN, View::horizon);
         if !matches!(read.work, Work::RowStarts | Work::Created | Work::Draw { .. })
-            && horizon > Time::MIN
             && self.times.iter().any(|&time| time < horizon)
         {
             return Ok(Err(Refusal::Expired));
@@ -159,16 +158,7 @@ impl Piece<'_> {
         if misreads_steps && rules.is_some() && !self.schema.row_steps().is_uniform() {
             return Err(Refusal::OtherGraph);
         }
-        // The client must have been told of every erasure that the answer shows, and the replica of all that the client knows.
-        let erased = call.read.erased.unwrap_or_default();
-        if view.purging() > self.schema.erased.max(erased) {
-            return Err(Refusal::Behind);
-        } else if view.applied() < erased {
-            drop(view);
-            self.holdings.view(self.partition, At::AtLeast(erased), until).await?;
-            return Box::pin(self.view(call)).await;
-        }
-        Ok(view.erased_through(erased))
+        Ok(view)
     }
 
     /// Answers one stretch of the nodes from index `next` on, and moves that index past them. If
@@ -234,7 +224,6 @@ impl Piece<'_> {
                 ReadError::Unknown(_) => {
                     End::Refused(unknown(&views[at], &self.nodes[self.sections[at].nodes.clone()]))
                 }
-                ReadError::Erased => End::Refused(Refusal::Erased),
                 ReadError::TimeExpired => End::Refused(Refusal::Expired),
                 ReadError::Damaged(damage) => {
                     self.holdings.damaged(self.partition, &damage);
@@ -291,7 +280,6 @@ impl Piece<'_> {
                 },
                 schema,
                 asked_epoch: read.epoch,
-                by_weight: read.per_node.by_weight,
             };
             let start = out.len() + length_bytes;
             out.resize(start, 0);

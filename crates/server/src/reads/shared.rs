@@ -11,7 +11,6 @@ use super::admission::{Admission, Gauge};
 use super::closer::Closer;
 use super::destinations::Destinations;
 use super::holdings::Graphs;
-use super::lines::Lines;
 use super::link::Link;
 use super::turns::Turns;
 use crate::keys::Keys;
@@ -24,7 +23,6 @@ pub struct Shared {
     pub graphs: Arc<dyn Graphs>,
     pub keys: Keys,
     pub admission: Admission,
-    pub lines: Lines,
     /// The calls that are running or waiting for their turn.
     pub calls: Gauge,
     pub turns: Turns,

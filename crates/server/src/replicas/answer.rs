@@ -19,9 +19,9 @@ use super::staging::{distinct, import_digest};
 use crate::budget::headroom::Promise;
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{
-    Activity, Addressed, Compare, EndLoans, Fetch, Fetched, Fits, FoundPages, Handles, HoldLog,
-    Lend, Lives, Locate, LocateActive, Located, Question, ReadPages, Request, Store, Stored,
-    Superseded, Surveyed, Upload, decode, encode,
+    Activity, Addressed, Compare, EndLoans, Fetch, Fetched, Fits, FoundPages, HoldLog, Lend,
+    Locate, LocateActive, Located, Question, ReadPages, Request, Store, Stored, Superseded,
+    Surveyed, Upload, decode, encode,
 };
 use crate::shortage::{Declined, Problem, Shortage};
 
@@ -44,34 +44,15 @@ impl Replicas {
         to: ServerId,
         question: Q,
     ) -> Result<Q::Answer, Problem> {
-        self.ask_on(Q::LANE, graph, to, question).await
-    }
-
-    /// As [`Replicas::ask`], in another lane than the question's usual one.
-    pub(crate) async fn ask_on<Q: Question>(
-        &self,
-        lane: crate::ports::Lane,
-        graph: GraphId,
-        to: ServerId,
-        question: Q,
-    ) -> Result<Q::Answer, Problem> {
         let question = Addressed { graph, to, request: question.into() };
         let answer = if to == self.ports.me.server {
             self.dispatch(question).await
         } else {
             let message = question.encode();
             drop(question);
-            self.ports.peers.call(to, lane, message).await
+            self.ports.peers.call(to, Q::LANE, message).await
         };
         self.read_answer::<Q>(to, answer)
-    }
-
-    pub(crate) async fn ask_itself<Q: Question>(
-        &self,
-        graph: GraphId,
-        question: Q,
-    ) -> Result<Q::Answer, Problem> {
-        self.ask(graph, self.ports.me.server, question).await
     }
 
     /// Decodes what a server has answered to a question of this kind.
@@ -143,7 +124,6 @@ impl Replicas {
                 let _room = self.room_to_locate(&question).await?;
                 self.reply(self.locate(question).await)
             }
-            Request::Lives(question) => self.reply(self.lives(question).await),
             Request::Store(question) => self.reply(self.store(question).await?),
             Request::Releases(question) => {
                 question.attempts.into_iter().for_each(|attempt| self.release(attempt));
@@ -215,21 +195,6 @@ impl Replicas {
             shards.map(|(slot, (_, ids))| locate_in(&*slot?, &ids)).collect()
         };
         if is_quick { job() } else { self.ports.disk.run(job).await }
-    }
-
-    async fn lives(&self, Lives { shard, nodes, at_least }: Lives) -> Option<Handles> {
-        let slot = self.slot(shard)?;
-        let replica = slot.serving_at(at_least, Instant::now() + Fetch::WAIT).await?;
-        let job = move || {
-            let (view, mut all) = (replica.view(replica.applied().max(at_least)).ok()?, Vec::new());
-            for nodes in nodes.chunk_by(|a, b| a.table == b.table) {
-                let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
-                let read = view.of(nodes[0].table).ok()??.lives(&ids, &mut all);
-                read.inspect_err(|damage| slot.condemn(&replica, damage)).ok()?;
-            }
-            Some(Handles { all })
-        };
-        self.ports.disk.run(job).await
     }
 
     async fn superseded(&self, Superseded { parts }: Superseded) -> Vec<Option<u64>> {

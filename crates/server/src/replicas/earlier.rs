@@ -152,11 +152,6 @@ impl Earlier {
         self.of(partition).iter().rev().map(|kept| self.dir.join(kept.name())).collect()
     }
 
-    /// The folders of all partitions, with any that is being made or deleted. Blocks.
-    pub fn all_folders(&self) -> io::Result<Vec<PathBuf>> {
-        Ok(names(&self.dir)?.iter().map(|name| self.dir.join(name)).collect())
-    }
-
     /// Deletes a partition's earlier checkpoints. What a failure leaves is found at the next start. Blocks.
     pub fn give_up(&self, partition: PartitionId) {
         if let Err(error) = self.of(partition).iter().try_for_each(|kept| self.delete(kept)) {
@@ -248,9 +243,6 @@ impl Replicas {
                 .truncate(needless.iter().rposition(|it| it.is_settled(&state, wait)).unwrap_or(0));
         }
         let present = self.slot(partition).and_then(|slot| Some(slot.replica()?.checkpoint()));
-        // A checkpoint with erased data would have to be given up again.
-        let erased = state.schema().map_or(Epoch(0), |it| it.erased);
-        let present = present.filter(|it| it.manifest().purged() >= erased);
         let due = present.filter(|it| is_wanted && self.earlier.wants(&state, wait, it.manifest()));
         if needless.is_empty() && due.is_none() {
             return Ok(());

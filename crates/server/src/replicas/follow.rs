@@ -27,7 +27,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::slot::Slot;
 use super::{Replicas, halt};
 use crate::budget::headroom::{Promise, Shortage};
-use crate::budget::is_exhausted;
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::Fetch;
 
@@ -386,9 +385,14 @@ fn apply(
         for (&WriteRecord { clock, position, ref nodes, .. }, part) in records.zip(sealed) {
             // The part has passed its checksum, so these are the bytes that the gateway made. If they
             // cannot be decoded, that is a bug and not damage.
-            let part = Part::decode(part.bytes())
+            let mut part = Part::decode(part.bytes())
                 .map_err(|error| BrokenInvariant { epoch: *epoch, problem: error.to_string() })?;
-            parts.push(part.committed((position, nodes, clock), slot.partition, schema));
+            part.position = position;
+            part.place(nodes, slot.partition, schema);
+            if let Some(clock) = clock {
+                part.stamp(clock, schema);
+            }
+            parts.push(part);
         }
         let clock = log.record(*epoch).and_then(|record| record.new_clock);
         let clock = clock.unwrap_or(shoal_types::Time::MIN);
@@ -405,18 +409,13 @@ fn apply(
 /// unsaved or unmerged, it carries out its orders here first. That bounds the memory of catching up. Blocks.
 fn make_room(replicas: &Replicas, slot: &Slot, replica: &Replica) -> Result<(), StoreError> {
     let is_full = || replica.unsaved_bytes() >= replicas.budget.unsaved_bytes();
-    // The orders in the log are as far apart as the peers' memory allowed, and one that is proposed now comes after
-    // all of them. Unsaved rows cannot be evicted meanwhile.
-    let cannot_wait =
-        || is_full() && !replicas.is_keeping_up(slot) && is_exhausted(replicas.ports.disk.memory());
     // If merges fail, as on a full disk, applying goes on in memory.
     while is_full() || (replica.is_merge_overdue() && slot.saving.lock().failures == 0) {
         replicas.wakers.to_propose.notify_one();
         match replica.next_step().map_or(Ok(false), |_| replica.take_step(&mut |_| ())) {
             Ok(true) => free_saved(replica)?,
-            Ok(false) if replica.unsaved_bytes() >= MOST_UNSAVED_BYTES || cannot_wait() => {
-                replica.save_alone(None, &mut |_| ())?;
-                free_saved(replica)?;
+            Ok(false) if replica.unsaved_bytes() >= MOST_UNSAVED_BYTES => {
+                replica.save_alone(None, &mut |_| ())?
             }
             Err(error) if is_full() => return Err(error),
             _ => break,

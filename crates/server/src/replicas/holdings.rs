@@ -47,9 +47,6 @@ impl Holdings for Held {
         let (At::Exactly(wanted) | At::AtLeast(wanted)) = at;
         let slot = self.replicas.slot(partition).ok_or(Refusal::NotServing)?;
         let replica = slot.serving_at(wanted, until.into()).await.ok_or(Refusal::NotServing)?;
-        if !self.replicas.has_purged(&self.mirror.state(), &replica) {
-            return Err(Refusal::NotServing);
-        }
         match at {
             // Refuse an expired epoch even if the replica still has it, so that all replicas answer
             // alike.

@@ -11,7 +11,7 @@
 //! | subject | modules |
 //! | --- | --- |
 //! | following the log | [`follow`], [`halt`], [`reserved`], [`backlog`], [`chase`], [`reading`] |
-//! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`], [`purging`] |
+//! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`] |
 //! | getting a replica | [`repair`], [`upload`], [`staging`] |
 //! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers, [`roll_call`] |
 //! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`inventory`] |
@@ -31,7 +31,6 @@ pub(crate) mod home;
 mod inventory;
 mod lineage;
 mod memory;
-mod purging;
 mod reading;
 mod relaying;
 mod repair;
@@ -193,12 +192,7 @@ impl Replicas {
     }
 
     pub(crate) fn reports(&self) -> Vec<ReplicaReport> {
-        let state = self.ports.state();
-        let report = |slot: &Arc<Slot>| ReplicaReport {
-            serving: slot.serving().is_some_and(|it| self.has_purged(&state, &it)),
-            ..slot.report()
-        };
-        self.slots().iter().map(report).collect()
+        self.slots().iter().map(|slot| slot.report()).collect()
     }
 
     /// Each replica that is serving, with the newest epoch that it has applied.
@@ -263,7 +257,6 @@ impl Replicas {
         tasks.spawn(self.clone().manage_memory());
         tasks.spawn(self.clone().scrub_memory());
         tasks.spawn(self.clone().report());
-        tasks.spawn(self.clone().report_purges());
         tasks.spawn(self.clone().offer_places());
         tasks.spawn(self.clone().hold_roll_calls());
         tasks.spawn(self.clone().bound_log());

@@ -109,8 +109,7 @@ impl Replicas {
             let epochs: HashMap<WriteId, Epoch> = (cut.chain(state.log.after(Epoch(0))))
                 .flat_map(|record| record.writes.iter().map(|write| (write.write, record.epoch)))
                 .collect();
-            let erasure = state.layout.erasures.as_ref().map(|_| super::purging::ripe(&state).at);
-            parts.sweep_erased(erasure, |PartName { write, partition }| match epochs.get(&write) {
+            parts.sweep(|PartName { write, partition }| match epochs.get(&write) {
                 Some(&epoch) if epoch <= state.log.base() => false,
                 Some(epoch) if !state.log.covers(partition, Epoch(epoch.0 - 1)) => false,
                 Some(epoch) => checkpoints.get(&partition).is_none_or(|saved| saved < epoch),

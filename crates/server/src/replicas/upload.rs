@@ -153,11 +153,7 @@ impl Replicas {
         if graph.manifests.is_some() {
             return Ok(None);
         }
-        // This server may not have heard yet that the import is a restore.
-        let heard = self
-            .ports
-            .state_where(|it| it.layout.restored_epoch.unwrap_or(Epoch::IMPORT) == manifest.epoch);
-        if manifest.schema != graph.schema || timeout(HEARING, heard).await.is_err() {
+        if manifest.schema != graph.schema || manifest.epoch != Epoch::IMPORT {
             return Err(invalid("the manifest is not of the import that was begun".to_owned()));
         }
         if !self.ports.state().layout.held_by(self.ports.me.server).any(|held| held == partition) {

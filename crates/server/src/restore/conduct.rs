@@ -222,11 +222,7 @@ impl Attempt<'_> {
                 let best = logs().max_by_key(|log| (log.end, rand::random::<u32>()));
                 let best = best.filter(|log| log.end >= *log_end);
                 let best = best.ok_or("the members with the longest log do not answer")?;
-                // A server may remember a write that its own damaged log has lost. That is worth waiting for only
-                // if some other server could have it.
-                let has_peers =
-                    |it: &&Account| it.known.iter().any(|peer| *peer != best.side.address);
-                let mut sides = accounts.values().filter(has_peers).map(|it| &it.side);
+                let mut sides = accounts.values().map(|it| &it.side);
                 let later = sides.find(|side| !best.side.covers(side));
                 match later.or((best.end > *log_end).then_some(&best.side)) {
                     _ if accounts.values().any(|it| it.is_attended) => {

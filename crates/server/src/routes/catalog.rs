@@ -58,7 +58,6 @@ impl Catalog for Server {
             Request::Probe(group) => {
                 wire::encode(&self.peers.vouch(&self.mirror.state().layout, group).await)
             }
-            Request::Leading => wire::encode(&self.member.seats_if_leading()),
             Request::NextRound => wire::encode(&self.member.next_round().await),
             Request::Propose(command) => wire::encode(&self.member.propose(command).await),
             Request::Confirm => wire::encode(&self.member.confirm().await),

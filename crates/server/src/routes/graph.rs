@@ -4,8 +4,6 @@
 use std::time::Duration;
 
 use shoal_catalog::{Command, Digest, GroupChange, Outcome, Refusal, State};
-use shoal_client::Client;
-use shoal_protocol::access::Right;
 use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::{
@@ -13,22 +11,20 @@ use shoal_protocol::limits::{
 };
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    AddFeaturesRequest, AwaitErasureReply, AwaitErasureRequest, BacklogReply, BacklogRequest,
-    ChangeFeaturesReply, ChangeRulesReply, ChangeRulesRequest, DescribeReply, DescribeRequest,
-    DropFeaturesRequest, EraseReply, EraseRequest, ListBookmarksReply, ListBookmarksRequest,
-    MoveClockReply, MoveClockRequest, NoteRefusalReply, NoteRefusalRequest, PinReply, PinRequest,
-    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, SetFeedsReply,
-    SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest,
-    WriteReply, WriteRequest,
+    AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, ChangeRulesReply,
+    ChangeRulesRequest, DescribeReply, DescribeRequest, DropFeaturesRequest, ListBookmarksReply,
+    ListBookmarksRequest, MoveClockReply, MoveClockRequest, NoteRefusalReply, NoteRefusalRequest,
+    PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
+    SetFeedsReply, SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply,
+    WithdrawRequest, WriteReply, WriteRequest,
 };
-use shoal_protocol::proto::{FeaturesReply, FeaturesRequest, SampleReply, SampleRequest};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Relation, Repeats, TableId};
 use tokio::time::{Instant, timeout};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
 
-use super::{deadline, features, grant_of};
+use super::{deadline, features};
 use crate::catalog::ProposeError;
 use crate::gateway::future::refuse_future;
 use crate::meters::METERS;
@@ -42,7 +38,7 @@ const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(30);
 impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let call = super::writes::call_of(&request, deadline)?;
+        let call = super::writes::call_of(&request, deadline);
         let (began, write) = (Instant::now(), request.into_inner());
         let (edges, _) = write.counts();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
@@ -220,19 +216,6 @@ impl Graph for Server {
         self.change_features(graph, (node_type, name, change, nonce), deadline).await
     }
 
-    async fn erase(&self, request: Request<EraseRequest>) -> Result<Response<EraseReply>, Status> {
-        let (graph, deadline) = self.target(&request).await?;
-        Ok(Response::new(self.erase_nodes(graph, request.into_inner(), deadline).await?))
-    }
-
-    async fn await_erasure(
-        &self,
-        request: Request<AwaitErasureRequest>,
-    ) -> Result<Response<AwaitErasureReply>, Status> {
-        let (graph, deadline) = self.target(&request).await?;
-        Ok(Response::new(self.await_purge(graph, request.into_inner(), deadline).await?))
-    }
-
     async fn change_rules(
         &self,
         request: Request<ChangeRulesRequest>,
@@ -258,29 +241,23 @@ impl Graph for Server {
         Ok(Response::new(ChangeRulesReply { epoch, schema: schema.into() }))
     }
 
-    async fn sample(
-        &self,
-        request: Request<SampleRequest>,
-    ) -> Result<Response<SampleReply>, Status> {
-        Ok(Response::new(self.read(request, Client::answer_sample).await?))
-    }
-
-    async fn features(
-        &self,
-        request: Request<FeaturesRequest>,
-    ) -> Result<Response<FeaturesReply>, Status> {
-        Ok(Response::new(self.read(request, Client::answer_features).await?))
-    }
-
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
-        let PinRequest { name, epoch, nonce } = request.get_ref().clone();
-        self.change_pin(&request, name, Some(Epoch(epoch)), nonce).await?;
+        let (graph, deadline) = self.target(&request).await?;
+        let PinRequest { name, epoch, nonce } = request.into_inner();
+        let nonce = nonce.unwrap_or_else(rand::random);
+        let command = Command::Pin { name: checked(name.clone())?, epoch: Epoch(epoch), nonce };
+        self.change_pin(graph, name, command, deadline).await?;
         Ok(Response::new(PinReply {}))
     }
 
     async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
-        let UnpinRequest { name, nonce } = request.get_ref().clone();
-        self.change_pin(&request, name, None, nonce).await?;
+        let (graph, deadline) = self.target(&request).await?;
+        let UnpinRequest { name, nonce } = request.into_inner();
+        let command = Command::Unpin {
+            name: checked(name.clone())?,
+            nonce: nonce.unwrap_or_else(rand::random),
+        };
+        self.change_pin(graph, name, command, deadline).await?;
         Ok(Response::new(UnpinReply {}))
     }
 
@@ -293,12 +270,12 @@ impl Graph for Server {
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
         let schema = schema.ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))?;
         // The catalog counts all that was written. Only the replicas know how many repeated edges were
-        // merged, what was removed or erased, and what has left the window.
+        // merged, and what has left the window.
         let keeps_all = |it: &Relation| it.repeats == Repeats::Keep && it.window.is_none();
         let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
         let (nodes, edges) = match schema.relations.iter().all(keeps_all) {
             _ if request.get_ref().skip_counts => (0, 0),
-            true if !has_window && !schema.has_removals && schema.erased.0 == 0 => (state.nodes, state.edges),
+            true if !has_window => (state.nodes, state.edges),
             _ => self.count(graph, &state).await.ok_or_else(|| {
                 Error::unavailable("a partition is down or behind, so the graph cannot be counted: see `shoal status`")
             })?,
@@ -341,30 +318,15 @@ impl Graph for Server {
 }
 
 impl Server {
-    /// Pins an epoch under a name or, without one, removes that pin.
-    async fn change_pin<T>(
+    async fn change_pin(
         &self,
-        request: &Request<T>,
-        key: String,
-        epoch: Option<Epoch>,
-        nonce: Option<u64>,
+        graph: GraphId,
+        name: String,
+        command: Command,
+        deadline: Instant,
     ) -> Result<(), Error> {
-        let ((graph, deadline), grant) =
-            (self.target(request).await?, grant_of(request.extensions()));
-        let (name, nonce) = (checked(key.clone())?, nonce.unwrap_or_else(rand::random));
-        let command = match epoch {
-            _ if grant.right == Right::Pin => {
-                if !self.proposer.for_graph(graph).newest_state(deadline).await?.layout.uses(13) {
-                    let problem = "a token with the pin right can pin once `shoal upgrade` has run";
-                    return Err(Error::InvalidArgument(problem.into()));
-                }
-                Command::OwnPin { name, epoch, owner: grant.holder, nonce }
-            }
-            Some(epoch) => Command::Pin { name, epoch, nonce },
-            None => Command::Unpin { name, nonce },
-        };
         match self.proposer.for_graph(graph).propose(command, deadline).await {
-            Err(ProposeError::InDoubt(cause)) => Err(Error::WriteInDoubt { key, cause }),
+            Err(ProposeError::InDoubt(cause)) => Err(Error::WriteInDoubt { key: name, cause }),
             decided => Ok(decided.map(drop)?),
         }
     }
@@ -372,9 +334,7 @@ impl Server {
     /// The graph that a call is about, and the call's deadline, which includes the time to find it.
     async fn target<T>(&self, request: &Request<T>) -> Result<(GraphId, Instant), Error> {
         let deadline = deadline(request);
-        let graph = self.meant_graph(request.metadata(), deadline).await?;
-        grant_of(request.extensions()).cover(|| self.mirror.name_of(graph))?;
-        Ok((graph, deadline))
+        Ok((self.meant_graph(request.metadata(), deadline).await?, deadline))
     }
 
     /// The graph that a call is about. It refuses a client of another graph or history, such as one

@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use shoal_catalog::{Command, Layout, Order, Outcome, Refusal, Standing};
+use shoal_catalog::{Command, Layout, Order, Outcome, Refusal};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{MAX_IMPORTED_BOOKMARKS, MAX_NAME_BYTES};
 use shoal_protocol::proto::import_server::Import;
 use shoal_protocol::proto::{
     AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
-    CommitImportRequest, FetchReply, FetchRequest, OfferReply, OfferRequest, SetBookmarksReply,
-    SetBookmarksRequest, SurveyReply, SurveyRequest, UploadChunk, UploadReply, WorkerInput,
-    WorkerOutput,
+    CommitImportRequest, OfferReply, OfferRequest, SetBookmarksReply, SetBookmarksRequest,
+    SurveyReply, SurveyRequest, UploadChunk, UploadReply,
 };
 use shoal_types::{Epoch, GraphId, Schema, sizing};
 use tokio::time::Instant;
@@ -18,7 +17,6 @@ use tonic::{Request, Response, Status, Streaming, async_trait};
 
 use super::deadline;
 use crate::catalog::ProposeError;
-use crate::import_worker::Replies;
 use crate::replicas::Replicas;
 use crate::replicas::upload::{HEARING, next_chunk};
 use crate::server::Server;
@@ -33,9 +31,7 @@ impl Import for Server {
         // A server that is cut off from the catalog must not answer from its old mirror.
         let root = self.proposer.newest_state(deadline(&request)).await?;
         let state = self.mirror.named(&request.get_ref().name).map(|(_, graph)| graph.state());
-        let up = root.layout.roster().map(|it| it.1).filter(|it| it.standing == Standing::Serving);
         Ok(Response::new(SurveyReply {
-            workers: up.map(|it| it.address.clone()).collect(),
             servers: root.layout.roster().count() as u32,
             memory_bytes: self.memory_for_readers(&root.layout),
             format: root.layout.format.unwrap_or_default().into(),
@@ -134,29 +130,6 @@ impl Import for Server {
             }
             Err(error) => Err(Error::from(error).into()),
         }
-    }
-
-    type WorkStream = Replies<WorkerOutput>;
-
-    async fn work(
-        &self,
-        request: Request<Streaming<WorkerInput>>,
-    ) -> Result<Response<Self::WorkStream>, Status> {
-        let ((reserve, _), mut inputs) = (self.started()?.headroom(), request.into_inner());
-        let first = inputs
-            .message()
-            .await?
-            .ok_or_else(|| Error::InvalidArgument("no job was named".into()))?;
-        Ok(Response::new(self.import_worker.start(first, inputs, reserve).await?))
-    }
-
-    type FetchStream = Replies<FetchReply>;
-
-    async fn fetch(
-        &self,
-        request: Request<FetchRequest>,
-    ) -> Result<Response<Self::FetchStream>, Status> {
-        Ok(Response::new(self.import_worker.fetch(request.into_inner())?))
     }
 }
 

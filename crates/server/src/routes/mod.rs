@@ -4,16 +4,12 @@
 //! start. So are `shoal status` and the monitoring pages, which an operator needs when a server fails
 //! to start. The calls that touch replicas answer "unavailable" until the server has started.
 
-mod addressee;
-mod backup;
 mod catalog;
-mod erasing;
 mod features;
 mod graph;
 mod guard;
 mod import;
 mod pages;
-mod samples;
 mod status_page;
 mod table;
 mod writes;
@@ -24,15 +20,13 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::{Extensions, HeaderMap};
+use axum::http::HeaderMap;
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::get;
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
-use shoal_protocol::priority::{PRIORITY_HEADER, Priority};
 use shoal_protocol::proto::admin_server::AdminServer;
-use shoal_protocol::proto::backup_server::BackupServer;
 use shoal_protocol::proto::catalog_server::CatalogServer;
 use shoal_protocol::proto::graph_server::GraphServer;
 use shoal_protocol::proto::import_server::ImportServer;
@@ -42,7 +36,7 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use crate::catalog::wire;
-use crate::keys::{Grant, Keys};
+use crate::keys::Keys;
 use crate::server::Server;
 use crate::serving::Serving;
 
@@ -66,11 +60,9 @@ pub(crate) fn of(server: &Arc<Server>, keys: Keys, bound: SocketAddr) -> axum::R
             GraphServer::from_arc(server.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
         .add_service(ImportServer::from_arc(server.clone()))
-        .add_service(BackupServer::from_arc(server.clone()))
         .add_service(AdminServer::from_arc(server.clone()));
     let guard = Arc::new(guard::Guard::new(keys, &server.address, bound));
     let routes = routes.into_axum_router().layer(from_fn_with_state(server.clone(), writes::admit));
-    let routes = routes.layer(from_fn_with_state(server.clone(), addressee::check));
     routes.layer(from_fn_with_state(guard, guard::guard))
 }
 
@@ -103,18 +95,6 @@ struct Deadline(Instant);
 pub(crate) fn deadline<T>(request: &tonic::Request<T>) -> Instant {
     let known = request.extensions().get::<Deadline>();
     known.map_or_else(|| deadline_of(request.metadata().as_ref()), |&Deadline(at)| at)
-}
-
-/// What the token of a call allows.
-fn grant_of(extensions: &Extensions) -> &Grant {
-    extensions.get::<Arc<Grant>>().expect("the guard has checked every call that needs a right")
-}
-
-/// The priority that a call gets.
-fn priority_of<T>(request: &tonic::Request<T>) -> Result<Priority, Error> {
-    let asked = request.metadata().get(PRIORITY_HEADER);
-    let asked = asked.map(|it| it.to_str().unwrap_or_default().parse()).transpose()?;
-    Ok(grant_of(request.extensions()).priority(asked))
 }
 
 fn deadline_of(headers: &HeaderMap) -> Instant {

@@ -1,6 +1,6 @@
 //! Every page and gRPC method, with the right that it needs and what one call of it may take.
 
-use shoal_protocol::access::Right::{self, Admin, Pin, Read, Server, Write};
+use shoal_protocol::access::Right::{self, Admin, Read, Server, Write};
 
 use self::Size::{Bulk, Costly, List, Small};
 
@@ -21,7 +21,7 @@ pub(super) struct Route {
 pub(super) enum Size {
     /// The call and its reply count against the memory of the caller's [room](crate::rooms).
     Small,
-    /// As `Small`, but the request is a list of names or ids.
+    /// As `Small`, but the request is a list of names.
     List,
     /// A small request that makes much work or a large reply. The holders of each right have at most this
     /// many answered at once, and the others wait.
@@ -49,14 +49,12 @@ pub(super) const ROUTES: &[Route] = &[
     route("/metrics", Read, Costly(2)),
     route("/shoal.v1.Graph/Resolve", Read, Small),
     route("/shoal.v1.Graph/Describe", Read, Costly(32)),
-    route("/shoal.v1.Graph/Sample", Read, List),
-    route("/shoal.v1.Graph/Features", Read, List),
     route("/shoal.v1.Graph/Write", Write, Bulk),
     route("/shoal.v1.Graph/Backlog", Write, Small),
     route("/shoal.v1.Graph/Withdraw", Write, Small),
     route("/shoal.v1.Graph/NoteRefusal", Write, Small),
-    route("/shoal.v1.Graph/Pin", Pin, Small),
-    route("/shoal.v1.Graph/Unpin", Pin, Small),
+    route("/shoal.v1.Graph/Pin", Write, Small),
+    route("/shoal.v1.Graph/Unpin", Write, Small),
     route("/shoal.v1.Graph/ReadBookmark", Write, Small),
     route("/shoal.v1.Graph/ListBookmarks", Write, Costly(2)),
     route("/shoal.v1.Graph/SetFeeds", Write, List),
@@ -65,8 +63,6 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Graph/DropFeatures", Admin, Small),
     route("/shoal.v1.Graph/ChangeRules", Admin, List),
     route("/shoal.v1.Graph/MoveClock", Admin, Small),
-    route("/shoal.v1.Graph/Erase", Admin, List),
-    route("/shoal.v1.Graph/AwaitErasure", Admin, Small),
     route("/shoal.v1.Admin/Status", Read, Costly(16)),
     route("/shoal.v1.Admin/Change", Admin, Small),
     route("/shoal.v1.Admin/DropGraph", Admin, Small),
@@ -81,12 +77,6 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Import/Commit", Admin, Small),
     route("/shoal.v1.Import/SetBookmarks", Admin, Bulk),
     route("/shoal.v1.Import/Abort", Admin, Small),
-    route("/shoal.v1.Backup/Ask", Admin, Bulk),
-    route("/shoal.v1.Backup/Lend", Admin, Bulk),
-    route("/shoal.v1.Backup/ReadSpan", Admin, Bulk),
-    route("/shoal.v1.Backup/ReadParts", Admin, Bulk),
-    route("/shoal.v1.Import/Work", Admin, Bulk),
-    route("/shoal.v1.Import/Fetch", Server, Bulk),
     route("/shoal.v1.Catalog/Raft", Server, Bulk),
     route("/shoal.v1.Catalog/Feed", Server, Bulk),
     route("/shoal.v1.Catalog/Ask", Server, Bulk),

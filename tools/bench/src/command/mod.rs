@@ -129,15 +129,8 @@ enum Role {
         #[arg(long, value_name = "DIR")]
         logs: PathBuf,
         /// Which share, as in 2/8.
-        #[arg(long, default_value = "1/1")]
+        #[arg(long)]
         share: Share,
-        // This checks a graph of ten billion edges on one machine, where the whole oracle would need 110 GB. It is
-        // off because a rare wrong batch could go unseen. Turn it on if the graph does not fit. See
-        // journal/oracle.md.
-        /// Check only this many batches of each run, drawn at random. A graph without times or types then need not
-        /// fit in memory.
-        #[arg(long, value_name = "N")]
-        sample: Option<usize>,
     },
     /// Check what has not been checked, and report on every logged run.
     Report {
@@ -190,9 +183,7 @@ pub fn run(mut args: Args, shoal: PathBuf) -> Result<()> {
         Some(Role::Trainer { joining, home }) => roles::train(&joining.join, home, &joining.logs),
         Some(Role::Writer(joining)) => roles::write(&joining.join, &joining.logs),
         Some(Role::Watcher { joining, pids }) => roles::watch(&joining.join, &pids, &joining.logs),
-        Some(Role::Check { logs, share, sample }) => {
-            check(&mut Run::read_all(&logs)?, share, sample, &logs)
-        }
+        Some(Role::Check { logs, share }) => check(&mut Run::read_all(&logs)?, share, &logs),
         Some(Role::Report { logs, out, unchecked }) => {
             let runs = if unchecked { Run::read_all(&logs)? } else { checked(&logs)? };
             report(&runs, out.as_deref())
@@ -289,7 +280,7 @@ fn report(runs: &[Run], out: Option<&Path>) -> Result<()> {
 fn checked(logs: &Path) -> Result<Vec<Run>> {
     let mut runs = Run::read_all(logs)?;
     ensure!(!runs.is_empty(), "{} holds no log of a run", logs.display());
-    check(&mut runs, Share::ALL, None, logs)?;
+    check(&mut runs, Share::ALL, logs)?;
     Ok(runs)
 }
 

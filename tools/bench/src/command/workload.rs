@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use clap::value_parser;
 use shoal_workload::{Graph, RowKind, Shape, Spec, WriteMix};
 
-use crate::plan::{PhaseKind, Plan, Scoring, SeedKind, Size, Writes};
+use crate::plan::{PhaseKind, Plan, SeedKind, Size, Writes};
 use crate::timed::Timed;
 
 /// The longest that a phase with only one active trainer is measured. Its figures settle quickly.
@@ -135,18 +135,6 @@ pub struct Workload {
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
     writers: u32,
 
-    /// The payments a second that the writers score, in the phases that do so.
-    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..=100_000))]
-    payments_per_second: u32,
-    /// Their priority: high, normal or low.
-    #[arg(long, default_value = "high")]
-    priority: shoal_client::Priority,
-    // This measures what a program in another language gets, and has no gain of its own. It is off because
-    // the client library is the shorter path. Turn it on to measure gRPC. See journal/scoring.md.
-    /// Sample them through gRPC.
-    #[arg(long)]
-    grpc: bool,
-
     /// What trainers do, in order.
     #[arg(long, value_delimiter = ',', default_value = "throughput,barrier,waits")]
     phases: Vec<PhaseKind>,
@@ -238,7 +226,6 @@ impl Workload {
             "a balanced phase cannot be run with --python or --seeds hub"
         );
         let plan = Plan {
-            first_place: 0,
             run: RandomState::new().hash_one(()),
             label: self.label.clone(),
             commit: self
@@ -264,11 +251,6 @@ impl Workload {
                 per_second,
                 mix,
             }),
-            scoring: Scoring {
-                per_second: self.payments_per_second,
-                priority: self.priority,
-                grpc: self.grpc,
-            },
             seeds: self.seeds,
             hub_edges: self.hub_edges.unwrap_or(u64::MAX),
             cache_share: self.cache_percent / 100.0,
@@ -285,11 +267,6 @@ impl Workload {
         ensure!(
             plan.has_rates(),
             "due times follow from the throughput: put that phase first, or give --throughput"
-        );
-        let is_plain = plan.timed.is_none() && !plan.typed && !plan.stores_dtype;
-        ensure!(
-            (is_plain && plan.writes.is_some()) || !self.phases.iter().any(|kind| kind.scores()),
-            "payments are scored only beside writes, on a graph of float32 without times or types"
         );
         Ok(plan)
     }

@@ -21,7 +21,6 @@ pub(super) fn of(run: &Run, phases: &[PhaseReport]) -> Vec<String> {
     let unfinished =
         (phases.len() < run.plan().phases.len()).then(|| "the run was cut short".to_owned());
     let abandoned = run.streams().find_map(|stream| stream.abandoned.as_ref());
-    let abandoned = abandoned.or(run.scores().find_map(|it| it.written.as_ref()?.as_ref().err()));
     let abandoned = abandoned.map(|why| format!("a write was never acknowledged: {why}"));
     let behind = phases.iter().find_map(|phase| {
         let backlog_s = phase.writes.as_ref()?.backlog_s;
@@ -30,18 +29,8 @@ pub(super) fn of(run: &Run, phases: &[PhaseReport]) -> Vec<String> {
     });
     [unfinished, run.missing_logs(), wrong(run), went_back(run), hidden_lag(run), abandoned, behind]
         .into_iter()
-        .chain([lacks_payment(run)])
         .flatten()
         .collect()
-}
-
-fn lacks_payment(run: &Run) -> Option<String> {
-    run.scores().find_map(|score| {
-        let (written, read) =
-            (score.written.as_ref()?.as_ref().ok()?.epoch, score.sample.held()?.epoch);
-        (read < written)
-            .then(|| format!("a payment of epoch {written} was sampled at epoch {read}"))
-    })
 }
 
 fn wrong(run: &Run) -> Option<String> {

@@ -2,7 +2,6 @@
 
 mod flaws;
 mod phase;
-mod scoring;
 mod spread;
 mod summary;
 mod trainers;
@@ -74,14 +73,11 @@ impl Report {
         let flaws = flaws::of(run, &phases);
         let first = |kind| phases.iter().find(|phase| phase.phase == kind && flaws.is_empty());
         let verdicts = run.full_verdict().unwrap_or_default();
-        let samples = || run.scores().map(|score| &score.sample);
-        let outcomes = || run.attempts().map(|it| it.2).chain(samples()).map(|it| &it.outcome);
+        let outcomes = || run.attempts().map(|(.., attempt)| &attempt.outcome);
         let mut read_error_messages = Messages::default();
         for log in run.trainers.values().flat_map(|trainer| &trainer.phases) {
             log.errors.0.iter().for_each(|message| read_error_messages.note(message));
         }
-        run.scores().flat_map(|it| &it.error).for_each(|it| read_error_messages.note(it));
-        let resent = run.scores().map(|score| score.write_errors);
         Self {
             label: plan.label.clone(),
             commit: plan.commit.clone(),
@@ -119,7 +115,7 @@ impl Report {
             read_errors: outcomes().filter(|outcome| matches!(outcome, Outcome::Failed)).count()
                 as u64,
             read_error_messages,
-            write_errors: run.streams().map(|stream| stream.errors).chain(resent).sum(),
+            write_errors: run.streams().map(|stream| stream.errors).sum(),
             flaws,
             phases,
         }
@@ -132,13 +128,7 @@ pub fn timeline(run: &Run, mut out: impl Write) -> std::io::Result<()> {
         out,
         "what,trainer,due_s,done_s,outcome,epoch,nodes,edges,bytes,calls,hedges,rows_from_cache"
     )?;
-    let scores = run.scores().filter_map(|score| {
-        let phase = run.conductor.phases.iter().rfind(|it| it.begins <= score.sample.due)?;
-        Some(("scorer".to_owned(), phase, &score.sample))
-    });
-    for (rank, phase, attempt) in
-        run.attempts().map(|it| (it.0.to_string(), it.1, it.2)).chain(scores)
-    {
+    for (rank, phase, attempt) in run.attempts() {
         let what = if attempt.done < phase.measured_from {
             "warm-up".to_owned()
         } else {

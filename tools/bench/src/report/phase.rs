@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::scoring::ScoringReport;
 use super::spread::Spread;
 use super::trainers::Trainers;
 use crate::logs::{Attempt, Held, Outcome, Run, TrainerPhase, Usage};
@@ -35,7 +34,6 @@ pub(super) struct PhaseReport {
     pub(super) cores_busy: ByRole,
     pub(super) memory_gb: ByRole,
     pub(super) writes: Option<WriteReport>,
-    pub(super) scoring: Option<ScoringReport>,
 }
 
 /// Means for one batch. In a balanced phase, where batches differ in size, they are for each 1,024
@@ -133,7 +131,6 @@ impl PhaseReport {
             cores_busy,
             memory_gb: by_role(&|usage| usage.memory_bytes as f64 / 1e9),
             writes: run.plan().writes.map(|writes| WriteReport::new(run, phase, writes)),
-            scoring: phase.kind.scores().then(|| ScoringReport::new(run, phase)),
         }
     }
 }

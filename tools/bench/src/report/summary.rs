@@ -28,12 +28,11 @@ impl Display for Report {
         self.nodes_per_s
             .iter()
             .try_for_each(|rate| writeln!(f, "{:.2} million nodes/s", rate / 1e6))?;
-        let checked = if batches_checked < batches { "" } else { "checked " };
         match (self.batches_per_s, self.wait_ms) {
             (Some(rate), Some(wait)) => {
-                writeln!(f, "{rate:.1} {checked}batches/s; at half load, {wait}")
+                writeln!(f, "{rate:.1} checked batches/s; at half load, {wait}")
             }
-            (Some(rate), None) => writeln!(f, "{rate:.1} {checked}batches/s"),
+            (Some(rate), None) => writeln!(f, "{rate:.1} checked batches/s"),
             (None, _) => Ok(()),
         }
     }
@@ -84,16 +83,6 @@ impl Display for PhaseReport {
             )?;
             line("acknowledged", writes.acknowledgement_ms.map(|time| time.to_string()))?;
             line("then readable", writes.readable_ms.map(|time| time.to_string()))?;
-        }
-        if let Some(it) = &self.scoring {
-            let (due, rate, lost) = (it.asked.per_second, it.delivered_per_s, it.lost);
-            let each = format!(
-                "{:.0} nodes, {:.1} calls and {:.3} hedges each",
-                it.nodes, it.calls, it.hedges
-            );
-            line("payments", Some(format!("{rate:.0}/s of {due} due, {lost} lost, {each}")))?;
-            line("written", it.acknowledgement_ms.map(|time| time.to_string()))?;
-            line("sampled", it.wait_ms.map(|time| time.to_string()))?;
         }
         let Self { failed, skipped, .. } = self;
         line("failed", (*failed > 0).then(|| failed.to_string()))?;

@@ -4,7 +4,6 @@ mod got;
 mod machine;
 mod pool;
 mod python;
-mod scorer;
 mod session;
 mod trainer;
 mod usage;

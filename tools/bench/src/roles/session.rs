@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex};
-use shoal_client::{Call, Client, Error, Options, Priority, Write};
+use shoal_client::{Client, Options};
 
 use super::machine;
 use crate::Moment;
@@ -20,9 +20,6 @@ use crate::plan::{IN_FLIGHT, Phase};
 use crate::time::Clock;
 
 const REDIAL: Duration = Duration::from_millis(200);
-const REST_AFTER_ERROR: Duration = Duration::from_millis(50);
-/// How many more times a write is sent once the run is over.
-const LAST_TRIES: u32 = 20;
 
 /// What the conductor has said so far.
 #[derive(Default)]
@@ -92,13 +89,12 @@ impl Session {
     }
 
     /// A client of the run's cluster.
-    pub(super) fn connect(&self, cache_bytes: u64, priority: Priority) -> Result<Client> {
+    pub(super) fn connect(&self, cache_bytes: u64) -> Result<Client> {
         let plan = &self.part.plan;
         let (timeout, same_host) = (plan.timeout, plan.same_host);
         let options = Options {
             timeout,
             same_host,
-            priority,
             cache_bytes: Some(cache_bytes as usize * plan.cache_pool as usize),
             hedging: plan.hedging,
             share_cache: plan.cache_pool > 1,
@@ -145,28 +141,5 @@ impl Session {
         let waiting = |heard: &mut Heard| !heard.over && heard.met < steps;
         self.heard.1.wait_while_for(&mut heard, waiting, until - self.clock.now());
         !heard.over
-    }
-
-    /// Sends a write until it is acknowledged or refused, and counts the `errors` on the way.
-    pub(super) fn settle(
-        &self,
-        client: &Client,
-        write: &Write,
-        errors: &mut u64,
-    ) -> Result<shoal_client::Ack, Error> {
-        let mut last_tries = 0;
-        loop {
-            match client.write(write, &Call::default()) {
-                Err(error @ (Error::Unavailable { .. } | Error::WriteInDoubt { .. }))
-                    if last_tries < LAST_TRIES =>
-                {
-                    tracing::debug!("a write will be sent again: {error}");
-                    *errors += 1;
-                    thread::sleep(REST_AFTER_ERROR);
-                    last_tries += u32::from(!self.wait_until(self.clock.now()));
-                }
-                settled => return settled,
-            }
-        }
     }
 }

@@ -39,8 +39,7 @@ const REST_AFTER_ERROR: Duration = Duration::from_millis(20);
 pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
     let session = Session::join(conductor, Role::Trainer, home)?;
     let (plan, rank) = (&session.part.plan, session.part.rank);
-    let (graph, client) =
-        (Graph::new(plan.spec)?, session.connect(plan.cache_bytes(), Default::default())?);
+    let (graph, client) = (Graph::new(plan.spec)?, session.connect(plan.cache_bytes())?);
     let pool = pool::find(&session.part, &graph, &client)?;
     let seeds = Seeds::new(&graph, &pool, BATCH_SIZE, plan.trainer_key(rank))
         .context("no account is left for this trainer: use fewer trainers, or another --home")?;
@@ -90,8 +89,7 @@ impl Trainer<'_> {
             }
             PhaseKind::Overload => OVERLOAD_IN_FLIGHT,
             PhaseKind::OneBatch | PhaseKind::OneSeed => u64::from(self.session.part.rank == 0),
-            PhaseKind::ScoringBeside | PhaseKind::PaymentsBeside => self.threads(),
-            PhaseKind::Writes | PhaseKind::Scoring | PhaseKind::Payments => 0,
+            PhaseKind::Writes => 0,
         };
         let (turns, log) = (AtomicU64::new(0), Mutex::default());
         let mut pids = vec![std::process::id()];
@@ -254,8 +252,7 @@ impl Trainer<'_> {
         let plan = &self.session.part.plan;
         let (Some(timed), Some(first)) = (plan.timed, self.session.phase(0)) else { return 0 };
         let rate = plan.writes.map_or(0.0, |it| f64::from(it.per_second) * f64::from(it.mix.edges));
-        let earlier = plan.writes.map(|it| Duration::from_secs(plan.first_place) / it.per_second);
-        timed.clock_after(&self.graph, rate, earlier.unwrap_or_default() + (moment - first.begins))
+        timed.clock_after(&self.graph, rate, moment - first.begins)
     }
 
     fn arrive(&self, phase: &Phase, turn: u64, fetched: Option<Fetched>) {

@@ -4,7 +4,6 @@
 //! become healthy again by itself. This module says what each fault consists of, and [`shoal_injector`]
 //! causes it. Only the parts of the injector that need no root are used.
 
-pub mod backups;
 mod compound;
 mod limits;
 mod memory;
@@ -125,11 +124,6 @@ pub struct PlannedFault {
 impl Fault {
     /// Every kind.
     pub const ALL: &[Self] = Self::VARIANTS;
-
-    /// Whether the fault takes the cluster back in time.
-    pub(crate) fn ends_history(self) -> bool {
-        matches!(self, Self::FoldersPutBack | Self::ImagesPutBack | Self::Restore)
-    }
 
     /// Whether the fault hits a single server. Those are the variants that are declared before
     /// `PowerLossAll`.

@@ -15,7 +15,6 @@ use shoal_protocol::Dialer;
 use super::status::Status;
 use crate::load::Recorder;
 use crate::record::Service;
-use crate::remains::Remains;
 
 /// A cluster that has not healed this long after a fault was undone counts as stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -82,13 +81,6 @@ impl<'a> Rig<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Notes every file of a server that has what was erased.
-    pub fn look_for(&self, remains: &Remains) {
-        for server in self.cluster.servers() {
-            remains.search(&server.data, &|what| self.recorder.incident(what));
-        }
     }
 
     /// Notes every panic in the servers' logs, since a thread may die without its process.

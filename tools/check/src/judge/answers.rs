@@ -6,7 +6,6 @@ use std::time::Duration;
 use shoal_oracle::timed::Refused;
 use shoal_types::Epoch;
 
-use super::erasures::{cutoffs, possible};
 use super::groups::life_throughout;
 use super::model::Model;
 use super::{Case, Promise};
@@ -22,9 +21,7 @@ pub fn check(case: &mut Case, model: &Model) {
     // If a write's outcome is still unknown at the end, the oracle cannot know which epochs hold it. So
     // only reads that ended before the first such write began are compared with the oracle.
     let unsettled = case.record.writes.iter().filter(|write| write.in_doubt());
-    let erasures = case.record.erasures.iter().filter(|it| it.outcome.is_err()).map(|it| it.call);
-    let known_until =
-        unsettled.map(|write| write.attempts[0].call).chain(erasures).map(|call| call.began).min();
+    let known_until = unsettled.map(|write| write.attempts[0].call.began).min();
     for call in &case.record.overwritten {
         case.report(
             Promise::OneEpoch,
@@ -38,7 +35,7 @@ pub fn check(case: &mut Case, model: &Model) {
             Ok(answer) => {
                 let first =
                     first_answers.entry((&read.question, answer.epoch)).or_insert(answer.whole);
-                if *first != answer.whole && !read.question.allow_erased {
+                if *first != answer.whole {
                     let what = format!("{} gave two batches at {}", name(read), answer.epoch);
                     case.report(Promise::Layout, read.call.ended, what);
                 }
@@ -53,7 +50,6 @@ pub fn check(case: &mut Case, model: &Model) {
             Err(failure) => {
                 let unavailable = matches!(failure.kind, Kind::Unavailable(_));
                 case.verdict.figures.reads_unavailable += u64::from(unavailable);
-                case.verdict.figures.reads_of_erased += u64::from(failure.kind == Kind::Erased);
                 if let Some(promise) = unjustified(case, model, read, failure) {
                     let what =
                         format!("{} at {:?} failed: {}", name(read), read.at, failure.message);
@@ -70,35 +66,26 @@ fn compare(case: &mut Case, model: &Model, read: &Read, answer: &Answer) {
     case.verdict.figures.disk_reads += answer.disk_reads;
     let (question, epoch) = (&read.question, answer.epoch.0);
     let got = Some((answer.structure, answer.whole));
-    case.verdict.figures.reads_by_weight += u64::from(question.by_weight);
-    let mut allowed = cutoffs(case.record, read.call, answer.epoch)
-        .map(|cutoff| model.digests(question, (epoch, cutoff)).ok());
-    let right = allowed.next().flatten();
-    if right == got || allowed.any(|it| it == got) {
+    let right = model.digests(question, epoch).ok();
+    if right == got {
         return;
     }
     let reach = if case.verdict.violations.len() < EXPLAINED { NEARBY_EPOCHS } else { 0 };
     let mut nearby = epoch.saturating_sub(reach)..=epoch.saturating_add(reach);
-    let (promise, what) =
-        match (right, nearby.rfind(|&e| model.digests(question, (e, 0)).ok() == got)) {
-            (_, Some(other)) if other == epoch => {
-                (Promise::OneEpoch, "has a node that had been erased".into())
-            }
-            (_, Some(other)) => (Promise::OneEpoch, format!("is the batch of epoch {other}")),
-            (None, _) => (Promise::OneEpoch, "should have been refused".into()),
-            (Some((structure, _)), _)
-                if structure == answer.structure && question.past.is_some() =>
-            {
-                (Promise::NothingFromTheFuture, "has a row that is not the one at its time".into())
-            }
-            (Some((structure, _)), _) if structure == answer.structure => {
-                (Promise::OneEpoch, "has the right neighbors and a wrong row".into())
-            }
-            _ if question.fanouts.iter().all(|&fanout| fanout < 0) => {
-                (Promise::OneEpoch, "has lists that are not that epoch's".into())
-            }
-            _ => (Promise::Replayable, "is not the documented draw from that epoch's lists".into()),
-        };
+    let (promise, what) = match (right, nearby.rfind(|&e| model.digests(question, e).ok() == got)) {
+        (_, Some(other)) => (Promise::OneEpoch, format!("is the batch of epoch {other}")),
+        (None, _) => (Promise::OneEpoch, "should have been refused".into()),
+        (Some((structure, _)), _) if structure == answer.structure && question.past.is_some() => {
+            (Promise::NothingFromTheFuture, "has a row that is not the one at its time".into())
+        }
+        (Some((structure, _)), _) if structure == answer.structure => {
+            (Promise::OneEpoch, "has the right neighbors and a wrong row".into())
+        }
+        _ if question.fanouts.iter().all(|&fanout| fanout < 0) => {
+            (Promise::OneEpoch, "has lists that are not that epoch's".into())
+        }
+        _ => (Promise::Replayable, "is not the documented draw from that epoch's lists".into()),
+    };
     let promise = if read.at == At::End { Promise::Durable } else { promise };
     case.report(promise, read.call.ended, format!("{} at epoch {epoch} {what}", name(read)));
 }
@@ -114,10 +101,7 @@ fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Op
                 At::Epoch(epoch) | At::Pin(epoch) => epoch,
                 At::Newest | At::End => case.timeline.min_epoch(read.call),
             };
-            let erasures = possible(case.record, read.call).filter_map(|it| it.epoch());
-            let epochs = erasures.filter(|&it| at == At::Newest && it > oldest).chain([oldest]);
-            let unknown =
-                |id: &i64| epochs.clone().any(|epoch| model.lacks(&read.question, *id, epoch.0));
+            let unknown = |id: &i64| model.lacks(&read.question, *id, oldest.0);
             (ids.is_empty() || !ids.iter().all(unknown)).then_some(Promise::OneEpoch)
         }
         (Kind::TimeExpired, at) => {
@@ -125,17 +109,8 @@ fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Op
                 At::Epoch(epoch) | At::Pin(epoch) => epoch,
                 At::Newest | At::End => newest_possible(case, read.call.ended),
             };
-            let is_due = model.digests(&read.question, (newest.0, 0)) == Err(Refused::TimeExpired);
+            let is_due = model.digests(&read.question, newest.0) == Err(Refused::TimeExpired);
             (!is_due).then_some(Promise::WholeOrError)
-        }
-        (Kind::Erased, At::Epoch(epoch) | At::Pin(epoch)) => {
-            // A draw by weight may fail for any later erasure, and a read that has two faults for either.
-            let is_due = |cutoff| {
-                cutoff > epoch.0
-                    && (read.question.by_weight
-                        || model.digests(&read.question, (epoch.0, cutoff)).is_err())
-            };
-            (!cutoffs(case.record, read.call, epoch).any(is_due)).then_some(Promise::Replayable)
         }
         (Kind::EpochExpired, At::Epoch(epoch)) => {
             let age = read.call.ended.saturating_sub(replaced_no_sooner(case, epoch));
@@ -168,9 +143,7 @@ fn newest_possible(case: &Case, by: Duration) -> Epoch {
     let changed = changes.clone().filter_map(|it| Some(it.outcome.as_ref().ok()?.epoch));
     let written = sent.filter_map(|write| Some(write.ack()?.1.epoch));
     let in_doubt = changes.filter(|it| it.outcome.is_err()).count() as u64;
-    let erased =
-        case.record.erasures.iter().filter(|it| it.call.began < by).filter_map(|it| it.epoch());
-    Epoch(written.chain(changed).chain(erased).fold(Epoch::IMPORT, Epoch::max).0 + in_doubt)
+    Epoch(written.chain(changed).fold(Epoch::IMPORT, Epoch::max).0 + in_doubt)
 }
 
 /// The earliest moment at which `epoch` can have been replaced, and its retention time begun: when the
@@ -187,13 +160,7 @@ fn replaced_no_sooner(case: &Case, epoch: Epoch) -> Duration {
     let sent = later.map(|write| write.attempts[0].call).chain(changes.map(|it| it.call));
     let rules = case.record.rule_calls.iter();
     let rules = rules.filter(|it| !it.outcome.as_ref().is_ok_and(|made| made.epoch <= epoch));
-    let erasures =
-        case.record.erasures.iter().filter(|it| it.epoch().is_none_or(|made| made > epoch));
-    sent.chain(rules.map(|it| it.call))
-        .chain(erasures.map(|it| it.call))
-        .map(|call| call.began)
-        .min()
-        .unwrap_or(Duration::MAX)
+    sent.chain(rules.map(|it| it.call)).map(|call| call.began).min().unwrap_or(Duration::MAX)
 }
 
 /// Names a read in a message.

@@ -5,7 +5,6 @@
 //! knows only the writes that the restore kept.
 
 use super::{Case, Promise};
-use crate::faults::backups::MOST_LOST;
 
 pub fn check(case: &mut Case) {
     let record = case.record;
@@ -20,15 +19,6 @@ pub fn check(case: &mut Case) {
             Promise::OneHistory,
             began,
             format!("the history is still {old} after a restore"),
-        );
-    }
-    let lost = restore.lost_from_backup;
-    case.verdict.figures.lost_from_backup_s = lost.as_secs_f64();
-    if lost > MOST_LOST + case.slack {
-        case.report(
-            Promise::Durable,
-            began,
-            format!("the backup lacked the writes of the last {lost:.1?}"),
         );
     }
     for &(call, answered) in &restore.old_calls {

@@ -7,7 +7,6 @@
 //! began, and which faults were active meanwhile.
 
 mod answers;
-mod erasures;
 mod groups;
 mod history;
 mod model;
@@ -100,14 +99,6 @@ pub struct Figures {
     pub groups_changed: u64,
     /// Times that a window and the row step were changed.
     pub rules_changed: u64,
-    /// Acknowledged writes that removed edges.
-    pub writes_removing: u64,
-    /// Times that nodes were erased.
-    pub erasures: u64,
-    /// Reads of earlier epochs that were rightly refused for an erased node.
-    pub reads_of_erased: u64,
-    /// Checked reads that drew by weight.
-    pub reads_by_weight: u64,
     /// The reads of the servers' disks that the checked reads took.
     pub disk_reads: u64,
     /// With at most one server faulty, the longest that a read took.
@@ -116,8 +107,6 @@ pub struct Figures {
     pub longest_write_stall_s: f64,
     /// With at most one server faulty, the greatest lag.
     pub greatest_lag_s: f64,
-    /// The longest that a backup was behind when its cluster was lost.
-    pub lost_from_backup_s: f64,
     /// The longest that the checker itself had to wait for a core. It shows whether the machine was
     /// overloaded, but no time limit is extended by it.
     pub own_delay_s: f64,
@@ -178,15 +167,10 @@ impl Figures {
         self.writes_sent_again += other.writes_sent_again;
         self.groups_changed += other.groups_changed;
         self.rules_changed += other.rules_changed;
-        self.writes_removing += other.writes_removing;
-        self.erasures += other.erasures;
-        self.reads_of_erased += other.reads_of_erased;
-        self.reads_by_weight += other.reads_by_weight;
         self.disk_reads += other.disk_reads;
         raise(&mut self.longest_read_s, other.longest_read_s);
         raise(&mut self.longest_write_stall_s, other.longest_write_stall_s);
         raise(&mut self.greatest_lag_s, other.greatest_lag_s);
-        raise(&mut self.lost_from_backup_s, other.lost_from_backup_s);
         raise(&mut self.own_delay_s, other.own_delay_s);
     }
 }

@@ -1,15 +1,14 @@
 //! Builds the oracle's model of the graph from the import and the acknowledged writes.
 
 use shoal_oracle::timed::{self, Refused};
-use shoal_oracle::{Hindsight, History, Oracle, Rules};
+use shoal_oracle::{History, Oracle, Rules};
 use shoal_types::Epoch;
 use shoal_workload::Graph;
 
-use super::erasures::Untold;
 use super::timeline::in_commit_order;
 use super::{Case, Promise, typed_model};
 use crate::record::{Contents, Question, TimeRules, Write};
-use crate::timed::{Columns, FEEDS, WEIGHT_INDEX};
+use crate::timed::{Columns, FEEDS, TIMELINE};
 use crate::typed::lone_group;
 
 /// The oracle for a graph without times, for one with them, or for one with types.
@@ -36,10 +35,7 @@ fn plain(case: &mut Case) -> anyhow::Result<Oracle> {
     let rules = Rules { directed: import.directed, merge: import.merge };
     let mut history = History::imported(&borrow(&imported, &imported.rows(row_bytes)), rules)?;
 
-    let mut erasures = Untold(&case.record.erasures);
     for ((call, ack), write) in in_commit_order(case.record) {
-        erasures.tell(ack.epoch.0, |epoch, id| history.erase(epoch, id));
-        write.removals.iter().for_each(|&it| history.remove(ack.epoch.0, it));
         let x = write.contents.rows(row_bytes);
         let epoch = ack.epoch.max(Epoch::IMPORT);
         if let Err(unknown) = history.apply(epoch.0, &borrow(&write.contents, &x)) {
@@ -47,7 +43,6 @@ fn plain(case: &mut Case) -> anyhow::Result<Oracle> {
             case.report(Promise::Ordered, call.ended, what);
         }
     }
-    erasures.tell(u64::MAX, |epoch, id| history.erase(epoch, id));
     Ok(Oracle::new(history))
 }
 
@@ -57,14 +52,10 @@ fn with_times(
 ) -> anyhow::Result<timed::Oracle> {
     let import = &case.record.import;
     let rules = timed::Rules { directed: import.directed, window, row_step };
-    let mut history =
-        timed::History::generated(&Graph::new(import.graph)?, import.timeline(), rules);
+    let mut history = timed::History::generated(&Graph::new(import.graph)?, TIMELINE, rules);
     history.set_feeds(if has_feeds { FEEDS.len() } else { 0 });
     let all_settled = !case.record.writes.iter().any(Write::in_doubt);
-    let mut erasures = Untold(&case.record.erasures);
     for ((call, ack), write) in in_commit_order(case.record) {
-        erasures.tell(ack.epoch.0, |epoch, id| history.erase(epoch, id));
-        write.removals.iter().for_each(|&it| history.remove(ack.epoch.0, it));
         if all_settled && ack.clock != Some(history.clock()) {
             let (key, told, right) = (&write.key, ack.clock, history.clock());
             let what = format!("write {key} was told of the clock {told:?}, which was {right}");
@@ -72,7 +63,7 @@ fn with_times(
         }
         let (Contents { src, dst, ids, .. }, x) =
             (&write.contents, &write.contents.rows(import.graph.row_bytes()));
-        let Columns { time, attr, e_id, row_time } = &write.columns(import, &write.contents);
+        let Columns { time, attr, e_id, row_time } = &write.columns(&write.contents);
         let contents = timed::Write { src, dst, time, attr, e_id, ids, x, row_time };
         let (feed, told) = (time_rules.feed_of(write.writer), ack.superseded);
         let problem = match history.apply_of(feed, ack.epoch.max(Epoch::IMPORT).0, &contents) {
@@ -86,24 +77,18 @@ fn with_times(
         case.report(Promise::Ordered, call.ended, what);
     }
     case.record.rules.iter().for_each(|rules| history.change_rules(rules.for_oracle([[""; 3]])));
-    erasures.tell(u64::MAX, |epoch, id| history.erase(epoch, id));
     Ok(timed::Oracle::new(history))
 }
 
 impl Model {
-    /// The batch that a read should get at an epoch, if it heeds the erasures `through` a later one.
-    pub fn sample(
-        &self,
-        question: &Question,
-        (epoch, through): (u64, u64),
-    ) -> Result<timed::Batch, Refused> {
-        let hindsight = Hindsight { through, allow_erased: question.allow_erased };
+    /// The batch that a read should get at an epoch.
+    pub fn sample(&self, question: &Question, epoch: u64) -> Result<timed::Batch, Refused> {
         let Question { seeds, fanouts, seed, past, .. } = question;
         match self {
             Self::Typed(model) => {
                 let (batch, time, attr, e_id) = Default::default();
                 Ok(timed::Batch {
-                    plain: model.sample(question, (epoch, through))?.0,
+                    plain: model.sample(question, epoch)?.0,
                     batch,
                     time,
                     attr,
@@ -111,7 +96,8 @@ impl Model {
                 })
             }
             Self::Plain(oracle) => {
-                let plain = oracle.sample_with(epoch, seeds, fanouts, *seed, hindsight)?;
+                let plain = oracle.sample(epoch, seeds, fanouts, *seed);
+                let plain = plain.map_err(|unknown| Refused::UnknownNode(unknown.0))?;
                 let (batch, time, attr, e_id) = Default::default();
                 Ok(timed::Batch { plain, batch, time, attr, e_id })
             }
@@ -128,8 +114,6 @@ impl Model {
                     time_window: if fanouts.is_empty() { Some(0) } else { past.time_window },
                     last: past.last,
                     disjoint: false,
-                    weight: question.by_weight.then_some(WEIGHT_INDEX),
-                    hindsight,
                 };
                 oracle.sample(epoch, &request)
             }
@@ -138,15 +122,15 @@ impl Model {
 
     /// Two digests of the batch that a read should get at an epoch: one without its rows, and one of
     /// all that was asked for.
-    pub fn digests(&self, question: &Question, epochs: (u64, u64)) -> Result<(u64, u64), Refused> {
+    pub fn digests(&self, question: &Question, epoch: u64) -> Result<(u64, u64), Refused> {
         if let (Self::Typed(model), None) = (self, lone_group(question)) {
-            return model.sample(question, epochs).map(|(_, it)| (it.structure, it.whole));
+            return model.sample(question, epoch).map(|(_, it)| (it.structure, it.whole));
         }
         let digest = |batch: &timed::Batch| match self {
             Self::Timed(_) if !question.fanouts.is_empty() => batch.digest().0,
             _ => batch.plain.digest().0,
         };
-        let mut batch = self.sample(question, epochs)?;
+        let mut batch = self.sample(question, epoch)?;
         let whole = digest(&batch);
         batch.plain.rows.clear();
         let structure = digest(&batch);
@@ -157,11 +141,15 @@ impl Model {
     /// it is enough that the node did not exist at its seed's time.
     pub fn lacks(&self, question: &Question, id: i64, epoch: u64) -> bool {
         let mut places = (0..question.seeds.len()).filter(|&at| question.seeds[at] == id);
-        let time = |at: usize| question.past.as_ref().map(|past| past.input_time[at]);
         places.any(|at| match self {
-            Self::Typed(model) => !model.has(id, epoch, time(at)),
+            Self::Typed(model) => {
+                !model.has(id, epoch, question.past.as_ref().map(|it| it.input_time[at]))
+            }
             Self::Plain(oracle) => oracle.rows(epoch, &[id]).is_err(),
-            Self::Timed(oracle) => !oracle.exists(epoch, id, time(at)),
+            Self::Timed(oracle) => {
+                let time = question.past.as_ref().map_or(&[][..], |past| &past.input_time[at..=at]);
+                oracle.rows(epoch, &[id], time) == Err(Refused::UnknownNode(id))
+            }
         })
     }
 }

@@ -1,7 +1,6 @@
 //! The checks that need no oracle, only each call's times and the epoch and position that it returned:
 //! that reads go forward and are fresh (promise 3), and that writes have one order (promise 6).
 
-use super::erasures::may_lack;
 use super::groups::life_throughout;
 use super::timeline::{HighWater, acknowledged};
 use super::{Case, Promise};
@@ -11,17 +10,6 @@ use crate::typed::names_added_group;
 pub fn check(case: &mut Case) {
     for write in &case.record.writes {
         one_outcome(case, write);
-    }
-    let began = case.record.phases.first().map(|phase| phase.began).unwrap_or_default();
-    for erasure in &case.record.erasures {
-        case.verdict.figures.erasures += u64::from(erasure.call.ended >= began);
-        if let Err(failure) = &erasure.outcome {
-            case.report(
-                Promise::Healing,
-                erasure.call.ended,
-                format!("an erasure failed: {}", failure.message),
-            );
-        }
     }
     one_order(case);
     forward_and_fresh(case);
@@ -35,7 +23,6 @@ fn one_outcome(case: &mut Case, write: &Write) {
     let began = case.record.phases.first().map(|phase| phase.began).unwrap_or_default();
     let is_new = write.ack().is_some_and(|(call, _)| call.ended >= began);
     case.verdict.figures.writes_acknowledged += u64::from(is_new);
-    case.verdict.figures.writes_removing += u64::from(is_new && !write.removals.is_empty());
     case.verdict.figures.writes_sent_again += u64::from(write.attempts.len() > 1);
     let record = case.record;
     let may_lack_group = |call| {
@@ -52,13 +39,6 @@ fn one_outcome(case: &mut Case, write: &Write) {
             Err(failure) => match failure.kind {
                 Kind::Unavailable(_) | Kind::WriteInDoubt => continue,
                 Kind::UnknownNode(_) if write.dangling => continue,
-                // A write that was committed must get its acknowledgement again, whatever has been erased since.
-                Kind::UnknownNode(ref ids)
-                    if (first.is_none() || attempt.altered)
-                        && ids.iter().all(|&id| may_lack(record, attempt.call, id)) =>
-                {
-                    continue;
-                }
                 Kind::InvalidArgument if attempt.altered => continue,
                 Kind::InvalidArgument if first.is_none() && may_lack_group(attempt.call) => {
                     continue;

@@ -52,9 +52,7 @@ fn on_time(case: &mut Case, call: Call) {
 fn answered(case: &mut Case, oracle: &Model, phase: &Phase, read: &Read, answer: &Answer) {
     let (import, question, epoch) = (&case.record.import, &read.question, answer.epoch);
     let touched = |partitions: &[PartitionId]| {
-        let batch = oracle
-            .sample(question, (epoch.0, if question.allow_erased { u64::MAX } else { 0 }))
-            .map(|batch| batch.plain);
+        let batch = oracle.sample(question, epoch.0).map(|batch| batch.plain);
         let nodes = batch.map(|batch| batch.n_id).unwrap_or_default();
         let owns = |partition: &_| nodes.iter().any(|&id| import.owner_of(id) == *partition);
         partitions.iter().copied().filter(owns).collect::<Vec<_>>()
@@ -171,9 +169,7 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
         // The checks of order say whether such a refusal was right.
         (Err(failure), _) if failure.kind == Kind::InvalidArgument => {}
         (Err(failure), Service::Without { lost, .. }) => {
-            let removed = write.removals.iter().flat_map(|(src, dst, _)| [src, dst]);
-            let mut nodes =
-                contents.src.iter().chain(&contents.dst).chain(&contents.ids).chain(removed);
+            let mut nodes = contents.src.iter().chain(&contents.dst).chain(&contents.ids);
             if nodes.all(|&id| import.spares(id, lost)) {
                 let what = format!("write {key} touched none of {lost:?}: {}", failure.message);
                 case.report(Promise::Availability, attempt.call.ended, what);

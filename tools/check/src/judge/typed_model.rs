@@ -5,7 +5,6 @@ use shoal_oracle::timed::Refused;
 use shoal_oracle::typed::{Digests, History, Oracle};
 use shoal_types::Epoch;
 
-use super::erasures::Untold;
 use super::timeline::in_commit_order;
 use super::{Case, Promise};
 use crate::record::{Life, Question, Record, Write};
@@ -22,17 +21,7 @@ pub fn build(case: &mut Case) -> anyhow::Result<Model> {
     let mut history = History::imported(typed::rules(import, lives), typed::imported(import)?)?;
     history.set_feeds(if import.time.is_some_and(|it| it.has_feeds) { FEEDS.len() } else { 0 });
     let all_settled = !writes.iter().any(Write::in_doubt);
-    let mut erasures = Untold(&case.record.erasures);
-    let mut erase_before = |epoch, history: &mut History| {
-        erasures.tell(epoch, |epoch, node| {
-            history.erase(epoch, TYPES[typed::type_of(node)], typed::id_of(node))
-        });
-    };
     for ((call, ack), write) in in_commit_order(case.record) {
-        erase_before(ack.epoch.0, &mut history);
-        for (key, removals) in typed::removed(&write.removals) {
-            removals.into_iter().for_each(|it| history.remove(ack.epoch.0, key, it));
-        }
         let feed = import.time.and_then(|rules| rules.feed_of(write.writer));
         let (clock, epoch) = (import.time.map(|_| history.clock()), ack.epoch.max(Epoch::IMPORT));
         let problem = match history.apply(
@@ -52,7 +41,6 @@ pub fn build(case: &mut Case) -> anyhow::Result<Model> {
             format!("write {} got {ack:?}, but {problem}", write.key),
         );
     }
-    erase_before(u64::MAX, &mut history);
     let names = Vec::from_iter(typed::rules(import, lives).relations.iter().map(|it| it.key));
     case.record
         .rules
@@ -64,17 +52,12 @@ pub fn build(case: &mut Case) -> anyhow::Result<Model> {
 impl Model {
     /// The digests of the batch that a read should get. They come with its nodes of all types and its rows, as a
     /// batch without hops.
-    pub fn sample(
-        &self,
-        question: &Question,
-        (epoch, through): (u64, u64),
-    ) -> Result<(Batch, Digests), Refused> {
+    pub fn sample(&self, question: &Question, epoch: u64) -> Result<(Batch, Digests), Refused> {
         let (mut request, groups) = (typed::request(question), self.oracle.rules().groups.len());
         request.groups.extend(question.added.map(|table| {
             let later_lives = self.lives.iter().skip_while(|life| life.table != table);
             groups - later_lives.count()
         }));
-        request.hindsight.through = through;
         let batch = self.oracle.sample(epoch, &request)?;
         let nodes = batch.n_id.iter().enumerate();
         let n_id = Vec::from_iter(

@@ -4,9 +4,8 @@
 //! shared by readers and a writer, which tests that a client never goes back to an older epoch,
 //! whichever thread saw the newer one. Some are replaced every few calls. A new client has seen no
 //! epoch yet, so it would accept an old one from a replica that has lost writes. A few hot rows are
-//! read and rewritten all the time. Some readers are scorers, which have high priority and share their calls or use gRPC.
+//! read and rewritten all the time.
 
-mod eraser;
 mod groups;
 mod late_writes;
 mod nodes;
@@ -25,8 +24,7 @@ use std::time::Duration;
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use shoal_bridge::Grpc;
-use shoal_client::{Call, Client, Options, Priority};
+use shoal_client::{Call, Client, Options};
 use shoal_protocol::Error;
 use shoal_types::Epoch;
 use shoal_workload::random::derive;
@@ -66,17 +64,6 @@ pub struct Earlier {
     now: Option<i64>,
     /// The clients of the previous run, which have seen epochs that the restore has lost.
     clients: Vec<Numbered>,
-    /// The epoch that the previous run pinned.
-    pinned: Option<Epoch>,
-    /// Whether the next run goes on reading that pin, and sending the earlier writes again.
-    is_resumed: bool,
-}
-
-impl Earlier {
-    /// A backup keeps the pins and the keys of writes, so the next run relies on both.
-    pub fn restored_from_backup(self) -> Self {
-        Self { is_resumed: true, ..self }
-    }
 }
 
 /// What all readers and writers share.
@@ -93,22 +80,12 @@ struct Load<'a> {
 
 impl Load<'_> {
     fn connect(&self, cache_bytes: usize, same_host: bool) -> Result<Numbered, Error> {
-        self.connect_as(Priority::Normal, cache_bytes, same_host)
-    }
-
-    fn connect_as(
-        &self,
-        priority: Priority,
-        cache_bytes: usize,
-        same_host: bool,
-    ) -> Result<Numbered, Error> {
         let (always_teamwork, cache_bytes) = (cache_bytes != LARGE_CACHE, Some(cache_bytes));
         let options = Options {
             timeout: READ_TIMEOUT,
             cache_bytes,
             same_host,
             always_teamwork,
-            priority,
             ..Options::default()
         };
         let client = Client::connect(self.address, options)?;
@@ -148,7 +125,7 @@ pub fn run(
     let shared = &[
         load.connect(LARGE_CACHE, false)?,
         load.connect(SMALL_CACHE, false)?,
-        load.connect_as(Priority::High, LARGE_CACHE, true)?,
+        load.connect(LARGE_CACHE, true)?,
     ];
     let read_only = [load.connect(LARGE_CACHE, false)?, load.connect(NO_CACHE, false)?];
     let mut writers: Vec<_> =
@@ -157,23 +134,13 @@ pub fn run(
         // The pinned epoch should have the group, to show that it outlasts the drop.
         groups::change(load, &shared[0]);
     }
-    writers.iter_mut().filter(|_| earlier.is_resumed).for_each(Writer::resume);
     writers.iter_mut().for_each(Writer::step);
-    let kept = earlier.pinned.filter(|_| earlier.is_resumed);
-    let pinned = kept.map_or_else(|| pin(&shared[0].client), Ok).context("cannot pin an epoch")?;
+    let pinned = pin(&shared[0].client).context("cannot pin an epoch")?;
 
     let lasting = shared.iter().chain(shared).chain(&read_only).cloned().map(Some);
     let clients = lasting.chain([None, None]).zip(writers.len()..);
-    let mut readers: Vec<_> =
-        clients.map(|(client, n)| Reader::new(load, n, client, pinned)).collect();
+    let readers: Vec<_> = clients.map(|(client, n)| Reader::new(load, n, client, pinned)).collect();
     let last = writers.len() + readers.len();
-    let scorer = load.connect_as(Priority::High, SMALL_CACHE, false)?;
-    readers.extend((3..7).map(|n| Reader::new(load, last + n, Some(scorer.clone()), pinned)));
-    // The servers read for it, and reach each other through shared memory.
-    let caller = load.connect_as(Priority::High, NO_CACHE, true)?;
-    let mut remote = Reader::new(load, last + 7, Some(caller.clone()), pinned);
-    remote.grpc = Some(Grpc::new(&caller.client, READ_TIMEOUT / 10)?);
-    readers.push(remote);
     let is_long = import.time.is_some_and(|rules| rules.is_long);
     thread::scope(|threads| {
         for writer in writers {
@@ -191,9 +158,6 @@ pub fn run(
         if is_long {
             threads.spawn(move || rules::run(load, last + 2, &shared[1]));
         }
-        if import.edits {
-            threads.spawn(move || eraser::run(load, last + 3, shared));
-        }
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);
     });
@@ -207,13 +171,7 @@ pub fn run(
     // than it has seen. So one of these reads sees the final epoch, with every write.
     shared.iter().for_each(|client| Reader::new(load, 0, Some(client.clone()), pinned).sweep());
     let now = Some(load.now.load(Ordering::Relaxed));
-    Ok(Earlier {
-        runs: earlier.runs + 1,
-        now,
-        clients: shared.to_vec(),
-        pinned: Some(pinned),
-        is_resumed: false,
-    })
+    Ok(Earlier { runs: earlier.runs + 1, now, clients: shared.to_vec() })
 }
 
 fn pin(client: &Client) -> Result<Epoch, Error> {

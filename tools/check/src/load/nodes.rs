@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use shoal_types::PartitionId;
 
-use crate::record::{Contents, Import};
+use crate::record::Import;
 
 /// The first this many imported nodes are *hot*. They get half of all reads and writes, so that caches
 /// hold their rows while they are rewritten.
@@ -17,21 +17,13 @@ const RECENT: usize = 16;
 pub struct Nodes<'a> {
     pub import: &'a Import,
     imported: Vec<i64>,
-    /// The ends of each imported edge, by its id.
-    edges: Vec<(i64, i64)>,
     /// The nodes that acknowledged writes have created, oldest first.
     written: RwLock<Vec<i64>>,
 }
 
 impl<'a> Nodes<'a> {
     pub fn new(import: &'a Import) -> anyhow::Result<Self> {
-        let Contents { src, dst, ids: imported, .. } = import.contents()?;
-        Ok(Self {
-            import,
-            imported,
-            edges: src.into_iter().zip(dst).collect(),
-            written: RwLock::default(),
-        })
+        Ok(Self { import, imported: import.contents()?.ids, written: RwLock::default() })
     }
 
     /// Records the node that an acknowledged write created, if it created one. `ids` are the nodes that
@@ -52,13 +44,7 @@ impl<'a> Nodes<'a> {
         &self.imported[HOT..]
     }
 
-    /// The ends and the id of an imported edge.
-    pub fn any_edge(&self, random: &mut impl Rng) -> (i64, i64, i64) {
-        let id = random.random_range(..self.edges.len());
-        (self.edges[id].0, self.edges[id].1, id as i64)
-    }
-
-    /// A node that exists, unless it has just been erased.
+    /// A node that exists.
     pub fn any(&self, random: &mut impl Rng) -> i64 {
         let written = self.written.read();
         let among = match random.random_range(0..20) {

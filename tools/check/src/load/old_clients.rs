@@ -26,9 +26,7 @@ pub fn run(load: &Load, clients: &[Numbered]) {
             0 if import.typed => {
                 let question =
                     Question { seeds: ids.clone(), features: true, ..Question::default() };
-                let source = Source::Live(client.clone());
-                typed_reads::sample(import, &source, &question, |it| source.sample_typed(it, &call))
-                    .is_ok()
+                typed_reads::sample(import, &Source::Live(client.clone()), &question).is_ok()
             }
             _ if import.typed => {
                 let loops = Contents { src: ids.clone(), dst: ids.clone(), ..Contents::default() };

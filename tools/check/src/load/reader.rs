@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use shoal_bridge::Grpc;
 use shoal_client::{
     Batch, Call, Client, EdgeValues, Rows, Sample, Source, Stats, Subgraphs, TimeRules, TypedBatch,
-    TypedSample,
 };
 use shoal_oracle::{Digest, Parts, digest};
 use shoal_protocol::Error;
@@ -35,8 +33,6 @@ pub struct Reader<'a> {
     careful: bool,
     newcomer: bool,
     client: Option<Numbered>,
-    /// If this is set, it samples through gRPC.
-    pub grpc: Option<Grpc>,
     pinned: Epoch,
     remembered: VecDeque<(Question, Epoch)>,
 }
@@ -52,16 +48,7 @@ impl<'a> Reader<'a> {
     pub fn new(load: &'a Load, thread: usize, client: Option<Numbered>, pinned: Epoch) -> Self {
         let (random, careful, newcomer) =
             (load.random(thread), is_careful(thread), client.is_none());
-        Self {
-            load,
-            random,
-            careful,
-            newcomer,
-            client,
-            grpc: None,
-            pinned,
-            remembered: VecDeque::new(),
-        }
+        Self { load, random, careful, newcomer, client, pinned, remembered: VecDeque::new() }
     }
 
     pub fn run(mut self) {
@@ -69,7 +56,6 @@ impl<'a> Reader<'a> {
             let (at, question) = self.next();
             let (at, question) = self.about_the_past(at, question);
             let question = self.with_added_group(at, question);
-            let question = self.with_edits(at, question);
             if self.newcomer && self.random.random_ratio(1, NEWCOMER_READS) {
                 self.client = None;
             }
@@ -89,8 +75,8 @@ impl<'a> Reader<'a> {
                 fanouts: vec![-1],
                 seed: 0,
                 features: true,
+                past: None,
                 added: self.lives().last().filter(|it| it.dropped.is_none()).map(|it| it.table),
-                ..Question::default()
             };
             if self.read(At::End, &question).is_none() {
                 return;
@@ -117,20 +103,6 @@ impl<'a> Reader<'a> {
         Question { added: life.map(|life| life.table), ..question }
     }
 
-    /// In a graph with edits, has some of the new batches draw by weight, and some of those at earlier epochs leave out
-    /// erased nodes. None does both, since an erased edge keeps its weight only until its file is rewritten.
-    fn with_edits(&mut self, at: At, mut question: Question) -> Question {
-        let import = self.load.nodes.import;
-        if import.edits && !question.fanouts.is_empty() {
-            let has_weights = (import.typed || import.time.is_some())
-                && question.past.as_ref().is_none_or(|it| !it.last);
-            question.by_weight |=
-                has_weights && !matches!(at, At::Epoch(_)) && self.random.random_ratio(1, 3);
-            question.allow_erased = !question.by_weight && at != At::Newest && self.random.random();
-        }
-        question
-    }
-
     fn next(&mut self) -> (At, Question) {
         let (nodes, random) = (&self.load.nodes, &mut self.random);
         let seed = random.random();
@@ -139,7 +111,8 @@ impl<'a> Reader<'a> {
             fanouts: fanouts.into(),
             seed,
             features,
-            ..Question::default()
+            past: None,
+            added: None,
         };
         if self.careful
             && let Some(id) = nodes.spared(&self.load.recorder.avoided(), random)
@@ -198,15 +171,7 @@ impl<'a> Reader<'a> {
                 Some(client) => client,
                 None => load.connect(SMALL_CACHE, false)?,
             };
-            let (import, client) = (load.nodes.import, &self.client.insert(client).client);
-            // gRPC names a group, and so cannot ask for one of its lives.
-            let fits_grpc = !question.fanouts.is_empty()
-                && question.added.is_none()
-                && question.past.as_ref().is_none_or(|past| !past.just_before);
-            match self.grpc.as_ref().filter(|_| fits_grpc) {
-                Some(grpc) => ask_grpc(import, (client, grpc), at, question),
-                None => ask(import, client, at, question),
-            }
+            ask(load.nodes.import, &self.client.insert(client).client, at, question)
         });
         call.client = self.client.as_ref().map_or(call.client, |client| client.number);
         let outcome = reply.map(|reply| reply.summary(question)).map_err(Into::into);
@@ -227,58 +192,21 @@ fn ask(import: &Import, client: &Client, at: At, question: &Question) -> Result<
         At::Pin(_) => Source::Snapshot(client.snapshot(shoal_client::At::Pin(PIN), call)?),
     };
     if import.typed && typed::lone_group(question).is_none() {
-        let batch =
-            typed_reads::sample(import, &source, question, |it| source.sample_typed(it, call))?;
+        let batch = typed_reads::sample(import, &source, question)?;
         return Ok(Reply::Typed(batch.into(), client.known_schema()));
     }
     let (source, seeds) = &typed_reads::focus(import, source, question)?;
     let Question { fanouts, seed, features, past, .. } = question;
-    let subgraphs = subgraphs(question);
+    let subgraphs = past.as_ref().map_or(Subgraphs::Shared, |past| {
+        let &Past { time_window: window, last, just_before, .. } = past;
+        Subgraphs::AsOf(&past.input_time, TimeRules { window, last, just_before })
+    });
     let sample = &Sample { seeds, fanouts, seed: *seed, features: *features, subgraphs };
     match (past, fanouts.is_empty()) {
         (None, true) => source.features(seeds, call).map(Reply::Rows),
         (Some(past), true) => source.features_as_of(seeds, &past.input_time, call).map(Reply::Rows),
-        (_, false) if question.by_weight || question.allow_erased => {
-            let (weight_attr, allow_erased) =
-                (question.by_weight.then_some(shoal_bridge::WEIGHT), question.allow_erased);
-            let sample = TypedSample { weight_attr, allow_erased, ..client.typed(sample)? };
-            source.sample_typed(&sample, call).map(|it| Reply::Batch(it.plain().into()))
-        }
         (_, false) => source.sample(sample, call).map(Box::new).map(Reply::Batch),
     }
-}
-
-fn ask_grpc(
-    import: &Import,
-    (client, grpc): (&Client, &Grpc),
-    at: At,
-    question: &Question,
-) -> Result<Reply, Error> {
-    let epoch = if let At::Epoch(epoch) | At::Pin(epoch) = at { Some(epoch) } else { None };
-    let schema = client.known_schema();
-    if import.typed {
-        let source = &Source::Live(client.clone());
-        let batch = typed_reads::sample(import, source, question, |it| grpc.sample(it, epoch))?;
-        return Ok(Reply::Typed(batch.into(), schema));
-    }
-    let sample = TypedSample {
-        seeds: vec![(schema.node_type().table, &question.seeds)],
-        fanouts: vec![(schema.relation().table, &question.fanouts)],
-        seed: question.seed,
-        groups: Vec::from_iter(question.features.then(|| schema.group().table)),
-        subgraphs: subgraphs(question),
-        weight_attr: question.by_weight.then_some(shoal_bridge::WEIGHT),
-        allow_erased: question.allow_erased,
-        ..TypedSample::default()
-    };
-    Ok(Reply::Batch(grpc.sample(&sample, epoch)?.plain().into()))
-}
-
-fn subgraphs(question: &Question) -> Subgraphs<'_> {
-    question.past.as_ref().map_or(Subgraphs::Shared, |past| {
-        let &Past { time_window: window, last, just_before, .. } = past;
-        Subgraphs::AsOf(&past.input_time, TimeRules { window, last, just_before })
-    })
 }
 
 impl Reply {

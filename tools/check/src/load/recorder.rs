@@ -10,8 +10,8 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use shoal_types::{Epoch, PartitionId};
 
 use crate::record::{
-    self, Attempt, Call, Change, Erasure, Import, Incident, Life, Phase, Read, Record, Restore,
-    RuleCall, Rules, Service, Write,
+    self, Attempt, Call, Change, Import, Incident, Life, Phase, Read, Record, Restore, RuleCall,
+    Rules, Service, Write,
 };
 
 pub struct Recorder {
@@ -21,7 +21,6 @@ pub struct Recorder {
     incidents: Mutex<Vec<Incident>>,
     reads: Mutex<Vec<Read>>,
     writes: Mutex<Vec<Write>>,
-    erasures: Mutex<Vec<Erasure>>,
     changes: Mutex<Vec<Change>>,
     lives: Mutex<Vec<Life>>,
     rule_calls: Mutex<Vec<RuleCall>>,
@@ -47,7 +46,6 @@ impl Recorder {
             incidents: Mutex::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
-            erasures: Mutex::default(),
             changes: Mutex::default(),
             lives: Mutex::default(),
             rule_calls: Mutex::default(),
@@ -78,12 +76,11 @@ impl Recorder {
             retention,
             faults: take(&mut self.faults.lock()),
             phases: take(&mut self.phases.lock()),
-            incidents: self.take_incidents(),
+            incidents: take(&mut self.incidents.lock()),
             own_delay: take(&mut self.own_delay.lock()),
             reads: take(&mut self.reads.lock()),
             overwritten: take(&mut self.overwritten.lock()),
             writes: take(&mut self.writes.lock()),
-            erasures: take(&mut self.erasures.lock()),
             changes: take(&mut self.changes.lock()),
             lives: take(&mut self.lives.lock()),
             rule_calls: take(&mut self.rule_calls.lock()),
@@ -115,27 +112,8 @@ impl Recorder {
         *self.writes.lock() = kept.map(acknowledged_only).collect();
         let is_lost = |change: &&Change| change.outcome.as_ref().is_ok_and(|&made| made > epoch);
         *self.changes.lock() = before.changes.iter().filter(|it| !is_lost(it)).cloned().collect();
-        // The copies may be from before an erasure had finished.
-        let erasures = before.erasures.iter().filter(|it| it.epoch() <= Some(epoch));
-        *self.erasures.lock() =
-            erasures.map(|it| Erasure { finished: None, ..it.clone() }).collect();
         let old_history = before.histories.first().filter(|_| is_known).cloned();
-        *self.restore.lock() = Some(Restore { old_history, ..Restore::default() });
-    }
-
-    /// Notes for how long before its cluster was lost a backup lacks the writes.
-    pub fn lost_from_backup(&self, lost: Duration) {
-        self.restore.lock().get_or_insert_default().lost_from_backup = lost;
-    }
-
-    /// Takes one writer's writes out of those that a restore has kept.
-    pub(super) fn take_writes_of(&self, writer: usize) -> Vec<Write> {
-        self.writes.lock().extract_if(.., |write| write.writer == writer).collect()
-    }
-
-    /// The time since the recording began.
-    pub fn now(&self) -> Duration {
-        self.began.elapsed()
+        *self.restore.lock() = Some(Restore { old_history, old_calls: Vec::new() });
     }
 
     pub(super) fn history(&self, history: String) {
@@ -158,10 +136,6 @@ impl Recorder {
             None => detail.into(),
         };
         self.phases.lock().push(Phase { began: self.began.elapsed(), name, service });
-    }
-
-    pub fn take_incidents(&self) -> Vec<Incident> {
-        take(&mut self.incidents.lock())
     }
 
     pub fn incident(&self, what: String) {
@@ -222,21 +196,6 @@ impl Recorder {
 
     pub(super) fn read(&self, read: Read) {
         self.reads.lock().push(read);
-    }
-
-    pub(super) fn erasure(&self, erasure: Erasure) {
-        self.erasures.lock().push(erasure);
-    }
-
-    pub(super) fn last_erasure(&self) -> Option<Epoch> {
-        self.erasures.lock().iter().filter_map(Erasure::epoch).max()
-    }
-
-    /// Notes that every server has finished the erasures up to an epoch.
-    pub(super) fn erasures_finished(&self, epoch: Epoch) {
-        for erasure in self.erasures.lock().iter_mut().filter(|it| it.epoch() <= Some(epoch)) {
-            erasure.finished.get_or_insert(self.began.elapsed());
-        }
     }
 
     pub(super) fn change(&self, change: Change) {

@@ -1,6 +1,6 @@
 //! Makes a read of a graph with types, and summarizes what it gets.
 
-use shoal_client::{Source, TypedBatch, TypedSample};
+use shoal_client::{Call, Source, TypedBatch};
 use shoal_protocol::Error;
 use shoal_types::{Schema, TableId};
 
@@ -29,16 +29,11 @@ fn table_of(import: &Import, schema: &Schema, group: usize) -> Result<TableId, E
     found.map(|it| it.table).map_err(Error::InvalidArgument)
 }
 
-pub fn sample(
-    import: &Import,
-    source: &Source,
-    question: &Question,
-    ask: impl FnOnce(&TypedSample) -> Result<TypedBatch, Error>,
-) -> Result<TypedBatch, Error> {
+pub fn sample(import: &Import, source: &Source, question: &Question) -> Result<TypedBatch, Error> {
     let request = typed::request(question);
     let groups = request.groups.iter().map(|&it| table_of(import, source.client().schema(), it));
     let groups = groups.chain(question.added.map(Ok)).collect::<Result<_, _>>()?;
-    shoal_bridge::with_sample(&source.client().known_schema(), &request, groups, ask)
+    shoal_bridge::sample(source, &request, groups, &Call::default())
 }
 
 pub fn summary(batch: &TypedBatch, schema: &Schema, past: Option<&Past>) -> Answer {

@@ -10,13 +10,12 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use shoal_client::{Bookmark, Call, Removals};
-use shoal_oracle::Removal;
+use shoal_client::{Bookmark, Call};
 use shoal_workload::random::derive;
 
 use super::{Load, Numbered, WRITE_TIMEOUT, is_careful};
 use crate::record::{Ack, Attempt, Contents, Write};
-use crate::timed::{Columns, FEEDS, edge_id};
+use crate::timed::{Columns, FEEDS};
 use crate::typed;
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
@@ -42,15 +41,6 @@ impl<'a> Writer<'a> {
         Self { load, number, random, clients, writes: Vec::new(), in_doubt: Vec::new() }
     }
 
-    /// Takes over its writes that a restore has kept, and sends the first and the last again.
-    pub fn resume(&mut self) {
-        self.writes = self.load.recorder.take_writes_of(self.number);
-        self.writes.iter().for_each(|write| self.load.nodes.add(&write.contents.ids));
-        if let Some(last) = self.writes.len().checked_sub(1) {
-            [0, last].into_iter().for_each(|place| self.send(place, false));
-        }
-    }
-
     pub fn run(mut self) {
         while self.load.is_running() {
             self.step();
@@ -73,7 +63,6 @@ impl<'a> Writer<'a> {
             let other = load.nodes.spared(&avoided, &mut self.random).unwrap_or(id);
             return self.begin(
                 Contents { src: vec![id], dst: vec![other], ids: vec![id], version: 0 },
-                Vec::new(),
                 false,
             );
         }
@@ -89,8 +78,7 @@ impl<'a> Writer<'a> {
             (kind, ..) => {
                 let dangling = kind == 25;
                 let contents = self.compose(dangling);
-                let removals = self.removals();
-                self.begin(contents, removals, dangling);
+                self.begin(contents, dangling);
             }
         }
     }
@@ -133,71 +121,13 @@ impl<'a> Writer<'a> {
         Contents { src, dst, ids, version: 0 }
     }
 
-    /// In a graph with edits, a third of the writes remove edges: imported ones, written ones, and whatever joins two nodes.
-    fn removals(&mut self) -> Vec<Removal> {
-        let (nodes, random) = (&self.load.nodes, &mut self.random);
-        if !nodes.import.edits || !random.random_ratio(1, 3) {
-            return Vec::new();
-        }
-        let by_id = (nodes.import.typed || nodes.import.time.is_some()) && random.random();
-        let count = if random.random_ratio(1, 50) { 500 } else { random.random_range(1..12) };
-        let removal = |_| {
-            let earlier = self
-                .writes
-                .iter()
-                .rev()
-                .skip((1 << random.random_range(0..10)) - 1)
-                .map(|it| &it.contents)
-                .find(|it| !it.src.is_empty());
-            let (src, dst, id) = match (random.random_range(0..4), earlier) {
-                (0..2, Some(Contents { src, dst, version, .. })) => {
-                    let at = random.random_range(..src.len());
-                    (src[at], dst[at], edge_id(*version, at))
-                }
-                (2, _) => (nodes.any(random), nodes.any(random), 0),
-                _ => nodes.any_edge(random),
-            };
-            let (src, dst) = if random.random_ratio(1, 4) { (dst, src) } else { (src, dst) };
-            (src, dst, by_id.then_some(id))
-        };
-        (0..count).map(removal).collect()
-    }
-
-    /// Gives some nodes rows, and tries for so long to have that acknowledged.
-    pub fn insist(&mut self, ids: &[i64], patience: Duration) {
-        let (began, earlier) = (Instant::now(), self.writes.len());
-        while !ids.is_empty()
-            && self.writes[earlier..].last().is_none_or(|it| it.ack().is_none())
-            && began.elapsed() < patience
-        {
-            sleep(MAX_PAUSE);
-            let _leave = self.load.recorder.leave_to_write();
-            match self.in_doubt.last() {
-                Some(&place) => self.send(place, false),
-                None => self.begin(
-                    Contents { ids: ids.into(), ..Contents::default() },
-                    Vec::new(),
-                    false,
-                ),
-            }
-        }
-    }
-
-    fn begin(&mut self, contents: Contents, removals: Vec<Removal>, dangling: bool) {
+    fn begin(&mut self, contents: Contents, dangling: bool) {
         let (writer, version) = (self.number, self.serial());
         let key = format!("check:{}:{writer}:{}", self.load.earlier_runs, self.writes.len());
         let contents = Contents { version, ..contents };
         let time =
             self.load.nodes.import.time.map(|_| self.load.now.fetch_add(1, Ordering::Relaxed));
-        self.writes.push(Write {
-            writer,
-            key,
-            contents,
-            removals,
-            time,
-            dangling,
-            attempts: Vec::new(),
-        });
+        self.writes.push(Write { writer, key, contents, time, dangling, attempts: Vec::new() });
         self.send(self.writes.len() - 1, false);
     }
 
@@ -216,33 +146,18 @@ impl<'a> Writer<'a> {
         }
         let x = &contents.rows(load.nodes.import.graph.row_bytes());
         let Contents { src, dst, ids, .. } = &contents;
-        let Columns { time, attr: edge_attr, e_id, row_time } =
-            &write.columns(load.nodes.import, &contents);
-        let removed = match load.nodes.import.typed || write.removals.is_empty() {
-            true => typed::removed(&write.removals),
-            false => vec![([""; 3], write.removals.clone())],
-        };
-        let columns = Vec::from_iter(removed.iter().map(|(_, all)| {
-            let (src, dst): (Vec<_>, Vec<_>) = all.iter().map(|it| (it.0, it.1)).unzip();
-            (src, dst, Vec::from_iter(all.iter().filter_map(|it| it.2)))
-        }));
-        let remove = removed.iter().zip(&columns).map(|(it, (src, dst, e_id))| Removals {
-            edge_type: it.0.into(),
-            src,
-            dst,
-            e_id,
-        });
-        let remove = &Vec::from_iter(remove);
+        let Columns { time, attr: edge_attr, e_id, row_time } = &write.columns(&contents);
         let (call, outcome) = load.recorder.time(*number, WRITE_TIMEOUT, || {
             let call = Call { timeout: Some(WRITE_TIMEOUT), ..Call::default() };
             let key = Some(&*write.key);
             let feed = load.nodes.import.time.and_then(|rules| rules.feed_of(self.number));
-            let send = |write: &shoal_client::Write| {
-                let write = &shoal_client::Write { remove, ..*write };
-                match feed.map(|feed| Bookmark { name: FEEDS[feed], from: &[], to: &[] }) {
-                    Some(bookmark) => client.write_and_move(write, &bookmark, &call),
-                    None => client.write(write, &call),
-                }
+            let send = |write: &shoal_client::Write| match feed.map(|feed| Bookmark {
+                name: FEEDS[feed],
+                from: &[],
+                to: &[],
+            }) {
+                Some(bookmark) => client.write_and_move(write, &bookmark, &call),
+                None => client.write(write, &call),
             };
             if load.nodes.import.typed {
                 let write = typed::written(load.nodes.import, &contents, write.time);

@@ -1,11 +1,10 @@
 //! Sorts the nodes and edges of a write, or of the import, into types, groups and relations.
 
-use shoal_oracle::Removal;
-use shoal_oracle::typed::{Group, Key, Write, WriteEdges, WriteNodes};
+use shoal_oracle::typed::{Group, Write, WriteEdges, WriteNodes};
 use shoal_workload::random::derive;
 use shoal_workload::{Graph, Version, fill_row};
 
-use super::graph::{RELATIONS, added_group, added_to, has_attributes, has_ids, imported_groups};
+use super::graph::{RELATIONS, added_group, added_to, imported_groups};
 use crate::record::{Contents, Import};
 use crate::timed::{Columns, TIMELINE};
 use crate::typed_ids::{TYPES, id_of, renumbered, type_of};
@@ -15,7 +14,7 @@ const ATTR_BYTES: usize = TIMELINE.attr_dim as usize * size_of::<f32>();
 /// The import, in pieces. With times, some nodes get new rows on each day.
 pub fn imported(import: &Import) -> anyhow::Result<Vec<Write>> {
     let (graph, contents) = (Graph::new(import.graph)?, import.contents()?);
-    let data = import.timeline().edge_data(&graph, 0..import.graph.edges);
+    let data = TIMELINE.edge_data(&graph, 0..import.graph.edges);
     let row_time = vec![0; contents.ids.len()];
     let columns = Columns { time: data.time, attr: data.attr, e_id: data.e_id, row_time };
     let groups = imported_groups(import);
@@ -39,29 +38,8 @@ pub fn imported(import: &Import) -> anyhow::Result<Vec<Write>> {
 /// A write, whose times are scattered around `time`.
 pub fn written(import: &Import, contents: &Contents, time: Option<i64>) -> Write {
     let Contents { src, ids, version, .. } = contents;
-    let columns =
-        Columns::new(import.timeline(), time.unwrap_or(0), *version, src.len(), ids.len());
+    let columns = Columns::new(time.unwrap_or(0), *version, src.len(), ids.len());
     sorted(import, contents, &columns, &groups_of(import, contents))
-}
-
-/// A write's removals, in every relation that they fit, and in the order that it needs. Within a type they go one way only, so
-/// that edges the other way must stay.
-pub fn removed(removals: &[Removal]) -> Vec<(Key<'static>, Vec<Removal>)> {
-    let of_relation = |(key, ..): (Key<'static>, _, _)| {
-        let both = removals.iter().flat_map(|&(a, b, e_id)| [(a, b, e_id), (b, a, e_id)]);
-        let fits = |&(src, dst, e_id): &Removal| {
-            [src, dst].map(|end| TYPES[type_of(end)]) == [key[0], key[2]]
-                && (e_id.is_none() || has_ids(key))
-                && (key[0] != key[2] || src <= dst)
-        };
-        (
-            key,
-            Vec::from_iter(
-                both.filter(fits).map(|(src, dst, e_id)| (id_of(src), id_of(dst), e_id)),
-            ),
-        )
-    };
-    RELATIONS.into_iter().map(of_relation).filter(|it| !it.1.is_empty()).collect()
 }
 
 /// Whether a write has rows of the group that is added and dropped.
@@ -114,8 +92,8 @@ fn sorted(import: &Import, contents: &Contents, columns: &Columns, groups: &[Gro
         own.src.push(id_of(src));
         own.dst.push(id_of(dst));
         own.time.extend((is_timed && has_times).then(|| columns.time[at]));
-        own.e_id.extend(has_ids(key).then(|| columns.e_id[at]));
-        if has_attributes(key) {
+        own.e_id.extend(["pays", "sends"].contains(&key[1]).then(|| columns.e_id[at]));
+        if ["pays", "uses"].contains(&key[1]) {
             own.attr.extend(&columns.attr[at * ATTR_BYTES..][..ATTR_BYTES]);
         }
     }

@@ -22,15 +22,6 @@ pub(super) const RELATIONS: [(Key, bool, bool); 7] = [
     (["device", "near", "device"], false, false),
 ];
 
-pub(super) fn has_ids(key: Key) -> bool {
-    ["pays", "sends"].contains(&key[1])
-}
-
-/// Whether a relation, or the reverse of one, has attributes.
-pub(super) fn has_attributes(key: Key) -> bool {
-    ["pays", "uses"].contains(&key[1].trim_start_matches("rev_"))
-}
-
 /// The type that gets the group [`ADDED`].
 pub fn added_to(import: &Import) -> &'static str {
     TYPES[(import.graph.seed % 3) as usize]

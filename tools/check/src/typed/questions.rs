@@ -1,12 +1,10 @@
 //! Chooses the relations, the fanouts and the groups of a read. With the random seed 0, it reads them all.
 
-use shoal_oracle::Hindsight;
 use shoal_oracle::typed::{Key, Request};
 use shoal_workload::random::derive;
 
-use super::graph::{RELATIONS, has_attributes};
+use super::graph::RELATIONS;
 use crate::record::Question;
-use crate::timed::WEIGHT_INDEX;
 use crate::typed_ids::{TYPES, id_of, type_of};
 
 const REVERSES: [Key; 5] = [
@@ -42,12 +40,10 @@ pub fn request(question: &Question) -> Request<'_> {
             None => (0..3).filter(|_| *features && chance(6)).collect(),
         },
         seed: *seed,
-        weight: question.by_weight.then_some(WEIGHT_INDEX),
-        hindsight: Hindsight { through: 0, allow_erased: question.allow_erased },
         ..Request::default()
     };
     for key in RELATIONS.map(|it| it.0).into_iter().chain(REVERSES) {
-        if !fanouts.is_empty() && chance(5) && (!question.by_weight || has_attributes(key)) {
+        if !fanouts.is_empty() && chance(5) {
             request
                 .fanouts
                 .push((key, fanouts.iter().map(|&it| if chance(6) { it } else { 0 }).collect()));

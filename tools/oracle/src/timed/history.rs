@@ -4,7 +4,6 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use shoal_workload::{Graph, Node, Timeline};
 
-use crate::losses::{Erasures, Moment, Removal, Removals};
 use crate::rule_changes::{Eras, NewRules};
 use crate::{RowHash, row_hashes};
 
@@ -55,9 +54,6 @@ pub enum Refused {
     /// The epoch does not have one of the groups of features.
     #[error("the epoch does not have the group")]
     NoSuchGroup,
-    /// The batch had a node that has been erased since.
-    #[error("the batch had a node that has been erased")]
-    Erased,
 }
 
 /// How many nodes, edges and row versions there were at an epoch.
@@ -96,8 +92,6 @@ pub struct History {
     pub(super) time: Vec<i64>,
     pub(super) attr: Vec<u8>,
     pub(super) e_id: Vec<i64>,
-    pub(super) removals: Removals,
-    pub(super) erasures: Erasures,
     /// Each node's versions are in order of time here.
     pub(super) versions: Vec<Version>,
     /// The width of a row.
@@ -130,8 +124,6 @@ impl History {
             e_id,
             versions,
             row_bytes: 1,
-            removals: Removals::default(),
-            erasures: Erasures::default(),
             extents,
             newest,
             feeds,
@@ -226,22 +218,6 @@ impl History {
         self.add(write, true).inspect(|_| self.advance(feed, epoch, write))
     }
 
-    /// Makes a removal of the write that is applied next.
-    pub fn remove(&mut self, epoch: u64, (src, dst, e_id): Removal) {
-        let Some((src, dst)) = self.number(src).zip(self.number(dst)) else { return };
-        let moment = Moment { epoch, clock: self.clock(), edges: self.ends.len() };
-        for ends in [[src, dst], [dst, src]].into_iter().take(2 - usize::from(self.rules.directed))
-        {
-            self.removals.add(ends, e_id, moment);
-        }
-    }
-
-    /// Erases a node, after all the writes of an epoch.
-    pub fn erase(&mut self, epoch: u64, id: i64) {
-        self.number(id).inspect(|&node| self.erasures.add(id, node, epoch));
-        self.numbers.remove(&id);
-    }
-
     /// Moves the clock as far as a write that has been added allows, and ends that write.
     pub(super) fn advance(&mut self, feed: Option<usize>, epoch: u64, write: &Write) {
         let latest = write.time.iter().chain(write.row_time).copied().fold(i64::MIN, i64::max);
@@ -309,7 +285,6 @@ impl History {
         self.known_at.drain(..expired);
         self.time.drain(..expired);
         self.ends.drain(..expired);
-        self.removals.forget(expired);
 
         // Of the rows from before the horizon's step, each node needs only its last.
         let start = self.eras.step_start(horizon);
@@ -335,10 +310,7 @@ impl History {
 
     pub(super) fn number(&self, id: i64) -> Option<u32> {
         let generated = self.generator.as_ref().and_then(|graph| graph.node(id));
-        let generated = generated.map(|node| node.0 as u32);
-        generated
-            .filter(|&node| !self.erasures.has(node, u64::MAX))
-            .or_else(|| self.numbers.get(&id).copied())
+        generated.map(|node| node.0 as u32).or_else(|| self.numbers.get(&id).copied())
     }
 
     pub(super) fn attr_of(&self, edge: usize) -> &[u8] {
@@ -350,7 +322,7 @@ impl History {
     pub(super) fn at(&self, epoch: u64) -> Extent {
         match self.extents.partition_point(|extent| extent.epoch <= epoch) {
             0 => Extent { epoch, edges: 0, versions: 0, clock: i64::MIN },
-            after => Extent { epoch, ..self.extents[after - 1] },
+            after => self.extents[after - 1],
         }
     }
 }

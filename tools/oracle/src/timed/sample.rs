@@ -1,14 +1,12 @@
 //! Batches and rows at any epoch, as of any time.
 
 use std::borrow::Cow;
-use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
 use super::history::{Extent, History, Refused};
-use crate::draw::weight;
 use crate::lists::{Entry, Lists};
-use crate::{Digest, Hindsight, RowHash, positions, subgraph_seed, weighted_positions};
+use crate::{Digest, RowHash, positions, subgraph_seed};
 
 /// A batch that was asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,10 +27,6 @@ pub struct Request<'a> {
     pub last: bool,
     /// Gives each seed a subgraph of its own even without times.
     pub disjoint: bool,
-    /// Draws in proportion to the attribute with this index.
-    pub weight: Option<usize>,
-    /// How it treats the erasures after its epoch.
-    pub hindsight: Hindsight,
 }
 
 /// A batch with its times and edge data. A column that it does not have is empty.
@@ -123,11 +117,6 @@ impl Oracle {
         self.history.at(epoch).clock
     }
 
-    /// Whether a node had been created by that epoch, and by that time if there is one.
-    pub fn exists(&self, epoch: u64, id: i64, time: Option<i64>) -> bool {
-        self.find(self.history.at(epoch), id, time).is_ok()
-    }
-
     /// The hashes of these nodes' rows at `epoch`, each as of its time if there are times.
     pub fn rows(
         &self,
@@ -154,24 +143,16 @@ impl Oracle {
         }
 
         // Comparing an edge's number spares the cache miss of looking up its time.
-        let times_of =
-            |subgraph| time_of(subgraph).map_or((horizon, i64::MAX), |time| (earliest(time), time));
-        let numbers_of = |(earliest, latest)| {
-            let end = history.known_at.partition_point(|&it| it <= latest);
-            let end = if history.time.is_empty() { u32::MAX } else { end as u32 };
-            history.known_at.partition_point(|&it| it < earliest) as u32..end.min(extent.edges)
-        };
-        let subgraphs = 0..if self.is_in_time_order { request.seeds.len() } else { 0 };
-        let numbers = Vec::from_iter(subgraphs.map(times_of).map(numbers_of));
+        let expired = self
+            .is_in_time_order
+            .then(|| history.known_at.partition_point(|&it| it < horizon) as u32);
 
         // The same node of the graph may be in several subgraphs, so a node of the batch is a pair of a
         // subgraph and a graph node.
         let mut nodes = Vec::new();
         for (at, &id) in request.seeds.iter().enumerate() {
             let node = self.find(extent, id, request.input_time.get(at).copied())?;
-            if history.erasures.spare(node, request.hindsight)? {
-                nodes.push((if is_disjoint { at } else { 0 }, node));
-            }
+            nodes.push((if is_disjoint { at } else { 0 }, node));
         }
         let mut places: FxHashMap<(usize, u32), i64> = nodes.iter().copied().zip(0..).collect();
         let (mut neighbors, mut drawers, mut edges) = (Vec::new(), Vec::new(), Vec::new());
@@ -183,23 +164,18 @@ impl Oracle {
                 let (subgraph, node) = nodes[drawer];
                 self.entries.prefetch(|ahead| Some(nodes.get(drawer + ahead)?.1));
                 let time = time_of(subgraph);
-                let list = match numbers.get(subgraph) {
-                    Some(numbers) => self.entries_of(node, numbers.clone()).into(),
-                    None => self.list(extent, node, times_of(subgraph)),
+                let list = match (time, expired) {
+                    (Some(time), _) => self.list(extent, node, earliest(time), time),
+                    (None, Some(expired)) => self.entries_of(extent, node, expired).into(),
+                    (None, None) => self.list(extent, node, horizon, i64::MAX),
                 };
-                let list = self.remaining(list, epoch, time);
                 let seed = match is_disjoint {
                     true => subgraph_seed(request.seed, request.seeds[subgraph], time),
                     false => request.seed,
                 };
-                let (id, degree) = (history.ids[node as usize], list.len() as u64);
-                positions(seed, id, degree, fanout, &mut drawn);
-                if let Some(place) = request.weight {
-                    let weights = list
-                        .iter()
-                        .map(|&entry| weight(history.attr_of(entry as usize / 2), place));
-                    drawn = weighted_positions(seed, id, weights, fanout, |_| true);
-                } else if request.last {
+                let degree = list.len() as u64;
+                positions(seed, history.ids[node as usize], degree, fanout, &mut drawn);
+                if request.last {
                     drawn = (degree - drawn.len() as u64..degree).collect();
                 }
                 picks.extend(drawn.iter().map(|&position| (drawer, position as usize)));
@@ -211,11 +187,7 @@ impl Oracle {
             };
             let entries = Vec::from_iter(picks.iter().map(entry));
             let ends = Vec::from_iter(entries.iter().map(|it| history.ends[it / 2][it % 2]));
-            for (((drawer, _), end), entry) in picks.into_iter().zip(ends).zip(entries) {
-                if !history.erasures.spare(end, request.hindsight)? {
-                    continue;
-                }
-                edges.push(entry / 2);
+            for ((drawer, _), end) in picks.into_iter().zip(ends) {
                 let neighbor = (nodes[drawer].0, end);
                 neighbors.push(*places.entry(neighbor).or_insert_with(|| {
                     nodes.push(neighbor);
@@ -223,40 +195,25 @@ impl Oracle {
                 }));
                 drawers.push(drawer as i64);
             }
-
+            edges.extend(entries.iter().map(|entry| entry / 2));
             frontier = frontier.end..nodes.len();
             num_sampled_nodes.push(frontier.len());
             num_sampled_edges.push(edges.len() - edges_before);
         }
 
-        // A later time never gives an earlier version. So a node that has the same one at the batch's first time
-        // and at its last has it throughout, as nearly all do if those lie in one step.
-        let times = (0..request.seeds.len()).filter_map(time_of);
-        let one_step = (times.clone().min().zip(times.max()))
-            .filter(|&(first, last)| history.eras.step_start(last) <= first);
-        let mut throughout = FxHashMap::default();
         let version = |(at, &(subgraph, node)): (usize, &(usize, u32))| {
-            let as_of = |time| self.version(extent, node, time);
-            let known = one_step.and_then(|(first, last)| {
-                let find = || Some(as_of(Some(first))).filter(|&it| it == as_of(Some(last)));
-                *throughout.entry(node).or_insert_with(find)
-            });
-            known.unwrap_or_else(|| {
-                self.versions.prefetch(|ahead| Some(nodes.get(at + ahead)?.1));
-                as_of(time_of(subgraph))
-            })
+            self.versions.prefetch(|ahead| Some(nodes.get(at + ahead)?.1));
+            self.version(extent, node, time_of(subgraph))
         };
         let versions = Vec::from_iter(nodes.iter().enumerate().map(version));
         // A neighbor has zeros before its first row.
         let zeros = crate::row_hashes(&vec![0; history.row_bytes], history.row_bytes)[0];
         let row = |(at, &version): (usize, &u32)| {
             let (version, time) = (history.versions[version as usize], time_of(nodes[at].0));
-            let is_early = at >= num_sampled_nodes[0] && time.is_some_and(|it| it < version.time);
+            let is_early = at >= request.seeds.len() && time.is_some_and(|it| it < version.time);
             if is_early { zeros } else { version.row }
         };
         let column = |of: &[i64]| edges.iter().filter_map(|&edge| of.get(edge).copied()).collect();
-        let mut attr = Vec::new();
-        edges.iter().for_each(|&edge| attr.extend_from_slice(history.attr_of(edge)));
         Ok(Batch {
             plain: crate::Batch {
                 n_id: nodes.iter().map(|&(_, node)| history.ids[node as usize]).collect(),
@@ -267,33 +224,15 @@ impl Oracle {
             },
             batch: nodes.iter().filter(|_| is_disjoint).map(|node| node.0 as i64).collect(),
             time: column(&history.time),
-            attr,
+            attr: edges.iter().flat_map(|&edge| history.attr_of(edge)).copied().collect(),
             e_id: column(&history.e_id),
         })
     }
 
-    /// The entries of a list that have been neither removed nor erased.
-    fn remaining<'a>(
-        &self,
-        mut list: Cow<'a, [u32]>,
-        epoch: u64,
-        time: Option<i64>,
-    ) -> Cow<'a, [u32]> {
-        let History { ends, e_id, removals, erasures, .. } = &self.history;
-        if !removals.is_empty() || !erasures.is_empty() {
-            list.to_mut().retain(|&entry| {
-                let (edge, end) = (entry as usize / 2, entry as usize % 2);
-                !erasures.has(ends[edge][end], epoch)
-                    && !removals.hide((edge, ends[edge], e_id.get(edge)), epoch, time)
-            });
-        }
-        list
-    }
-
     /// A node's entries at an epoch that became known from `earliest` to `latest`.
-    fn list(&self, extent: Extent, node: u32, (earliest, latest): (i64, i64)) -> Cow<'_, [u32]> {
+    fn list(&self, extent: Extent, node: u32, earliest: i64, latest: i64) -> Cow<'_, [u32]> {
         let list = if self.only_appends {
-            self.entries_of(node, 0..extent.edges)
+            self.entries_of(extent, node, 0)
         } else {
             self.entries.of(node)
         };
@@ -309,11 +248,11 @@ impl Oracle {
         }
     }
 
-    /// A node's entries for the edges with these numbers.
-    fn entries_of(&self, node: u32, edges: Range<u32>) -> &[u32] {
+    /// A node's entries at an epoch, without those of the first `expired` edges.
+    fn entries_of(&self, extent: Extent, node: u32, expired: u32) -> &[u32] {
         let list = self.entries.of(node);
-        let list = &list[..list.partition_point(|entry| entry / 2 < edges.end)];
-        &list[list.partition_point(|entry| entry / 2 < edges.start)..]
+        let list = &list[..list.partition_point(|entry| entry / 2 < extent.edges)];
+        &list[list.partition_point(|entry| entry / 2 < expired)..]
     }
 
     fn versions_of(&self, extent: Extent, node: u32) -> &[u32] {
@@ -341,8 +280,6 @@ impl Oracle {
                 time.is_none_or(|time| self.history.versions[first as usize].time <= time)
             })
         };
-        let node =
-            self.history.erasures.after(id, extent.epoch).or_else(|| self.history.number(id));
-        node.filter(exists).ok_or(Refused::UnknownNode(id))
+        self.history.number(id).filter(exists).ok_or(Refused::UnknownNode(id))
     }
 }

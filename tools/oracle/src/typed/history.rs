@@ -4,7 +4,6 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Key, Rules};
-use crate::losses::{Erasures, Moment, Removal, Removals};
 use crate::rule_changes::{Eras, NewRules};
 use crate::{RowHash, UnknownNode, row_hashes};
 
@@ -56,7 +55,6 @@ pub(super) struct NodeTable {
     pub numbers: FxHashMap<i64, u32>,
     pub ids: Vec<i64>,
     pub created: Vec<i64>,
-    pub erasures: Erasures,
 }
 
 /// The edges of a relation: the imported ones, then the written ones, write by write and then in order of time.
@@ -67,7 +65,6 @@ pub(super) struct EdgeTable {
     pub time: Vec<i64>,
     pub attr: Vec<u8>,
     pub e_id: Vec<i64>,
-    pub removals: Removals,
     /// The edges so far, if repeats are merged.
     joined: FxHashSet<[u32; 2]>,
 }
@@ -175,28 +172,6 @@ impl History {
         let reached = self.feeds.iter().copied().min().unwrap_or(latest);
         self.close(epoch, reached.max(self.clock()));
         Ok(superseded)
-    }
-
-    /// Makes a removal of the write that is applied next.
-    pub fn remove(&mut self, epoch: u64, key: Key, (src, dst, e_id): Removal) {
-        let number = |name, id| self.nodes[self.rules.type_named(name)].numbers.get(&id).copied();
-        let Some(ends) = number(key[0], src).zip(number(key[2], dst)).map(<[u32; 2]>::from) else {
-            return;
-        };
-        let now = self.clock();
-        for (relation, table) in
-            self.rules.relations.iter().zip(&mut self.edges).filter(|it| it.0.key == key)
-        {
-            let clock = if relation.timed { now } else { i64::MIN };
-            table.removals.add(ends, e_id, Moment { epoch, clock, edges: table.ends.len() });
-            table.joined.remove(&ends);
-        }
-    }
-
-    /// Erases a node, after all the writes of an epoch.
-    pub fn erase(&mut self, epoch: u64, node_type: &str, id: i64) {
-        let table = &mut self.nodes[self.rules.type_named(node_type)];
-        table.numbers.remove(&id).inspect(|&node| table.erasures.add(id, node, epoch));
     }
 
     fn add(&mut self, epoch: u64, write: &Write) -> Result<u64, UnknownNode> {

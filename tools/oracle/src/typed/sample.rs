@@ -7,10 +7,10 @@ use rustc_hash::FxHashMap;
 
 use super::history::{EdgeTable, Extent};
 use super::{Digests, Edges, Group, History, Key, Nodes, Relation, Rules};
-use crate::draw::{existing_positions, weight};
+use crate::draw::existing_positions;
 use crate::lists::{Entry, Lists};
 use crate::timed::Refused;
-use crate::{Hindsight, RowHash, positions, row_hashes, salt, subgraph_seed, weighted_positions};
+use crate::{RowHash, positions, row_hashes, salt, subgraph_seed};
 
 /// A batch that was asked for. The fields without a comment are as in [`timed::Request`](crate::timed::Request).
 #[derive(Clone, Debug, Default)]
@@ -30,8 +30,6 @@ pub struct Request<'a> {
     pub time_window: Option<i64>,
     pub last: bool,
     pub disjoint: bool,
-    pub weight: Option<usize>,
-    pub hindsight: Hindsight,
 }
 
 /// What a request gives.
@@ -115,8 +113,7 @@ impl Oracle {
 
     /// Whether a node had been created by that epoch, and by that time if there is one.
     pub fn exists(&self, epoch: u64, node_type: &str, id: i64, time: Option<i64>) -> bool {
-        let extent = &Extent { epoch, ..self.history.at(epoch).clone() };
-        self.find(extent, self.rules().type_named(node_type), id, time).is_some()
+        self.find(self.history.at(epoch), self.rules().type_named(node_type), id, time).is_some()
     }
 
     /// Whether a request reaches below a horizon that the graph has at an epoch.
@@ -150,10 +147,7 @@ impl Oracle {
             let (node_type, time) = (rules.type_named(node_type), request.input_time.get(at));
             let node = self.find(extent, node_type, id, time.copied());
             let subgraph = if request.is_disjoint() { at } else { 0 };
-            let node = node.ok_or(Refused::UnknownNode(id))?;
-            if self.history.nodes[node_type].erasures.spare(node, request.hindsight)? {
-                reached[node_type].place_of((subgraph, node));
-            }
+            reached[node_type].place_of((subgraph, node.ok_or(Refused::UnknownNode(id))?));
         }
         reached.iter_mut().for_each(Reached::end_hop);
 
@@ -165,19 +159,11 @@ impl Oracle {
                     self.draw(extent, request, direction, fanout, &reached[direction.target]);
                 let ends = &self.edges(direction).ends;
                 let ends = Vec::from_iter(picks.iter().map(|it| ends[it.1][direction.neighbor]));
-                let (erasures, earlier) =
-                    (&self.history.nodes[direction.source].erasures, taken.edges.len());
+                taken.counts.push(picks.len());
                 for ((drawer, edge), end) in picks.into_iter().zip(ends) {
                     let subgraph = reached[direction.target].nodes[drawer].0;
-                    if erasures.spare(end, request.hindsight)? {
-                        taken.push(
-                            reached[direction.source].place_of((subgraph, end)),
-                            drawer,
-                            edge,
-                        );
-                    }
+                    taken.push(reached[direction.source].place_of((subgraph, end)), drawer, edge);
                 }
-                taken.counts.push(taken.edges.len() - earlier);
             }
             reached.iter_mut().for_each(Reached::end_hop);
         }
@@ -215,17 +201,10 @@ impl Oracle {
             let exists = |position: u64| {
                 created_by.is_none_or(|time| {
                     let ends = self.edges(direction).ends[list[position as usize] as usize];
-                    let neighbor = ends[direction.neighbor];
-                    sources.created[neighbor as usize] <= time
-                        || sources.erasures.has(neighbor, request.hindsight.through)
+                    sources.created[ends[direction.neighbor] as usize] <= time
                 })
             };
-            if let Some(place) = request.weight {
-                let weights = list
-                    .iter()
-                    .map(|&edge| weight(self.edges(direction).attr_of(edge as usize), place));
-                drawn = weighted_positions(seed, id, weights, fanout, exists);
-            } else if created_by.is_some() {
+            if created_by.is_some() {
                 existing_positions(seed, id, degree, fanout, exists, &mut drawn);
             } else if request.last {
                 drawn = (degree.saturating_sub(fanout as u64)..degree).collect();
@@ -328,16 +307,9 @@ impl Oracle {
             list = &list[list.partition_point(|edge| known_at(edge) < earliest)..];
         }
         let is_held = |edge: &u32| *edge < extent.edges[direction.relation];
-        let EdgeTable { ends, e_id, removals, .. } = self.edges(direction);
-        let erasures = &self.history.nodes[direction.source].erasures;
-        let remains = |&edge: &u32| {
-            let (edge, time) = (edge as usize, between.map(|it| it.1));
-            !erasures.has(ends[edge][direction.neighbor], extent.epoch)
-                && !removals.hide((edge, ends[edge], e_id.get(edge)), extent.epoch, time)
-        };
-        match direction.only_appends && removals.is_empty() && erasures.is_empty() {
+        match direction.only_appends {
             true => list[..list.partition_point(is_held)].into(),
-            false => list.iter().copied().filter(is_held).filter(remains).collect(),
+            false => list.iter().copied().filter(is_held).collect(),
         }
     }
 
@@ -355,8 +327,7 @@ impl Oracle {
 
     fn find(&self, extent: &Extent, node_type: usize, id: i64, time: Option<i64>) -> Option<u32> {
         let table = &self.history.nodes[node_type];
-        let node = table.erasures.after(id, extent.epoch).or(table.numbers.get(&id).copied());
-        let node = node.filter(|&node| node < extent.nodes[node_type]);
+        let node = table.numbers.get(&id).copied().filter(|&node| node < extent.nodes[node_type]);
         node.filter(|&node| time.is_none_or(|time| table.created[node as usize] <= time))
     }
 

@@ -46,9 +46,6 @@ impl<T> Wanted<'_, T> {
 #[derive(Default)]
 pub(crate) struct PageCache {
     shards: [Mutex<Shard>; SHARDS],
-    /// The memory of pages that were evicted or not kept, which takes the next reads. A server that is short of
-    /// memory would otherwise give each page back to the kernel, and ask for it again.
-    spare: Mutex<Vec<Vec<Box<[u8]>>>>,
     shard_limit: AtomicU64,
     tick: AtomicU32,
     /// Whether not all segments fit in memory. Reads are counted only then.
@@ -98,8 +95,9 @@ impl PageCache {
             (page.is_used, page.newest_until) = (true, page.newest_until.max(newest_until));
             group.iter().for_each(|it| each(it, &page.bytes));
         }
+        // The pages that are evicted or not kept take the next reads, so that a full cache allocates little.
+        let mut spare: Vec<Box<[u8]>> = Vec::new();
         for groups in missing.chunks(READ_TOGETHER) {
-            let mut spare = self.spare.lock().pop().unwrap_or_default();
             let blank = |group: &&[Wanted<T>]| {
                 let bytes = group[0].segment.format.page_bytes();
                 spare.pop().filter(|it| it.len() == bytes).unwrap_or_else(|| vec![0; bytes].into())
@@ -118,7 +116,6 @@ impl PageCache {
                     Page { key, salt: stored.entry.salt, bytes, is_used: false, newest_until };
                 spare.extend(self.shard(key).lock().keep(page, limit, spared_after));
             }
-            self.spare.lock().push(spare);
         }
         wanted.clear();
         Ok(())
@@ -133,8 +130,6 @@ impl PageCache {
     pub fn trim(&self, bytes: u64) {
         let (limit, tick) = (bytes / SHARDS as u64, self.tick.fetch_add(1, Relaxed));
         self.shard_limit.store(limit, Relaxed);
-        let spare = std::mem::take(&mut *self.spare.lock());
-        drop(spare);
         for mut shard in self.shards.iter().map(Mutex::lock) {
             while shard.bytes > limit {
                 shard.evict(tick).or_else(|| shard.evict(u32::MAX));

@@ -9,7 +9,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::layout::SegmentLayout;
 use crate::lists::entries::PackedTimes;
-use crate::lists::weights::Column;
 use crate::{EdgeData, Epoch, Handle, PAGE_BYTES, Schema, Time};
 
 const WORD_BYTES: usize = size_of::<u64>();
@@ -169,16 +168,6 @@ impl Format {
             tied_until: Epoch(if tie == 0 { 0 } else { self.ties[0].0.saturating_add(tie) }),
             data,
         }
-    }
-
-    /// The weights in some pages, if they are at this `offset` in an entry's data.
-    #[inline(always)]
-    pub fn weights<'a>(&self, pages: &'a [u8], offset: usize) -> Column<'a> {
-        let (bytes, gap) = (
-            &pages[usize::from(self.offsets[3]) + offset..],
-            self.page_bytes - self.page_entries * self.stride,
-        );
-        Column { bytes, stride: self.stride, gap, reciprocal: self.reciprocal }
     }
 
     /// Stores the `index`th entry of a page. The later ones must not have been stored yet.

@@ -9,7 +9,7 @@ use crate::{Epoch, Time};
 /// The widest shelves have `1 << WIDE_BITS` slots. Before those come narrower ones, each eight times as wide as the
 /// last, since an import gives the first slots to the longest lists.
 const WIDE_BITS: u32 = 18;
-pub(crate) const NARROW_SHELVES: u32 = WIDE_BITS / 3;
+const NARROW_SHELVES: u32 = WIDE_BITS / 3;
 
 #[inline(always)]
 pub(crate) fn shelf_of(slot: u32) -> u32 {
@@ -76,9 +76,8 @@ impl ShelfLayout {
 
     /// The names of all the files that it may have.
     pub fn names(&self) -> impl Iterator<Item = String> {
-        let of_segment = |it: &SegmentLayout| {
-            [Kind::Segment, Kind::Tally, Kind::Sums].map(|kind| it.files.of(kind))
-        };
+        let of_segment =
+            |it: &SegmentLayout| [Kind::Segment, Kind::Tally].map(|kind| it.files.of(kind));
         self.segments.iter().flat_map(of_segment).chain([self.files.of(Kind::Runs)])
     }
 

@@ -26,7 +26,6 @@
 //! | `format` | the bytes of a page |
 //! | `layout` | what the manifest says |
 
-pub(crate) mod blanking;
 pub(crate) mod cache;
 pub(crate) mod format;
 pub(crate) mod layout;

@@ -15,9 +15,6 @@ use crate::PAGE_BYTES;
 const FADING: [f64; 2] = [0.97, 0.75];
 /// A segment is busy if it has this much heat for each page.
 const BUSY: f64 = 1.0 / 16.0;
-/// Once readers of the newest graph stop, its heat for each page soon falls to this. So it stays busy for about half a
-/// minute, however much they have read.
-const IDLE: f64 = 6.0 * BUSY;
 /// A segment counts as having this share of the heat of the one before.
 const AHEAD: f64 = 1.0 / 8.0;
 /// A segment takes the place of one in memory only if it has this many times the heat.
@@ -32,8 +29,6 @@ pub(crate) struct Claim<'a> {
     pub busy_for: Option<Reader>,
     /// Its heat for each page.
     heat: f64,
-    /// About how many of its entries readers of the newest graph have lately read.
-    pub newest_reads: f64,
 }
 
 impl Claim<'_> {
@@ -48,11 +43,6 @@ pub(crate) fn fade(shelf: &Shelf) -> u64 {
         let (reads, mut heat) =
             (stored.reads.each_ref().map(|it| it.swap(0, Relaxed)), stored.heat.lock());
         *heat = std::array::from_fn(|at| FADING[at] * heat[at] + reads[at] as f64);
-        if reads[Reader::Newest as usize] == 0 {
-            let pages = (stored.entry.bytes / PAGE_BYTES as u64) as f64;
-            let heat = &mut heat[Reader::Newest as usize];
-            *heat = heat.min((*heat / 2.0).max(IDLE * pages));
-        }
         reads.iter().sum::<u64>()
     };
     shelf.segments.iter().map(of_segment).sum()
@@ -71,12 +61,7 @@ pub(crate) fn claims(shelf: &Shelf) -> impl Iterator<Item = Claim<'_>> {
         let before: f64 = std::mem::replace(last, past);
         let busy = [(newest, Reader::Newest), (past.max(before), Reader::Past)];
         let busy_for = busy.into_iter().find(|it| it.0 >= BUSY).map(|it| it.1);
-        Some(Claim {
-            segment,
-            busy_for,
-            heat: newest + past.max(AHEAD * before),
-            newest_reads: newest * pages,
-        })
+        Some(Claim { segment, busy_for, heat: newest + past.max(AHEAD * before) })
     })
 }
 
@@ -88,7 +73,7 @@ pub(crate) fn room_for(bytes: u64) -> u64 {
 /// Keeps the claims that `limit` bytes can meet, the strongest first.
 pub(crate) fn choose(claims: &mut Vec<Claim>, limit: u64) {
     let all_fit = claims.iter().map(Claim::bytes).sum::<u64>() <= limit;
-    claims.sort_by_cached_key(|Claim { segment, busy_for, heat, .. }| {
+    claims.sort_by_cached_key(|Claim { segment, busy_for, heat }| {
         let heat = heat * if segment.memory.is_some() { INERTIA } else { 1.0 };
         std::cmp::Reverse((*busy_for == Some(Reader::Newest), heat.to_bits(), segment.format.last))
     });

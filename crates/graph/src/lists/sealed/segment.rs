@@ -15,7 +15,6 @@ use crate::disk::loaded::Loaded;
 use crate::disk::scattered::ScatteredFile;
 use crate::lists::count::EntryCount;
 use crate::lists::cuts::{Cut, Ticks};
-use crate::lists::weights::{Column, Sum, Sums};
 use crate::machine::SharedWords;
 use crate::{Damage, StoreError, Time};
 
@@ -48,8 +47,6 @@ pub(crate) struct Stored {
     dir: PathBuf,
     count: EntryCount,
     tally: Tally,
-    /// With weights, the sum of those before each page.
-    pub(super) sums: Option<Arc<Loaded>>,
     /// Once the window has begun within it, a [cut](crate::lists::cuts) for each run.
     cuts: OnceLock<Option<SharedWords>>,
     /// For each kind of [`Reader`], about how many entries it has read since the heat was last worked out.
@@ -80,10 +77,6 @@ impl Segment {
             dir: dir.to_owned(),
             count: layout.count,
             tally: Tally::new(tally.clone(), layout.count.entries),
-            sums: find(&layout.files.of(Kind::Sums))
-                .map(|it| Loaded::read(dir, Some(it)))
-                .transpose()?
-                .map(Arc::new),
             cuts: OnceLock::new(),
             reads: Default::default(),
             heat: Mutex::default(),
@@ -98,14 +91,6 @@ impl Segment {
         let (format, (page, index)) = (&self.format, self.format.place(position));
         let offset = page as usize * format.page_bytes() + index as usize * format.stride();
         Some((&self.memory.as_ref()?.padded()[offset..], format.page_entries - index))
-    }
-
-    /// If it is in memory, the weights that its entries have at this `offset` in their data, and the sums of those.
-    #[inline(always)]
-    pub fn weights(&self, offset: usize) -> Option<(Column<'_>, &[Sum])> {
-        let memory = self.memory.as_ref()?;
-        let column = self.format.weights(memory.padded(), offset);
-        Some((column, &memory.sums.get_or_init(|| Sums::of(column, self.stored.count.entries)).all))
     }
 
     /// The cut of the `node`th of its shelf's `nodes`. The first call makes room for all of them.
@@ -134,11 +119,6 @@ impl Segment {
 }
 
 impl Stored {
-    #[inline(always)]
-    pub fn page_sums(&self) -> &[Sum] {
-        self.sums.as_ref().map_or(&[], |it| it.numbers())
-    }
-
     /// Reads and checks all of it.
     pub fn load(&self) -> Result<Arc<Loaded>, StoreError> {
         Loaded::read(&self.dir, Some(&self.entry)).map(Arc::new)

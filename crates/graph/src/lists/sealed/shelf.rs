@@ -103,10 +103,7 @@ impl Shelf {
 
     /// All that it has in memory.
     pub fn in_memory(&self) -> impl Iterator<Item = &Arc<Loaded>> {
-        self.segments
-            .iter()
-            .flat_map(|it| it.memory.iter().chain(&it.stored.sums))
-            .chain([&self.index])
+        self.segments.iter().flat_map(|it| &it.memory).chain([&self.index])
     }
 }
 

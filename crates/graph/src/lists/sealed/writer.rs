@@ -6,9 +6,7 @@ use super::shelf::Shelf;
 use super::tally::TallyWriter;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind, drop_from_cache};
 use crate::lists::count::EntryCount;
-use crate::lists::stripe::data_bytes;
-use crate::lists::weights::{self, Units, units};
-use crate::{Handle, Schema, StoreError, Time};
+use crate::{Handle, StoreError, Time};
 
 /// A segment that is being written.
 struct Open {
@@ -19,8 +17,6 @@ struct Open {
     page: Vec<u8>,
     entries: u32,
     self_loops: Vec<(u32, Time)>,
-    /// With weights: where an entry has its own, the sum so far, and the file that has that sum for the start of each page.
-    weights: Option<(usize, Units, FileWriter)>,
 }
 
 impl Open {
@@ -54,7 +50,6 @@ impl Open {
             drop_from_cache(&entry.open(dir)?);
         }
         tally.finish(files)?;
-        self.weights.map_or(Ok(()), |(.., sums)| sums.finish(files))?;
         Ok(SegmentLayout { files: self.set.name(), count, ..self.layout })
     }
 }
@@ -76,14 +71,12 @@ impl<'a> ShelfWriter<'a> {
         set: &FileSet,
         kept: Vec<(&'a Shelf, usize)>,
         new: impl IntoIterator<Item = (SegmentLayout, FileSet)>,
-        schema: &Schema,
+        data_bytes: usize,
     ) -> Result<Self, StoreError> {
         let open = Vec::from_iter(new.into_iter().map(|(layout, set)| {
-            let (format, file) =
-                (Format::new(&layout, data_bytes(schema)), set.create(Kind::Segment));
+            let (format, file) = (Format::new(&layout, data_bytes), set.create(Kind::Segment));
             let page = vec![0; format.page_bytes()];
-            let weights = weights::offset(schema).map(|offset| (offset, 0, set.create(Kind::Sums)));
-            Open { layout, format, set, file, page, weights, entries: 0, self_loops: Vec::new() }
+            Open { layout, format, set, file, page, entries: 0, self_loops: Vec::new() }
         }));
         let mut index = set.create(Kind::Runs);
         index.write(&vec![0; (kept.len() + open.len()) * size_of::<u32>()])?;
@@ -99,12 +92,6 @@ impl<'a> ShelfWriter<'a> {
         let open = &mut self.open[self.at];
         let index = open.format.place(open.entries).1;
         open.format.put(&mut open.page, index, edge);
-        if let Some((offset, sum, sums)) = &mut open.weights {
-            if index == 0 {
-                sums.write(&sum.to_le_bytes())?;
-            }
-            *sum += units(open.format.weights(&open.page, *offset).get(index.into()));
-        }
         if edge.neighbor == own {
             open.self_loops.push((open.entries, edge.known_at));
         }
@@ -124,14 +111,6 @@ impl<'a> ShelfWriter<'a> {
     /// The memory that it takes to finish a segment of so many entries.
     pub fn bytes(entries: u64) -> u64 {
         TallyWriter::bytes(entries)
-    }
-
-    /// Completes only the new segments, and no index.
-    pub fn finish_segments(
-        self,
-        files: &mut Vec<FileEntry>,
-    ) -> Result<Vec<SegmentLayout>, StoreError> {
-        self.open.into_iter().map(|open| open.finish(files)).collect()
     }
 
     /// Completes the files, adds them to `files`, and returns all the shelf's segments.

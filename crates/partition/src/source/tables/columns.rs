@@ -9,18 +9,9 @@ use super::casts::Casts;
 /// it could not otherwise tell which came first.
 pub const FIRST_ROW: &str = "shoal_first_row";
 
-/// The name of an export's column with the latest `row_time` that a node had been given. Only that of its last
-/// row counts. A later write with an earlier `row_time` is superseded.
-pub const ROW_TIME: &str = "shoal_row_time";
-
-/// The name of an export's column that says when each node was last active, if idle nodes are dropped.
-pub const LAST_ACTIVE: &str = "shoal_last_active";
-
 /// The name of the column that says when each edge became known. An export writes it, and any table of
 /// edges with times may have it.
 pub const KNOWN_AT: &str = "known_at";
-/// The name of the column in which an export gives the clock at which an edge was removed.
-pub const REMOVED_AT: &str = "shoal_removed_at";
 
 /// The columns to read, and how.
 #[derive(Clone, Debug)]

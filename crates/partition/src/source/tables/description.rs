@@ -163,20 +163,6 @@ pub struct Origin {
     pub tables: BTreeMap<String, Value>,
     /// Whether the graph was directed.
     pub directed: Option<bool>,
-    /// The feeds that were declared.
-    pub feeds: Option<Feeds>,
-    time: Option<TimeSettings>,
-    #[serde(default)]
-    has_last_times: bool,
-}
-
-/// The writers that are each in order of time.
-#[derive(Deserialize)]
-pub struct Feeds {
-    /// Their bookmarks.
-    pub names: Vec<String>,
-    /// After how long without a write one holds nothing back.
-    pub idle_after_ms: u64,
 }
 
 impl Origin {
@@ -205,12 +191,6 @@ impl Origin {
             return Err(Error::input(edges, problem, "Give both tables of one export"));
         }
         Ok(Some(own))
-    }
-
-    /// Whether a copy may leave out rows, or drop nodes, that the exported graph keeps. Exports of graphs with
-    /// times lacked what decides that until format 13.
-    pub fn lacks_last_times(&self) -> bool {
-        self.time.is_some() && !self.has_last_times
     }
 
     /// Whether both describe the same epoch of the same history.

@@ -4,7 +4,7 @@ use arrow_schema::DataType;
 use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time};
 
-use super::columns::{Columns, KNOWN_AT, REMOVED_AT};
+use super::columns::{Columns, KNOWN_AT};
 use super::ids;
 use super::matching::Role;
 use super::naming::Naming;
@@ -15,11 +15,10 @@ use crate::source::{EdgeRun, EdgeSink};
 use crate::{Error, Result};
 
 pub(super) struct EdgeTable {
-    /// Its columns are read in this order: both ends, the time, [`KNOWN_AT`] and [`REMOVED_AT`] if they are there, the id, the
+    /// Its columns are read in this order: both ends, the time, [`KNOWN_AT`] if it is there, the id, the
     /// hints, and the attributes.
     pub table: Table,
     pub has_known_at: bool,
-    pub has_removed_at: bool,
     pub attributes: Numbers,
     /// For the ids of `src`, and for those of `dst`.
     pub namings: [Naming; 2],
@@ -41,19 +40,6 @@ impl EdgeTable {
                 table.expect(KNOWN_AT, DataType::Int64);
             }
         }
-        let has_removed_at = table.has(REMOVED_AT);
-        if has_removed_at {
-            if columns.time.is_none() {
-                let problem = "without their times, the edges that were removed would come back";
-                return Err(Error::input(
-                    REMOVED_AT,
-                    problem,
-                    "Name the column of times with --time",
-                ));
-            }
-            table.require(REMOVED_AT, "Give all of the edges' files that column, or none")?;
-            table.expect(REMOVED_AT, DataType::Int64);
-        }
         if let Some(edge_id) = &columns.edge_id {
             table.require(edge_id, "Check the name given to --edge-id")?;
         }
@@ -68,7 +54,7 @@ impl EdgeTable {
         }
         let (dtype, remedy) = (Some(Dtype::Float32), "Check the names given to --edge-attr");
         let attributes = Numbers::of(&mut table, &names, &available, dtype, columns.casts, remedy)?;
-        Ok(Self { table, has_known_at, has_removed_at, attributes, namings: Default::default() })
+        Ok(Self { table, has_known_at, attributes, namings: Default::default() })
     }
 
     pub fn read(&self, chunk: usize, columns: &Columns, each: EdgeSink<'_>) -> Result<()> {
@@ -92,13 +78,6 @@ impl EdgeTable {
                 // A null is the least time, so such an edge became known at its own.
                 let known = times(column, KNOWN_AT)?.into_iter().zip(&data.times);
                 data.known_at = known.map(|(known, &time)| known.max(time)).collect();
-            }
-            if self.has_removed_at
-                && let Some(column) = rest.next()
-            {
-                let removed = times(column, REMOVED_AT)?.into_iter();
-                data.removed_at =
-                    removed.map(|it| if it == Time::MIN { Time::MAX } else { it }).collect();
             }
             for (name, edge_ids) in columns.edge_id.iter().zip(&mut rest) {
                 data.ids = ids::integers(edge_ids, name, place)?.into_owned();

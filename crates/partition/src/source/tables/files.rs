@@ -57,22 +57,15 @@ struct Store {
 impl Store {
     /// The store that a URL names, and the path within it.
     fn of(url: &str) -> Result<(Self, object_store::path::Path), Box<dyn std::error::Error>> {
-        let (objects, path) = open_store(url)?;
+        let settings = std::env::vars_os().filter_map(|(key, value)| {
+            let key = key.into_string().ok()?.to_ascii_lowercase();
+            let known = ["aws_", "azure_", "google_"].iter().any(|store| key.starts_with(store));
+            known.then_some((key, value.into_string().ok()?))
+        });
+        let (objects, path) = object_store::parse_url_opts(&Url::parse(url)?, settings)?;
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         Ok((Self { objects, runtime }, path))
     }
-}
-
-/// The object store that a URL names, with its settings from the environment, and the path within it.
-pub fn open_store(
-    url: &str,
-) -> Result<(Box<dyn ObjectStore>, object_store::path::Path), Box<dyn std::error::Error>> {
-    let settings = std::env::vars_os().filter_map(|(key, value)| {
-        let key = key.into_string().ok()?.to_ascii_lowercase();
-        let known = ["aws_", "azure_", "google_"].iter().any(|store| key.starts_with(store));
-        known.then_some((key, value.into_string().ok()?))
-    });
-    Ok(object_store::parse_url_opts(&Url::parse(url)?, settings)?)
 }
 
 /// The file at `location`, or those below it, in the order of their names. Numbers in the names are

@@ -39,11 +39,8 @@ use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Sour
 use crate::{Error, Result};
 
 pub use casts::Casts;
-pub use columns::{
-    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, REMOVED_AT, ROW_TIME, is_same_name,
-};
+pub use columns::{Columns, FIRST_ROW, GroupColumns, KNOWN_AT, is_same_name};
 pub use description::{DESCRIPTION, Origin};
-pub use files::open_store;
 pub use files::read_if_there as read_small_file;
 pub use matching::Role;
 pub(crate) use table::Table;
@@ -219,7 +216,6 @@ impl Source for Tables {
             edge_data: EdgeColumns {
                 time: self.columns.time.is_some(),
                 known_at: self.edges.has_known_at,
-                removed_at: self.edges.has_removed_at,
                 time_unit: self.columns.time_unit,
                 attr_dim: self.edges.attributes.dim(),
                 ids: self.columns.edge_id.is_some(),
@@ -262,18 +258,6 @@ impl Source for Tables {
 
     fn last_row_ahead(&self) -> Option<Time> {
         self.description.in_unit(self.description.last_row_ahead?, self.columns.time_unit)
-    }
-
-    fn has_row_times(&self) -> bool {
-        self.nodes.has_last_times[0]
-    }
-
-    fn held_bytes(&self) -> u64 {
-        if self.names().is_some() {
-            150 * self.nodes.rows()
-        } else {
-            40 * self.nodes.implied.len() as u64
-        }
     }
 
     fn names(&self) -> Option<&Names> {

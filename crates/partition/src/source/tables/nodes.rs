@@ -4,7 +4,7 @@ use arrow_array::cast::AsArray;
 use arrow_schema::DataType;
 use shoal_types::{Group, Time};
 
-use super::columns::{Columns, FIRST_ROW, GroupColumns, LAST_ACTIVE, ROW_TIME};
+use super::columns::{Columns, FIRST_ROW, GroupColumns};
 use super::matching::{self, Role};
 use super::naming::Naming;
 use super::numbers::{Numbers, side_by_side};
@@ -18,12 +18,11 @@ use crate::source::{NodeRun, NodeSink, Place};
 const IMPLIED_CHUNK_NODES: usize = 1 << 16;
 
 pub(super) struct NodeTable {
-    /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`], [`ROW_TIME`] and
-    /// [`LAST_ACTIVE`] if they are there, the hints, and the features of each group.
+    /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`] if it is
+    /// there, the hints, and the features of each group.
     pub table: Table,
     pub has_times: bool,
     pub marks_first_rows: bool,
-    pub has_last_times: [bool; 2],
     /// The name and the columns of each group. The first is `x`, which may have no columns.
     pub groups: Vec<(String, Numbers)>,
     pub naming: Naming,
@@ -50,11 +49,6 @@ impl NodeTable {
             if marks_first_rows {
                 table.require(FIRST_ROW, ALL_OR_NONE)?;
             }
-        }
-        let has_last_times = [ROW_TIME, LAST_ACTIVE].map(|name| has_times && table.has(name));
-        for (name, _) in [ROW_TIME, LAST_ACTIVE].iter().zip(has_last_times).filter(|it| it.1) {
-            table.require(name, ALL_OR_NONE)?;
-            table.expect(name, DataType::Int64);
         }
         if let Some(near) = &columns.near {
             table.require(near, "Check the name given to --near")?;
@@ -89,16 +83,7 @@ impl NodeTable {
             groups.push((name.clone(), numbers));
         }
         let (naming, implied, implied_times) = Default::default();
-        Ok(Self {
-            table,
-            has_times,
-            marks_first_rows,
-            has_last_times,
-            groups,
-            naming,
-            implied,
-            implied_times,
-        })
+        Ok(Self { table, has_times, marks_first_rows, groups, naming, implied, implied_times })
     }
 
     pub fn rows(&self) -> u64 {
@@ -113,15 +98,7 @@ impl NodeTable {
         if let Some(ids) = self.implied.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
             let place = Place::new("the ends of the edges", (chunk * IMPLIED_CHUNK_NODES) as u64);
             let time = self.implied_times.chunks(IMPLIED_CHUNK_NODES).nth(chunk).unwrap_or(&[]);
-            return each(NodeRun {
-                place,
-                ids,
-                x: &[],
-                time,
-                is_first: &[],
-                last_times: [&[]; 2],
-                near: &[],
-            });
+            return each(NodeRun { place, ids, x: &[], time, is_first: &[], near: &[] });
         }
         let row_bytes: usize = self.groups.iter().map(|(_, it)| it.row_bytes()).sum();
         self.table.read(chunk, RUN_BYTES.div_ceil(row_bytes + 8), |place, read| {
@@ -135,27 +112,10 @@ impl NodeTable {
             let marks = marks.iter().filter_map(|column| column.as_boolean_opt()).flatten();
             let is_first = Vec::from_iter(marks.map(|mark| mark == Some(true)));
             let mut rest = rest.iter();
-            let mut read_times = |name, is_there: bool| match is_there
-                .then(|| rest.next())
-                .flatten()
-            {
-                Some(column) => times(column, name, columns.time_unit, columns.casts.round, place),
-                None => Ok(Vec::new()),
-            };
-            let given = read_times(ROW_TIME, self.has_last_times[0])?;
-            let last_times = [&given[..], &read_times(LAST_ACTIVE, self.has_last_times[1])?];
             let near = &self.naming.hints(columns.near.as_ref(), &mut rest, place)?;
             let groups = self.groups.iter().map(|(_, numbers)| numbers.read(&mut rest, place));
             let x = side_by_side(groups.collect::<Result<_>>()?, ids.len());
-            each(NodeRun {
-                place,
-                ids: &ids,
-                x: &x,
-                time: &time,
-                is_first: &is_first,
-                last_times,
-                near,
-            })
+            each(NodeRun { place, ids: &ids, x: &x, time: &time, is_first: &is_first, near })
         })
     }
 }

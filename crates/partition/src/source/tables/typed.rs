@@ -46,7 +46,7 @@ impl TypedTables {
             .flat_map(|(name, specs)| specs.into_iter().map(move |it| (name.clone(), it)));
         let nodes = Vec::from_iter(nodes);
         let node_types = Vec::from_iter(nodes.iter().map(|it| it.0.clone()));
-        let relations = Vec::from_iter(edges.iter().map(|it| (it.0.clone(), it.2.clone())));
+        let relations = Vec::from_iter(edges.iter().map(|it| (it.0.clone(), it.2)));
         let titles = Vec::from_iter(node_types.iter().map(|name| title_of_nodes(name)));
         let nodes = nodes.into_iter().map(|(name, spec)| (title_of_nodes(&name), spec, true));
         let edges =
@@ -94,7 +94,7 @@ impl TypedTables {
         }
         for (at, ((key, options), tables)) in self.relations.iter().zip(edges).enumerate() {
             input = input.with_edges(strs(key), tables);
-            input.relations[at].options = options.clone();
+            input.relations[at].options = *options;
         }
         input
     }

@@ -11,7 +11,7 @@ use shoal_types::{Time, TimeUnit};
 use super::naming::{self, IdColumn, Naming};
 use super::{Tables, ids, times};
 use crate::source::{Names, Source};
-use crate::{Error, Result, threads};
+use crate::{Error, Result, workers};
 
 /// The tables of a graph, and what each stands for. Without types, one [`Tables`] has both parts.
 pub(super) struct Whole<'a> {
@@ -170,7 +170,7 @@ impl Whole<'_> {
                 })
             };
             let chunks = edges.edges.table.chunks();
-            threads::run(rayon::current_num_threads(), chunks, || (), read_chunk)?;
+            workers::run(rayon::current_num_threads(), chunks, || (), read_chunk)?;
         }
         Ok(firsts.into_iter().map(AtomicI64::into_inner).collect())
     }

@@ -29,7 +29,7 @@ use shoal_protocol::Resource::{self, Disk, Memory};
 use tokio::time::Instant;
 
 use self::promise::Ledger;
-pub(crate) use self::promise::{ALLOWANCE_BYTES, Promise, Purpose};
+pub(crate) use self::promise::{Promise, Purpose};
 use super::merging;
 pub(crate) use crate::shortage::Shortage;
 use crate::vitals::{Cause, Trouble};
@@ -40,8 +40,6 @@ pub(crate) const AFTER_MISFIT: Duration = Duration::from_secs(300);
 pub(crate) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
 /// A write that found too little room counts as a shortage for this long.
 const AFTER_REFUSAL: Duration = Duration::from_secs(10);
-/// Less free memory than this is short, even while the graphs are too small to have a reserve.
-const SHORT_MEMORY_BYTES: u64 = 48 << 20;
 /// What a write of ordinary size may need.
 const ORDINARY_BYTES: u64 = 64 << 20;
 
@@ -195,10 +193,9 @@ impl Headroom {
         self.0.lock().disk.is_short()
     }
 
-    /// Whether memory is so short that the replicas should save and compact early.
+    /// Whether memory is so short that the replicas should compact their lists early.
     pub(crate) fn is_memory_short(&self) -> bool {
-        let memory = self.0.lock().memory;
-        memory.is_short() || memory.free < SHORT_MEMORY_BYTES
+        self.0.lock().memory.is_short()
     }
 
     /// The memory that writes may still take before they are refused.

@@ -17,7 +17,7 @@ use super::{Estimate, Gauge, Headroom, Need, Shortage};
 
 /// Small requests may have this much memory together, however little is free. It comes out of the
 /// reserve. So a full server still passes writes on to others, and applies those that it has stored.
-pub(crate) const ALLOWANCE_BYTES: u64 = 16 << 20;
+const ALLOWANCE_BYTES: u64 = 16 << 20;
 /// The allocator may keep what a step frees, so that the step takes more than it holds at any moment.
 /// Unless this many times the promised memory is free, it is told to give freed memory back at once.
 const SLACK: u64 = 4;
@@ -291,9 +291,7 @@ impl Estimate {
         // free again.
         let free = memory.free.saturating_add(ledger.steps - ledger.allowed);
         Gauge { free, ..memory }.check(Memory, bytes, kept)?;
-        // The allowance comes out of the reserve, which a stored part leaves whole in any case.
-        let allowed = if purpose == Purpose::Stored { ledger.allowed } else { 0 };
-        if memory.free < bytes + kept + taken + unmeasured - allowed {
+        if memory.free < bytes + kept + taken + unmeasured {
             return Err(Shortage::Busy);
         }
         match purpose {

@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::ports::next_beat;
 use crate::replicas::Replicas;
-use crate::replicas::purging::ripe;
 use crate::replicas::slot::Slot;
 use crate::replicas::upkeep::CHECKPOINT_AGE;
 
@@ -21,7 +20,7 @@ const TICK: Duration = Duration::from_millis(500);
 /// A server makes at most one proposal in this time, for all of a graph's replicas together.
 const REST: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// A replica is checkpointed this soon after a write if the server is short of room. So is one that a peer
+/// A replica is checkpointed this soon after a write if the server has no room for the log. So is one that a peer
 /// wants to copy, since the peer accepts no checkpoint that is older than its own.
 const EARLY_CHECKPOINT_AGE: Duration = Duration::from_secs(2);
 /// Saving less than this is not worth having other files than the peers.
@@ -41,8 +40,6 @@ pub(super) fn next_save(
         && state.log.covers(partition, replica.applied())
         && replica.next_step().is_none();
     let number = last.max(slot.saving.lock().of_peers).saturating_add(1);
-    let keeps_bars = work == Some(Work::Nodes) && state.layout.uses(13);
-    let work = if keeps_bars { Some(Work::NodesWithFormerBars) } else { work };
     is_free.then(|| Save { partition, number, work: shoal_wire::encode(&work) })
 }
 
@@ -86,15 +83,7 @@ impl Replicas {
         ];
         due.rotate_left(number as usize % 2);
         let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
-        // A purge gets two turns in three.
-        let purge = replica.due_purge(ripe(state).epoch);
-        let first = purge.clone().filter(|_| !number.is_multiple_of(3));
-        let work = first
-            .into_iter()
-            .chain(due.into_iter().flatten())
-            .chain(purge)
-            .next()
-            .filter(|_| !is_resting);
+        let work = due.into_iter().flatten().next().filter(|_| !is_resting);
         let is_due = work.is_some()
             || replica.wants_checkpoint()
             || replica.has_freed_slots()
@@ -118,8 +107,7 @@ impl Replicas {
 
     fn has_old_writes(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
         let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
-        let is_urgent =
-            self.must_shed_log() || self.headroom.is_memory_short() || slot.is_lending();
+        let is_urgent = self.must_shed_log() || slot.is_lending();
         let age = if is_urgent { EARLY_CHECKPOINT_AGE } else { CHECKPOINT_AGE };
         let is_old = |epoch, at| epoch < state.horizon || state.now.since(at) >= age;
         let mut old = state

@@ -24,7 +24,6 @@ pub fn write_partition(graph: &Graph, partition: PartitionId, writer: &mut Segme
             known_at: node.list.iter().flat_map(|entry| entry.known_at).collect(),
             attrs: node.list.iter().flat_map(|entry| entry.attrs.clone()).collect(),
             ids: node.list.iter().flat_map(|entry| entry.e_id).collect(),
-            ..EdgeData::default()
         };
         let neighbors = Vec::from_iter(node.list.iter().map(|entry| Handle(entry.neighbor as u64)));
         writer.push_list_with(&neighbors, &edges).unwrap();

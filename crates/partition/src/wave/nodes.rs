@@ -1,0 +1,210 @@
+//! Sorts the rows and the directory entries of one table of nodes by partition.
+
+use std::io;
+
+use shoal_graph::SegmentWriter;
+use shoal_types::{Group, Handle, NodeId, NodeType, PartitionId, Time};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::activity::Activity;
+use crate::buckets::{Buckets, Records};
+use crate::more_rows::MoreRows;
+use crate::nodes::{self, Ranks};
+use crate::source::Source;
+use crate::spill::Spill;
+use crate::{Error, Plan, Progress, Result, workers};
+
+/// The size of a directory entry in a temporary file: an id and a 32-bit handle.
+const DIRECTORY_RECORD_BYTES: usize = 12;
+/// If rows have times, each row in a temporary file is preceded by this many bytes: its time, and a
+/// byte that orders rows with equal times.
+const VERSION_BYTES: usize = size_of::<Time>() + 1;
+
+pub(super) struct NodeFiles<'a> {
+    plan: &'a Plan<'a>,
+    /// Which type it is.
+    at: usize,
+    source: &'a dyn Source,
+    /// Set unless it is the type's first table, which says which nodes there are.
+    more: Option<&'a MoreRows>,
+    has_times: bool,
+    /// The groups that it fills.
+    groups: Vec<&'a Group>,
+    /// The width of the rows of all its groups, which a record has side by side.
+    row_bytes: usize,
+    rows: Buckets<'a>,
+    /// The directory's entries, with a bucket for each partition.
+    directories: Spill,
+}
+
+impl<'a> NodeFiles<'a> {
+    /// The files for the table with this `number` among those of the type `at`.
+    pub fn new(
+        plan: &'a Plan<'a>,
+        at: usize,
+        number: usize,
+        partitions: &[PartitionId],
+    ) -> Result<Self> {
+        let Plan { outline, nodes, layout, budget, scratch, .. } = plan;
+        let source =
+            outline.input.node_types[at].sources().nth(number).expect("the type has the table");
+        let (more, members) =
+            (number.checked_sub(1).map(|it| &plan.more_rows[at][it]), &layout.members[at]);
+        let (row_bytes, has_times) =
+            (source.row_bytes(), more.map_or(nodes.have_times(at), |it| it.has_times));
+        let (own, all) = (source.groups(), outline.schema.node_types[at].groups.iter());
+        let is_own = |group: &&Group| match group.row_bytes() {
+            0 => more.is_none(),
+            _ => own.iter().any(|it| it.name == group.name && it.row_bytes() > 0),
+        };
+        let (bytes_each, first) =
+            (row_bytes + if has_times { VERSION_BYTES } else { 0 }, nodes.of_type(at).start);
+        let count = move |rank: u32| {
+            more.map_or(nodes.versions(rank), |it| it.versions[(rank - first) as usize] as usize)
+        };
+        let records = move |rank| Records { count: count(rank), bytes_each };
+        let dir = |name| scratch.passing(&format!("{name}-{at}-{number}"));
+        let rows = Buckets::new(dir("rows"), members, partitions, budget.buffer_bytes, records)?;
+        let (directories, groups) =
+            (Spill::create(dir("directories"), members.len())?, all.filter(is_own).collect());
+        Ok(Self { plan, at, source, more, has_times, groups, row_bytes, rows, directories })
+    }
+
+    /// How far [`scatter`](Self::scatter) advances the progress.
+    pub fn work(&self) -> u64 {
+        self.row_bytes as u64 * self.source.shape().nodes
+    }
+
+    fn node_type(&self) -> &NodeType {
+        &self.plan.outline.schema.node_types[self.at]
+    }
+
+    pub fn scatter(
+        &self,
+        known: &[Ranks<'_>],
+        activity: &Activity,
+        progress: &dyn Progress,
+    ) -> Result<()> {
+        let Plan { outline, nodes, layout, budget, .. } = self.plan;
+        let (owners, row_bytes) = (outline.schema.owners(), self.row_bytes);
+        let state = || {
+            let rows = self.rows.writer(budget.buffer_bytes / 4 * 3);
+            (rows, self.directories.writer(budget.buffer_bytes / 4), Vec::new(), Vec::new(), 0u64)
+        };
+        let chunks = self.source.shape().node_chunks;
+        let states = workers::run(budget.threads, chunks, state, |state, chunk| {
+            let (rows, directories, ranks, handles, digest) = state;
+            self.source.read_nodes(chunk, &mut |run| {
+                *digest = digest.wrapping_add(nodes::digest(&run, row_bytes));
+                known[self.at].find(run.ids, ranks).map_err(|_| Error::changed())?;
+                handles.clear();
+                handles.extend(ranks.iter().map(|&rank| layout.handles[rank as usize]));
+                for (at, (&id, &handle)) in run.ids.iter().zip(&*handles).enumerate() {
+                    activity.note(self.at, handle, run.time_of(at));
+                    let version_bytes = if run.time.is_empty() { 0 } else { VERSION_BYTES };
+                    if let Some(record) =
+                        self.rows.begin_record(rows, handle, version_bytes + row_bytes)?
+                    {
+                        if let Some(time) = run.time.get(at) {
+                            record.extend_from_slice(time.as_bytes());
+                            record.push(run.tie_break(at));
+                        }
+                        record.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
+                    }
+                    let shard = owners.shard_of(NodeId(id));
+                    if self.more.is_none()
+                        && self.rows.has(shard)
+                        && run.time_of(at) == nodes.first_time(ranks[at])
+                    {
+                        let record = directories.room(shard.index(), DIRECTORY_RECORD_BYTES)?;
+                        record.extend_from_slice(id.as_bytes());
+                        record.extend_from_slice(handle.as_bytes());
+                    }
+                }
+                progress.advance(run.x.len() as u64);
+                Ok(())
+            })
+        })?;
+        let mut digest = 0u64;
+        for (rows, directories, .., sum) in states {
+            rows.finish()?;
+            directories.finish()?;
+            digest = digest.wrapping_add(sum);
+        }
+        if digest == self.more.map_or(nodes.digests[self.at], |it| it.digest) {
+            Ok(())
+        } else {
+            Err(Error::changed())
+        }
+    }
+
+    pub fn write_rows(
+        &self,
+        partition: PartitionId,
+        buffer: &mut Vec<u32>,
+        segment: &mut SegmentWriter,
+        failed: &impl Fn(io::Error) -> Error,
+    ) -> Result<()> {
+        let (nodes, of_type) = (&self.plan.nodes, self.node_type());
+        let zeros = vec![0; self.row_bytes];
+        let step = self.plan.outline.schema.timed.map_or(1, |it| it.row_step);
+        self.rows.drain(partition, buffer, |rank, records| {
+            let (id, created) = (NodeId(nodes.ids[rank as usize]), nodes.first_time(rank));
+            let (only, mut sorted) =
+                ([(created, if records.is_empty() { &zeros } else { records })], Vec::new());
+            if self.has_times {
+                let records = records.chunks_exact(VERSION_BYTES + self.row_bytes);
+                sorted.extend(records.flat_map(Time::read_from_prefix));
+                sorted.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
+                // Of the rows from before the node's first step, a read can see only the last.
+                let early = |row: &(Time, _)| {
+                    row.0 < created && row.0 <= created.saturating_sub(created.rem_euclid(step))
+                };
+                sorted.drain(..sorted.partition_point(early).saturating_sub(1));
+                sorted
+                    .iter_mut()
+                    .for_each(|(time, rest)| (*time, *rest) = (created.max(*time), &rest[1..]));
+                if sorted.first().is_some_and(|first| first.0 > created) {
+                    sorted.insert(0, (created, &zeros));
+                }
+            }
+            let (versions, mut start) = (if sorted.is_empty() { &only[..] } else { &sorted }, 0);
+            if self.more.is_none() {
+                segment.push_node_of(of_type.table, id, created).map_err(failed)?;
+            }
+            for group in &self.groups {
+                let own = start..start + group.row_bytes();
+                let rows = versions.iter().map(|&(time, row)| (time, &row[own.clone()]));
+                segment.push_rows_of(group.table, id, rows).map_err(failed)?;
+                start = own.end;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn write_directory(
+        &self,
+        partition: PartitionId,
+        segment: &mut SegmentWriter,
+        failed: &impl Fn(io::Error) -> Error,
+    ) -> Result<()> {
+        if self.more.is_some() {
+            return Ok(());
+        }
+        let mut directory = Vec::new();
+        self.directories.read(partition.index(), |mut records| {
+            while let Ok((id, rest)) = NodeId::read_from_prefix(records)
+                && let Ok((handle, rest)) = u32::read_from_prefix(rest)
+            {
+                directory.push((id, Handle::imported(handle)));
+                records = rest;
+            }
+        })?;
+        self.directories.remove(partition.index());
+        directory.sort_unstable();
+        // A node's entry was written for each row that has the node's earliest time. Two rows may have
+        // that time, so an entry may be repeated.
+        directory.dedup();
+        segment.write_directory_of(self.node_type().table, &directory).map_err(failed)
+    }
+}
