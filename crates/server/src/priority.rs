@@ -6,10 +6,12 @@
 //! one for each core, however many trainers there are. Only while trainers are few does each of
 //! their connections get a thread, up to four for each core.
 
-/// How much nicer than the async runtime the read threads are.
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// How much nicer than the async runtime the read threads are at least.
 pub(crate) const READS: i32 = 5;
 
-/// How much nicer than the async runtime the threads are that compact, verify checksums and copy
+/// How much nicer than the async runtime the threads are at least that compact, verify checksums and copy
 /// replicas.
 pub(crate) const UPKEEP: i32 = 11;
 
@@ -17,8 +19,15 @@ pub(crate) const UPKEEP: i32 = 11;
 /// the share of a trainer's thread on the same core. They take only what the writes need.
 const WRITES: i32 = -10;
 
+/// Whether the async runtime's threads have got [`WRITES`].
+static ARE_WRITES_AHEAD: AtomicBool = AtomicBool::new(false);
+
 /// Makes the calling thread nicer, for the rest of its life.
+///
+/// If writes are ahead of other programs, reads need not step back for them. They then stay level with those
+/// programs, which would otherwise starve them on a busy machine.
 pub(crate) fn lower(by: i32) {
+    let by = if ARE_WRITES_AHEAD.load(Relaxed) { by - READS } else { by };
     // On Linux, `nice` affects only the calling thread. If it fails, the thread just keeps its
     // priority.
     rustix::process::nice(by).ok();
@@ -54,7 +63,9 @@ pub fn be_prompt() {
                     && libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0
             }
         };
-        if given != 0 || !set(WRITES) {
+        if given == 0 && set(WRITES) {
+            ARE_WRITES_AHEAD.store(true, Relaxed);
+        } else {
             set(given);
         }
     }

@@ -155,3 +155,27 @@ fn all_neighbors_of_a_hub_come_though_they_need_memory_of_their_own() {
         Sample { seeds: &[0], fanouts: &[-1], seed: 0, features: true, ..Sample::default() };
     assert_exact(&service.oracle(), &sample, &service.client().sample(&sample, &CALL).unwrap());
 }
+
+#[test]
+fn a_crowd_does_not_displace_a_client_that_is_reading() {
+    let service = Service::start(1);
+    let client = service.client_with(Options { same_host: false, ..Options::default() });
+    let epoch = client.features(&service.graph.ids[..1], &CALL).unwrap().epoch;
+    let server = Pid::from_raw(service.cluster.pid(0).unwrap() as i32);
+    prlimit(server, Resource::Nofile, Rlimit { current: Some(200), maximum: Some(200) }).unwrap();
+    let read = |stream: &mut TcpStream| {
+        ask_for_rows(stream, &client, epoch, 1);
+        read_whole_answer(stream);
+    };
+    let connect_and_read = |reads| {
+        let mut stream = ask(&service, &Request::Map("default".into(), None), |_| ());
+        stream.peek(&mut [0]).unwrap();
+        (0..reads).for_each(|_| read(&mut stream));
+        stream
+    };
+    let mut working = connect_and_read(20);
+    for reads in [0, 1] {
+        let _crowd = Vec::from_iter((0..150).map(|_| connect_and_read(reads)));
+        read(&mut working);
+    }
+}

@@ -1,4 +1,4 @@
-//! Limits on the memory and the file descriptors that readers may use.
+//! Limits on the memory that readers may use.
 //!
 //! A call reserves the bytes that it will need before its body is read. When none are left it waits in
 //! line, for as long as its client is willing to. A reply is made in *chunks* of a fixed number of
@@ -13,7 +13,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use shoal_graph::{Memory, Rows};
@@ -21,14 +21,14 @@ use shoal_protocol::edge_data;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{Read, Refusal, Work};
 use shoal_types::{Handle, Schema};
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::gauge::Gauge;
 use super::sections::Section;
 use crate::budget::Budget;
 use crate::budget::headroom::{Promise, Shortage};
 use crate::ports::Disk;
 use crate::ports::live::Threads;
-use crate::rooms::max_descriptors;
 
 /// The bytes that any call may have waiting to be sent, apart from sampled neighbors.
 pub const REPLY_BYTES: usize = 192 << 10;
@@ -57,10 +57,6 @@ const MAX_LARGE_BYTES: u64 = 4 << 30;
 /// `SMALL_HEAD_BYTES` may together hold the server's memory divided by this.
 const HEADS_SHARE: u64 = 64;
 const SMALL_HEAD_BYTES: usize = 4 << 10;
-/// A connection needs some tens of kilobytes that no budget counts. So a server takes one for each
-/// `MEMORY_PER_CONNECTION` of its memory, and at least `MIN_CONNECTIONS`.
-const MEMORY_PER_CONNECTION: u64 = 512 << 10;
-const MIN_CONNECTIONS: u64 = 1024;
 
 /// How often a transfer that is waiting for its client checks whether it may go on waiting.
 const STALL: Duration = Duration::from_millis(500);
@@ -76,12 +72,6 @@ pub struct Admission {
     calls: Quota,
     large_draws: Quota,
     heads: Quota,
-    connections: Gauge,
-    /// Those of the connections that come from this host. Each may hold a second descriptor, of an array.
-    local_connections: Gauge,
-    max_connections: u64,
-    /// Asks the connection that has been idle for longest to close.
-    crowded: Notify,
 }
 
 /// Memory that is given back when this is dropped.
@@ -154,16 +144,7 @@ impl Admission {
     /// For a server that has this much memory in all.
     pub fn new(budget: Arc<Budget>, memory_bytes: u64) -> Self {
         let [calls, large_draws, heads] = quota_bytes(memory_bytes).map(Quota::new);
-        Self {
-            budget,
-            calls,
-            large_draws,
-            heads,
-            connections: Gauge::default(),
-            local_connections: Gauge::default(),
-            max_connections: (memory_bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS),
-            crowded: Notify::new(),
-        }
+        Self { budget, calls, large_draws, heads }
     }
 
     /// Keeps the quotas in step with the server's limit of memory, which may change. It never returns.
@@ -252,32 +233,6 @@ impl Admission {
         let edges = (2 * edges.max(SMALL_DRAW_EDGES / 2)).min(most);
         Ok((edges, self.large_reply(edges * DRAWN_EDGE_BYTES, until).await?))
     }
-
-    /// Waits until one more reader may be connected, and closes idle connections to make room.
-    pub async fn connection(&self, is_local: bool) -> (Counted, Option<Counted>) {
-        while self.is_crowded() {
-            self.crowded.notify_one();
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        (self.connections.enter(), is_local.then(|| self.local_connections.enter()))
-    }
-
-    /// Returns when an idle connection should close, to give its descriptor to another.
-    pub async fn eviction(&self) {
-        loop {
-            self.crowded.notified().await;
-            if self.is_crowded() {
-                return;
-            }
-        }
-    }
-
-    /// Whether readers have used up their [share](crate::rooms) of the descriptors, or of the memory.
-    pub fn is_crowded(&self) -> bool {
-        let connections = u64::from(self.connections.count());
-        let descriptors = connections + u64::from(self.local_connections.count());
-        descriptors >= max_descriptors() / 16 * 7 || connections >= self.max_connections
-    }
 }
 
 /// The sizes of the quotas for calls, for large samples and for heads, in a server with this much memory.
@@ -365,33 +320,6 @@ impl<'a> Transfer<'a> {
             io::ErrorKind::TimedOut if !is_in_the_way && !is_late => Ok(()),
             _ => Err(error),
         }
-    }
-}
-
-/// A count of things that exist now, such as calls or connections.
-#[derive(Default)]
-pub struct Gauge(Arc<AtomicU32>);
-
-/// Adds one to a [`Gauge`] until it is dropped.
-pub struct Counted {
-    gauge: Arc<AtomicU32>,
-    /// How many there were before this one.
-    pub others: u32,
-}
-
-impl Gauge {
-    pub fn enter(&self) -> Counted {
-        Counted { gauge: self.0.clone(), others: self.0.fetch_add(1, Relaxed) }
-    }
-
-    fn count(&self) -> u32 {
-        self.0.load(Relaxed)
-    }
-}
-
-impl Drop for Counted {
-    fn drop(&mut self) {
-        self.gauge.fetch_sub(1, Relaxed);
     }
 }
 

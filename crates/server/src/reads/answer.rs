@@ -151,7 +151,7 @@ impl Call<'_> {
         // Decide whether this connection is worth a thread of its own. A Unix socket is not, since it
         // carries few bytes. Nor is any while descriptors are short, since a connection that has a
         // thread cannot be closed to make room.
-        let is_regular = !self.stream.is_local() && !shared.admission.is_crowded();
+        let is_regular = !self.stream.is_local() && !shared.connections.is_crowded();
         self.stream.watch.set_regular(is_regular);
         shared.keep_buffers(Buffers { body, ..buffers });
         Ok(())

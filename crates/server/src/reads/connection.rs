@@ -8,21 +8,32 @@ use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request};
 use shoal_protocol::turns::{STANDING_EVERY, Standing};
 
 use super::call::{Call, REQUEST_TIMEOUT};
+use super::connections::Idle;
 use super::shared::Shared;
 use super::stream::Stream;
 
 /// A connection that has been idle for this long is closed. Its client reconnects when it needs to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A new connection is not closed for another during this time, in which its first request may be on its way.
+const FIRST_REQUEST_GRACE: Duration = Duration::from_millis(500);
 const LONGEST_TURN: Duration = Duration::from_secs(20);
 
-/// Serves a client until it leaves.
-pub async fn run(shared: &Shared, mut stream: Stream) -> io::Result<()> {
+/// Serves a client until it leaves. `new` marks the connection as idle until its first request.
+pub async fn run(shared: &Shared, mut stream: Stream, new: Idle) -> io::Result<()> {
+    let grace = tokio::time::sleep(FIRST_REQUEST_GRACE);
+    tokio::select! {
+        biased;
+        ready = tokio::time::timeout(REQUEST_TIMEOUT, stream.idle()) => ready??,
+        _ = futures::future::join(new.eviction(), grace) => return Ok(()),
+    }
+    let mut reads: u32 = 0;
     loop {
         let until = Instant::now() + REQUEST_TIMEOUT;
         let (request, body_bytes, reserved) = receive(shared, &mut stream, until).await?;
         match request {
             Request::Read(read) => {
                 Call::new(shared, &mut stream, &read).answer(body_bytes).await?;
+                reads = reads.saturating_add(1);
             }
             _ if body_bytes > 0 => return Err(Malformed("a needless body").into()),
             Request::Map(name, history) => {
@@ -34,7 +45,7 @@ pub async fn run(shared: &Shared, mut stream: Stream) -> io::Result<()> {
                 return tokio::select! {
                     biased;
                     ended = give_turn(shared, &mut stream, timeout) => ended,
-                    () = shared.admission.eviction() => Ok(()),
+                    _ = shared.connections.idle(reads.max(1)).eviction() => Ok(()),
                 };
             }
             Request::EndTurn(_) => return Err(Malformed("the end of no turn").into()),
@@ -43,7 +54,7 @@ pub async fn run(shared: &Shared, mut stream: Stream) -> io::Result<()> {
         tokio::select! {
             biased;
             ready = tokio::time::timeout(IDLE_TIMEOUT, stream.idle()) => ready??,
-            () = shared.admission.eviction() => return Ok(()),
+            _ = shared.connections.idle(reads).eviction() => return Ok(()),
         }
     }
 }

@@ -17,7 +17,9 @@ mod call;
 mod chunk;
 mod closer;
 mod connection;
+mod connections;
 mod destinations;
+mod gauge;
 mod greeting;
 mod holdings;
 mod link;
@@ -36,6 +38,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use self::admission::Admission;
+use self::connections::Connections;
 pub use self::holdings::{At, Graphs, Holdings};
 use self::pool::Pool;
 use self::shared::Shared;
@@ -73,6 +76,7 @@ impl Reads {
             graphs,
             keys,
             admission: Admission::new(budget, memory_bytes),
+            connections: Connections::new(memory_bytes),
             calls: Default::default(),
             turns: Default::default(),
             link: Default::default(),
@@ -113,12 +117,15 @@ impl Reads {
         let pass = shared.local_socket.lock().filter(|_| is_local).map(|(_, pass)| pass);
         let transport = place.on_probation(greeting::greet(&shared.keys, pass, socket)).await??;
         let counted = tokio::select! {
-            counted = shared.admission.connection(is_local) => counted,
+            counted = shared.connections.admit(is_local) => counted,
             () = place.must_close() => return Err(io::Error::other("too many readers are connected")),
         };
+        // It can be closed from now on, so that no working client is closed while it waits for a thread.
+        let idle = shared.connections.idle(0);
         self.pool.spawn(transport.socket().descriptor().clone(), |watch| async move {
             let _counted = counted;
-            if let Err(error) = connection::run(&shared, Stream::new(watch, transport)).await {
+            if let Err(error) = connection::run(&shared, Stream::new(watch, transport), idle).await
+            {
                 tracing::debug!(%error, "a reader's connection ended");
             }
         })

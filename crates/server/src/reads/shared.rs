@@ -7,9 +7,11 @@ use shoal_protocol::reads::{LocalSocket, Pass};
 use shoal_protocol::urgency::HostPace;
 use shoal_types::Handle;
 
-use super::admission::{Admission, Gauge};
+use super::admission::Admission;
 use super::closer::Closer;
+use super::connections::Connections;
 use super::destinations::Destinations;
+use super::gauge::Gauge;
 use super::holdings::Graphs;
 use super::link::Link;
 use super::turns::Turns;
@@ -23,6 +25,7 @@ pub struct Shared {
     pub graphs: Arc<dyn Graphs>,
     pub keys: Keys,
     pub admission: Admission,
+    pub connections: Arc<Connections>,
     /// The calls that are running or waiting for their turn.
     pub calls: Gauge,
     pub turns: Turns,
