@@ -77,6 +77,7 @@ impl Campaign {
             faults: self.faults,
             variant: self.variant,
             readers: self.readers,
+            slack: self.slack,
         };
         let records = trial.run()?;
         let mut run = Run::of(&records[0], self.slack)?;

@@ -137,7 +137,7 @@ fn observe(
 ) -> anyhow::Result<Run> {
     let Running { duration, single_faults, .. } = args.running;
     let record =
-        crate::observe(address, args.seed, duration.into(), single_faults, args.variant())?;
+        crate::observe(address, args.seed, duration.into(), single_faults, args.variant(), slack)?;
     keep.map(|path| record.save(path)).transpose()?;
     Run::of(&record, slack)
 }

@@ -172,6 +172,13 @@ pub struct Call {
     pub timeout: Duration,
 }
 
+impl Call {
+    /// Whether a call that failed had used up its time. Servers give up a little before the deadline, to say why.
+    pub fn has_timed_out(&self) -> bool {
+        self.ended.saturating_sub(self.began) >= self.timeout.mul_f64(0.9)
+    }
+}
+
 /// One read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
@@ -186,6 +193,26 @@ pub struct Read {
     pub question: Question,
     /// What came back.
     pub outcome: Result<Answer, Failure>,
+    /// Whether it timed out, and was made again within the slack. The last try decides whether the read was served.
+    #[serde(default)]
+    pub is_tried_again: bool,
+}
+
+impl Read {
+    /// Whether this read must be answered if it lies wholly within a phase with this service.
+    pub fn is_owed(&self, service: &Service, import: &Import) -> bool {
+        let Question { seeds, fanouts, .. } = &self.question;
+        match service {
+            Service::Full => true,
+            Service::ReadOnly | Service::Readable => self.at == At::Newest,
+            // A failed read has no epoch, so the oracle cannot say which partitions its sampling would
+            // have reached. Only a read of rows alone can be known to avoid the lost partitions.
+            Service::Without { lost, .. } => {
+                fanouts.is_empty() && seeds.iter().all(|&id| import.spares(id, lost))
+            }
+            _ => false,
+        }
+    }
 }
 
 /// The epoch that a read asked for.

@@ -66,6 +66,8 @@ pub struct Trial<'a> {
     pub variant: Variant,
     /// Whether it has so few partitions that the servers hold readers.
     pub readers: bool,
+    /// Extra time that is added to every time limit.
+    pub slack: Duration,
 }
 
 impl Trial<'_> {
@@ -79,7 +81,7 @@ impl Trial<'_> {
         plan.settings.extend(["--replace-after".into(), "8h".into()]);
         plan.memory_bytes = self.variant.long.then_some(LONG_MEMORY_BYTES);
 
-        let recorder = Recorder::new();
+        let recorder = Recorder::new(self.slack);
         let mut rig = Rig::start(plan, &recorder, random)?;
         let address = rig.address().to_owned();
         let least_partitions = if self.readers { self.servers / 4 + 1 } else { self.servers };
@@ -149,9 +151,10 @@ pub fn observe(
     duration: Duration,
     single_faults: bool,
     variant: Variant,
+    slack: Duration,
 ) -> anyhow::Result<Record> {
     let import = import(address, seed, address.split(',').count(), variant)?;
-    let recorder = Recorder::new();
+    let recorder = Recorder::new(slack);
     recorder
         .phase("faults from outside", if single_faults { Service::Full } else { Service::Unknown });
     load::run(address, &import, &recorder, Earlier::default(), || std::thread::sleep(duration))?;

@@ -90,6 +90,7 @@ fn honest() -> Record {
             at: At::Newest,
             question: question.clone(),
             outcome,
+            is_tried_again: false,
         });
     }
     record
@@ -265,4 +266,18 @@ fn histories_that_mix_break_promise_nine() {
     assert_eq!(broken(&|it| it.restore = Some(restored("earlier", true))), [Promise::OneHistory]);
     assert_eq!(broken(&|it| it.restore = Some(restored("first", false))), [Promise::OneHistory]);
     assert_eq!(broken(&|it| it.histories.extend(["second".to_owned()])), [Promise::OneHistory]);
+}
+
+#[test]
+fn a_read_that_timed_out_is_excused_only_by_slack_and_another_try() {
+    for at in [At::Newest, At::End] {
+        for (slack, is_tried_again, is_kept) in
+            [(10, true, true), (10, false, false), (0, true, false)]
+        {
+            let mut record = honest();
+            let outcome = Err(failure(Kind::Unavailable(Vec::new())));
+            record.reads.push(Read { at, outcome, is_tried_again, ..record.reads[1].clone() });
+            assert_eq!(judge(&record, seconds(slack)).unwrap().violations.is_empty(), is_kept);
+        }
+    }
 }

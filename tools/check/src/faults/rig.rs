@@ -131,7 +131,7 @@ impl<'a> Rig<'a> {
         what: &str,
         mut done: impl FnMut(&mut Self) -> bool,
     ) -> anyhow::Result<()> {
-        let began = Instant::now();
+        let (began, patience) = (Instant::now(), PATIENCE + self.recorder.slack);
         while !done(self) {
             for id in self.servers() {
                 if let Some(status) = self.cluster.exit_status(id) {
@@ -141,9 +141,9 @@ impl<'a> Rig<'a> {
                     self.cluster.restart(id)?;
                 }
             }
-            if began.elapsed() > PATIENCE {
+            if began.elapsed() > patience {
                 let amiss = Status::if_settled(&self.admin).err().unwrap_or_default();
-                bail!("after {PATIENCE:?}, still waiting for {what}: {amiss}");
+                bail!("after {patience:?}, still waiting for {what}: {amiss}");
             }
             sleep(POLL);
         }

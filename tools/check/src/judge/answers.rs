@@ -94,6 +94,7 @@ fn compare(case: &mut Case, model: &Model, read: &Read, answer: &Answer) {
 /// about the graph's contents, so the `service` module judges whether it was allowed.
 fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Option<Promise> {
     match (&failure.kind, read.at) {
+        (Kind::Unavailable(_), _) if case.leaves_to_next_try(read) => None,
         (_, At::End) => Some(Promise::Durable),
         (Kind::Unavailable(_), _) => None,
         (Kind::UnknownNode(ids), at) => {

@@ -130,6 +130,11 @@ struct Case<'a> {
 }
 
 impl Case<'_> {
+    /// Whether a read that timed out is judged by its next try.
+    fn leaves_to_next_try(&self, read: &crate::record::Read) -> bool {
+        read.is_tried_again && !self.slack.is_zero()
+    }
+
     fn report(&mut self, promise: Promise, at: Duration, what: String) {
         let during = self.timeline.name_at(at).to_owned();
         self.verdict.violations.push(Violation { promise, at_s: at.as_secs_f64(), during, what });

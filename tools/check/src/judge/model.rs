@@ -147,8 +147,7 @@ impl Model {
             }
             Self::Plain(oracle) => oracle.rows(epoch, &[id]).is_err(),
             Self::Timed(oracle) => {
-                let time = question.past.as_ref().map_or(&[][..], |past| &past.input_time[at..=at]);
-                oracle.rows(epoch, &[id], time) == Err(Refused::UnknownNode(id))
+                !oracle.exists(epoch, id, question.past.as_ref().map(|it| it.input_time[at]))
             }
         })
     }

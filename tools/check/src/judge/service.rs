@@ -92,30 +92,19 @@ fn answered(case: &mut Case, oracle: &Model, phase: &Phase, read: &Read, answer:
 
 fn failed(case: &mut Case, phase: &Phase, read: &Read, failure: &Failure) {
     let Kind::Unavailable(named) = &failure.kind else { return };
-    let (seeds, newest) = (&read.question.seeds, read.at == At::Newest);
-    let owed = match &phase.service {
-        Service::Full => true,
-        Service::ReadOnly | Service::Readable => newest,
+    let is_owed = read.is_owed(&phase.service, &case.record.import);
+    match &phase.service {
         // A read at a pinned epoch first asks the catalog for that epoch. Without a catalog it may
         // therefore fail before it touches any partition, and its error names none.
         Service::Without { catalog: false, .. }
             if named.is_empty() && matches!(read.at, At::Pin(_)) =>
         {
-            false
+            return;
         }
-        Service::Without { lost, .. } => {
-            // A failed read has no epoch, so the oracle cannot say which partitions its sampling would
-            // have reached. Only a read of rows alone can be known to avoid the lost partitions.
-            let spared = read.question.fanouts.is_empty()
-                && seeds.iter().all(|&id| case.record.import.spares(id, lost));
-            if !spared {
-                refused(case, read.call, named, lost, failure);
-            }
-            spared
-        }
-        _ => false,
-    };
-    if owed {
+        Service::Without { lost, .. } if !is_owed => refused(case, read.call, named, lost, failure),
+        _ => {}
+    }
+    if is_owed && !case.leaves_to_next_try(read) {
         let what = format!("{} at {:?} failed: {}", name(read), read.at, failure.message);
         case.report(Promise::Availability, read.call.ended, what);
     }
@@ -171,6 +160,9 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
         (Err(failure), Service::Without { lost, .. }) => {
             let mut nodes = contents.src.iter().chain(&contents.dst).chain(&contents.ids);
             if nodes.all(|&id| import.spares(id, lost)) {
+                if is_only_slow(write, attempt.call, case.slack) {
+                    return;
+                }
                 let what = format!("write {key} touched none of {lost:?}: {}", failure.message);
                 case.report(Promise::Availability, attempt.call.ended, what);
             } else if let Kind::Unavailable(named) = &failure.kind {
@@ -179,6 +171,13 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
         }
         _ => {}
     }
+}
+
+/// Whether a write's first call timed out, and the write was acknowledged within the slack.
+fn is_only_slow(write: &Write, first: Call, slack: Duration) -> bool {
+    let deadline = first.began + first.timeout;
+    first.has_timed_out()
+        && write.ack().is_some_and(|(it, _)| it.ended.saturating_sub(deadline) < slack)
 }
 
 /// Checks that no writer stalled for too long while full service was owed. A stall begins with a

@@ -6,7 +6,7 @@
 //! copied in that way, so it asks for a few rows many times over.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::Rng;
 use shoal_client::{Buffer, Call, Source};
@@ -41,26 +41,33 @@ pub fn run(load: &Load, thread: usize, Numbered { number, client }: &Numbered) {
         }
         let copy_bytes = seeds.len() * import.graph.row_bytes();
         let question = Question { seeds, features: true, ..Question::default() };
-        let (call, rows) = load.recorder.time(*number, READ_TIMEOUT, || {
-            let (source, ids) = focus(import, Source::Live(client.clone()), &question)?;
-            source.features(&ids.repeat(ANSWER_BYTES.div_ceil(copy_bytes)), &Call::default())
-        });
-        let outcome = rows.map_err(Into::into).map(|mut rows| {
-            // The answer should be many copies of the same rows, and only the first copy is digested.
-            // If the copies differ, the whole answer is digested, so that the oracle reports it as
-            // wrong.
-            let first = rows
-                .x
-                .get(..copy_bytes)
-                .filter(|first| rows.x.chunks(copy_bytes).all(|copy| copy == *first));
-            let answer = summary_of_rows(&question, &rows, first.unwrap_or(&rows.x));
-            rows.x.fill(SCRIBBLE);
-            if rows.stats.hedges > 0 || random.random_ratio(1, KEEP_ONE_IN) {
-                kept.push_back((call, rows.x));
+        let first_try = Instant::now();
+        loop {
+            let (call, rows) = load.recorder.time(*number, READ_TIMEOUT, || {
+                let (source, ids) = focus(import, Source::Live(client.clone()), &question)?;
+                source.features(&ids.repeat(ANSWER_BYTES.div_ceil(copy_bytes)), &Call::default())
+            });
+            let outcome = rows.map_err(Into::into).map(|mut rows| {
+                // The answer should be many copies of the same rows, and only the first copy is digested.
+                // If the copies differ, the whole answer is digested, so that the oracle reports it as
+                // wrong.
+                let first = rows
+                    .x
+                    .get(..copy_bytes)
+                    .filter(|first| rows.x.chunks(copy_bytes).all(|copy| copy == *first));
+                let answer = summary_of_rows(&question, &rows, first.unwrap_or(&rows.x));
+                rows.x.fill(SCRIBBLE);
+                if rows.stats.hedges > 0 || random.random_ratio(1, KEEP_ONE_IN) {
+                    kept.push_back((call, rows.x));
+                }
+                answer
+            });
+            let (at, question) = (At::Newest, question.clone());
+            let read = Read { call, same_host: true, at, question, outcome, is_tried_again: false };
+            if !load.record(read, first_try) {
+                break;
             }
-            answer
-        });
-        load.recorder.read(Read { call, same_host: true, at: At::Newest, question, outcome });
+        }
         kept.drain(..kept.len().saturating_sub(KEPT)).for_each(inspect);
     }
     kept.into_iter().for_each(inspect);

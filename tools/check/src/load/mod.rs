@@ -19,7 +19,7 @@ mod writer;
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rand::SeedableRng;
@@ -29,7 +29,7 @@ use shoal_protocol::Error;
 use shoal_types::Epoch;
 use shoal_workload::random::derive;
 
-use crate::record::Import;
+use crate::record::{self, At, Failure, Import, Kind, Read};
 use crate::timed::TIMELINE;
 use nodes::Nodes;
 use reader::Reader;
@@ -93,6 +93,35 @@ impl Load<'_> {
         Ok(Numbered { number: self.recorder.next_client(), client })
     }
 
+    /// Records a read whose first try began at `first_try`, and says whether to make it again.
+    ///
+    /// This is how the slack applies to a read that must be answered. With a longer timeout instead, no call would
+    /// both begin and fail within an outage.
+    fn record(&self, read: Read, first_try: Instant) -> bool {
+        let is_owed = read.at == At::End
+            || self.recorder.service().is_some_and(|it| read.is_owed(&it, self.nodes.import));
+        let is_tried_again = is_owed
+            && matches!(read.outcome, Err(Failure { kind: Kind::Unavailable(_), .. }))
+            && record::Call { timeout: READ_TIMEOUT, ..read.call }.has_timed_out()
+            && first_try.elapsed() < self.recorder.slack;
+        self.recorder.read(Read { is_tried_again, ..read });
+        is_tried_again
+    }
+
+    /// Takes a step that prepares the load, and repeats it within the slack if it times out.
+    fn prepare<T>(&self, step: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+        let first_try = Instant::now();
+        loop {
+            let began = Instant::now();
+            match step() {
+                Err(_)
+                    if began.elapsed() > READ_TIMEOUT / 2
+                        && first_try.elapsed() < self.recorder.slack => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     fn random(&self, thread: usize) -> StdRng {
         StdRng::seed_from_u64(derive(self.seed, thread as u64))
     }
@@ -122,12 +151,10 @@ pub fn run(
         now,
         stopping: AtomicBool::new(false),
     };
-    let shared = &[
-        load.connect(LARGE_CACHE, false)?,
-        load.connect(SMALL_CACHE, false)?,
-        load.connect(LARGE_CACHE, true)?,
-    ];
-    let read_only = [load.connect(LARGE_CACHE, false)?, load.connect(NO_CACHE, false)?];
+    let connect = |cache_bytes, same_host| load.prepare(|| load.connect(cache_bytes, same_host));
+    let shared =
+        &[connect(LARGE_CACHE, false)?, connect(SMALL_CACHE, false)?, connect(LARGE_CACHE, true)?];
+    let read_only = [connect(LARGE_CACHE, false)?, connect(NO_CACHE, false)?];
     let mut writers: Vec<_> =
         (0..=shared.len()).map(|number| Writer::new(load, number, shared)).collect();
     if import.typed {
@@ -135,7 +162,7 @@ pub fn run(
         groups::change(load, &shared[0]);
     }
     writers.iter_mut().for_each(Writer::step);
-    let pinned = pin(&shared[0].client).context("cannot pin an epoch")?;
+    let pinned = load.prepare(|| pin(&shared[0].client)).context("cannot pin an epoch")?;
 
     let lasting = shared.iter().chain(shared).chain(&read_only).cloned().map(Some);
     let clients = lasting.chain([None, None]).zip(writers.len()..);

@@ -50,5 +50,12 @@ fn probe(load: &Load, id: i64) {
         source.features(&ids, &Call::default())
     });
     let outcome = rows.map(|rows| summary_of_rows(&question, &rows, &rows.x)).map_err(Into::into);
-    load.recorder.read(Read { call, same_host: false, at: At::Newest, question, outcome });
+    load.recorder.read(Read {
+        call,
+        same_host: false,
+        at: At::Newest,
+        question,
+        outcome,
+        is_tried_again: false,
+    });
 }

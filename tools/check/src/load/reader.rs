@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -161,9 +161,21 @@ impl<'a> Reader<'a> {
         (at, Question { past: Some(past), ..question })
     }
 
-    /// Makes one read and records it. The time allowed is one timeout for the read, plus one each for
-    /// connecting and for taking a snapshot if it has to do those.
+    /// Makes a read and records it. Returns its epoch if it was answered.
     fn read(&mut self, at: At, question: &Question) -> Option<Epoch> {
+        let first_try = Instant::now();
+        loop {
+            let read = self.try_read(at, question);
+            let epoch = read.outcome.as_ref().ok().map(|answer| answer.epoch);
+            if !self.load.record(read, first_try) {
+                return epoch;
+            }
+        }
+    }
+
+    /// Tries a read once. The time allowed is one timeout for the read, plus one each for
+    /// connecting and for taking a snapshot if it has to do those.
+    fn try_read(&mut self, at: At, question: &Question) -> Read {
         let (load, looks_back) = (self.load, matches!(at, At::Epoch(_) | At::Pin(_)));
         let timeout = READ_TIMEOUT * (1 + u32::from(looks_back) + u32::from(self.client.is_none()));
         let (mut call, reply) = load.recorder.time(usize::MAX, timeout, || {
@@ -175,10 +187,8 @@ impl<'a> Reader<'a> {
         });
         call.client = self.client.as_ref().map_or(call.client, |client| client.number);
         let outcome = reply.map(|reply| reply.summary(question)).map_err(Into::into);
-        let epoch = outcome.as_ref().ok().map(|answer| answer.epoch);
         let same_host = self.client.as_ref().is_some_and(|own| own.client.options().same_host);
-        load.recorder.read(Read { call, same_host, at, question: question.clone(), outcome });
-        epoch
+        Read { call, same_host, at, question: question.clone(), outcome, is_tried_again: false }
     }
 }
 

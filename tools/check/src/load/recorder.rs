@@ -16,6 +16,8 @@ use crate::record::{
 
 pub struct Recorder {
     began: Instant,
+    /// The extra time that is allowed on every limit.
+    pub slack: Duration,
     faults: Mutex<Vec<String>>,
     phases: Mutex<Vec<Phase>>,
     incidents: Mutex<Vec<Incident>>,
@@ -38,9 +40,10 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new() -> Self {
+    pub fn new(slack: Duration) -> Self {
         Self {
             began: Instant::now(),
+            slack,
             faults: Mutex::default(),
             phases: Mutex::default(),
             incidents: Mutex::default(),

@@ -129,6 +129,11 @@ impl Oracle {
         Ok(self.sample(epoch, &request)?.plain.rows)
     }
 
+    /// Whether a node existed at an epoch, and at a time if there is one, even if that time has expired.
+    pub fn exists(&self, epoch: u64, id: i64, time: Option<i64>) -> bool {
+        self.find(self.history.at(epoch), id, time).is_ok()
+    }
+
     /// The batch that a request gives at `epoch`.
     pub fn sample(&self, epoch: u64, request: &Request) -> Result<Batch, Refused> {
         let (history, extent) = (&self.history, self.history.at(epoch));
