@@ -4,6 +4,7 @@ PYTHON ?= python3
 # `make build PROFILE=dev` compiles sooner and runs slower.
 PROFILE ?= release
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shoal
+OLD := $(CACHE)/releases
 
 CORES := $(shell nproc)
 # Most tests wait for timers, so more of them run at once than there are cores, if each can have 2 GB.
@@ -16,7 +17,7 @@ PYTEST = $(BIN)/pytest --numprocesses $(WORKERS) --maxschedchunk 1 $(TEST_OPTION
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-programs test-old-releases test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit pressure planted soak lint lint-rust lint-python format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-programs old-releases test-old-releases test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit pressure planted soak lint lint-rust lint-python format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -54,13 +55,18 @@ simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted b
 test-python: build .venv/.test .venv/.torch ## Run only the Python tests
 	$(PYTEST)
 
-test-old-releases: build .venv/.test ## Build the earlier releases from git, and upgrade their clusters in place
-	for commit in 2c36274 3343da7 0a047371 84c61b27; do \
-		mkdir -p target/old/$$commit/bin && git archive $$commit | tar --extract --directory target/old/$$commit && \
-		(cd target/old/$$commit && cargo build --target-dir target && cp target/debug/shoal bin && \
-			cp target/debug/libshoal_python.so python/shoal/_native.abi3.so) || exit 1; \
+test-old-releases: build old-releases .venv/.test ## Build the earlier releases from git, and upgrade their clusters in place
+	SHOAL_OLD_RELEASES=$(OLD) $(BIN)/pytest --numprocesses $(JOBS) python/tests/test_old_folders.py python/tests/test_old_programs.py python/tests/test_rolling_upgrade.py
+
+# They share one folder of built dependencies. Their files get new times, so that cargo builds each release's own.
+old-releases:
+	for commit in 2c36274 3343da7 0a047371 84c61b27 77ff45b1; do \
+		[ -x "$(OLD)/$$commit/bin/shoal" ] || { \
+		mkdir -p "$(OLD)/$$commit/bin" && git archive $$commit | tar --extract --touch --directory "$(OLD)/$$commit" && \
+		(cd "$(OLD)/$$commit" && CARGO_INCREMENTAL=0 cargo build --locked --lib --bin shoal --target-dir ../target && \
+			cp ../target/debug/libshoal_python.so python/shoal/_native.abi3.so && cp ../target/debug/shoal bin); } || exit 1; \
 	done
-	SHOAL_OLD_RELEASES=target/old $(BIN)/pytest --numprocesses 3 python/tests/test_old_folders.py python/tests/test_old_programs.py python/tests/test_rolling_upgrade.py
+	rm -rf "$(OLD)/target"
 
 test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
 	promtool test rules deploy/alerts.test.yml
@@ -150,7 +156,7 @@ wheel: .venv/.run ## Build one wheel, with the `shoal` command in it, in dist/
 	rm -rf dist
 	$(PIP) wheel --no-deps --wheel-dir dist .
 
-clean: ## Remove what was built here. PyTorch stays in ~/.cache/shoal
+clean: ## Remove what was built here. PyTorch and earlier releases stay in ~/.cache/shoal
 	rm -rf .venv dist target python/shoal/_native.abi3.so
 
 help: ## List these targets

@@ -1,4 +1,4 @@
-"""Upgrades from format version 11, with both releases' clients: `make test-old-releases`."""
+"""Upgrades from formats 11 and 12, with both releases' clients: `make test-old-releases`."""
 
 import json
 import os
@@ -18,14 +18,15 @@ pytestmark = [
     pytest.mark.skipif(not OLD, reason="SHOAL_OLD_RELEASES is not set"),
     pytest.mark.timeout(900),
 ]
-RELEASE, CLIENTS = "84c61b27", ["old", "new"]
+RELEASES, CLIENTS = {11: "84c61b27", 12: "77ff45b1"}, ["old", "new"]
+FORMAT = 13
 
 
 class Rounds:
     """Writes to a graph of every kind, and remembers what each round's epochs held."""
 
-    def __init__(self, upgrade: Upgrade) -> None:
-        self.upgrade = upgrade
+    def __init__(self, upgrade: Upgrade, old_format: int) -> None:
+        self.upgrade, self.old_format = upgrade, old_format
         self.environments = {
             "old": upgrade.old_python | {"SHOAL_PROGRAM": str(upgrade.old)},
             "new": dict(os.environ),
@@ -69,10 +70,10 @@ class Rounds:
         self.upgrade.await_health(NEW)
 
 
-@pytest.fixture
-def rounds(tmp_path: Path) -> Iterator[Rounds]:
-    with old_cluster(RELEASE, tmp_path) as upgrade:
-        rounds = Rounds(upgrade)
+@pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
+def rounds(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Rounds]:
+    with old_cluster(RELEASES[request.param], tmp_path) as upgrade:
+        rounds = Rounds(upgrade, request.param)
         rounds.await_saves()
         rounds.advance("old")
         yield rounds
@@ -86,7 +87,7 @@ def test_the_folders_of_killed_servers_open_with_the_same_replays(rounds: Rounds
     rounds.upgrade.await_health(NEW)
     rounds.check()
     segments = "*/graphs/*/replicas/*/*/segment.*"
-    assert not any(rounds.upgrade.folder.glob(segments))
+    assert any(rounds.upgrade.folder.glob(segments)) == (rounds.old_format > 11)
     run(NEW, "upgrade", "--cluster", rounds.upgrade.cluster)
     eventually(lambda: any(rounds.upgrade.folder.glob(segments)))
     rounds.await_saves()
@@ -114,9 +115,9 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     rounds.await_saves()
     rounds.restart(upgrade.old, 0)
     rounds.restart(NEW, 0)
-    assert rounds.version() == 11
+    assert rounds.version() == rounds.old_format
     run(NEW, "upgrade", "--cluster", upgrade.cluster)
-    assert rounds.version() == 12
+    assert rounds.version() == FORMAT
     # An import that was begun before goes on with the files of that version.
     run(NEW, "import", "--cluster", upgrade.cluster, *timed.split())
     rounds.await_saves()
@@ -131,9 +132,10 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     upgrade.kill(0)
     upgrade.start(upgrade.old, 0)
     assert upgrade.processes.pop(0).wait(PATIENCE) == 1
-    assert "has format version 12" in upgrade.log(0)
+    assert f"has format version {FORMAT}" in upgrade.log(0)
 
 
+@pytest.mark.parametrize("rounds", [11], indirect=True)
 def test_a_backfill_of_unknown_times_prevents_a_new_step(rounds: Rounds) -> None:
     rounds.restart(NEW, *ALL)
     run(NEW, "upgrade", "--cluster", rounds.upgrade.cluster)
