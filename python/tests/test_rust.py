@@ -5,6 +5,7 @@
 
 import json
 import os
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -15,9 +16,11 @@ from cluster import run
 
 # The tests of these packages wait for real processes. All others only compute, and give way.
 RUN_PROCESSES = {"cli", "injector"}
-# These fail only in some runs. See journal/bugs.md.
+# These show an open bug in some runs, by printing what the pattern matches. See journal/bugs.md.
 OPEN_BUGS = {
-    "small_memory::a_server_catches_up_with_three_times_its_memory_and_serves_more_rows_than_fit"
+    "small_memory::a_server_catches_up_with_three_times_its_memory_and_serves_more_rows_than_fit": (
+        r"it used \d+ MiB|assertion failed: limit.lift\(\) <= LIMIT_BYTES"
+    )
 }
 
 
@@ -29,17 +32,19 @@ def rust_tests() -> Iterator[Any]:
             for listed in run(program, "--list", "--format=terse", cwd=package).splitlines():
                 name = listed.removesuffix(": test")
                 label = f"{package.name}/{built['target']['name']}/{name}"
-                marks = [pytest.mark.xfail(reason="an open bug", strict=False)] * (
-                    name in OPEN_BUGS
-                )
-                yield pytest.param(program, package, name, id=label, marks=marks)
+                yield pytest.param(program, package, name, id=label)
 
 
 @pytest.mark.timeout(3600)
 @pytest.mark.parametrize(("program", "package", "name"), sorted(rust_tests(), key=lambda it: it.id))
 def test_rust(program: str, package: Path, name: str) -> None:
     priority = [] if package.name in RUN_PROCESSES else ["nice", "-n", "19"]
-    said = run(*priority, program, "--exact", name, cwd=package, errors="replace")
+    try:
+        said = run(*priority, program, "--exact", name, cwd=package, errors="replace")
+    except AssertionError as failure:
+        if name in OPEN_BUGS and (shown := re.search(OPEN_BUGS[name], str(failure))):
+            pytest.xfail(f"an open bug: {shown[0]}")
+        raise
     if " 0 passed; 0 failed; 1 ignored" in said:
         pytest.skip("ignored")
     assert " 1 passed" in said
