@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::select_ok;
 use shoal_protocol::hedging::Hedged;
 use shoal_protocol::history::AFTER_A_RESTORE_IN_DOUBT;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
@@ -21,7 +22,7 @@ use shoal_protocol::proto::{
 };
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId, majority};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Request, Response, Status};
 
 use crate::channels::Channels;
@@ -31,6 +32,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// To plan a restore, the servers read their logs and all their stored parts.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(600);
 const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);
+/// A longer list of addresses than can be asked in this time is first searched for a server that runs.
+const SEARCH: Duration = Duration::from_secs(3);
 /// After an answer that is not good enough, how long to wait for a better one from another server.
 const SECOND_OPINION: Duration = Duration::from_millis(1500);
 /// What to do about a change in doubt that does no harm if it is made twice.
@@ -38,7 +41,7 @@ const REPEAT: &str = "It is safe to run the command again";
 
 /// A connection for an operator. Its calls block.
 pub struct Admin {
-    servers: Vec<(String, AdminClient<Channel>)>,
+    servers: Vec<(String, Channel)>,
     channels: Channels,
 }
 
@@ -48,9 +51,7 @@ impl Admin {
         let channels = Channels::default();
         let dial = |address: &str| {
             let _inside = channels.runtime()?.enter();
-            let client = AdminClient::new(channels.channel(dialer, address)?)
-                .max_decoding_message_size(MAX_MESSAGE_BYTES);
-            Ok((address.to_owned(), client))
+            Ok((address.to_owned(), channels.channel(dialer, address)?))
         };
         let servers =
             addresses.split(',').map(str::trim).map(dial).collect::<Result<_, Error>>()?;
@@ -162,7 +163,7 @@ impl Admin {
         dialer: &Dialer,
     ) -> Result<RestorePlan, Error> {
         let admin = Self::new(&plan.server, dialer)?;
-        let mut server = admin.servers[0].1.clone();
+        let mut server = admin.client(0);
         let addresses = [&plan.answering[..], &plan.silent].concat();
         let restore = server.restore(RestoreRequest { addresses, keep });
         let in_doubt = |cause: &str| Error::change_in_doubt(cause, AFTER_A_RESTORE_IN_DOUBT);
@@ -214,6 +215,30 @@ impl Admin {
         self.call(ask, good).map_err(|failed| failed.error)
     }
 
+    fn client(&self, at: usize) -> AdminClient<Channel> {
+        AdminClient::new(self.servers[at].1.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    }
+
+    /// The order in which to ask the servers. In a long list, that begins with one that answers a ping. The rest are
+    /// shuffled, since neighbors in the list tend to fail together.
+    async fn order(&self) -> Vec<usize> {
+        let mut order = Vec::from_iter(0..self.servers.len());
+        let spacing = SEARCH / order.len() as u32;
+        if spacing >= NEXT_SERVER_AFTER {
+            return order;
+        }
+        fastrand::shuffle(&mut order[1..]);
+        let ping = async |(place, at): (usize, usize)| {
+            sleep(spacing * place as u32).await;
+            self.servers[at].1.clone().ping().await.map(|()| place)
+        };
+        let pings = order.clone().into_iter().enumerate().map(|it| Box::pin(ping(it)));
+        if let Ok(Ok((place, _))) = timeout(SEARCH + NEXT_SERVER_AFTER, select_ok(pings)).await {
+            order.rotate_left(place);
+        }
+        order
+    }
+
     /// Asks the servers in turn. Returns the first good answer, or else the first answer, or else the
     /// most informative error.
     fn call<T>(
@@ -223,19 +248,21 @@ impl Admin {
     ) -> Result<T, Failed> {
         let certain = |error| Failed { error, in_doubt: false };
         self.channels.runtime().map_err(certain)?.block_on(async {
+            let mut deadline = Instant::now() + TIMEOUT;
             // The calls that were begun, apart from those that are known to have done nothing.
             let open = Cell::new(0);
             let call = async |at: usize| {
                 open.set(open.get() + 1);
-                let reply = ask(self.servers[at].1.clone()).await;
+                let reply = ask(self.client(at)).await;
                 open.set(open.get() - usize::from(reply.as_ref().is_err_and(did_nothing)));
                 (at, reply)
             };
-            let ask_each = || (0..self.servers.len()).map(&call);
+            let order = self.order().await;
+            let ask_each = || order.iter().copied().map(&call);
             let mut calls = Hedged::new(ask_each(), NEXT_SERVER_AFTER, TIMEOUT);
             // Each server is asked once, and once more if one hangs up, as it does when it restarts.
             let mut second_turn = Some(ask_each());
-            let (mut deadline, mut answer, mut refusal) = (Instant::now() + TIMEOUT, None, None);
+            let (mut answer, mut refusal) = (None, None);
             let (mut cause, mut denials) = ("all are silent".to_owned(), BTreeSet::new());
             while let Ok(Some((at, reply))) = timeout_at(deadline, calls.next()).await {
                 calls.failed();

@@ -27,8 +27,10 @@ use crate::process::lock;
 use crate::progress::{Failed, Kind, Progress};
 use crate::route::Route;
 
-/// The most servers that are waited for at a time.
+/// The most servers that have an unanswered copy at a time.
 const MAX_COPIES: usize = 5;
+/// Each ping that stays unanswered halves the wait for the next, up to this many times. A whole zone may be silent.
+const MAX_HALVINGS: usize = 4;
 /// The server gets a deadline that is earlier than the caller's, by the time left divided by this, so
 /// that its error arrives in time.
 const REPLY_SHARE: u32 = 10;
@@ -201,7 +203,7 @@ impl Cluster {
                         .copied()
                         .filter(|_| !has_paid || gateway.is_none())
                         .for_each(strike);
-                    let is_wanted = silent.len() < MAX_COPIES && progress.wants_copy(now);
+                    let is_wanted = copies.len() < MAX_COPIES && progress.wants_copy(now);
                     let next = is_wanted.then(|| route.next(silent, now))??;
                     // The silence may mean that a firewall has forgotten this process's connections.
                     if !silent.is_empty() {
@@ -211,7 +213,8 @@ impl Cluster {
                 };
                 if !must_pay && let Some(server) = attempts.next(now, choose) {
                     paid_for = std::mem::take(&mut has_paid).then_some(server);
-                    if kind.is_change() && attempts.sent() > 1 {
+                    if (kind.is_change() && attempts.sent() > 1) || copies.len() > 1 {
+                        attempts.hurry(now + hedge_delay / (1 << pings.len().min(MAX_HALVINGS)));
                         pings.push(ping(server, map.servers[&server].clone()));
                     } else {
                         progress.sent(server);
@@ -233,7 +236,8 @@ impl Cluster {
                         Err(status) => (server, status),
                     },
                     Some((server, answer)) = pings.next() => match answer {
-                        Ok(()) if progress.wants_copy(Instant::now()) => {
+                        Ok(()) if copies.len() < MAX_COPIES && progress.wants_copy(Instant::now()) => {
+                            attempts.heard_at(Instant::now());
                             progress.sent(server);
                             copies.push(send_copy(server, map.servers[&server].clone()));
                             continue;
