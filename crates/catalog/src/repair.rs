@@ -73,7 +73,8 @@ pub fn plan(state: &State, replace_after: Duration, failing: &BTreeSet<ServerId>
     let before_moves = commands.len();
     for _ in 0..MAX_MOVES {
         let targets = spread.with_room(MAX_RESTORING, failing);
-        let restoring = spread.revive(&targets, is_gone).or_else(|| spread.restore(&targets));
+        let restoring =
+            spread.revive(&targets, is_gone).or_else(|| spread.restore(&targets, failing));
         let improving = || spread.improve(&spread.with_room(MAX_IMPROVING, failing));
         let Some(step) = restoring.or_else(improving) else {
             break;
@@ -183,10 +184,10 @@ fn seat_count(layout: &Layout) -> usize {
 }
 
 /// Whether half or more of the servers are silent. That suggests a split network, and the rest would have
-/// no room for their replicas.
+/// no room for their replicas. An address at which no server has ever started says nothing about that.
 fn is_split(layout: &Layout) -> bool {
-    let silent = layout.serving().filter(|(_, server)| server.silent_since.is_some());
-    2 * silent.count() >= layout.serving().count()
+    let started = || layout.serving().filter(|(_, server)| server.incarnation.0 > 0);
+    2 * started().filter(|(_, server)| server.silent_since.is_some()).count() >= started().count()
 }
 
 /// Declares lost the servers that have been silent too long, unless the network [seems split](is_split).

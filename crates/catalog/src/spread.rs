@@ -98,7 +98,10 @@ impl<'a> Spread<'a> {
 
     /// A move for a partition that lacks a replica, or has one on a server that has been given up as
     /// lost or is being drained.
-    pub fn restore(&self, targets: &[ServerId]) -> Option<Step> {
+    ///
+    /// A replica does not go to a crowded zone because the servers of a better one are busy copying. It waits for
+    /// them. If it still answers, it also waits for those that are silent but not yet given up.
+    pub fn restore(&self, targets: &[ServerId], failing: &BTreeSet<ServerId>) -> Option<Step> {
         let server = |id: &ServerId| &self.layout.servers[id];
         self.at_rest().find_map(|(partition, replicas)| {
             let leaving = replicas.iter().filter(|id| server(id).standing != Standing::Serving);
@@ -106,7 +109,18 @@ impl<'a> Spread<'a> {
             if from.is_none() && replicas.len() >= REPLICAS {
                 return None;
             }
-            self.replace(partition, from, targets)
+            let step = self.replace(partition, from, targets)?;
+            let crowding = |step: Step| self.in_zone_of(step.to, replicas, from);
+            if crowding(step) == 0 {
+                return Some(step);
+            }
+            let answers = from.is_some_and(|id| server(&id).silent_since.is_none());
+            let awaited = self.layout.serving().filter(|(id, it)| {
+                let may_return = answers && it.incarnation.0 > 0;
+                (it.is_available() || may_return) && !it.short_of_space && !failing.contains(id)
+            });
+            let best = self.replace(partition, from, &Vec::from_iter(awaited.map(|(id, _)| id)))?;
+            (crowding(step) <= crowding(best)).then_some(step)
         })
     }
 

@@ -189,3 +189,53 @@ fn a_drain_takes_an_unfinished_import_off_its_server_and_the_commit_counts_the_n
     rig.must(rig.import(1, &before[1..]));
     assert_eq!(rig.replicas(0).len(), 3);
 }
+
+#[test]
+fn no_drain_or_replacement_puts_two_voters_in_a_zone_while_three_zones_have_room() {
+    for seed in 0..200 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let servers = 3 * random.u32(3..6);
+        let mut rig = Rig::founded(servers);
+        (0..servers).for_each(|id| rig.start_in(id, Some(format!("zone {}", id % 3))));
+        let partitions = random.u32(servers..5 * servers);
+        let mut rig = rig.with_graph(partitions);
+        let mut zones = [0, 1, 2];
+        random.shuffle(&mut zones);
+        for zone in zones {
+            let leaving = zone + 3 * random.u32(..servers / 3);
+            let is_dead = random.bool();
+            rig.set_silent(leaving, is_dead);
+            rig.set_standing(leaving, if is_dead { Standing::Lost } else { Standing::Draining })
+                .unwrap();
+            for round in 0.. {
+                assert!(round < 1000, "seed {seed}: the server is never emptied");
+                plan(&mut rig);
+                for partition in 0..partitions {
+                    if let Some(moving) = rig.placement(partition).moving.filter(|_| random.bool())
+                    {
+                        rig.finish_move(partition, moving.to.0, moving.since).unwrap();
+                    }
+                    let zones =
+                        BTreeSet::from_iter(rig.replicas(partition).iter().map(|id| id % 3));
+                    assert_eq!(zones.len(), 3, "seed {seed}, partition {partition}");
+                }
+                if rig.set_standing(leaving, Standing::Removed).is_ok() {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn addresses_at_which_no_server_started_do_not_look_like_a_split_network() {
+    let mut rig = Rig::imported(4, 4);
+    for id in 4..7 {
+        rig.must(Command::Add { address: format!("graph{id}:7400") });
+        rig.set_silent(id, true);
+    }
+    rig.set_silent(2, true);
+    rig.wait(300);
+    settle(&mut rig);
+    assert_eq!(rig.loads()[2], 0);
+}
