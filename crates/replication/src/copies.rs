@@ -12,7 +12,7 @@
 //! A backup may have no mark, as when an earlier release wrote the folder, and putting it back may delete
 //! the present one. So the folder itself has the count too, as an extended attribute.
 //!
-//! The mark is replaced at every start. A backup may also be taken of a running server, so the mark is
+//! The mark is replaced at every start and stop. A backup may also be taken of a running server, so the mark is
 //! replaced before the next write once its time of access shows that something has listed it. Not every
 //! backup leaves that trace, so it is also replaced at a certain age. Replacing it before every write
 //! would slow the commits, and would make backups fail on a subfolder that has vanished.
@@ -83,9 +83,15 @@ impl Marker {
             let is_unread = |mark| fs::metadata(mark).is_ok_and(|it| it.atime() == accessed);
             made.elapsed() < MARK_LIFE && self.present.iter().all(is_unread)
         });
-        // The write itself must go on, for instance on a disk that has no room for another subfolder. The
-        // next one tries again.
-        if !is_good && let Err(error) = self.renew() {
+        if !is_good {
+            self.try_to_renew();
+        }
+    }
+
+    /// Replaces the mark if that is possible. A write must go on even on a disk that has no room for another
+    /// subfolder, and the next one tries again.
+    pub fn try_to_renew(&mut self) {
+        if let Err(error) = self.renew() {
             tracing::debug!(%error, "cannot renew the folder's mark");
         }
     }

@@ -45,6 +45,11 @@ pub trait Disk: Send + Sync + 'static {
         Box::pin(async { Ok(()) })
     }
 
+    /// Says that the member has made its last write.
+    fn close(&self) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// A number that stays the same for this disk and, as far as can be arranged, differs for a copy of
     /// it. A copy may be out of date, so a member that knows it runs on one is not relied on until it
     /// has caught up.
@@ -141,6 +146,13 @@ impl Disk for Folder {
                 OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
             file.write_all(&bytes)?;
             if sync { file.sync_data() } else { Ok(()) }
+        })
+    }
+
+    fn close(&self) -> BoxFuture<'static, ()> {
+        let marker = self.marker.clone();
+        Box::pin(async {
+            drop(tokio::task::spawn_blocking(move || marker.lock().try_to_renew()).await)
         })
     }
 

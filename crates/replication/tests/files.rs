@@ -161,7 +161,8 @@ async fn a_last_write_that_is_cut_short_or_has_a_hole_casts_no_doubt() {
     let folder = recorded(4).await;
     let group = start(folder.path()).await;
     group.read_index().await.unwrap();
-    let end_before = fs::read(folder.path().join("end")).unwrap();
+    let ends = ["end", "end-synced"].map(|name| folder.path().join(name));
+    let ends_before = ends.map(|path| (fs::read(&path).unwrap(), path));
     group.propose(vec![9; 2000].into()).await.unwrap();
     group.shutdown().await;
     let file = folder.path().join("log");
@@ -179,7 +180,7 @@ async fn a_last_write_that_is_cut_short_or_has_a_hole_casts_no_doubt() {
         torn[hole.clone()].fill(0);
         fs::write(&file, torn).unwrap();
         // A write that is torn has not been noted as the log's end.
-        fs::write(folder.path().join("end"), &end_before).unwrap();
+        ends_before.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         let found = replay_and_doubt(folder.path()).await;
         assert_eq!(found, (Some((0..4).collect()), false), "{length} bytes without {hole:?}");
     }

@@ -7,6 +7,9 @@
 //!
 //! It also repeats the member's vote, which damage to the log could take without a trace. It is
 //! written before the member tells anyone of the vote or of the entries.
+//!
+//! If both files lose their ends, other members still have the entries. A member that is the only voter has no
+//! others, so it also waits for a synced copy, `end-synced`.
 
 use std::io;
 
@@ -16,6 +19,7 @@ use crate::Disk;
 use crate::types::{Ballot, LogId, Vote};
 
 const END: &str = "end";
+const SYNCED: &str = "end-synced";
 
 /// What the file says.
 #[derive(Clone, Default)]
@@ -44,23 +48,41 @@ impl Reach {
     }
 }
 
-/// A file that is missing or garbled says nothing.
+/// The furthest that either file says. One that is missing or garbled says nothing.
 pub async fn read(disk: &dyn Disk) -> io::Result<End> {
-    let file = disk.read(END).await?.unwrap_or_default();
-    let Some((payload, _)) = format::split_frame(&file) else { return Ok(End::default()) };
-    Ok(shoal_wire::decode(payload)?)
+    let mut reach = Reach::default();
+    for name in [END, SYNCED] {
+        let file = disk.read(name).await?.unwrap_or_default();
+        if let Some((payload, _)) = format::split_frame(&file) {
+            let Reach { last, ballot } = shoal_wire::decode::<End>(payload)?.reach;
+            reach = Reach { last: reach.last.max(last), ballot: reach.ballot.max(ballot) };
+        }
+    }
+    Ok(End { reach })
 }
 
-/// Keeps the file in step with the log.
+/// Whether the log names its own member as the only voter.
+pub fn is_alone(contents: &Contents) -> bool {
+    contents.member().is_some_and(|own| contents.membership().voter_ids().eq([own]))
+}
+
+/// Keeps the files in step with the log.
 #[derive(Default)]
 pub struct EndFile {
-    /// What this process last tried to write to it.
+    /// What this process last tried to write.
     noted: Option<End>,
 }
 
 impl EndFile {
     /// Must succeed before the log is changed to this `reach`, since Raft may have taken entries back.
     pub async fn before_write(&mut self, disk: &dyn Disk, reach: Reach) -> io::Result<()> {
+        let may_shrink = self.noted.as_ref().is_none_or(|it| reach.last < it.reach.last);
+        if may_shrink
+            && disk.read(SYNCED).await?.is_some()
+            && read(disk).await?.reach.last > reach.last
+        {
+            disk.overwrite(SYNCED, format::frame(&End::default()), true).await?;
+        }
         if let Some(noted) = self.noted.as_mut().filter(|it| reach.last < it.reach.last) {
             let blank = End { reach: Reach { last: None, ..noted.reach } };
             disk.overwrite(END, format::frame(&blank), true).await?;
@@ -70,13 +92,22 @@ impl EndFile {
     }
 
     /// Notes that the log durably has this `reach`.
-    pub async fn after_write(&mut self, disk: &dyn Disk, reach: Reach) {
+    pub async fn after_write(
+        &mut self,
+        disk: &dyn Disk,
+        reach: Reach,
+        is_alone: bool,
+    ) -> io::Result<()> {
         if self.noted.as_ref().is_some_and(|noted| noted.reach == reach) {
-            return;
+            return Ok(());
         }
-        let end = self.noted.insert(End { reach });
+        let frame = format::frame(self.noted.insert(End { reach }));
         // After a failure the file merely lags behind.
-        disk.overwrite(END, format::frame(end), false).await.ok();
+        disk.overwrite(END, frame.clone(), false).await.ok();
+        if is_alone {
+            disk.overwrite(SYNCED, frame, true).await?;
+        }
+        Ok(())
     }
 }
 

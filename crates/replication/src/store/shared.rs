@@ -253,5 +253,6 @@ impl Store {
         self.0.work.notify_one();
         receiver.await.ok();
         drop(self.0.snapshot_files.lock().await);
+        self.0.disk.close().await;
     }
 }

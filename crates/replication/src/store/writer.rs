@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::contents::Record;
-use super::end::{EndFile, Reach};
+use super::end::{self, EndFile, Reach};
 use super::format::{self, LOG, SNAPSHOT};
 use super::shared::{Due, Store};
 use super::snapshot::is_intact;
@@ -18,6 +18,8 @@ struct Writer {
     /// The checksum of all that the log file should hold.
     log_checksum: Xxh3,
     end: EndFile,
+    /// Whether the log's last membership has no other voter.
+    is_alone: bool,
 }
 
 impl Store {
@@ -39,8 +41,12 @@ async fn run(store: Store) {
 }
 
 async fn write_log(store: &Store) {
-    let mut writer =
-        Writer { store: store.clone(), log_checksum: Xxh3::new(), end: EndFile::default() };
+    let mut writer = Writer {
+        store: store.clone(),
+        log_checksum: Xxh3::new(),
+        end: EndFile::default(),
+        is_alone: false,
+    };
     let mut next_scrub = Instant::now() + SCRUB;
     loop {
         timeout_at(next_scrub, store.0.work.notified()).await.ok();
@@ -74,6 +80,17 @@ impl Writer {
                 return Err(io::Error::other(failure.clone()));
             }
             let due = mem::replace(&mut state.due, Due::Append);
+            // The search for the membership may pass over the whole log, so it is made only after a change.
+            let may_change_voters = |record: &Record| match record {
+                Record::Entry(entry) => {
+                    matches!(entry.payload, openraft::EntryPayload::Membership(_))
+                }
+                Record::Committed(_) => false,
+                _ => true,
+            };
+            if due != Due::Append || state.unwritten.iter().any(may_change_voters) {
+                self.is_alone = end::is_alone(&state.contents);
+            }
             (due, mem::take(&mut state.unwritten), Reach::of(&state.contents))
         };
         match due {
@@ -95,14 +112,14 @@ impl Writer {
         let disk = &*self.store.0.disk;
         self.end.before_write(disk, reach).await?;
         disk.append(LOG, frame).await?;
-        self.end.after_write(disk, reach).await;
-        Ok(())
+        self.end.after_write(disk, reach, self.is_alone).await
     }
 
     async fn replace_log(&mut self) -> io::Result<()> {
         let (records, reach) = {
             let mut state = self.store.0.state.lock();
             state.unwritten.clear();
+            self.is_alone = end::is_alone(&state.contents);
             (state.contents.records(), Reach::of(&state.contents))
         };
         let file = format::log(&records);
@@ -111,8 +128,7 @@ impl Writer {
         let disk = &*self.store.0.disk;
         self.end.before_write(disk, reach).await?;
         disk.replace(LOG, file).await?;
-        self.end.after_write(disk, reach).await;
-        Ok(())
+        self.end.after_write(disk, reach, self.is_alone).await
     }
 
     async fn replace_snapshot(&self) -> io::Result<()> {
