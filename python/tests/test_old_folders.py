@@ -143,3 +143,31 @@ def test_damaged_old_replicas_are_mended_and_all_get_the_same_files(
         eventually(are_identical)
         for kind in record.KINDS:
             check_graph(cluster, kind, answers["graphs"][kind.name])
+
+
+@pytest.mark.parametrize("answers", [10], indirect=True)
+def test_an_old_backup_is_converted_when_it_is_copied_over_upgraded_folders(
+    answers: dict[str, Any], tmp_path: Path, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    backup, kind = tmp_path_factory.mktemp("backup"), record.KINDS[0]
+    run("cp", "-a", f"{tmp_path}/.", backup)
+    with serving(tmp_path, answers["first_port"]) as cluster:
+        graph = shoal.connect(cluster, timeout=PATIENCE, graph=kind.name)
+        record.write(graph, kind, record.ROUNDS + 1)
+        eventually((tmp_path / "data-0/catalog/seen").exists)
+    run("cp", "-a", f"{backup}/.", tmp_path)
+    with serving(tmp_path, answers["first_port"]) as cluster:
+        check_graph(cluster, kind, answers["graphs"][kind.name])
+
+
+@pytest.mark.skipif(
+    "SHOAL_OLD_RELEASES" not in os.environ, reason="needs folders that are no copies"
+)
+@pytest.mark.parametrize("answers", [10], indirect=True)
+def test_one_damaged_log_is_set_aside(answers: dict[str, Any], tmp_path: Path) -> None:
+    log = tmp_path / "data-2/catalog/log"
+    log.write_bytes(damaged := log.read_bytes()[:100] + b"\xff" * 512 + log.read_bytes()[612:])
+    with serving(tmp_path, answers["first_port"]) as cluster:
+        for kind in record.KINDS:
+            check_graph(cluster, kind, answers["graphs"][kind.name])
+    assert (tmp_path / "data-2/catalog.damaged-0/log").read_bytes() == damaged

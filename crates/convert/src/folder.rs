@@ -6,7 +6,7 @@
 use std::io;
 use std::path::Path;
 
-use shoal_replication::durable::replace_file;
+use shoal_replication::durable::{replace_file, sync_parent};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::{self, FORMAT};
@@ -42,6 +42,17 @@ pub fn convert(path: &Path) -> io::Result<()> {
     }
     Changes::finish(path, || graphs::finish(&path.join("graphs")))?;
     convert_kept(path)
+}
+
+/// Renames the folder of a member that [is damaged](crate::is_damaged_catalog), so that the rest can be converted.
+/// The server then counts as one that has lost its log.
+pub fn set_catalog_aside(path: &Path) -> io::Result<()> {
+    let names = files::list(path)?;
+    let mut free = (0..).map(|number| path.join(format!("catalog.damaged-{number}")));
+    let aside = free.find(|it| !names.contains(it)).expect("the numbers do not end");
+    std::fs::rename(path.join("catalog"), &aside)
+        .and_then(|()| sync_parent(&aside))
+        .map_err(at(&aside))
 }
 
 fn prepare(path: &Path) -> io::Result<()> {

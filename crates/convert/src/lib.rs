@@ -26,5 +26,6 @@ mod parts;
 mod records;
 mod replicas;
 
-pub use folder::convert;
+pub use folder::{convert, set_catalog_aside};
+pub use old::raft::is_damaged_catalog;
 pub use replicas::resume;

@@ -29,12 +29,12 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let port = listener::bind(&config.listen).await.map_err(no_port)?;
     let keys = config.load_keys(port.local_addr().map_err(no_port)?)?;
     let mut stop = std::pin::pin!(stop);
+    let peers = Peers::new(keys.dialer(), &address, config.cluster_name.clone());
     let (folder, charter) = tokio::select! {
         biased;
-        opened = open_folder(&config.data, &address) => opened?,
+        opened = open_folder(&config, &address, &peers) => opened?,
         () = &mut stop => return Ok(()),
     };
-    let peers = Peers::new(keys.dialer(), &address, config.cluster_name.clone());
     if let Some(charter) = charter {
         // The ballast is a file that reserves disk space. If the disk is full, this deletes it, since
         // the steps of starting need to write.
@@ -114,17 +114,41 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
 
 /// Locks the data folder, converts it if it is old, checks its format version, and reads its cluster.
 async fn open_folder(
-    path: &Path,
+    config: &Config,
     address: &str,
+    peers: &Peers,
 ) -> Result<(DataFolder, Option<ClusterIdentity>), StartError> {
+    let path: &Path = &config.data;
+    let failed = |cause| StartError::Folder { path: path.to_owned(), cause };
     let open = || {
         let folder = DataFolder::open(path)?;
-        let failed = |cause| StartError::Folder { path: path.to_owned(), cause };
         shoal_convert::convert(folder.path()).map_err(failed)?;
         folder.version()?;
         let charter = folder.charter(address)?;
         Ok((folder, charter))
     };
+    let damage = match retry_folder(path, open).await {
+        Err(StartError::Folder { cause, .. }) if shoal_convert::is_damaged_catalog(&cause) => cause,
+        opened => return opened,
+    };
+    // The old release can mend the files, but only until some other folder has been converted.
+    let folder = DataFolder::open(path)?;
+    let mut others = [config.cluster.clone(), folder.roster()].concat();
+    others.retain(|other| other != address);
+    if others.is_empty() {
+        return Err(failed(damage));
+    }
+    let is_converted =
+        async |other: &String| peers.greet(other).await.is_some_and(|it| it.charter.is_some());
+    while !futures::future::join_all(others.iter().map(&is_converted)).await.contains(&true) {
+        tracing::error!(
+            "{damage}. This server waits until another has converted its folder. If none can, start the old release, which repairs it"
+        );
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    tracing::warn!("{damage}; it is set aside, and the other servers' catalog is used");
+    shoal_convert::set_catalog_aside(path).map_err(failed)?;
+    drop(folder);
     retry_folder(path, open).await
 }
 

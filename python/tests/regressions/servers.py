@@ -86,6 +86,13 @@ class Servers:
         for server in servers:
             self.processes[server].wait()
 
+    def stop(self, *servers):
+        """Ends these servers as an operator would."""
+        for server in servers:
+            self.processes[server].terminate()
+        for server in servers:
+            self.processes[server].wait()
+
     def pause(self, *servers):
         """Stops these servers, and returns once none of their threads runs."""
         for server in servers:
@@ -105,6 +112,14 @@ class Servers:
     def command(self, *argv, **options):
         """Runs the `shoal` command on this cluster, whether or not it succeeds."""
         return command(*argv, "--cluster", self.address, **options)
+
+    def begin(self, *argv):
+        """Starts the `shoal` command on this cluster, and returns its process."""
+        process = subprocess.Popen(
+            list(map(str, [BIN / "shoal", *argv, "--cluster", self.address]))
+        )
+        self.cleanup.callback(self.cleanup.enter_context(process).kill)
+        return process
 
     def must(self, *argv, **options):
         """What the `shoal` command printed, if it succeeded on this cluster."""

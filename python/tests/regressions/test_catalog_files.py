@@ -165,22 +165,26 @@ def cut_off_three_frames(log):
     log.write_bytes(log.read_bytes()[:start])
 
 
-SOMETIMES_WAITS = pytest.mark.xfail(
-    reason="journal/bug-lone_server_waits_after_a_cut_log.md", strict=False
-)
-
-
-@pytest.mark.parametrize(
-    "harm",
-    [
-        zero_the_last_frame,
-        zero_the_last_length,
-        pytest.param(cut_off_three_frames, marks=SOMETIMES_WAITS),
-    ],
-)
+@pytest.mark.parametrize("harm", [zero_the_last_frame, zero_the_last_length, cut_off_three_frames])
 def test_damage_that_looks_like_a_torn_write_begins_a_new_history(servers, harm):
     cluster, ack, [log] = stopped_after_writes(servers, 1)
     harm(log)
+    assert cluster.up().connect().write(ids=[1], x=row(2)).history != ack.history
+
+
+@pytest.mark.parametrize("lagging", [[], ["end", "seen"]], ids=["crash", "loss of power"])
+def test_a_lone_server_whose_log_lost_a_write_begins_a_new_history(servers, lagging):
+    cluster = servers(1).up().load()
+    folder = cluster.data(0) / "catalog"
+    cluster.pause(0)
+    # An acknowledgement does not wait for the `lagging` files.
+    before = {name: (folder / name).read_bytes() for name in ["log", "end", "seen"]}
+    cluster.resume(0)
+    ack = cluster.connect().write(ids=[1], x=row(1))
+    eventually(lambda: (folder / "seen").read_bytes() != before["seen"])
+    cluster.kill(0)
+    for name in ["log", *lagging]:
+        (folder / name).write_bytes(before[name])
     assert cluster.up().connect().write(ids=[1], x=row(2)).history != ack.history
 
 

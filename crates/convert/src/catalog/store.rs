@@ -31,6 +31,8 @@ pub fn write(member: Member, dir: &Path, changes: &mut Changes) -> io::Result<()
         .chain([Record::Committed(committed)]);
     changes.replace(&dir.join("log"), &log(&Vec::from_iter(records)))?;
     changes.replace(&dir.join("end"), &frame(&(reach, ())))?;
+    // No old release wrote these. They are left from a later history, over which a backup has been copied.
+    ["seen", "end-synced"].iter().for_each(|name| changes.remove(&dir.join(name)));
 
     let old_parts = files::list(dir)?.into_iter().filter(|it| files::name(it).starts_with("part-"));
     old_parts.for_each(|path| changes.remove(&path));

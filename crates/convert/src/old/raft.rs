@@ -1,15 +1,15 @@
 //! Reads a member's files: `log`, `snapshot`, the snapshot's further parts, and `end`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{fmt, io};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_replication::frames::{is_torn, mend_frames, split_frame};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::files::{self, invalid};
+use crate::files;
 
 /// The first frame of `log` and of `snapshot`.
 pub const FORMAT: &[u8] = b"shoal raft 1";
@@ -169,11 +169,23 @@ fn payloads(file: &mut [u8]) -> Option<(Vec<&[u8]>, bool)> {
     (!payloads.is_empty() && !goes_on).then_some((payloads, has_damaged_end))
 }
 
-/// The other members' files may be damaged too. Only the old release can piece them together, so the folder
-/// must stay as it is.
+/// A member's files are damaged. The other members' may be too, and only the old release can piece them together.
+#[derive(Debug)]
+pub struct Damaged(PathBuf);
+
+impl fmt::Display for Damaged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: it is damaged, so the data folder was not converted", self.0.display())
+    }
+}
+
+impl std::error::Error for Damaged {}
+
 fn damaged(path: &Path) -> io::Error {
-    let advice = "it is damaged, so the data folder was not converted. If the cluster works without this \
-        server, move its folder `catalog` elsewhere and start it again. Otherwise start the old release, \
-        which repairs it";
-    invalid(path, advice)
+    io::Error::new(io::ErrorKind::InvalidData, Damaged(path.to_owned()))
+}
+
+/// Whether a conversion failed because the files of the catalog's member are damaged.
+pub fn is_damaged_catalog(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|it| it.is::<Damaged>())
 }

@@ -222,7 +222,16 @@ impl Attempt<'_> {
                 let best = logs().max_by_key(|log| (log.end, rand::random::<u32>()));
                 let best = best.filter(|log| log.end >= *log_end);
                 let best = best.ok_or("the members with the longest log do not answer")?;
-                let mut sides = accounts.values().map(|it| &it.side);
+                if let Some(stranger) = logs().find(|it| it.predates_the_seat_of(best)) {
+                    return Err(format!(
+                        "the longest log is that of {}, which is no member in the copy on {}, so it may be left from \
+                         after the backup. To go back to the backup, stop the servers, empty each folder, and copy \
+                         it again. To go on from that log, run `shoal restore`",
+                        best.side.address, stranger.side.address
+                    ));
+                }
+                let mut sides =
+                    accounts.values().filter(|it| !it.has_lost_the_only_log()).map(|it| &it.side);
                 let later = sides.find(|side| !best.side.covers(side));
                 match later.or((best.end > *log_end).then_some(&best.side)) {
                     _ if accounts.values().any(|it| it.is_attended) => {

@@ -53,6 +53,13 @@ shoal_wire::message! {
     }
 }
 
+impl Account {
+    /// Whether it was the only member, and its log is damaged. What it remembers beyond that log is then in no other.
+    pub fn has_lost_the_only_log(&self) -> bool {
+        self.is_damaged && self.side.members == [self.side.address.as_str()]
+    }
+}
+
 pub(super) struct LogSummary {
     /// The term and index of its last entry.
     pub end: (u64, u64),
@@ -62,6 +69,16 @@ pub(super) struct LogSummary {
     pub side: Side,
 }
 shoal_wire::message! { LogSummary { 1: end, 2: removed, 3: side } }
+
+impl LogSummary {
+    /// Whether this is the log of one of the `later` one's members, and ends before that log's server got its seat.
+    pub fn predates_the_seat_of(&self, later: &Self) -> bool {
+        let (own, later) = (&self.side, &later.side);
+        later.members.contains(&own.address)
+            && !own.members.contains(&later.address)
+            && !own.covers(later)
+    }
+}
 
 /// A member's whole log, committed or not.
 pub(super) struct Logged {
