@@ -153,7 +153,17 @@ class Links:
 
     def cut(self, ours, theirs):
         """Drops every call between two sets of servers, in both directions."""
-        pairs = [pair for a in ours for b in theirs if a != b for pair in [(a, b), (b, a)]]
+        self._drop([pair for a in ours for b in theirs if a != b for pair in [(a, b), (b, a)]])
+
+    def drop_calls(self, callers, called):
+        """Drops calls in one direction. Those in the other go through, and so do their replies."""
+        self._drop([(a, b) for a in callers for b in called if a != b])
+
+    def drop_clients(self, called):
+        """Drops this process's calls to some servers."""
+        self._drop([(os.getgid() - self.FIRST_GROUP, server) for server in called])
+
+    def _drop(self, pairs):
         marks = "".join(
             f"meta skgid {self.FIRST_GROUP + caller} tcp dport {self._ports[called]} "
             "meta mark set 9\n"

@@ -30,6 +30,10 @@ use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// A leader passes on the lead once no majority has asked for the result of this many of its rounds in a row.
+const UNASKED_ROUNDS: u32 = 8;
+/// If no other member takes the lead, it waits this long before it tries again.
+const HAND_OVER_RETRY: Duration = Duration::from_secs(3);
 
 /// This server's part in the Raft group. It is cheap to clone.
 #[derive(Clone)]
@@ -163,6 +167,7 @@ impl Member {
 
     async fn keep_confirming(self, peers: Peers) {
         let mut statuses = self.group.watch();
+        let (mut unasked, mut next_hand_over) = (0_u32, Instant::now());
         loop {
             let (began, asked, status) = (Instant::now(), Moment::now(), self.group.status());
             let round = async {
@@ -178,8 +183,18 @@ impl Member {
             };
             // A follower needs no timer, since the leader answers only after its next round.
             let follows = round.is_some() && status.role != Role::Leader;
+            // Raft needs only the leader's own calls, so it keeps a leader that no gateway can call.
+            let voters = status.seats.iter().filter(|seat| seat.voter).count();
+            let is_asked = 1 + self.round.receiver_count() >= shoal_protocol::majority(voters);
+            let leads = round.is_some() && !follows;
+            unasked = if leads && !is_asked { unasked.saturating_add(1) } else { 0 };
             if round.is_some() {
                 self.round.send_replace(round);
+            }
+            if unasked >= UNASKED_ROUNDS && Instant::now() >= next_hand_over {
+                tracing::warn!("the other members cannot call this one, so it passes on the lead");
+                self.group.hand_over().await;
+                next_hand_over = Instant::now() + HAND_OVER_RETRY;
             }
             sleep_until(began + if follows { ROUND / 2 } else { ROUND }).await;
         }
@@ -192,7 +207,12 @@ impl Member {
         // Pass a confirmation on only once this member has the state that it confirms. A member that
         // falls behind then looks stale, and mirrors switch to another.
         let holds = |state: &Arc<States>| state.root.revision >= confirmed.newest.revision;
-        self.state.clone().wait_for(holds).await.ok()?;
+        let mut states = self.state.clone();
+        // The leader must meanwhile see that it can be called.
+        while timeout(ROUND, states.wait_for(holds)).await.is_err() {
+            peers.ask::<Option<Confirmed>>(leader, &Request::NextRound).await.ok()?;
+        }
+        states.wait_for(holds).await.ok()?;
         // An old disk image may have taken the leader's place.
         if self.state().root.has_diverged(confirmed.newest.revision, confirmed.newest.leader) {
             return None;

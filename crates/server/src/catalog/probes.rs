@@ -24,6 +24,8 @@ const PATIENCE: Duration = Duration::from_millis(400);
 pub(super) enum Finding {
     Well,
     DiskFails,
+    /// It answers calls, but its own do not reach the catalog.
+    CutOff,
     Silent,
 }
 
@@ -76,6 +78,7 @@ impl Peers {
         });
         match greeting {
             Some(greeting) if greeting.disk_fails => Finding::DiskFails,
+            Some(greeting) if greeting.is_cut_off => Finding::CutOff,
             Some(_) => Finding::Well,
             None => Finding::Silent,
         }

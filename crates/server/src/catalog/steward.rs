@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use shoal_catalog::{ClusterId, Command, Layout, Order, State, repair};
+use shoal_catalog::{ClusterId, Command, Layout, Order, Standing, State, repair};
 use shoal_protocol::ServerId;
 use shoal_replication::{Error, Role, Seat};
 use shoal_types::GraphId;
@@ -24,8 +24,18 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A server is silent once it has missed this many probes in a row. Counting probes and not seconds
 /// keeps a leader that was itself paused from blaming everyone else.
 const MISSES: u32 = 3;
+/// A server is failing once it has said in this many probes in a row that it does not reach the catalog. All may say
+/// so for a moment after an election.
+const CUT_OFF: u32 = 10;
 /// Another server is tried once this many attempts to give one a seat have failed.
 const ATTEMPTS: u32 = 3;
+
+/// For how many probes in a row a server has been silent, or cut off from the catalog.
+#[derive(Default)]
+struct Misses {
+    silent: u32,
+    cut_off: u32,
+}
 
 pub(crate) struct Steward {
     pub member: Member,
@@ -33,7 +43,7 @@ pub(crate) struct Steward {
     /// The addresses of the cluster's first servers, in case it is not founded yet.
     pub founders: Vec<String>,
     pub replace_after: Duration,
-    /// The servers which said in the last probe that they cannot write to their disks.
+    /// The servers which say that they cannot write to their disks, or have long not reached the catalog.
     pub failing: Mutex<BTreeSet<ServerId>>,
 }
 
@@ -103,17 +113,23 @@ impl Steward {
     }
 
     /// Greets every server, and gives the commands that tell the catalog what has changed.
-    async fn probe(&self, layout: &Layout, misses: &mut BTreeMap<ServerId, u32>) -> Vec<Command> {
+    async fn probe(
+        &self,
+        layout: &Layout,
+        misses: &mut BTreeMap<ServerId, Misses>,
+    ) -> Vec<Command> {
         let was_silent = |id| layout.servers[&id].silent_since.is_some();
-        let is_suspect = |id| was_silent(id) || misses.get(&id).is_some_and(|&missed| missed > 0);
+        let is_suspect = |id| was_silent(id) || misses.get(&id).is_some_and(|it| it.silent > 0);
         let findings = self.peers.probe_all(layout, is_suspect).await;
         let (mut commands, mut failing) = (Vec::new(), BTreeSet::new());
         for (server, finding) in findings {
             let heard = finding != Finding::Silent;
-            failing.extend((finding == Finding::DiskFails).then_some(server));
-            let missed = misses.entry(server).or_default();
-            *missed = if heard { 0 } else { missed.saturating_add(1) };
-            let changed = if was_silent(server) { heard } else { *missed >= MISSES };
+            let Misses { silent, cut_off } = misses.entry(server).or_default();
+            *silent = if heard { 0 } else { silent.saturating_add(1) };
+            *cut_off = if finding == Finding::CutOff { cut_off.saturating_add(1) } else { 0 };
+            failing
+                .extend((finding == Finding::DiskFails || *cut_off >= CUT_OFF).then_some(server));
+            let changed = if was_silent(server) { heard } else { *silent >= MISSES };
             if changed {
                 commands.push(Command::SetSilent { server, silent: !heard });
             }
@@ -157,15 +173,19 @@ impl Steward {
             return Ok(true);
         }
         let wanted = repair::seats(layout, &members, &shunned);
-        let old = members.difference(&wanted).next().copied().map(address);
+        let old = members.difference(&wanted).next().copied();
         let Some(&newcomer) = wanted.difference(&members).next() else {
             attempts.clear();
-            let Some(old) = old else { return Ok(false) };
+            // With nobody to take its seat, a drain may have nowhere to put the replicas either, and never end.
+            let Some(old) = old.filter(|&id| !self.is_being_emptied(layout, id)).map(address)
+            else {
+                return Ok(false);
+            };
             group.remove(old).await?;
             tracing::info!(old, "changed the catalog's members");
             return Ok(true);
         };
-        let new = address(newcomer);
+        let (old, new) = (old.map(address), address(newcomer));
         *attempts.entry(newcomer).or_default() += 1;
         match old {
             Some(old) => group.replace(old, new).await?,
@@ -174,6 +194,12 @@ impl Steward {
         attempts.remove(&newcomer);
         tracing::info!(old, new, "changed the catalog's members");
         Ok(true)
+    }
+
+    /// Whether a server is draining, and still holds a replica of some graph.
+    fn is_being_emptied(&self, layout: &Layout, id: ServerId) -> bool {
+        layout.servers[&id].standing == Standing::Draining
+            && self.member.state().graphs.values().any(|it| it.layout.held_by(id).next().is_some())
     }
 
     /// The servers that should not be given a seat now. Those that have only been tried in vain get new

@@ -68,8 +68,10 @@ pub(crate) struct Greeting {
     pub started: bool,
     /// Whether its last trial write failed.
     pub disk_fails: bool,
+    /// Whether it has not heard from a majority of the catalog lately.
+    pub is_cut_off: bool,
 }
-shoal_wire::message! { Greeting { 1: charter, 2: started, 3: disk_fails } }
+shoal_wire::message! { Greeting { 1: charter, 2: started, 3: disk_fails, 4: is_cut_off } }
 
 /// What a server adds to its greeting if the receiver is on its roster. The module `claims` says why.
 pub(crate) struct Claim {

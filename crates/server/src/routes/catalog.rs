@@ -54,6 +54,7 @@ impl Catalog for Server {
                 }),
                 started: self.serving.get().is_some() && !is_alias,
                 disk_fails: self.vitals.lock().is_disk_broken,
+                is_cut_off: !self.proposer.has_majority(),
             }),
             Request::Probe(group) => {
                 wire::encode(&self.peers.vouch(&self.mirror.state().layout, group).await)
