@@ -85,7 +85,7 @@ pub fn run(args: Args) -> Result<()> {
     write(&folders[0], nodes, ID_BYTES + graph.spec().row_bytes() as u64, &|places| {
         let ids: Vec<i64> = graph.node_ids(places).collect();
         let (x, time) = (graph.rows(&ids), vec![0; ids.len()]);
-        tables::node_page(NodePage { ids, x, time, is_first: Vec::new() }, &schema)
+        tables::node_page(NodePage { ids, x, time, ..NodePage::default() }, &schema)
     })?;
     if let Some(timeline) = timeline.filter(|timeline| timeline.rewrites) {
         (0..timeline.days).into_par_iter().try_for_each(|day| {
@@ -93,7 +93,7 @@ pub fn run(args: Args) -> Result<()> {
             let pieces =
                 rewritten.chunks(PIECE_BYTES as usize / graph.spec().row_bytes()).map(|nodes| {
                     let RowVersions { ids, time, x } = timeline.new_rows(&graph, day, nodes);
-                    tables::node_page(NodePage { ids, x, time, is_first: Vec::new() }, &schema)
+                    tables::node_page(NodePage { ids, x, time, ..NodePage::default() }, &schema)
                 });
             tables::write_file(&folders[0], FIRST_DAY_FILE + day, pieces).map(drop)
         })?;

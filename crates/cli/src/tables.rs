@@ -18,8 +18,8 @@ use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use shoal_client::{Call, EdgePage, Names, NodePage};
-use shoal_import::source::{FIRST_ROW, KNOWN_AT};
-use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit};
+use shoal_import::source::{FIRST_ROW, KNOWN_AT, LAST_ACTIVE, ROW_TIME};
+use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit, Timed};
 
 /// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
 pub const TIME: &str = "time";
@@ -54,11 +54,16 @@ pub fn node_page(page: NodePage, schema: &Schema) -> Result<RecordBatch> {
     with_columns(&nodes(page.ids, &page.x, schema.dim(), schema.dtype())?, [time])
 }
 
-/// Like [`node_page`]. If rows have times, it adds a column that says whether each row is its node's
-/// first.
+/// Like [`node_page`]. If rows have times, it adds columns that say whether each row is its node's first,
+/// which `row_time` that node was given last and, if it can go idle, when it was last active.
 pub fn version_page(mut page: NodePage, schema: &Schema) -> Result<RecordBatch> {
+    let Some(timed) = schema.timed else { return node_page(page, schema) };
     let is_first: ArrayRef = Arc::new(BooleanArray::from(std::mem::take(&mut page.is_first)));
-    with_columns(&node_page(page, schema)?, [schema.timed.map(|_| (FIRST_ROW, is_first))])
+    let [row_time, last_active] =
+        [&mut page.row_time, &mut page.last_active].map(|it| times(std::mem::take(it), timed.unit));
+    let last_active = schema.drops_idle().then_some((LAST_ACTIVE, last_active));
+    let more = [Some((FIRST_ROW, is_first)), Some((ROW_TIME, row_time)), last_active];
+    with_columns(&node_page(page, schema)?, more)
 }
 
 /// A page of a graph's edges, with whatever data it keeps about them.
@@ -86,14 +91,16 @@ fn with_columns<'a>(
     let fields = table.schema_ref().fields().iter().zip(table.columns());
     let own =
         fields.map(|(field, column)| (field.name().clone(), column.clone(), field.is_nullable()));
-    let more =
-        more.into_iter().flatten().map(|(name, column)| (name.to_owned(), column, name == TIME));
+    let more = more.into_iter().flatten().map(|(name, column)| {
+        (name.to_owned(), column, [TIME, ROW_TIME, LAST_ACTIVE].contains(&name))
+    });
     Ok(RecordBatch::try_from_iter_with_nullable(own.chain(more))?)
 }
 
 /// A row that has no time gets a null.
 fn times(times: Vec<Time>, unit: Option<TimeUnit>) -> ArrayRef {
-    let times = Int64Array::from_iter(times.into_iter().map(|it| (it != Time::MIN).then_some(it)));
+    let times =
+        Int64Array::from_iter(times.into_iter().map(|it| Timed::is_valid(it).then_some(it)));
     match unit {
         None => Arc::new(times),
         // Parquet has no seconds.

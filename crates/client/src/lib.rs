@@ -71,7 +71,7 @@ pub use names::{Found, Names};
 pub use options::{Call, Options};
 pub use process::prepare_for_forks;
 pub use read::Assembly;
-pub use scan::{EdgePage, NodePage};
+pub use scan::{EdgePage, LastWrites, NodePage};
 pub use shoal_cache::Loan;
 pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};

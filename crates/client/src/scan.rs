@@ -4,11 +4,13 @@
 //! nothing on a server in between. No page is large, however long a list is. A scan that may outlast
 //! the retention time needs its epoch pinned.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use shoal_protocol::{Error, edge_data};
 use shoal_types::{Handle, PartitionId, Schema, Time};
 
 use crate::read::Reader;
-use crate::{Call, Snapshot};
+use crate::{Call, Snapshot, Source};
 
 /// The most rows or list entries, in bytes, and the most nodes that one page asks for.
 const PAGE_BYTES: usize = 4 << 20;
@@ -27,6 +29,27 @@ pub struct NodePage {
     /// In a graph with times, whether each row is the first that its node has. A node's rows come
     /// oldest first, and only its first two can have the same time.
     pub is_first: Vec<bool>,
+    /// With [`LastWrites`], the latest `row_time` that each row's node was given, or [`Time::MIN`].
+    pub row_time: Vec<Time>,
+    /// With [`LastWrites`], when each row's node was last active, or [`Time::MAX`] if it is never idle.
+    pub last_active: Vec<Time>,
+}
+
+/// Makes a scan of a graph with times also read what decides how its nodes take later writes. The cluster must
+/// use format version 13.
+pub struct LastWrites(AtomicBool);
+
+impl LastWrites {
+    /// A replica forgets the replaced `row_time`s of earlier epochs when it is restarted. If the scan
+    /// `wants_exact` ones, it waits for its timeout for a replica that has not.
+    pub fn new(wants_exact: bool) -> Self {
+        Self(wants_exact.into())
+    }
+
+    /// Whether all that were read so far are known to be exact.
+    pub fn are_exact(&self) -> bool {
+        self.0.load(Relaxed)
+    }
 }
 
 /// Some edges.
@@ -49,8 +72,37 @@ pub struct EdgePage {
 impl Snapshot {
     /// A partition's nodes, in at least one page. The first error is the last item.
     pub fn nodes(&self, partition: PartitionId) -> impl Iterator<Item = Result<NodePage, Error>> {
+        self.nodes_with(partition, None)
+    }
+
+    /// As [`Snapshot::nodes`], but without features. Each node comes once, with the time of its creation.
+    pub fn bare_nodes<'a>(
+        &'a self,
+        partition: PartitionId,
+        last_writes: Option<&'a LastWrites>,
+    ) -> impl Iterator<Item = Result<NodePage, Error>> {
+        let mut scan = Scan { last_writes, ..Scan::new(self, partition, PAGE_NODES) };
+        until_error(move || {
+            let Some(nodes) = scan.next_nodes()? else { return Ok(None) };
+            let ids = scan.reader().describe(self.epoch(), &nodes, false)?.0.to_vec();
+            let has_times = self.client().schema().timed.is_some() && !ids.is_empty();
+            let created = || Source::Snapshot(self.clone()).created(&ids, &Call::default());
+            let time = if has_times { created()? } else { Vec::new() };
+            let last = scan.last_writes(&nodes)?.into_iter();
+            let (row_time, last_active) = last.map(|[_, active]| (Time::MIN, active)).unzip();
+            let is_first = vec![true; time.len()];
+            Ok(Some(NodePage { ids, x: Vec::new(), time, is_first, row_time, last_active }))
+        })
+    }
+
+    /// As [`Snapshot::nodes`], with the nodes' `last_writes` if those are wanted.
+    pub fn nodes_with<'a>(
+        &'a self,
+        partition: PartitionId,
+        last_writes: Option<&'a LastWrites>,
+    ) -> impl Iterator<Item = Result<NodePage, Error>> {
         let size = PAGE_BYTES.div_ceil(self.client().schema().row_bytes().max(1)).min(PAGE_NODES);
-        let mut scan = Scan::new(self, partition, size);
+        let mut scan = Scan { last_writes, ..Scan::new(self, partition, size) };
         let mut open = Vec::new();
         until_error(move || {
             if self.client().schema().timed.is_some() {
@@ -114,11 +166,33 @@ struct Scan<'a> {
     scanned: Option<u64>,
     /// Groups of nodes whose lists may have more entries, each with how many have been read.
     open: Vec<(Vec<Handle>, u64)>,
+    last_writes: Option<&'a LastWrites>,
 }
 
 impl<'a> Scan<'a> {
     fn new(snapshot: &'a Snapshot, partition: PartitionId, page_nodes: usize) -> Self {
-        Self { snapshot, partition, page_nodes, scanned: Some(0), open: Vec::new() }
+        Self {
+            snapshot,
+            partition,
+            page_nodes,
+            scanned: Some(0),
+            open: Vec::new(),
+            last_writes: None,
+        }
+    }
+
+    /// The latest `row_time` and the last activity of each node. It is empty unless those are wanted.
+    fn last_writes(&self, nodes: &[Handle]) -> Result<Vec<[Time; 2]>, Error> {
+        let Some(wanted) = self.last_writes else { return Ok(Vec::new()) };
+        let (epoch, is_exact) = (self.snapshot.epoch(), wanted.are_exact());
+        let read = |is_exact| self.reader().last_writes(epoch, self.partition, nodes, is_exact);
+        match read(is_exact) {
+            Err(Error::Unavailable { .. }) if is_exact => {
+                wanted.0.store(false, Relaxed);
+                read(false)
+            }
+            outcome => outcome,
+        }
     }
 
     fn reader(&self) -> Reader<'a> {
@@ -161,17 +235,20 @@ impl<'a> Scan<'a> {
         let nodes = Vec::from_iter(asked.iter().map(|&(node, _)| node));
         let versions =
             self.reader().versions(epoch, self.partition, &nodes, position as u64, limit as u32)?;
+        let last_writes = self.last_writes(&nodes)?;
 
         let record_bytes = size_of::<Time>() + self.snapshot.client().schema().row_bytes();
         let mut records =
             versions.records.chunks_exact(record_bytes).filter_map(<[u8]>::split_first_chunk);
         let (mut page, mut nodes) = (NodePage::default(), Vec::new());
-        for (&(node, id), &count) in asked.iter().zip(&versions.counts) {
+        for (at, (&(node, id), &count)) in asked.iter().zip(&versions.counts).enumerate() {
             for (place, (time, row)) in (position..).zip(records.by_ref().take(count as usize)) {
                 page.ids.push(id);
                 page.time.push(Time::from_le_bytes(*time));
                 page.is_first.push(place == 0);
                 page.x.extend_from_slice(row);
+                page.row_time.extend(last_writes.get(at).map(|it| it[0]));
+                page.last_active.extend(last_writes.get(at).map(|it| it[1]));
             }
             nodes.extend((count as usize == limit).then_some((node, id)));
         }

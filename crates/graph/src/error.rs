@@ -147,6 +147,9 @@ pub enum ReadError {
     /// The request needs entries that have left the graph's window.
     #[error("the request reaches below the graph's horizon")]
     TimeExpired,
+    /// The replica has been restarted since the epoch, and no longer knows this of it. Another may.
+    #[error("the replica has forgotten the row times of that epoch")]
+    Forgotten,
     /// The answer would have come from damaged bytes.
     #[error(transparent)]
     Damaged(#[from] Damage),

@@ -6,6 +6,8 @@
 //! newest row was late, or was given no time. A node that was created without a row has no bar at all. Those may be
 //! most of a graph, so each takes only a bit.
 
+mod former;
+
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::HashMap;
@@ -13,7 +15,8 @@ use foldhash::quality::FixedState;
 use imbl::OrdMap;
 use shoal_types::Position;
 
-use crate::Time;
+use self::former::FormerBars;
+use crate::{Epoch, Time};
 
 /// For how many writes the number of superseded rows is kept, to acknowledge them again. Writes that had
 /// none take no place.
@@ -57,6 +60,7 @@ pub(crate) struct RowTimes {
     superseded: OrdMap<Position, u64>,
     /// The digests of the items of all three, combined by XOR.
     checksum: u64,
+    pub former: FormerBars,
 }
 
 fn digest(item: impl Hash) -> u64 {
@@ -95,7 +99,8 @@ impl RowTimes {
         (are_kept, changes)
     }
 
-    fn bar(&self, slot: u32) -> Option<Time> {
+    /// A slot's bar, unless that is the time of its newest version.
+    pub fn bar(&self, slot: u32) -> Option<Time> {
         let is_unbarred = self.word(slot / u64::BITS) >> (slot % u64::BITS) & 1 == 1;
         if is_unbarred { Some(Time::MIN) } else { self.bars.get(&slot).copied() }
     }
@@ -111,6 +116,19 @@ impl RowTimes {
             None => self.unbarred.remove(&at),
         };
         old.into_iter().chain(new).for_each(|word| self.checksum ^= digest((word, at)));
+    }
+
+    /// Sets the bar of an imported node.
+    pub fn import(&mut self, slot: u32, bar: Time) {
+        self.apply(&Changes { bars: vec![(slot, Some(bar))], ..Changes::default() });
+    }
+
+    /// Applies an epoch's changes, and remembers what they replace.
+    pub fn advance(&mut self, epoch: Epoch, changes: &Changes) {
+        for &(slot, _) in &changes.bars {
+            self.former.note(slot, epoch, self.bar(slot));
+        }
+        self.apply(changes);
     }
 
     pub fn apply(&mut self, changes: &Changes) {
@@ -166,6 +184,7 @@ impl RowTimes {
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
         (self.bars.len() + self.unbarred.len() + self.superseded.len()) as u64 * Self::ITEM_BYTES
+            + self.former.bytes()
     }
 }
 

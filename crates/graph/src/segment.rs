@@ -22,7 +22,9 @@ use crate::nodes::files::{save_items, save_timeline};
 use crate::nodes::imported::ImportedDirectory;
 use crate::nodes::life::Life;
 use crate::nodes::timeline::Moment;
+use crate::packed::framed;
 use crate::retention::Retention;
+use crate::row_times::RowTimes;
 use crate::rows::RowsWriter;
 use crate::sections::Sections;
 use crate::{
@@ -60,6 +62,19 @@ struct RowsStream {
     table: TableId,
     writer: RowsWriter,
     count: u32,
+    /// The latest of the nodes' [bars](crate::row_times), and the file that has the earlier ones.
+    bars: RowTimes,
+    bars_file: FileWriter,
+}
+
+impl RowsStream {
+    /// The bars of this many slots are written at a time. It is a whole number of words of their bitmap.
+    const BARS: u32 = 1 << 14;
+
+    fn write_bars(&mut self) -> io::Result<()> {
+        let bars = std::mem::take(&mut self.bars);
+        Ok(bars.pieces().try_for_each(|piece| self.bars_file.write(&framed(&piece)))?)
+    }
 }
 
 struct ListsStream {
@@ -169,7 +184,9 @@ impl SegmentWriter {
             });
         let rows = schema.groups().map(|(_, group)| {
             let writer = RowsWriter::new(&only(group.table)?, set.of_table(group.table));
-            Ok(RowsStream { table: group.table, writer, count: 0 })
+            let (bars, bars_file) =
+                (RowTimes::default(), set.of_table(group.table).create(Kind::RowTimes));
+            Ok(RowsStream { table: group.table, writer, count: 0, bars, bars_file })
         });
         let lists = schema.relations.iter().map(|relation| {
             let (own, set) = (only(relation.table)?, set.of_table(relation.table));
@@ -258,7 +275,19 @@ impl SegmentWriter {
         versions: impl IntoIterator<Item = (Time, &'a [u8])>,
     ) -> io::Result<()> {
         let rows = self.rows.iter_mut().find(|rows| rows.table == group).ok_or_else(no_table)?;
+        if rows.count.is_multiple_of(RowsStream::BARS) {
+            rows.write_bars()?;
+        }
         rows.writer.push(id, versions).map(|()| rows.count += 1)
+    }
+
+    /// Gives the latest `row_time` of the node whose rows were added last, which is `Time::MIN` if they had none.
+    /// Call it only if that is before the time of its newest version.
+    pub fn set_row_time_of(&mut self, group: TableId, row_time: Time) -> io::Result<()> {
+        let rows = self.rows.iter_mut().find(|rows| rows.table == group).ok_or_else(no_table)?;
+        let slot = rows.count.checked_sub(1).ok_or_else(|| invalid("no node has rows yet"))?;
+        rows.bars.import(slot, row_time);
+        Ok(())
     }
 
     /// Adds the list of the next node of a relation's target. `neighbors` has handles of its source, in the
@@ -401,7 +430,9 @@ impl SegmentWriter {
             lists[own.table] = ListsLayout { entries, expired, stripes, shelves };
             serial = serial.max(set.serial);
         }
-        for ((own, _), stream) in schema.groups().zip(self.rows) {
+        for ((own, _), mut stream) in schema.groups().zip(self.rows) {
+            stream.write_bars()?;
+            stream.bars_file.finish(&mut files)?;
             require(nodes[own.table].slots == stream.count, "there are not as many rows as nodes")?;
             serial = serial.max(stream.writer.finish(&mut files)?);
         }

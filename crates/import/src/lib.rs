@@ -136,11 +136,10 @@ fn import_names(
     options: &Options,
     progress: &dyn Progress,
 ) -> Result<(), Error> {
-    let shoal_partition::Options { may_be_empty, memory_bytes, disk_bytes, scratch, .. } =
-        options.build.clone();
+    let shoal_partition::Options { memory_bytes, disk_bytes, scratch, .. } = options.build.clone();
     let partitioner = Partitioner::Hash;
     let build = shoal_partition::Options {
-        may_be_empty,
+        may_be_empty: true,
         partitioner,
         memory_bytes,
         disk_bytes,

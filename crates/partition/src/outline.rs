@@ -84,6 +84,7 @@ impl<'a> Outline<'a> {
         }
         schema
             .check()
+            .and_then(|()| schema.check_size(Schema::MAX_IMPORTED_BYTES))
             .map_err(|it| Error::input("the graph's tables", it, "Correct the options"))?;
         Ok(Self { input, schema, routes })
     }

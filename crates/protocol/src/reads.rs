@@ -189,12 +189,19 @@ pub enum Work {
     Clock,
     /// The length of each node's list, as a u64.
     Degrees,
+    /// For each node, the latest `row_time` that its rows were given, and when it was last active. Only servers
+    /// that know format version 13 answer it.
+    LastWrites {
+        /// Whether a replica that has forgotten a `row_time` must refuse, and not estimate it.
+        is_exact: bool,
+    },
 }
 shoal_wire::oneof! {
     Work {
         1: Locate { 1: or_newer }, 2: Draw { 1: seed, 2: fanout }, 3: Ids, 4: Rows, 5: RowsInPlace,
         6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit }, 8: RowStarts,
         9: Versions { 1: from, 2: limit }, 10: Clock, 11: Degrees, 12: Created,
+        13: LastWrites { 1: is_exact },
     }
 }
 
@@ -206,7 +213,7 @@ impl Work {
                 (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES)
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Degrees => CHUNK_NODES,
-            Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
+            Self::Scan { .. } | Self::Lists { .. } | Self::LastWrites { .. } => CHUNK_NODES,
             Self::RowStarts | Self::Created | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
         }
     }

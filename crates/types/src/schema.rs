@@ -46,6 +46,10 @@ impl Schema {
     /// The most bytes that the names of all columns may have together. Every server and every client
     /// gets the schema.
     pub const MAX_NAME_BYTES: usize = 1 << 20;
+    /// The most bytes that a schema may grow to. Its export must be imported in one command to the catalog.
+    pub const MAX_BYTES: usize = 1408 << 10;
+    /// The same for an import. The schema of a copy may be slightly larger than that of its original.
+    pub const MAX_IMPORTED_BYTES: usize = Self::MAX_BYTES + (48 << 10);
     /// The most bytes of a row, and of an edge's attributes.
     pub const MAX_ROW_BYTES: usize = 64 << 20;
     /// The most types, groups and relations that a graph may have together, with the dropped groups.

@@ -34,6 +34,18 @@ impl Schema {
         self.check_times()
     }
 
+    /// Refuses a schema that takes over `most_bytes` in a message.
+    pub fn check_size(&self, most_bytes: usize) -> Result<(), String> {
+        let bytes = shoal_wire::encode(self).len();
+        require(
+            bytes <= most_bytes,
+            &format!(
+                "the graph's schema would take {bytes} bytes, and may take {most_bytes}: use fewer or \
+                 shorter names of columns, or put the numbers in one column of lists"
+            ),
+        )
+    }
+
     fn check_plain(&self) -> Result<(), String> {
         let is_plain = |it: &Relation| {
             (it.source, it.target, it.window, it.reverse_of)

@@ -120,7 +120,16 @@ impl Source for NodeTable {
 
     fn read_nodes(&self, _: usize, each: NodeSink<'_>) -> shoal_partition::Result<()> {
         let Self { ids, x, time, .. } = self;
-        each(NodeRun { place: Place::new("nodes", 0), ids, x, time, is_first: &[], near: &[] })
+        each(NodeRun {
+            place: Place::new("nodes", 0),
+            ids,
+            x,
+            time,
+            is_first: &[],
+            near: &[],
+            row_time: &[],
+            last_active: &[],
+        })
     }
 
     fn read_edges(&self, _: usize, _: EdgeSink<'_>) -> shoal_partition::Result<()> {

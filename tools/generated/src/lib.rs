@@ -65,6 +65,8 @@ impl Source for Generated {
             time: &[],
             is_first: &[],
             near: &[],
+            row_time: &[],
+            last_active: &[],
         })
     }
 
@@ -158,6 +160,8 @@ impl Source for GeneratedWithTimes {
             time: &rows.time,
             is_first: &[],
             near: &[],
+            row_time: &[],
+            last_active: &[],
         })
     }
 

@@ -72,7 +72,7 @@ impl Source for Table {
         let ids = &self.graph.ids(chunk(number, self.graph.numbers(self.place)));
         let x = &self.graph.rows(self.place, ids, Version::IMPORTED);
         let place = Place::new("generated nodes", number as u64 * CHUNK);
-        each(NodeRun { place, ids, x, time: &[], is_first: &[], near: &[] })
+        each(NodeRun::new(place, ids, x))
     }
 
     fn read_edges(&self, number: usize, each: EdgeSink<'_>) -> Result<()> {

@@ -16,6 +16,14 @@ impl Catalog {
         Ok(())
     }
 
+    /// Refuses to let the schema grow so large that its export could not be imported.
+    pub(super) fn check_growth(&self, schema: &Schema) -> Result<(), Refusal> {
+        match self.state.layout.uses(13) {
+            true => schema.check_size(Schema::MAX_BYTES).map_err(Refusal::Invalid),
+            false => Ok(()),
+        }
+    }
+
     /// Changes a group in `epoch`.
     pub(super) fn change_features(
         &mut self,
@@ -70,6 +78,9 @@ impl Catalog {
             }
         }
         self.check_schema(&schema)?;
+        if matches!(change, GroupChange::Add(..) | GroupChange::Hide(..)) {
+            self.check_growth(&schema)?;
+        }
         if let (GroupChange::Hide(..), Some(clock)) = (change, &mut self.clock)
             && self.state.layout.uses(12)
         {

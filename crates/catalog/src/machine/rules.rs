@@ -18,6 +18,7 @@ impl Catalog {
         if new == *old {
             return Ok(Outcome::Rules(old.changed().max(self.state.newest())));
         }
+        self.check_growth(&new)?;
         // A new step must begin after every row, or earlier epochs would change.
         let is_unrecorded = |it: &&Group| {
             it.shown.is_some() && recorded_from.is_none_or(|from| it.added < Some(from))

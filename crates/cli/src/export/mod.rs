@@ -15,7 +15,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use shoal_client::admin::Admin;
 use shoal_client::{
-    At, Call, Client, EdgePage, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
+    At, Call, Client, EdgePage, Epoch, Error, LastWrites, NodePage, Options, Schema, Snapshot,
+    Source, Time,
 };
 use shoal_import::source::DESCRIPTION;
 use shoal_protocol::Dialer;
@@ -87,7 +88,9 @@ pub fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let client = Client::connect(&args.cluster.addresses, options)?;
-    let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
+    let (snapshot, bookmarks, format) = choose_epoch(&client, &args)?;
+    let last_writes = (format >= Some(13) && client.schema().timed.is_some())
+        .then(|| LastWrites::new(matches!(bookmarks, Bookmarks::Exact(_))));
 
     // A group may have been added since the client connected. Without the catalog, none can have been.
     let schema = client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.known_schema());
@@ -99,11 +102,12 @@ pub fn run(args: Args) -> Result<()> {
         std::process::exit(INTERRUPTED);
     })?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
-    let written = pool.install(|| write(&snapshot, &schema, &bookmarks, &out));
+    let written =
+        pool.install(|| write(&snapshot, &schema, &bookmarks, last_writes.as_ref(), &out));
     let [nodes, edges] = written.inspect_err(|_| pin.release_if_new())?;
     pin.release();
 
-    let [nodes_at, edges_at, schema_at] = [NODES, EDGES, SCHEMA].map(|it| args.out.join(it));
+    let quoted = |name| shlex::try_quote(&args.out.join(name).to_string_lossy()).map(String::from);
     if !schema.directed() {
         println!("The graph is undirected, so an edge's src and dst may be the other way round.");
     }
@@ -118,14 +122,13 @@ pub fn run(args: Args) -> Result<()> {
         Bookmarks::NoneAtAll => false,
         Bookmarks::Unknown => true,
     };
-    let bookmarks =
-        is_needed.then(|| format!(" --bookmarks {}", args.out.join(DESCRIPTION).display()));
+    let bookmarks = is_needed.then_some(format!(" --bookmarks {}", quoted(DESCRIPTION)?));
     let tables = match typed::is_simple(&schema, snapshot.epoch()) {
         true => {
             let flags = tables::import_flags(&schema);
-            format!("--nodes {} --edges {}{flags}", nodes_at.display(), edges_at.display())
+            format!("--nodes {} --edges {}{flags}", quoted(NODES)?, quoted(EDGES)?)
         }
-        false => format!("--schema {}", schema_at.display()),
+        false => format!("--schema {}", quoted(SCHEMA)?),
     };
     println!(
         "shoal import --cluster ADDRS {tables}{}{}",
@@ -136,8 +139,9 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Takes a snapshot of the epoch that was asked for, or else of the newest. If a partition's replicas
-/// have halted before the newest, it takes the last epoch that they applied.
-fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
+/// have halted before the newest, it takes the last epoch that they applied. It also returns the cluster's
+/// format version.
+fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks, Option<u8>)> {
     let snapshot = |at| client.snapshot(at, &Call::default());
     // An export matters most when the catalog is lost. So once its patience is at an end, it goes on with
     // whatever graph is left.
@@ -146,36 +150,42 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
             eprintln!("warning: if the graph was swapped lately, this may export the old one");
         }
     };
+    let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
+    let status = || admin.status_of(args.graph.given.as_deref()).ok();
     if let Some(epoch) = args.epoch {
         client.confirm_name(&Call::default()).unwrap_or_else(|error| do_without_catalog(&error));
         let snapshot = snapshot(At::Epoch(Epoch(epoch)))?;
-        return Ok((snapshot, Bookmarks::of_older_epoch(client)));
+        return Ok((
+            snapshot,
+            Bookmarks::of_older_epoch(client),
+            status().and_then(|it| it.format_version),
+        ));
     }
     let caught_up = patiently(*args.patience, || client.catch_up(&briefly(client)));
     if let Err(error) = &caught_up {
         eprintln!("warning: the export may lack the last writes: {error}");
         do_without_catalog(error);
     }
-    let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
-    let status = admin.status_of(args.graph.given.as_deref()).ok();
+    let status = status();
+    let format = status.as_ref().and_then(|it| it.format_version);
     if let Some(epoch) = status.as_ref().and_then(|status| status.halted_at()) {
         eprintln!(
             "warning: a partition has halted, so the export lacks every write after epoch {epoch}"
         );
         let snapshot = client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?;
-        return Ok((snapshot, Bookmarks::of_older_epoch(client)));
+        return Ok((snapshot, Bookmarks::of_older_epoch(client), format));
     }
     match caught_up.and_then(|()| patiently(*args.patience, || client.bookmarks(&briefly(client))))
     {
         Ok((epoch, all)) => {
             let all = all.into_iter().map(|(name, value)| (name, hex::encode(value)));
-            Ok((snapshot(At::Epoch(epoch))?, Bookmarks::Exact(all.collect())))
+            Ok((snapshot(At::Epoch(epoch))?, Bookmarks::Exact(all.collect()), format))
         }
         Err(error) => {
             eprintln!("warning: the export will not record the graph's bookmarks: {error}");
             // Servers that have stopped for another history answer only for a given epoch.
             let last = |error| status.map_or(Err(error), |it| snapshot(At::Epoch(it.epoch)));
-            Ok((snapshot(At::Newest).or_else(last)?, Bookmarks::Unknown))
+            Ok((snapshot(At::Newest).or_else(last)?, Bookmarks::Unknown, format))
         }
     }
 }
@@ -239,6 +249,7 @@ fn write(
     snapshot: &Snapshot,
     schema: &Schema,
     bookmarks: &Bookmarks,
+    last_writes: Option<&LastWrites>,
     out: &Folder,
 ) -> Result<[u64; 2]> {
     let (folder, is_simple) = (out.begin()?, typed::is_simple(schema, snapshot.epoch()));
@@ -282,12 +293,12 @@ fn write(
         let writer = Writer { schema, names, named, collisions: &collisions, bar: &bar };
         match part.content {
             Content::Nodes(_, Some(_)) => {
-                writer.write(&folder, |it| own.nodes(it).map(not_too_early))
+                writer.write(&folder, |it| own.nodes_with(it, last_writes).map(not_too_early))
             }
             Content::Nodes(_, None) => {
                 let schema = writer.schema.clone().with_node_type(|it| it.groups.clear());
                 Writer { schema, ..writer }
-                    .write(&folder, |it| typed::bare_nodes(&own, it).map(not_too_early))
+                    .write(&folder, |it| own.bare_nodes(it, last_writes).map(not_too_early))
             }
             Content::Edges(_) => writer.write(&folder, |it| own.edges(it).inspect(note_times)),
         }

@@ -104,11 +104,11 @@ pub fn sync(path: &Path) -> Result<()> {
     synced.with_context(|| format!("cannot sync {}", path.display()))
 }
 
-/// A record holds a time, a node's id, a flag that says whether this is the node's first row, and the
-/// row.
+/// A record holds a time, a node's id, its latest `row_time` and its last activity, a flag that says whether this is
+/// the node's first row, and the row.
 impl Page for NodePage {
     fn record_bytes(schema: &Schema) -> usize {
-        size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()
+        3 * size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()
     }
 
     fn to_records(&self, schema: &Schema) -> Vec<u8> {
@@ -116,6 +116,10 @@ impl Page for NodePage {
         for (at, id) in self.ids.iter().enumerate() {
             records.extend(self.time[at].to_le_bytes());
             records.extend(id.to_le_bytes());
+            // A cluster of an earlier format does not tell these, so the row's own time must do.
+            for times in [&self.row_time, &self.last_active] {
+                records.extend(times.get(at).unwrap_or(&self.time[at]).to_le_bytes());
+            }
             records.push(self.is_first[at].into());
             records.extend_from_slice(&self.x[at * schema.row_bytes()..][..schema.row_bytes()]);
         }
@@ -127,6 +131,8 @@ impl Page for NodePage {
         for mut record in records.chunks_exact(Self::record_bytes(schema)) {
             page.time.push(take_number(&mut record));
             page.ids.push(take_number(&mut record));
+            page.row_time.push(take_number(&mut record));
+            page.last_active.push(take_number(&mut record));
             page.is_first.push(record[0] != 0);
             page.x.extend_from_slice(&record[1..]);
         }

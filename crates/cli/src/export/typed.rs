@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
 use serde_json::{Value, json};
-use shoal_client::{Call, Epoch, Error, NodePage, PartitionId, Schema, Snapshot, Time};
+use shoal_client::{Epoch, Schema};
 use shoal_types::{Group, NodeType, Relation, Repeats, TableId};
 
 use super::folder::{EDGES, NODES};
@@ -78,26 +77,10 @@ impl Part<'_> {
     }
 }
 
-/// A partition's nodes of one type without any features, each with the time of its creation.
-pub fn bare_nodes(
-    of_type: &Snapshot,
-    partition: PartitionId,
-) -> impl Iterator<Item = Result<NodePage, Error>> {
-    let (mut from, mut has_ended) = (0, false);
-    let mut next = move || {
-        let ids = of_type.ids(partition, from, &Call::default())?;
-        let has_times = of_type.client().schema().timed.is_some() && !ids.is_empty();
-        let created =
-            || shoal_client::Source::Snapshot(of_type.clone()).created(&ids, &Call::default());
-        let time: Vec<Time> = if has_times { created()? } else { Vec::new() };
-        from += ids.len() as u64;
-        Ok(NodePage { is_first: vec![true; time.len()], ids, x: Vec::new(), time })
-    };
-    std::iter::from_fn(move || {
-        let page = (!has_ended).then(&mut next)?;
-        has_ended = page.as_ref().map_or(true, |page: &NodePage| page.ids.is_empty());
-        Some(page)
-    })
+/// A name as a key of TOML. Unlike a value, that must be on one line.
+fn key(name: &str) -> String {
+    let line = toml::Table::from_iter([(name.to_owned(), 0.into())]).to_string();
+    line.trim_end_matches(" = 0\n").to_owned()
 }
 
 /// The text of `graph.toml`.
@@ -126,7 +109,7 @@ pub fn schema_file(schema: &Schema, parts: &[Part<'_>]) -> String {
                     ));
                     lines.push(line("dtype", dtype.to_string().into()));
                 }
-                let name = toml::Value::from(nodes.name.as_str());
+                let name = key(&nodes.name);
                 if types.contains(&nodes.table) {
                     format!("[[nodes.{name}.more]]")
                 } else {

@@ -89,6 +89,34 @@ impl Reader<'_> {
         })
     }
 
+    /// The answer to [`Work::LastWrites`] for some of a partition's nodes.
+    pub fn last_writes(
+        self,
+        epoch: Epoch,
+        partition: PartitionId,
+        nodes: &[Handle],
+        is_exact: bool,
+    ) -> Result<Vec<[Time; 2]>, Error> {
+        let table = self.scanned_rows()?;
+        let is_there = self.focus.schema.group_of(table).is_none_or(|it| it.is_in(epoch));
+        let table = if is_there { table } else { self.focus.nodes()? };
+        self.read(&[], Wanted::Exactly(epoch), |steps| {
+            steps.session.look_at(table)?;
+            let (mut all, work) = (Vec::new(), Work::LastWrites { is_exact });
+            steps.session.ask_one(
+                partition,
+                nodes,
+                work,
+                &mut |Chunk { nodes, mut body, .. }| {
+                    let (pairs, _) = take_array::<8>(&mut body, 2 * nodes.len())?.as_chunks();
+                    all.extend(pairs.iter().map(|pair| pair.map(Time::from_le_bytes)));
+                    Ok(())
+                },
+            )?;
+            Ok(all)
+        })
+    }
+
     /// The ids of any nodes, and their rows if `features`.
     pub fn describe(
         self,

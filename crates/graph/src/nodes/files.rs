@@ -59,6 +59,7 @@ impl Nodes {
             scanned: Arc::default(),
             ahead: Sections::default(),
             row_times: Sections::default(),
+            loaded_at: manifest.layout.nodes_saved.epoch,
             count: 0,
             census: Arc::default(),
             timeline: moments.and_then(Timeline::new).ok_or_else(nonsense)?,

@@ -70,6 +70,8 @@ pub(crate) struct Nodes {
     pub ahead: Sections<Ahead>,
     /// For each of the type's groups.
     pub row_times: Sections<RowTimes>,
+    /// The epoch that it was loaded at. It does not know the bars of earlier ones.
+    pub loaded_at: Epoch,
     /// How many nodes exist at this value's epoch.
     pub count: u64,
     /// What keeps `count` up to date in a graph that drops idle nodes. All clones share it, and it is
@@ -110,6 +112,11 @@ impl Nodes {
     /// The handle of the node in a slot, if it has been there since `epoch`.
     pub fn handle_since(&self, slot: u32, epoch: Epoch) -> Option<Handle> {
         (!self.drops_idle || self.slots.life(slot).born <= epoch).then(|| self.handle(slot))
+    }
+
+    /// When the node in a slot was last active, or [`Time::MAX`] if it is never idle.
+    pub fn last_active(&self, slot: u32) -> Time {
+        if self.drops_idle { self.slots.life(slot).active } else { Time::MAX }
     }
 
     pub fn handle_of_row(&self, row: u64) -> Handle {
@@ -225,7 +232,7 @@ impl Nodes {
         }
         for (table, changes) in record.rows.iter() {
             if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
-                self.row_times[table].apply(changes);
+                self.row_times[table].advance(record.epoch, changes);
             }
         }
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
@@ -237,8 +244,9 @@ impl Nodes {
         self.timeline = self.timeline.keeping(kept);
     }
 
-    /// Forgets the entries that wait for the clock at none of the `kept` epochs.
+    /// Forgets the entries that wait for the clock at none of the `kept` epochs, and the bars that none has.
     pub fn keep_ahead(&mut self, kept: &Retention) {
+        self.row_times.iter_mut().for_each(|(_, times)| times.former.keep(kept));
         for (_, ahead) in self.ahead.iter_mut() {
             ahead.forget(|epoch| self.timeline.at(kept.first_from(epoch)).clock);
         }

@@ -158,6 +158,13 @@ impl Lease {
         Ok(())
     }
 
+    /// The time of a node's newest version at this epoch, if it has any, and whether a later epoch has another.
+    pub fn newest_time(&self, slot: u32) -> Option<(Time, bool)> {
+        let history = self.store.index.history(slot);
+        let count = history.count_at(self.epoch);
+        Some((history.get(count.checked_sub(1)?).time, count < history.len()))
+    }
+
     /// As [`Lease::search`], for `some` of a block of slots.
     #[inline(always)]
     pub(super) fn search_some(

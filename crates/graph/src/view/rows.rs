@@ -286,6 +286,35 @@ impl View {
         })
     }
 
+    /// Appends two times for each node, which decide what later writes do to it. One is the latest `row_time` that
+    /// its rows have been given, or `Time::MIN`. The other is when it was last active, as of this epoch or a later
+    /// one, or `Time::MAX` if it is never idle.
+    ///
+    /// Unless it `is_exact`, a `row_time` that has been forgotten is replaced by the latest that it can have been.
+    pub fn last_writes(
+        &self,
+        nodes: &[Handle],
+        is_exact: bool,
+        times: &mut Vec<[Time; 2]>,
+    ) -> Result<(), ReadError> {
+        let (own, epoch) = (self.nodes(), self.when.epoch);
+        let table = self.group.as_ref().map_or(own.of_type, |it| self.state.rows[it.0].table());
+        let row_times = &own.row_times[table];
+        self.with_slots(nodes, |slots| {
+            let former = row_times.former.at(epoch, slots);
+            for &slot in slots {
+                let newest = self.has_row(slot).then(|| self.lease().newest_time(slot)).flatten();
+                let (newest, is_replaced) = newest.unwrap_or((Time::MIN, false));
+                if is_exact && is_replaced && epoch < own.loaded_at {
+                    return Err(ReadError::Forgotten);
+                }
+                let bar = former.get(&slot).copied().unwrap_or_else(|| row_times.bar(slot));
+                times.push([bar.map_or(newest, |bar| bar.min(newest)), own.last_active(slot)]);
+            }
+            Ok(())
+        })
+    }
+
     /// Appends all of [`View::rows`] at once.
     pub fn append_rows(&self, nodes: &[Handle], out: &mut Vec<u8>) -> Result<(), ReadError> {
         self.rows(nodes).append(nodes.len(), out)

@@ -61,6 +61,8 @@ impl Source for Memory {
             time: &[],
             is_first: &[],
             near: &[],
+            row_time: &[],
+            last_active: &[],
         })
     }
 

@@ -25,8 +25,8 @@ pub use place::Place;
 pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, Origin, Role, TableSpec,
-    Tables, TypedTables, is_same_name, parse_timestamp, read_small_file,
+    Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, ROW_TIME,
+    Role, TableSpec, Tables, TypedTables, is_same_name, parse_timestamp, read_small_file,
 };
 
 /// Nodes and edges to import.
@@ -164,9 +164,28 @@ pub struct NodeRun<'a> {
     /// Placement hints: for each node, the id of a node in whose partition it should be created, or -1
     /// for none. Empty if the input has no hints.
     pub near: &'a [i64],
+    /// The column [`ROW_TIME`], with `Time::MIN` for a null. Empty if the input lacks it.
+    pub row_time: &'a [Time],
+    /// The same for [`LAST_ACTIVE`].
+    pub last_active: &'a [Time],
 }
 
-impl NodeRun<'_> {
+impl<'a> NodeRun<'a> {
+    /// Nodes that have only ids and rows.
+    pub fn new(place: Place<'a>, ids: &'a [i64], x: &'a [u8]) -> Self {
+        Self { place, ids, x, time: &[], is_first: &[], near: &[], row_time: &[], last_active: &[] }
+    }
+
+    /// The latest `row_time` of a row's node, as far as this row tells.
+    pub fn row_time_of(&self, at: usize) -> Time {
+        self.row_time.get(at).copied().unwrap_or(self.time_of(at))
+    }
+
+    /// When a row's node was last active, as far as this row tells.
+    pub fn last_active_of(&self, at: usize) -> Time {
+        self.time_of(at).max(self.last_active.get(at).copied().unwrap_or(Time::MIN))
+    }
+
     /// The time from which a row is valid. A row without a time is older than every edge.
     pub fn time_of(&self, at: usize) -> Time {
         self.time.get(at).copied().unwrap_or(Time::MIN)

@@ -132,7 +132,7 @@ impl Source for Names {
             self.table.push_row(name, &mut x);
         }
         let place = Place::new("the string ids", (chunk * CHUNK_NAMES) as u64);
-        each(NodeRun { place, ids: &ids, x: &x, time: &[], is_first: &[], near: &[] })
+        each(NodeRun::new(place, &ids, &x))
     }
 
     fn read_edges(&self, _: usize, _: EdgeSink<'_>) -> Result<()> {

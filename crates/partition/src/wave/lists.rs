@@ -126,7 +126,7 @@ impl<'a> ListFiles<'a> {
                 )?;
                 for (edge, (&src, &dst)) in ends[0].iter().zip(&ends[1]).enumerate() {
                     // An edge without a time never leaves, and so keeps its ends for ever.
-                    let time = run.data.times.get(edge).copied().unwrap_or(Time::MAX);
+                    let time = run.data.known().get(edge).copied().unwrap_or(Time::MAX);
                     activity.note(route.ends[0], layout.handles[src as usize], time);
                     activity.note(route.ends[1], layout.handles[dst as usize], time);
                     for (relation, node, neighbor) in route.entries(src, dst) {

@@ -16,9 +16,9 @@ use crate::{Error, Plan, Progress, Result, workers};
 
 /// The size of a directory entry in a temporary file: an id and a 32-bit handle.
 const DIRECTORY_RECORD_BYTES: usize = 12;
-/// If rows have times, each row in a temporary file is preceded by this many bytes: its time, and a
-/// byte that orders rows with equal times.
-const VERSION_BYTES: usize = size_of::<Time>() + 1;
+/// If rows have times, each row in a temporary file is preceded by this many bytes: its time, a
+/// byte that orders rows with equal times, and its node's latest `row_time`.
+const VERSION_BYTES: usize = 2 * size_of::<Time>() + 1;
 
 pub(super) struct NodeFiles<'a> {
     plan: &'a Plan<'a>,
@@ -100,7 +100,7 @@ impl<'a> NodeFiles<'a> {
                 handles.clear();
                 handles.extend(ranks.iter().map(|&rank| layout.handles[rank as usize]));
                 for (at, (&id, &handle)) in run.ids.iter().zip(&*handles).enumerate() {
-                    activity.note(self.at, handle, run.time_of(at));
+                    activity.note(self.at, handle, run.last_active_of(at));
                     let version_bytes = if run.time.is_empty() { 0 } else { VERSION_BYTES };
                     if let Some(record) =
                         self.rows.begin_record(rows, handle, version_bytes + row_bytes)?
@@ -108,6 +108,7 @@ impl<'a> NodeFiles<'a> {
                         if let Some(time) = run.time.get(at) {
                             record.extend_from_slice(time.as_bytes());
                             record.push(run.tie_break(at));
+                            record.extend_from_slice(run.row_time_of(at).as_bytes());
                         }
                         record.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
                     }
@@ -152,23 +153,28 @@ impl<'a> NodeFiles<'a> {
             let (id, created) = (NodeId(nodes.ids[rank as usize]), nodes.first_time(rank));
             let (only, mut sorted) =
                 ([(created, if records.is_empty() { &zeros } else { records })], Vec::new());
+            let mut row_time = None;
             if self.has_times {
                 let records = records.chunks_exact(VERSION_BYTES + self.row_bytes);
                 sorted.extend(records.flat_map(Time::read_from_prefix));
                 sorted.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
+                let given = sorted.iter().flat_map(|(_, rest)| Time::read_from_prefix(&rest[1..]));
+                row_time = given.map(|it| it.0).max();
                 // Of the rows from before the node's first step, a read can see only the last.
                 let early = |row: &(Time, _)| {
                     row.0 < created && row.0 <= created.saturating_sub(created.rem_euclid(step))
                 };
                 sorted.drain(..sorted.partition_point(early).saturating_sub(1));
-                sorted
-                    .iter_mut()
-                    .for_each(|(time, rest)| (*time, *rest) = (created.max(*time), &rest[1..]));
+                sorted.iter_mut().for_each(|(time, rest)| {
+                    (*time, *rest) = (created.max(*time), &rest[1 + size_of::<Time>()..])
+                });
                 if sorted.first().is_some_and(|first| first.0 > created) {
                     sorted.insert(0, (created, &zeros));
                 }
             }
             let (versions, mut start) = (if sorted.is_empty() { &only[..] } else { &sorted }, 0);
+            let newest = versions[versions.len() - 1].0;
+            let row_time = row_time.filter(|&it| it < newest && self.plan.options.format >= 13);
             if self.more.is_none() {
                 segment.push_node_of(of_type.table, id, created).map_err(failed)?;
             }
@@ -176,6 +182,9 @@ impl<'a> NodeFiles<'a> {
                 let own = start..start + group.row_bytes();
                 let rows = versions.iter().map(|&(time, row)| (time, &row[own.clone()]));
                 segment.push_rows_of(group.table, id, rows).map_err(failed)?;
+                if let Some(time) = row_time {
+                    segment.set_row_time_of(group.table, time).map_err(failed)?;
+                }
                 start = own.end;
             }
             Ok(())

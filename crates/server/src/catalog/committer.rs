@@ -35,9 +35,11 @@ const STRAGGLERS: Duration = Duration::from_millis(1);
 /// The most time from one entry to the next.
 const TICK: Duration = Duration::from_millis(500);
 const MAX_WAITING: usize = 8_192;
-/// An entry takes commands until it has this many bytes, and no single command is larger. So an
-/// entry is at most twice this, which fits in the log.
+/// An entry takes commands until it has this many bytes.
 const FULL_BYTES: usize = MAX_COMMAND_BYTES / 4;
+/// The largest command that still fits in the log as the last of such an entry, with each one's tag.
+const MOST_BYTES: usize = MAX_COMMAND_BYTES - FULL_BYTES - 8 * MAX_WAITING;
+const _: () = assert!(shoal_types::Schema::MAX_IMPORTED_BYTES + 1024 < MOST_BYTES);
 /// An entry also takes no further command once its writes have this many rows. They may all be for one
 /// node, and a replica can number only so many of those in an epoch.
 const FULL_ROWS: u64 = 1 << 22;
@@ -70,9 +72,9 @@ impl Committer {
             return Ok(Err(Refusal::Invalid("this order cannot be proposed".into())));
         }
         let bytes = wire::encode(&command).len();
-        if bytes > FULL_BYTES {
+        if bytes > MOST_BYTES {
             return Ok(Err(Refusal::Invalid(format!(
-                "a command to the catalog may have {FULL_BYTES} bytes at most"
+                "a command to the catalog may have {MOST_BYTES} bytes at most"
             ))));
         }
         let (answer, answered) = oneshot::channel();

@@ -207,6 +207,11 @@ impl Answer {
                 view.created(nodes, &mut times)?;
                 out.extend_from_slice(times.as_bytes());
             }
+            Work::LastWrites { is_exact } => {
+                let mut times = Vec::with_capacity(nodes.len());
+                view.last_writes(nodes, is_exact, &mut times)?;
+                out.extend_from_slice(times.as_bytes());
+            }
             Work::RowStarts => {
                 let mut ranges = Vec::with_capacity(nodes.len());
                 view.row_ranges(&nodes[..subgraphs.until.len()], subgraphs.until, &mut ranges)?;

@@ -225,6 +225,7 @@ impl Piece<'_> {
                     End::Refused(unknown(&views[at], &self.nodes[self.sections[at].nodes.clone()]))
                 }
                 ReadError::TimeExpired => End::Refused(Refusal::Expired),
+                ReadError::Forgotten => End::Refused(Refusal::NotServing),
                 ReadError::Damaged(damage) => {
                     self.holdings.damaged(self.partition, &damage);
                     End::Refused(Refusal::NotServing)

@@ -56,9 +56,11 @@ pub fn of(read: &Read, schema: &Schema) -> Result<Vec<Section>, Refusal> {
     if read.sections.is_empty() {
         let table = match read.work {
             Work::Draw { .. } | Work::Lists { .. } | Work::Degrees => schema.relation().table,
-            Work::Rows | Work::RowsInPlace | Work::RowStarts | Work::Versions { .. } => {
-                schema.group().table
-            }
+            Work::Rows
+            | Work::RowsInPlace
+            | Work::RowStarts
+            | Work::Versions { .. }
+            | Work::LastWrites { .. } => schema.group().table,
             _ => schema.node_type().table,
         };
         return Ok(vec![section((0, &(table, read.work)))?]);

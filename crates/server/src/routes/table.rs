@@ -71,7 +71,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Admin/PlanRestore", Admin, Bulk),
     route("/shoal.v1.Admin/Restore", Admin, Bulk),
     route("/shoal.v1.Import/Survey", Admin, Small),
-    route("/shoal.v1.Import/Begin", Admin, Small),
+    route("/shoal.v1.Import/Begin", Admin, Bulk),
     route("/shoal.v1.Import/Offer", Admin, Bulk),
     route("/shoal.v1.Import/Upload", Admin, Bulk),
     route("/shoal.v1.Import/Commit", Admin, Small),

@@ -9,6 +9,13 @@ use super::casts::Casts;
 /// it could not otherwise tell which came first.
 pub const FIRST_ROW: &str = "shoal_first_row";
 
+/// The name of a column that an export writes, with the latest `row_time` that each row's node was given. A later
+/// write with an earlier one is superseded. It is null if the node was given none.
+pub const ROW_TIME: &str = "shoal_row_time";
+
+/// The same for when each row's node was last active. The edge or the row that made it so may be gone.
+pub const LAST_ACTIVE: &str = "shoal_last_active";
+
 /// The name of the column that says when each edge became known. An export writes it, and any table of
 /// edges with times may have it.
 pub const KNOWN_AT: &str = "known_at";

@@ -39,7 +39,9 @@ use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Sour
 use crate::{Error, Result};
 
 pub use casts::Casts;
-pub use columns::{Columns, FIRST_ROW, GroupColumns, KNOWN_AT, is_same_name};
+pub use columns::{
+    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME, is_same_name,
+};
 pub use description::{DESCRIPTION, Origin};
 pub use files::read_if_there as read_small_file;
 pub use matching::Role;

@@ -4,7 +4,7 @@ use arrow_array::cast::AsArray;
 use arrow_schema::DataType;
 use shoal_types::{Group, Time};
 
-use super::columns::{Columns, FIRST_ROW, GroupColumns};
+use super::columns::{Columns, FIRST_ROW, GroupColumns, LAST_ACTIVE, ROW_TIME};
 use super::matching::{self, Role};
 use super::naming::Naming;
 use super::numbers::{Numbers, side_by_side};
@@ -18,11 +18,13 @@ use crate::source::{NodeRun, NodeSink, Place};
 const IMPLIED_CHUNK_NODES: usize = 1 << 16;
 
 pub(super) struct NodeTable {
-    /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`] if it is
-    /// there, the hints, and the features of each group.
+    /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`], [`ROW_TIME`] and
+    /// [`LAST_ACTIVE`] if they are there, the hints, and the features of each group.
     pub table: Table,
     pub has_times: bool,
     pub marks_first_rows: bool,
+    /// Those of [`ROW_TIME`] and [`LAST_ACTIVE`] that it has.
+    last_writes: [Option<&'static str>; 2],
     /// The name and the columns of each group. The first is `x`, which may have no columns.
     pub groups: Vec<(String, Numbers)>,
     pub naming: Naming,
@@ -50,6 +52,9 @@ impl NodeTable {
                 table.require(FIRST_ROW, ALL_OR_NONE)?;
             }
         }
+        let last_writes =
+            [ROW_TIME, LAST_ACTIVE].map(|name| Some(name).filter(|it| has_times && table.has(it)));
+        last_writes.iter().flatten().try_for_each(|name| table.require(name, ALL_OR_NONE))?;
         if let Some(near) = &columns.near {
             table.require(near, "Check the name given to --near")?;
         }
@@ -83,7 +88,16 @@ impl NodeTable {
             groups.push((name.clone(), numbers));
         }
         let (naming, implied, implied_times) = Default::default();
-        Ok(Self { table, has_times, marks_first_rows, groups, naming, implied, implied_times })
+        Ok(Self {
+            table,
+            has_times,
+            marks_first_rows,
+            last_writes,
+            groups,
+            naming,
+            implied,
+            implied_times,
+        })
     }
 
     pub fn rows(&self) -> u64 {
@@ -98,7 +112,7 @@ impl NodeTable {
         if let Some(ids) = self.implied.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
             let place = Place::new("the ends of the edges", (chunk * IMPLIED_CHUNK_NODES) as u64);
             let time = self.implied_times.chunks(IMPLIED_CHUNK_NODES).nth(chunk).unwrap_or(&[]);
-            return each(NodeRun { place, ids, x: &[], time, is_first: &[], near: &[] });
+            return each(NodeRun { time, ..NodeRun::new(place, ids, &[]) });
         }
         let row_bytes: usize = self.groups.iter().map(|(_, it)| it.row_bytes()).sum();
         self.table.read(chunk, RUN_BYTES.div_ceil(row_bytes + 8), |place, read| {
@@ -112,10 +126,28 @@ impl NodeTable {
             let marks = marks.iter().filter_map(|column| column.as_boolean_opt()).flatten();
             let is_first = Vec::from_iter(marks.map(|mark| mark == Some(true)));
             let mut rest = rest.iter();
+            let [row_time, last_active] = self.last_writes.map(|name| {
+                match name.and_then(|name| Some((name, rest.next()?))) {
+                    Some((name, it)) => {
+                        times(it, name, columns.time_unit, columns.casts.round, place)
+                    }
+                    None => Ok(Vec::new()),
+                }
+            });
+            let (row_time, last_active) = (&row_time?, &last_active?);
             let near = &self.naming.hints(columns.near.as_ref(), &mut rest, place)?;
             let groups = self.groups.iter().map(|(_, numbers)| numbers.read(&mut rest, place));
             let x = side_by_side(groups.collect::<Result<_>>()?, ids.len());
-            each(NodeRun { place, ids: &ids, x: &x, time: &time, is_first: &is_first, near })
+            each(NodeRun {
+                place,
+                ids: &ids,
+                x: &x,
+                time: &time,
+                is_first: &is_first,
+                near,
+                row_time,
+                last_active,
+            })
         })
     }
 }
