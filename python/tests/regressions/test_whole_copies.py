@@ -35,7 +35,7 @@ def test_the_largest_schema_is_copied(one: Servers) -> None:
             graph = shoal.import_features(one.address, table, name=f"g{groups}")
             groups += 1
         except shoal.InvalidArgument as error:
-            assert "take over 1 MiB" in str(error)
+            assert "take over 1 MiB" in str(error)  # noqa: PT017
             columns //= 2
     new = copy(one)
     assert groups >= 20
