@@ -65,7 +65,8 @@ pub use part::{ListsPart, NodesPart, Part, RowsPart};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
 pub use replica::{
-    Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, Stats, Work,
+    Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, RowJob, RowPolicy, Stats,
+    Work,
 };
 pub use rows::RowMemory;
 pub use rows::price::History;

@@ -12,6 +12,7 @@ use crate::lists::count::EntryCount;
 use crate::lists::sealed::rule::Backlog;
 use crate::lists::sealed::shelf::Shelves;
 use crate::lists::tails::Filled;
+use crate::machine::Zeros;
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
 use crate::nodes::timeline::Timeline;
@@ -76,7 +77,7 @@ pub(crate) struct RowsState {
     pub of_type: usize,
     pub store: Arc<RowStore>,
     /// A row of zeros.
-    pub zeros: Arc<[u8]>,
+    pub zeros: Zeros,
     /// The node and the epoch of each row that was written after `recent_since`, oldest first.
     pub recent: Pile<(Handle, Epoch)>,
     pub recent_since: Epoch,

@@ -104,10 +104,8 @@ fn prices_agree_with_real_memory() {
         let replica = Replica::open(dir.path()).unwrap();
         replica.warm(u64::MAX).unwrap();
         let (rows, checksums) = (replica.row_memory().used_bytes, 8 * counts.versions);
-        // Without times, the roots of the histories take no memory until rows are rewritten.
-        let untouched = if timed.is_none() { 8 * NODES } else { 0 };
         let agrees = |what: &str, said: u64| {
-            let taken = resident()[0] + untouched - empty - rows;
+            let taken = resident()[0] - empty - rows;
             assert!(
                 said.abs_diff(taken) <= SLACK_BYTES + taken / 20,
                 "{what} of {timed:?}: {said} for {taken}"

@@ -149,11 +149,6 @@ impl SortedFile {
         self.index.as_bytes().len() as u64
     }
 
-    /// Lets readers go on after the file has been deleted.
-    pub fn keep_open(&self) -> Result<(), StoreError> {
-        self.descriptor.keep_open(&self.path).map_err(StoreError::at(&self.path))
-    }
-
     /// Calls `each` with the entries that have these keys, which must be ascending.
     pub fn find(&self, keys: &[u64], mut each: impl FnMut(Entry<&[u8]>)) -> Result<(), Damage> {
         let (first, last) = self.keys().into_inner();

@@ -99,11 +99,11 @@ impl Archive {
         Ok(())
     }
 
-    /// Opens the files of a manifest that is about to be committed. Those that it no longer names stay open
+    /// Opens the files of a manifest that is about to be committed. Those that it no longer names stay
     /// for their readers.
     pub fn prepare(&self, folder: &Folder, manifest: &Manifest) -> Result<Files, StoreError> {
         let replaced = self.files.all().filter(|file| !manifest.files.contains(&file.entry));
-        replaced.into_iter().try_for_each(|file| file.keep_open())?;
+        replaced.for_each(|file| folder.keep_while_used(&file.entry, file));
         self.files.of(folder, manifest)
     }
 

@@ -11,7 +11,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
@@ -75,40 +75,26 @@ impl Drop for Permit {
     }
 }
 
-/// A file of rows, which is open if it has a permit or is about to lose its name.
-pub(crate) struct Descriptor {
-    kept: Kept<File>,
-    for_good: OnceLock<Arc<File>>,
-}
+/// A file of rows, which is open if it has a permit.
+pub(crate) struct Descriptor(Kept<File>);
 
 impl Descriptor {
     /// Keeps the file open if the share allows.
     pub fn new(file: File) -> Self {
-        Self { kept: Kept::new(|| Some(for_rows(file))), for_good: OnceLock::new() }
+        Self(Kept::new(|| Some(for_rows(file))))
     }
 
     /// The file, if it is being kept open.
     pub fn kept(&self) -> Option<Arc<File>> {
-        self.kept.get().or_else(|| self.for_good.get().cloned())
+        self.0.get()
     }
 
-    /// Calls `read` with the file, which lies at `path` unless it is being kept open.
+    /// Calls `read` with the file, which lies at `path`.
     pub fn with(&self, path: &Path, read: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-        if let Some(file) = self.kept() {
-            return read(&file);
+        match self.kept() {
+            Some(file) => read(&file),
+            None => read(&for_rows(File::open(path)?)),
         }
-        match File::open(path) {
-            Ok(file) => read(&for_rows(file)),
-            // It may have been given a descriptor and been deleted just now.
-            Err(error) => read(&*self.kept().ok_or(error)?),
-        }
-    }
-
-    /// Opens the file for good, so that its readers can go on after it has been deleted.
-    pub fn keep_open(&self, path: &Path) -> io::Result<()> {
-        let open = || File::open(path).map(for_rows).map(Arc::new);
-        let _ = self.for_good.set(self.kept().map_or_else(open, Ok)?);
-        Ok(())
     }
 }
 

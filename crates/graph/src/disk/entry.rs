@@ -221,10 +221,10 @@ impl FileEntry {
         table_of(&self.name)
     }
 
-    /// Whether it belongs to another group of features than this one.
-    pub(crate) fn has_other_rows(&self, group: TableId) -> bool {
-        let is_of_rows = Kind::of(&self.name).and_then(Kind::plain_table) == Some(TableId::ROWS);
-        is_of_rows && self.table() != Some(group)
+    /// The group of features that it belongs to, if any.
+    pub(crate) fn group(&self) -> Option<TableId> {
+        let (kind, set) = parse(&self.name)?;
+        (kind.plain_table() == Some(TableId::ROWS)).then(|| set.table.unwrap_or(TableId::ROWS))
     }
 
     pub(crate) fn set(&self) -> FileSetName {

@@ -2,10 +2,13 @@
 //!
 //! Any table may use a [`FileWriter`], and gets a file that is copied, scrubbed and repaired like all others.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use super::companions::main_name;
@@ -37,15 +40,32 @@ impl Salt {
 #[derive(Clone)]
 pub(crate) struct Folder {
     pub dir: PathBuf,
+    /// The names of the files that compaction has replaced, each with what its readers hold.
+    retired: Arc<Mutex<HashMap<String, User>>>,
 }
+
+type User = Weak<dyn Send + Sync>;
 
 impl Folder {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.to_owned() }
+        Self { dir: dir.to_owned(), retired: Arc::default() }
     }
 
-    /// Removes the files that are named like a replica's and are not `needed`, with their companions.
+    /// Keeps a file that is about to leave the manifest from being deleted until `user` has been dropped. Its readers
+    /// then need no descriptor of their own to go on, however many files one step replaces.
+    pub fn keep_while_used(&self, file: &FileEntry, user: &Arc<impl Send + Sync + 'static>) {
+        self.retired.lock().insert(file.name.clone(), Arc::downgrade(user) as User);
+    }
+
+    /// Whether any such file has lost its last reader since the last sweep.
+    pub fn has_unused_files(&self) -> bool {
+        self.retired.lock().values().any(|user| user.strong_count() == 0)
+    }
+
+    /// Removes the files that are named like a replica's and are neither `needed` nor in use, with their companions.
     pub fn sweep(&self, needed: impl Fn(&str) -> bool) -> Result<(), StoreError> {
+        self.retired.lock().retain(|_, user| user.strong_count() > 0);
+        let needed = |name: &str| needed(name) || self.retired.lock().contains_key(name);
         for file in fs::read_dir(&self.dir).map_err(StoreError::at(&self.dir))? {
             let file = file.map_err(StoreError::at(&self.dir))?;
             let name = file.file_name();

@@ -20,8 +20,10 @@ const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 5 };
 
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
-const MAX_BYTES: u64 = 16 << 20;
+/// This has room for about ten million files, and still fits in a message to a peer.
+const MAX_BYTES: u64 = 512 << 20;
 const MAX_FILE_BYTES: u64 = 1 << 46;
+const MAX_REPLICA_BYTES: u128 = 1 << 62;
 
 /// A place in the series of steps that a partition's [orders](crate::Order) call for. Replicas whose manifests
 /// have the same mark should have the same manifest.
@@ -150,31 +152,10 @@ impl Manifest {
         (nodes.collect(), ends.fold(0, u64::saturating_add))
     }
 
-    /// For a manifest [of one group](Manifest::of_group), how many nodes the import gave a row.
+    /// For a manifest [of one group](super::by_group), how many nodes the import gave a row.
     pub(crate) fn imported_rows(&self) -> u32 {
         let imported = self.layout.nodes[self.schema.node_type().table].imported;
         if self.schema.group().added.is_none() { imported } else { 0 }
-    }
-
-    /// The manifest as the store of one group sees it: with [that table's schema](Schema::only), and
-    /// without the rows of any other group.
-    pub(crate) fn of_group(&self, schema: &Schema) -> Self {
-        let mut own = Self { schema: schema.clone(), ..self.clone() };
-        own.files.retain(|file| !file.has_other_rows(schema.group().table));
-        own
-    }
-
-    /// Lets the store of one group change its files.
-    pub(crate) fn change_group<T>(
-        &mut self,
-        schema: &Schema,
-        change: impl FnOnce(&mut Self) -> T,
-    ) -> T {
-        let mut own = self.of_group(schema);
-        let outcome = change(&mut own);
-        self.files.retain(|file| file.has_other_rows(schema.group().table));
-        self.files.extend(own.files);
-        outcome
     }
 
     pub(crate) fn files_of(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &FileEntry> {
@@ -187,11 +168,15 @@ impl Manifest {
     }
 
     /// The first step of replacing the manifest. It writes and syncs the new one under another name, so
-    /// the replica does not change yet.
+    /// the replica does not change yet. It refuses a manifest that [`Manifest::read`] would refuse.
     pub(crate) fn draft(&self, dir: &Path) -> Result<(), StoreError> {
-        let path = dir.join(DRAFT_NAME);
+        let (path, bytes) = (dir.join(DRAFT_NAME), self.encode());
+        if bytes.len() as u64 > MAX_BYTES || Self::decode(&bytes).is_err() {
+            let problem = io::Error::other("this manifest could not be read back");
+            return Err(StoreError::at(&path)(problem));
+        }
         let written = File::create(&path).and_then(|mut file| {
-            file.write_all(&self.encode())?;
+            file.write_all(&bytes)?;
             file.sync_all()?;
             File::open(dir)?.sync_all()
         });
@@ -216,7 +201,7 @@ impl Manifest {
         };
         schema.check().is_ok()
             && self.partition.0 < schema.partitions
-            && self.files.len() <= 1 << 16
+            && self.files.iter().map(|it| u128::from(it.bytes)).sum::<u128>() <= MAX_REPLICA_BYTES
             && self.files.iter().all(|file| is_plain(file) && names.insert(&file.name))
             && schema
                 .relations

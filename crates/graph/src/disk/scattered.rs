@@ -11,9 +11,9 @@ use std::path::PathBuf;
 use super::descriptor::Descriptor;
 #[cfg(target_os = "linux")]
 use super::descriptor::Kept;
+use crate::Damage;
 #[cfg(target_os = "linux")]
 use crate::machine::direct;
-use crate::{Damage, StoreError};
 
 /// Pieces with at most this much between them are fetched by one direct read, of at most the second size.
 /// A disk limits the number of its reads as well as their bytes.
@@ -78,11 +78,6 @@ impl ScatteredFile {
             direct: Default::default(),
             path,
         }
-    }
-
-    /// Makes sure that readers can go on after the file has been deleted.
-    pub fn keep_open(&self) -> Result<(), StoreError> {
-        self.file.keep_open(&self.path).map_err(StoreError::at(&self.path))
     }
 
     pub fn damage(&self, problem: impl ToString) -> Damage {

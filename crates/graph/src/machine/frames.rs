@@ -12,6 +12,7 @@ use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 
 use super::HUGE_PAGE_BYTES;
+use super::huge_pages::HugePages;
 
 /// The first mapping is at most this large, so that a small graph takes no huge page.
 const FIRST_BYTES: usize = 1 << 20;
@@ -37,6 +38,7 @@ pub(crate) struct Frames {
     first: u64,
     /// The mapping at `k` holds `2^k` frames.
     mappings: [OnceLock<MmapRaw>; 32],
+    huge_pages: HugePages,
     vacancies: Mutex<Vacancies>,
 }
 
@@ -69,7 +71,8 @@ impl Vacant<'_> {
 impl Frames {
     pub fn new(row_bytes: usize) -> Self {
         let first = 1 << (FIRST_BYTES / row_bytes.max(1)).max(1).ilog2();
-        Self { row_bytes, first, mappings: Default::default(), vacancies: Mutex::default() }
+        let (mappings, huge_pages, vacancies) = Default::default();
+        Self { row_bytes, first, mappings, huge_pages, vacancies }
     }
 
     /// Takes up to `count` frames, the lowest first, and none with a number over `limit`.
@@ -164,9 +167,7 @@ impl Frames {
         // The message must include the system's error, by which a server recognizes that it is out of
         // memory and stops at once.
         let memory = memory.unwrap_or_else(|error| panic!("cannot map memory for rows: {error}"));
-        // This is only advice: small pages are slower, but work as well.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
+        self.huge_pages.advise(&memory);
         memory.into()
     }
 }

@@ -8,8 +8,10 @@
 #[cfg(target_os = "linux")]
 pub(crate) mod direct;
 mod frames;
+mod huge_pages;
 mod mapping;
 mod words;
+mod zeros;
 
 pub(crate) use frames::{Frame, Frames, Vacant};
 pub(crate) use mapping::{Mapping, SharedWords};
@@ -18,6 +20,7 @@ pub(crate) use shoal_memory::{
     HUGE_PAGE_BYTES, LaterRow, Prefetcher, Subset, prefetch, prefetch_all, prefetch_far,
 };
 pub(crate) use words::Words;
+pub(crate) use zeros::Zeros;
 
 /// The unit in which memory is fetched.
 pub(crate) const LINE_BYTES: usize = 64;

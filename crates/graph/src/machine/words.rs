@@ -10,12 +10,14 @@ use std::sync::atomic::{AtomicPtr, AtomicU64};
 use memmap2::{MmapMut, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 
+use super::huge_pages::HugePages;
 use super::prefetch;
 
 /// The first mapping holds this many words. That is 1 MiB, so a small graph takes no huge page.
 const FIRST_WORDS: u64 = 1 << 17;
 /// Every machine's ordinary page size divides this.
 const LARGEST_PAGE_BYTES: u64 = 64 << 10;
+const SMALLEST_PAGE_WORDS: usize = 512;
 
 /// One thread writes and any number read. Whoever reads a word also sees all that was written before it.
 pub(crate) struct Words {
@@ -23,6 +25,7 @@ pub(crate) struct Words {
     /// mapping given by the highest set bit of `index + FIRST_WORDS`.
     starts: [AtomicPtr<AtomicU64>; 64],
     mappings: Mutex<Vec<MmapRaw>>,
+    huge_pages: HugePages,
 }
 
 impl Default for Words {
@@ -30,6 +33,7 @@ impl Default for Words {
         Self {
             starts: [const { AtomicPtr::new(std::ptr::null_mut()) }; 64],
             mappings: Mutex::default(),
+            huge_pages: HugePages::default(),
         }
     }
 }
@@ -59,9 +63,9 @@ impl Words {
         self.group(index).map(|[word]| word)
     }
 
-    /// Has the kernel supply the memory for the first `count` words now, a huge page at a time.
+    /// Has the kernel supply the memory for the first `count` words now.
     pub fn reserve(&self, count: u64) {
-        (0..count).step_by(FIRST_WORDS as usize).for_each(|index| self.set(index, self.get(index)));
+        (0..count).step_by(SMALLEST_PAGE_WORDS).for_each(|index| self.set(index, self.get(index)));
     }
 
     /// Gives the kernel the memory of these words, which must not be written meanwhile. Afterwards each
@@ -119,9 +123,7 @@ impl Words {
         // The message must include the system's error, by which a server recognizes that it is out of
         // memory and stops at once.
         let memory = memory.unwrap_or_else(|error| panic!("a table cannot grow: {error}"));
-        // This is only advice. If it fails, small pages still work but are slower.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
+        self.huge_pages.advise(&memory);
         let memory = MmapRaw::from(memory);
         self.starts[size].store(memory.as_mut_ptr().cast(), Release);
         self.mappings.lock().push(memory);

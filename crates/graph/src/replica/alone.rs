@@ -5,8 +5,9 @@
 
 use super::Replica;
 use super::round::Round;
+use super::row_schedule::RowPolicy;
 use super::saver::Pacer;
-use super::schedule::Work;
+use super::work::Work;
 use crate::StoreError;
 use crate::retention::Retention;
 
@@ -39,14 +40,17 @@ impl Replica {
 
     /// Whether [`Replica::compact`] would free a useful amount of memory or disk.
     pub fn wants_compaction(&self) -> bool {
-        self.wants_checkpoint() || self.wants_tidying() || self.due_rewrite(false).is_some()
+        self.wants_checkpoint()
+            || self.wants_tidying()
+            || self.due_rewrite(RowPolicy::default()).is_some()
     }
 
     /// Makes a checkpoint, tidies, and rewrites rows or strings if that is due. It seals no spans.
     pub fn compact(&self, pace: Pace) -> Result<(), StoreError> {
         self.save_alone(None, pace)?;
         self.tidy(pace)?;
-        self.due_rewrite(false).map_or(Ok(()), |work| self.save_alone(Some(work), pace))
+        self.due_rewrite(RowPolicy::default())
+            .map_or(Ok(()), |work| self.save_alone(Some(work), pace))
     }
 
     /// Merges a stripe or saves the nodes, if that is due.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::Replica;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
-use super::schedule::Work;
+use super::work::Work;
 use crate::archive::{Added, Archive};
 use crate::state::State;
 use crate::{BrokenInvariant, Epoch, Part, StoreError, TableId};

@@ -12,6 +12,7 @@ use super::groups::is_needed;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
 use super::scrub::changed_in_memory;
+use crate::disk::by_group::ByGroup;
 use crate::disk::folder::{FileSet, Kind};
 use crate::nodes::life::Readable;
 use crate::record::Record;
@@ -61,22 +62,21 @@ impl Replica {
         let archive_files = archive.prepare(&self.folder, &manifest)?;
         let mut first = Some(set);
         let (mut saved, mut gone) = (Vec::new(), Vec::new());
+        let (schema, mut manifest) = (manifest.schema.clone(), ByGroup::new(manifest));
         for rows in &groups {
             let table = rows.table();
-            let Some(group) = manifest.schema.group_of(table) else { continue };
+            let Some(group) = schema.group_of(table) else { continue };
             if !is_needed(group, &readable.epochs) {
-                manifest
-                    .files
-                    .retain(|file| file.table() != Some(table) || file.is(Kind::RowTimes));
+                manifest.change(&rows.schema, |own| own.files.retain(|it| it.is(Kind::RowTimes)));
                 gone.push(table);
                 continue;
             }
             let next_set =
                 &mut || first.take().unwrap_or_else(|| saver.next_files()).of_table(table);
             let save = |own: &mut _| rows.store.save(next_set, own, &mut |bytes| pacer.add(bytes));
-            saved.push((&rows.store, manifest.change_group(&rows.schema, save)?));
+            saved.push((&rows.store, manifest.change(&rows.schema, save)?));
         }
-        self.commit(saver, manifest)?;
+        self.commit(saver, manifest.finish())?;
         for (store, files) in saved {
             store.adopt(files);
             store.expire(&readable.epochs);

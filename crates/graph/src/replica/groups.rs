@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::load::own_schema;
+use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Folder;
 use crate::lists::expiry::Expiry;
+use crate::machine::Zeros;
 use crate::pile::Pile;
 use crate::retention::Retention;
 use crate::rows::RowStore;
@@ -20,7 +22,8 @@ impl Replica {
             return Ok(());
         }
         let mut applier = self.applier.lock();
-        let (old, manifest) = (self.state.load_full(), self.manifest.load());
+        let (old, manifest) =
+            (self.state.load_full(), ByGroup::new(Manifest::clone(&self.manifest.load())));
         let is_new = |table: &TableId| old.schema.group_of(*table).is_none();
         let new = schema.groups().map(|(_, group)| group.table).filter(is_new);
         let new = new.map(|table| open(&self.folder, &manifest, schema, table));
@@ -42,6 +45,7 @@ impl Replica {
             state.lists.iter_mut().for_each(|it| it.schema = own_schema(schema, it.table()).0);
             state.schema = schema.clone();
             state.rows.extend(new);
+            put_in_order(&mut state.rows);
             state.rows.iter_mut().for_each(|it| it.schema = own_schema(schema, it.table()).0);
         });
         Ok(())
@@ -56,22 +60,32 @@ pub(super) fn is_needed(group: &Group, kept: &Retention) -> bool {
 pub(super) fn open_all(folder: &Folder, manifest: &Manifest) -> Result<Vec<RowsState>, StoreError> {
     let Manifest { schema, layout, .. } = manifest;
     let needed = schema.groups().filter(|(_, group)| is_needed(group, &layout.kept));
-    needed.map(|(_, group)| open(folder, manifest, schema, group.table)).collect()
+    let manifest = ByGroup::new(manifest.clone());
+    let groups = needed.map(|(_, group)| open(folder, &manifest, schema, group.table));
+    let mut groups: Vec<_> = groups.collect::<Result<_, _>>()?;
+    put_in_order(&mut groups);
+    Ok(groups)
+}
+
+/// A checkpoint numbers its files in the order of the groups, so that order must not depend on when a replica was
+/// opened or learned of them. Those of the import come first, and then the others as they were added.
+fn put_in_order(groups: &mut [RowsState]) {
+    groups.sort_by_key(|it| it.schema.group().added.map(|epoch| (epoch, it.table())));
 }
 
 fn open(
     folder: &Folder,
-    manifest: &Manifest,
+    manifest: &ByGroup,
     schema: &Schema,
     table: TableId,
 ) -> Result<RowsState, StoreError> {
     let (schema, of_type) = own_schema(schema, table);
-    let own = manifest.of_group(&schema);
+    let own = manifest.of(&schema);
     Ok(RowsState {
         store: Arc::new(RowStore::open(folder, &own, own.slots())?),
-        zeros: vec![0; schema.row_bytes()].into(),
+        zeros: Zeros::new(schema.row_bytes()).map_err(StoreError::at(&folder.dir))?,
         recent: Pile::default(),
-        recent_since: manifest.epoch,
+        recent_since: own.epoch,
         schema,
         of_type,
     })

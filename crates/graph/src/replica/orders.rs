@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
-use super::schedule::Work;
+use super::work::Work;
 use super::{Applier, Replica};
 use crate::nodes::frozen::Frozen;
 use crate::retention::Retention;
@@ -131,13 +131,12 @@ impl Replica {
                 self.seal_shelf(saver, &order, (*table, *shelf), pacer)
             }
             Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
-            Some(Work::Rows { files }) => self.rewrite_rows(saver, &order, files, pacer),
-            Some(Work::Seal { table, through }) => {
-                self.seal_rows(saver, &order, (*table, *through, false), pacer)
-            }
-            Some(Work::SealSpan { table, through }) => {
-                self.seal_rows(saver, &order, (*table, *through, true), pacer)
-            }
+            Some(
+                work @ (Work::Rows { .. }
+                | Work::Seal { .. }
+                | Work::SealSpan { .. }
+                | Work::Groups { .. }),
+            ) => self.compact_rows(saver, &order, &work.row_jobs(), pacer),
             Some(Work::Strings) => self.merge_archive(saver, &order, pacer),
             None => self.commit(saver, self.manifest_after(&order)),
         });

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::schedule::Work;
+use super::work::Work;
 use crate::disk::layout::Progress;
 use crate::lists::count::EntryCount;
 use crate::lists::tails::Filled;

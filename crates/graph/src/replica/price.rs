@@ -8,6 +8,7 @@ use super::Replica;
 use super::groups::is_needed;
 use super::load::own_schema;
 use crate::archive::BLOCK_BYTES;
+use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Kind;
 use crate::part::{Outline, Part};
 use crate::price::{Cost, Counts, Owed};
@@ -98,7 +99,8 @@ impl Manifest {
     /// The manifest as each of its stores of rows sees it.
     fn groups(&self) -> impl Iterator<Item = Self> {
         let needed = self.schema.groups().filter(|(_, it)| is_needed(it, &self.layout.kept));
-        needed.map(|(_, group)| self.of_group(&own_schema(&self.schema, group.table).0))
+        let groups = ByGroup::new(self.clone());
+        needed.map(move |(_, group)| groups.of(&own_schema(&self.schema, group.table).0))
     }
 
     fn list_and_node_bytes(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use super::Replica;
 use super::saver::Pacer;
-use super::schedule::Work;
+use super::work::Work;
 
 /// A round seals at most this many times, so that it ends even while writes go on.
 const MOST_SHELVES: usize = 1024;
@@ -46,7 +46,7 @@ impl Round {
                     let left = replica.manifest.load().files.len();
                     (None, Stage::Rows { left, is_last: matches!(self.0, Stage::DroppedNodes) })
                 }
-                Stage::Rows { left, is_last } => match replica.rows_to_rewrite(true) {
+                Stage::Rows { left, is_last } => match replica.thorough_rewrite() {
                     Some(work) if left > 0 => (Some(work), Stage::Rows { left: left - 1, is_last }),
                     _ if is_last => (None, Stage::Done),
                     _ => (replica.due_strings(), Stage::Shelves { left: MOST_SHELVES }),

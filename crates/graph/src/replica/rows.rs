@@ -1,15 +1,16 @@
 //! The upkeep of a replica's feature rows: their memory, and the files of their versions.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Replica;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
-use super::schedule::Work;
-use crate::disk::folder::table_of;
+use super::work::RowJob;
+use crate::disk::by_group::ByGroup;
 use crate::rows::RowStore;
 use crate::state::RowsState;
-use crate::{Damage, Epoch, Manifest, RowMemory, StoreError, TableId, Time};
+use crate::{Damage, Epoch, RowMemory, StoreError, TableId, Time};
 
 impl Replica {
     /// A partition that holds this many unsealed versions of rows must be sent no more. Writes that are already
@@ -122,88 +123,51 @@ impl Replica {
         }
     }
 
-    pub(super) fn rows_to_rewrite(&self, is_thorough: bool) -> Option<Work> {
-        self.find_work(|rows, own| {
-            if rows.store.has_needless_steps(&own.layout.kept, &|epoch| self.horizon_at(epoch)) {
-                return Some(Work::Seal { table: rows.table(), through: Time::MIN });
-            }
-            let files = rows.store.files_to_rewrite(own, is_thorough);
-            (!files.is_empty()).then_some(Work::Rows { files })
-        })
+    /// The groups that the last checkpoint has.
+    pub(super) fn saved_groups(&self) -> Vec<RowsState> {
+        let (mut groups, saved) = (self.state.load().rows.clone(), self.checkpointed());
+        groups.retain(|rows| rows.schema.group().added <= Some(saved));
+        groups
     }
 
-    /// The first work that `find` sees in a saved group, which it gets with the manifest as that group sees it.
-    fn find_work(&self, find: impl Fn(&RowsState, &Manifest) -> Option<Work>) -> Option<Work> {
-        let (groups, manifest) = (self.state.load().rows.clone(), self.manifest.load());
-        let mut saved = groups.iter().filter(|it| manifest.schema.group_of(it.table()).is_some());
-        saved.find_map(|rows| find(rows, &manifest.of_group(&rows.schema)))
-    }
-
-    /// A group, if the last checkpoint has it.
-    fn saved_group(&self, table: TableId) -> Option<RowsState> {
-        self.manifest.load().schema.group_of(table)?;
-        let state = self.state.load();
-        state.rows_index(table).map(|at| state.rows[at].clone())
-    }
-
-    pub(super) fn rewrite_rows(
+    /// Rewrites or seals the rows of some groups, under one new manifest.
+    pub(super) fn compact_rows(
         &self,
         saver: &mut Saver,
         order: &Pending,
-        names: &[String],
+        jobs: &BTreeMap<TableId, RowJob>,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        let mut manifest = self.manifest_after(order);
-        let Some(rows) = names.first().and_then(|name| self.saved_group(table_of(name)?)) else {
-            return self.commit(saver, manifest);
-        };
-        self.epochs_in_use(order, || rows.store.epochs_in_use())?;
-        if order.number.is_some() && !rows.store.await_readers_of_steps() {
-            return Err(StoreError::InUse);
-        }
-        let schema = manifest.schema.clone();
-        let horizon_at = &|epoch| schema.horizon(epoch, order.timeline().clock_by(epoch));
-        let next_set = &mut || saver.next_files().of_table(rows.table());
-        let files = manifest.change_group(&rows.schema, |own| {
-            rows.store.rewrite((names, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
-        })?;
-        self.commit(saver, manifest)?;
-        rows.store.adopt(files);
-        Ok(())
-    }
-
-    pub(super) fn due_sealing(&self, has_spans: bool) -> Option<Work> {
-        let clock = self.state.load().timeline().last().clock;
-        self.find_work(|rows, own| {
-            // A sealed step takes no more rows, and a group's past may still be coming.
-            let table = rows.schema.group().is_in(own.epoch).then(|| rows.table())?;
-            let steps =
-                rows.store.due_sealing(own, clock).map(|through| Work::Seal { table, through });
-            let span = || rows.store.due_span(clock).filter(|_| has_spans);
-            steps.or_else(|| span().map(|through| Work::SealSpan { table, through }))
-        })
-    }
-
-    pub(super) fn seal_rows(
-        &self,
-        saver: &mut Saver,
-        order: &Pending,
-        (table, through, is_span): (TableId, Time, bool),
-        pacer: &mut Pacer,
-    ) -> Result<(), StoreError> {
-        let (mut manifest, timeline) = (self.manifest_after(order), order.timeline());
-        let Some(rows) = self.saved_group(table) else { return self.commit(saver, manifest) };
-        // A row may yet be written with the time of the clock.
-        let through = through.min(timeline.last().clock.saturating_sub(1));
-        let schema = manifest.schema.clone();
+        let (manifest, timeline) = (self.manifest_after(order), order.timeline());
+        let (schema, mut manifest) = (manifest.schema.clone(), ByGroup::new(manifest));
         let horizon_at = &|epoch| schema.horizon(epoch, timeline.clock_by(epoch));
-        let next_set = &mut || saver.next_files().of_table(table);
-        let steps = manifest.change_group(&rows.schema, |own| {
-            rows.store
-                .seal((through, is_span, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
-        })?;
-        self.commit(saver, manifest)?;
-        rows.store.adopt_steps(steps);
+        let (groups, mut rewritten, mut sealed) = (self.saved_groups(), Vec::new(), Vec::new());
+        for (rows, job) in groups.iter().filter_map(|it| Some((it, jobs.get(&it.table())?))) {
+            let (store, pace) = (&rows.store, &mut |bytes| pacer.add(bytes));
+            let next_set = &mut || saver.next_files().of_table(rows.table());
+            match *job {
+                RowJob::Rewrite { ref files } => {
+                    self.epochs_in_use(order, || store.epochs_in_use())?;
+                    if order.number.is_some() && !store.await_readers_of_steps() {
+                        return Err(StoreError::InUse);
+                    }
+                    let rewrite =
+                        |own: &mut _| store.rewrite((files, horizon_at), next_set, own, pace);
+                    rewritten.push((store, manifest.change(&rows.schema, rewrite)?));
+                }
+                RowJob::Seal { through, is_span } => {
+                    // A row may yet be written with the time of the clock.
+                    let through = through.min(timeline.last().clock.saturating_sub(1));
+                    let seal = |own: &mut _| {
+                        store.seal((through, is_span, horizon_at), next_set, own, pace)
+                    };
+                    sealed.push((store, manifest.change(&rows.schema, seal)?));
+                }
+            }
+        }
+        self.commit(saver, manifest.finish())?;
+        rewritten.into_iter().for_each(|(store, files)| store.adopt(files));
+        sealed.into_iter().for_each(|(store, steps)| store.adopt_steps(steps));
         Ok(())
     }
 

@@ -99,6 +99,7 @@ impl Replica {
         self.stores().any(|store| store.wants_tidying(&|epoch| self.horizon_at(epoch)))
             || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)
             || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
+            || self.folder.has_unused_files()
     }
 
     /// Frees the memory and the files that nothing needs any more. That changes no manifest, so it needs no
@@ -212,10 +213,9 @@ impl Replica {
         let manifests = held.iter().map(|manifest| &**manifest).chain(&saver.in_doubt);
         let needed: HashSet<&str> =
             manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
-        let swept = self.folder.sweep(|name| needed.contains(name));
         self.leftovers.lock().readable.retain(|readable| readable.strong_count() > 0);
         self.free_unused_memory();
-        swept
+        self.folder.sweep(|name| needed.contains(name))
     }
 
     pub(super) fn free_unused_memory(&self) {

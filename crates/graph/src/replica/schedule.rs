@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::Replica;
 use super::groups::is_needed;
+use super::work::Work;
 use crate::disk::folder::Kind;
 use crate::disk::layout::Progress;
 use crate::lists::sealed::layout::{shelf_of, slots_of};
@@ -22,7 +23,7 @@ use crate::lists::stripe::entry_bytes;
 use crate::lists::tails::{MOST_ENTRIES, MOST_EPOCHS};
 use crate::retention::Retention;
 use crate::state::{ListsState, State};
-use crate::{Epoch, Schema, TableId, Time};
+use crate::{Epoch, Schema, Time};
 
 /// During one round, a large partition grows by its size divided by this.
 const LARGE_SHARE: u64 = 14;
@@ -51,69 +52,16 @@ const QUIET_SLACK: i64 = 8;
 /// A checkpoint is wanted once this much is in memory only.
 const UNSAVED_BYTES: u64 = 16 << 20;
 
-/// One piece of compaction. It is safe on any replica of the partition, even one that has other files.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Work {
-    /// Merging the tails of a stripe.
-    Stripes {
-        /// Its relation.
-        table: TableId,
-        /// One of its slots.
-        slot: u32,
-    },
-    /// Sealing the oldest unsealed entries of a shelf of lists, and deleting its segments that have left the window.
-    Shelf {
-        /// Its relation.
-        table: TableId,
-        /// Its number.
-        shelf: u32,
-    },
-    /// Saving the nodes, and dropping the idle ones.
-    Nodes,
-    /// Copying the rows that are still needed out of some files.
-    Rows {
-        /// Their names. All are of one group.
-        files: Vec<String>,
-    },
-    /// Sealing the old versions of rows, and deleting the sealed steps that have left the window.
-    Seal {
-        /// Their group.
-        table: TableId,
-        /// The end of the last step to seal.
-        through: Time,
-    },
-    /// The same, with all the steps in one span. It needs format 12.
-    SealSpan {
-        /// Their group.
-        table: TableId,
-        /// The end of the span.
-        through: Time,
-    },
-    /// Merging the oldest stripe of archived string ids.
-    Strings,
-}
-shoal_wire::oneof! {
-    Work {
-        1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
-        9: Seal { 1: through, 2: table }, 12: Shelf { 1: shelf, 2: table }, 19: SealSpan { 1: through, 2: table },
-    }
-}
-
-impl Work {
-    /// Whether it copies rows into sealed files.
-    pub fn seals_rows(&self) -> bool {
-        matches!(*self, Self::Seal { through, .. } | Self::SealSpan { through, .. } if through > Time::MIN)
-    }
-}
-
 impl Replica {
     /// Whether a checkpoint would free a useful amount of memory or disk. Rows are pruned only once a
-    /// checkpoint has recorded that their epochs have expired.
+    /// checkpoint has recorded that their epochs have expired. That calls for none of its own while
+    /// there are unsaved rows, which soon bring one.
     pub fn wants_checkpoint(&self) -> bool {
         let manifest = self.manifest.load();
         let kept = manifest.layout.kept.narrowed(&self.wanted.load(), manifest.epoch);
         self.unsaved_bytes() >= UNSAVED_BYTES
             || (kept != manifest.layout.kept
+                && self.row_memory().unsaved_bytes == 0
                 && self.stores().any(|it| it.awaits_expiry(&kept, &|it| self.horizon_at(it))))
             || self.state.load().rows.iter().any(|it| !is_needed(it.schema.group(), &kept))
     }
@@ -139,13 +87,6 @@ impl Replica {
         })
     }
 
-    /// The work on the rows or the archived strings that is due, in a cluster that `has_spans` or not.
-    pub fn due_rewrite(&self, has_spans: bool) -> Option<Work> {
-        self.rows_to_rewrite(false)
-            .or_else(|| self.due_strings())
-            .or_else(|| self.due_sealing(has_spans))
-    }
-
     /// Whether merging is so late that the tails take too much memory, and applying should wait for it.
     pub fn is_merge_overdue(&self) -> bool {
         self.schedule(|it| it.since(it.oldest().progress) > MOST_ROUNDS * it.round())
@@ -167,12 +108,10 @@ impl Replica {
             }),
             Work::Shelf { .. } => manifest.layout.stripe_bytes.min(manifest.bytes()) / 4,
             Work::Nodes => state.nodes.iter().map(|nodes| nodes.saved_bytes()).sum(),
-            Work::Rows { files } => {
-                manifest.files.iter().filter(|it| files.contains(&it.name)).map(|it| it.bytes).sum()
+            Work::Rows { .. } | Work::Seal { .. } | Work::SealSpan { .. } | Work::Groups { .. } => {
+                let jobs = work.row_jobs();
+                state.rows.iter().filter_map(|it| Some(it.bytes_of(jobs.get(&it.table())?))).sum()
             }
-            Work::Seal { table, through } | Work::SealSpan { table, through } => state
-                .rows_index(*table)
-                .map_or(0, |at| state.rows[at].store.sealing_bytes(*through)),
             Work::Strings => manifest.layout.stripe_bytes.min(manifest.bytes()),
         }
     }

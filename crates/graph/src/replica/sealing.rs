@@ -8,7 +8,7 @@ use super::load::own_schema;
 use super::merge::Writing;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
-use super::schedule::Work;
+use super::work::Work;
 use crate::lists::sealed::layout::{ShelfLayout, slots_of};
 use crate::lists::sealed::shelf::Shelf;
 use crate::lists::sealing::{Needs, Sealed, Sealing, rule};
@@ -125,7 +125,7 @@ impl Replica {
             .iter()
             .flat_map(|it| &it.segments)
             .filter(|it| gone.contains(&it.stored.entry.name));
-        retired.clone().try_for_each(|it| it.stored.file.keep_open())?;
+        retired.for_each(|it| self.folder.keep_while_used(&it.stored.entry, &it.stored));
         let by_name = HashMap::from_iter(files.iter().map(|it| (&*it.name, it)));
         let mut shelf =
             Shelf::open(&self.folder.dir, layout.clone(), rule.data_bytes, &by_name, old)?;

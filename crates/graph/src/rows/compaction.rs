@@ -35,15 +35,6 @@ use crate::{Epoch, Manifest, StoreError};
 /// Pruning is due when it could drop at least one in this many of the versions that are not their
 /// node's newest.
 const PRUNING_SHARE: u64 = 8;
-/// A rewrite is not worth its fsyncs for less space than this.
-const LEAST_GAIN_BYTES: u64 = 4 << 20;
-/// Files of which nothing is needed cost less to be rid of.
-const LEAST_UNUSED_BYTES: u64 = 1 << 20;
-/// Files of about the same size are joined this many at a time.
-const JOINED_FILES: usize = 4;
-/// Files are joined if they are smaller than this, or if there are more than `MANY_FILES`.
-const SMALL_FILE_BYTES: u64 = 4 << 20;
-const MANY_FILES: usize = 64;
 /// Pruning waits this long for readers to leave the pages that it has replaced. Checkpoints wait meanwhile.
 const READERS_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -69,7 +60,7 @@ impl RowStore {
     ) -> Result<NewFiles, StoreError> {
         let is_due = |key: &Key| key.stamp.epoch() <= manifest.epoch;
         let keys: Vec<_> = self.ledger.lock().unsaved.iter().copied().take_while(is_due).collect();
-        let mut writer = Output::new(self.shape, file_bytes(manifest), next_set);
+        let mut writer = Output::new(self.shape, file_bytes(manifest.bytes()), next_set);
         for keys in keys.chunks(Lease::for_upkeep(self).rows_at_a_time() / 8 + 1) {
             let lease = Lease::for_upkeep(self);
             self.index.prefetch_histories(keys.iter().map(|key| key.slot));
@@ -104,7 +95,7 @@ impl RowStore {
             (Vec::from_iter(sources), ledger.garbage.needs().clone())
         };
         let (mut moved, mut buffer, mut copied) = (Vec::new(), Vec::new(), 0);
-        let mut writer = Output::new(self.shape, file_bytes(manifest), next_set);
+        let mut writer = Output::new(self.shape, file_bytes(manifest.bytes()), next_set);
         for (file, block) in sources.iter().flat_map(|it| it.blocks().map(move |block| (it, block)))
         {
             let (keys, lease) = (file.keys(block.clone())?, Lease::for_upkeep(self));
@@ -140,7 +131,7 @@ impl RowStore {
                 pace(buffer.len());
             }
         }
-        sources.iter().try_for_each(|file| file.keep_open())?;
+        sources.iter().for_each(|file| self.files.folder.keep_while_used(&file.entry, file));
         manifest.files.retain(|entry| !sources.iter().any(|file| file.entry == *entry));
         self.finish(writer, moved, sources, manifest)
     }
@@ -239,7 +230,7 @@ impl RowStore {
     /// needless.
     fn is_pruning_due(&self, ledger: &Ledger, kept: &Retention, horizon_at: HorizonAt) -> bool {
         let last = &ledger.last_pruning;
-        let old = ledger.versions.saturating_sub(ledger.nodes.into());
+        let old = ledger.versions.saturating_sub(self.index.nodes(ledger.nodes).into());
         let has_ripened = |it: &&FileUse| {
             it.newest > Epoch::IMPORT
                 && last.kept.horizon() < it.newest
@@ -410,45 +401,5 @@ impl RowStore {
             let step = self.step.as_ref().map(|step| step.load());
             is_needed([&history.get(at), &next], needs, step.as_ref().map(|it| &***it), horizon_at)
         })
-    }
-
-    /// The names of the files that the next rewrite should take: those that are mostly pruned, and small ones if
-    /// there are several. With `is_thorough`, it is enough that about a sixteenth of a file has been pruned.
-    pub fn files_to_rewrite(&self, manifest: &Manifest, is_thorough: bool) -> Vec<String> {
-        let ledger = self.ledger.lock();
-        let full = file_bytes(manifest);
-        let bytes = |cells: u32| u64::from(cells) * self.shape.version_bytes();
-        let dead = |usage: &FileUse| usage.file.locations.len() as u32 - usage.live;
-        let mut files: Vec<_> =
-            ledger.files.values().filter(|usage| usage.file.has_keys()).collect();
-        files.sort_by_key(|usage| usage.live);
-        let tier = |usage: &&FileUse| usage.live.max(1).ilog(JOINED_FILES as u32);
-        let small = if files.len() > MANY_FILES { full / 4 } else { SMALL_FILE_BYTES };
-        let joined = (JOINED_FILES..=files.len()).map(|end| end - JOINED_FILES..end).find(|run| {
-            let (first, last) = (&files[run.start], &files[run.end - 1]);
-            tier(first) == tier(last) && bytes(last.live) < small
-        });
-        let joined = joined.unwrap_or_default();
-
-        let unused_bytes: u64 =
-            files.iter().filter(|usage| usage.live == 0).map(|usage| bytes(dead(usage))).sum();
-        let (mut chosen, mut copied_bytes, mut gained_bytes) = (Vec::new(), 0, 0);
-        for (at, usage) in files.into_iter().enumerate() {
-            let is_sparse = dead(usage) > if is_thorough { usage.live / 16 } else { usage.live };
-            if joined.contains(&at) || (is_sparse && copied_bytes < full / 2) {
-                chosen.push(usage.file.entry.name.clone());
-                copied_bytes += bytes(usage.live);
-                gained_bytes += bytes(dead(usage));
-            }
-        }
-        if is_thorough
-            || !joined.is_empty()
-            || gained_bytes >= LEAST_GAIN_BYTES
-            || unused_bytes >= LEAST_UNUSED_BYTES
-        {
-            chosen
-        } else {
-            Vec::new()
-        }
     }
 }

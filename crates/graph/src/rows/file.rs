@@ -133,11 +133,6 @@ impl RowFile {
         Ok(Self { entry, locations, shape, file: ScatteredFile::new(file, path), salt })
     }
 
-    /// Makes sure that readers can go on after the file has been deleted.
-    pub fn keep_open(&self) -> Result<(), StoreError> {
-        self.file.keep_open()
-    }
-
     /// Whether it says which version each cell is.
     pub fn has_keys(&self) -> bool {
         self.shape.key_bytes > 0

@@ -122,7 +122,7 @@ impl<'a> Gathered<'a> {
         if let Some(times) = as_of {
             return self.find_as_of(lease, times).inspect_err(|_| self.reset(&[]));
         }
-        store.heat.count_reads(slots);
+        store.heat.count_reads(slots.iter().map(|&slot| store.index.place(slot)));
         if store.heat.is_crowded() {
             return self.find_rest(lease).inspect_err(|_| self.reset(&[]));
         }
@@ -249,7 +249,7 @@ impl<'a> Gathered<'a> {
             let table = |at: usize| &sealed.tables[steps[at] as usize];
             prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(keys[at])));
             if store.heat.is_crowded() {
-                store.heat.count_reads(&Vec::from_iter(rows.unsealed.iter().map(|at| slots[at])));
+                store.heat.count_reads(rows.unsealed.iter().map(|at| store.index.place(slots[at])));
             }
             rows.unsealed.retain(|at| {
                 let only = index.only_at(slots[at], lease.epoch);

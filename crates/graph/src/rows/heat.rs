@@ -17,7 +17,7 @@ const FORGET_HEAT: u8 = 16;
 pub(super) struct Heat {
     /// Whether the frames are nearly all in use, so that reads must be counted.
     is_crowded: AtomicBool,
-    /// Each slot has one byte here that counts its recent reads.
+    /// Each [place](super::index::Index::place) has one byte here that counts its recent reads.
     counts: Words,
     /// A row that is read from disk stays in memory if its heat is at least this.
     to_stay: AtomicU8,
@@ -29,9 +29,9 @@ impl Heat {
         self.is_crowded.load(Relaxed)
     }
 
-    /// Begins or goes on counting the reads of this many nodes.
-    pub fn start_counting(&self, nodes: u32) {
-        self.counts.reserve(u64::from(nodes).div_ceil(8) + 1);
+    /// Begins or goes on counting the reads of this many places.
+    pub fn start_counting(&self, places: u64) {
+        self.counts.reserve(places.div_ceil(8) + 1);
         self.is_crowded.store(true, Relaxed);
     }
 
@@ -41,31 +41,31 @@ impl Heat {
         self.to_stay.store(0, Relaxed);
     }
 
-    pub fn of(&self, slot: u32) -> u8 {
-        (self.counts.get((slot / 8).into()) >> (slot % 8 * 8)) as u8
+    pub fn of(&self, place: u64) -> u8 {
+        (self.counts.get(place / 8) >> (place % 8 * 8)) as u8
     }
 
-    /// Counts a read of these nodes, if memory is short. Counts that race with each other may be lost.
-    pub fn count_reads(&self, slots: &[u32]) {
+    /// Counts a read of the nodes at these places, if memory is short. Counts that race with each other may be lost.
+    pub fn count_reads(&self, places: impl Iterator<Item = u64>) {
         if !self.is_crowded() {
             return;
         }
-        for &slot in slots {
-            let Some([word]) = self.counts.group((slot / 8).into()) else { continue };
-            let (counts, shift) = (word.load(Relaxed), slot % 8 * 8);
+        for place in places {
+            let Some([word]) = self.counts.group(place / 8) else { continue };
+            let (counts, shift) = (word.load(Relaxed), place % 8 * 8);
             if (counts >> shift) as u8 != u8::MAX {
                 word.store(counts + (1 << shift), Relaxed);
             }
         }
     }
 
-    /// Halves the counts of all `nodes` if even the least read rows in memory, whose heat is `cutoff`,
+    /// Halves the counts of all `places` if even the least read rows in memory, whose heat is `cutoff`,
     /// have been read often. Returns the heat that those rows have afterwards.
-    pub fn age(&self, nodes: u32, cutoff: u8) -> u8 {
+    pub fn age(&self, places: u64, cutoff: u8) -> u8 {
         if cutoff < FORGET_HEAT {
             return cutoff;
         }
-        for word in (0..nodes.div_ceil(8)).filter_map(|word| self.counts.group::<1>(word.into())) {
+        for word in (0..places.div_ceil(8)).filter_map(|word| self.counts.group::<1>(word)) {
             word[0].store(word[0].load(Relaxed) >> 1 & 0x7f7f_7f7f_7f7f_7f7f, Relaxed);
         }
         cutoff / 2
@@ -85,10 +85,10 @@ impl Heat {
     }
 
     /// Keeps those of the rows from disk that are hot enough to stay in memory, the hottest first.
-    pub fn admit<T>(&self, rows: &mut Vec<T>, slot_of: impl Fn(&T) -> u32) {
+    pub fn admit<T>(&self, rows: &mut Vec<T>, place_of: impl Fn(&T) -> u64) {
         if let least @ 1.. = self.to_stay.load(Relaxed) {
-            rows.retain(|row| self.of(slot_of(row)) >= least);
-            rows.sort_by_cached_key(|row| Reverse(self.of(slot_of(row))));
+            rows.retain(|row| self.of(place_of(row)) >= least);
+            rows.sort_by_cached_key(|row| Reverse(self.of(place_of(row))));
         }
     }
 }

@@ -7,10 +7,11 @@
 //! One thread at a time changes the index, and any number read it without a lock.
 
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use super::heap::{Heap, PAGE_BITS, Page};
 use super::history::{Pages, Root, TimeSearch, frame_of};
+use super::places::Places;
 use super::version::{Stamp, Version};
 use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
 use crate::{Epoch, NodeId};
@@ -24,10 +25,14 @@ const EPOCH_SHIFT: u32 = Frame::BITS + 1;
 pub(super) struct Index {
     /// The slots below this one hold imported nodes.
     imported: u32,
-    /// For each slot: the id, then the epoch, [`IS_ONLY`] and the frame. The id is set when one of the
+    /// In a group that was added to a live graph, the place of each slot. In any other, that is the slot itself.
+    places: Option<Places>,
+    /// How many slots have a history with pages.
+    histories: AtomicU64,
+    /// For each place: the id, then the epoch, [`IS_ONLY`] and the frame. The id is set when one of the
     /// node's rows first comes into memory.
     heads: Words,
-    /// For each slot, the [`Root`] of its history.
+    /// For each place, the [`Root`] of its history.
     roots: Words,
     pub pages: Pages,
 }
@@ -137,13 +142,63 @@ fn count_while(count: u32, test: impl Fn(u32) -> bool) -> u32 {
 impl Index {
     pub const NODE_BYTES: u64 = 24;
 
-    pub fn new(imported: u32, is_timed: bool) -> Self {
+    /// The index of a group in which every node has a row.
+    pub fn dense(imported: u32, is_timed: bool) -> Self {
+        Self { imported, places: None, ..Self::sparse(is_timed) }
+    }
+
+    /// The index of a group that has rows only for the nodes that were written there.
+    pub fn sparse(is_timed: bool) -> Self {
+        let (places, histories, heads, roots) = Default::default();
         Self {
-            imported,
-            heads: Words::default(),
-            roots: Words::default(),
+            imported: 0,
+            places: Some(places),
+            histories,
+            heads,
+            roots,
             pages: Pages::new(is_timed),
         }
+    }
+
+    /// Takes the memory for this many slots at once, since no later read or write brings the room for that.
+    pub fn take_memory(&self, slots: u32) {
+        if self.places.is_none() {
+            self.heads.reserve(2 * u64::from(slots));
+            self.roots.reserve(slots.into());
+        }
+    }
+
+    /// Where a slot is in the tables that have something for each node. Slots without rows may share a place.
+    #[inline(always)]
+    pub fn place(&self, slot: u32) -> u64 {
+        match &self.places {
+            None => slot.into(),
+            Some(places) => places.find(slot),
+        }
+    }
+
+    fn own_place(&self, slot: u32) -> u64 {
+        self.places.as_ref().map_or(slot.into(), |places| places.find_or_add(slot))
+    }
+
+    /// How many places this many slots have.
+    pub fn places(&self, slots: u32) -> u64 {
+        self.places.as_ref().map_or(slots.into(), Places::end)
+    }
+
+    /// How many of this many slots have rows.
+    pub fn nodes(&self, slots: u32) -> u32 {
+        if self.places.is_some() { self.histories.load(Relaxed) as u32 } else { slots }
+    }
+
+    /// The memory that it takes for this many slots, without the pages.
+    pub fn node_bytes(&self, slots: u32) -> u64 {
+        self.places.as_ref().map_or(u64::from(slots) * Self::NODE_BYTES, Places::bytes)
+    }
+
+    /// What it may yet take for them, that no write is charged for.
+    pub fn owed_bytes(&self, slots: u32) -> u64 {
+        self.places.as_ref().map_or(0, |_| Places::trunk_bytes(slots.into()))
     }
 
     pub fn record_bytes(&self) -> u64 {
@@ -156,7 +211,7 @@ impl Index {
 
     #[inline(always)]
     pub fn prefetch_head(&self, slot: u32) {
-        self.heads.prefetch(2 * u64::from(slot));
+        self.heads.prefetch(2 * self.place(slot));
     }
 
     /// Prefetches the newest versions of a few hundred nodes.
@@ -179,19 +234,19 @@ impl Index {
     /// Where a node's head is, for a prefetch.
     #[inline(always)]
     pub fn head_address(&self, slot: u32) -> *const AtomicU64 {
-        self.heads.word(2 * u64::from(slot)).map_or(std::ptr::null(), std::ptr::from_ref)
+        self.heads.word(2 * self.place(slot)).map_or(std::ptr::null(), std::ptr::from_ref)
     }
 
     #[inline(always)]
     pub fn prefetch_head_with<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(self.heads.word(2 * u64::from(slot)));
+        fetch.add(self.heads.word(2 * self.place(slot)));
     }
 
     /// Prefetches what [`Index::history`] reads.
     #[inline(always)]
     pub fn prefetch_node<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
         self.prefetch_head_with(slot, fetch);
-        fetch.add(self.roots.word(slot.into()));
+        fetch.add(self.roots.word(self.place(slot)));
     }
 
     /// A node's id and its newest row, if that is in memory and was written by `epoch`.
@@ -208,7 +263,7 @@ impl Index {
 
     #[inline(always)]
     fn head_at(&self, slot: u32, epoch: Epoch, flags: u64) -> Option<(NodeId, Frame)> {
-        let [id, head] = self.heads.group(slot.into())?;
+        let [id, head] = self.heads.group(self.place(slot))?;
         let head = head.load(Acquire);
         let is_wanted =
             head >> EPOCH_SHIFT <= epoch.0.min(HEAD_EPOCHS - 1) && head & flags == flags;
@@ -219,13 +274,14 @@ impl Index {
     /// The id of a node that has had a row in memory.
     #[inline(always)]
     pub fn id(&self, slot: u32) -> NodeId {
-        NodeId(self.heads.get(2 * u64::from(slot)) as i64)
+        NodeId(self.heads.get(2 * self.place(slot)) as i64)
     }
 
     #[inline(always)]
     pub fn history(&self, slot: u32) -> History<'_> {
-        let head = self.heads.get(2 * u64::from(slot) + 1);
-        History { index: self, slot, head, root: self.root(slot) }
+        let place = self.place(slot);
+        let head = self.heads.get(2 * place + 1);
+        History { index: self, slot, head, root: Root::of_word(self.roots.get(place)) }
     }
 
     /// How many of a node's versions have records. This does not touch its head.
@@ -234,7 +290,7 @@ impl Index {
     }
 
     pub fn set_id(&self, slot: u32, id: NodeId) {
-        self.heads.set(2 * u64::from(slot), id.0 as u64);
+        self.heads.set(2 * self.own_place(slot), id.0 as u64);
     }
 
     /// Changes the location and the frame of the version at index `at` in a node's history.
@@ -270,8 +326,11 @@ impl Index {
         self.pages.all(self.root(slot)).for_each(retire);
         let Some(last) = length.checked_sub(1) else {
             assert!(slot >= self.imported, "without pages, it would have its imported row again");
-            self.set_root(slot, Root::default());
-            return self.heads.set(2 * u64::from(slot) + 1, 0);
+            if self.length(slot) > 0 {
+                self.set_root(slot, Root::default());
+                self.heads.set(2 * self.place(slot) + 1, 0);
+            }
+            return;
         };
         let root = self.pages.reserve(heap, length);
         let write = |(at, version)| self.pages.write(self.pages.record(root, at), version);
@@ -330,18 +389,25 @@ impl Index {
 
     #[inline(always)]
     fn root(&self, slot: u32) -> Root {
-        Root::of_word(self.roots.get(slot.into()))
+        Root::of_word(self.roots.get(self.place(slot)))
     }
 
     fn set_root(&self, slot: u32, root: Root) {
-        self.roots.set(slot.into(), root.word());
+        let place = self.own_place(slot);
+        let [had, has] =
+            [Root::of_word(self.roots.get(place)), root].map(|it| u64::from(it.length > 0));
+        if had != has {
+            self.histories.store(self.histories.load(Relaxed) + has - had, Relaxed);
+        }
+        self.roots.set(place, root.word());
     }
 
     fn set_head(&self, slot: u32, version: Version) {
         let epoch = version.stamp.epoch().0.min(HEAD_EPOCHS);
         let frame = version.frame.map_or(0, Frame::number);
         let flags = if self.length(slot) <= 1 { IS_ONLY } else { 0 };
-        self.heads.set(2 * u64::from(slot) + 1, epoch << EPOCH_SHIFT | flags | u64::from(frame));
+        self.heads
+            .set(2 * self.own_place(slot) + 1, epoch << EPOCH_SHIFT | flags | u64::from(frame));
     }
 }
 

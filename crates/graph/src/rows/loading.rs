@@ -10,7 +10,7 @@ use super::file::{Key, RowFile, Shape};
 use super::files::Files;
 use super::history::records_for;
 use super::ledger::FileUse;
-use super::price::index_bytes;
+use super::price::group_index_bytes;
 use super::sealed::Sealed;
 use super::store::{RowStore, open_files};
 use super::version::Version;
@@ -27,8 +27,8 @@ impl RowStore {
         let version_bytes = Shape::new(manifest.schema.row_bytes(), true).version_bytes();
         let imported = manifest.files_of(Kind::Rows).filter(|_| is_timed);
         let bytes: u64 = manifest.files_of(Kind::Versions).chain(imported).map(|it| it.bytes).sum();
-        index_bytes(is_timed, manifest.slots().into(), bytes / version_bytes)
-            + Sealed::bytes_of(manifest)
+        // In an added group, all the versions may be of one node.
+        index_bytes(manifest, 1, bytes / version_bytes)
     }
 
     /// The memory that it will take. This reads the keys of all the versions.
@@ -39,11 +39,11 @@ impl RowStore {
         let (files, is_timed) = (Files::new(Folder::new(dir)), manifest.schema.timed.is_some());
         open_files(&files, manifest)?;
         let counts = count_versions(&files.current(), is_timed, manifest.slots())?;
+        let nodes = counts.iter().filter(|&&count| count > 0).count() as u64;
         let records = (0..).zip(counts).filter(|&(_, count)| count > 0).map(|(slot, count)| {
             records_for(count + u32::from(!is_timed && slot < manifest.imported_rows()))
         });
-        Ok(index_bytes(is_timed, manifest.slots().into(), records.sum())
-            + Sealed::bytes_of(manifest))
+        Ok(index_bytes(manifest, nodes, records.sum()))
     }
 
     /// Enters the files' versions in the index and the ledger, while the store is being opened. The steps
@@ -79,6 +79,7 @@ impl RowStore {
             ledger.files.insert(file.locations.start, FileUse { file, live, newest });
         }
         drop(vacant);
+        self.index.take_memory(ledger.versions.min(ledger.nodes.into()) as u32);
         let step = self.step();
         for slot in 0..slots {
             self.index.sort(slot);
@@ -92,6 +93,13 @@ impl RowStore {
         }
         Ok(())
     }
+}
+
+/// The memory of a group's index, in which this many `nodes` have pages with this many `records` together.
+fn index_bytes(manifest: &Manifest, nodes: u64, records: u64) -> u64 {
+    let (schema, slots) = (&manifest.schema, manifest.slots().into());
+    let nodes = if schema.group().added.is_some() { nodes } else { slots };
+    group_index_bytes(schema, schema.group(), (nodes, slots), records) + Sealed::bytes_of(manifest)
 }
 
 fn has_keys(file: &RowFile, is_timed: bool) -> bool {

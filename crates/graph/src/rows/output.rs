@@ -7,16 +7,16 @@
 use std::ops::Range;
 
 use super::file::{Cell, Key, RowFileWriter, Shape};
+use crate::StoreError;
 use crate::disk::folder::{FileEntry, FileSet, Kind};
-use crate::{Manifest, StoreError};
 
 /// A file holds up to the replica's size divided by this, within [`FILE_BYTES`].
 const FILE_SHARE: u64 = 16;
 const FILE_BYTES: Range<u64> = 16 << 20..256 << 20;
 
-/// The size at which a new file of this replica is full.
-pub(super) fn file_bytes(manifest: &Manifest) -> u64 {
-    (manifest.bytes() / FILE_SHARE).clamp(FILE_BYTES.start, FILE_BYTES.end)
+/// The size at which a new file is full, in a replica of this size.
+pub(crate) fn file_bytes(replica_bytes: u64) -> u64 {
+    (replica_bytes / FILE_SHARE).clamp(FILE_BYTES.start, FILE_BYTES.end)
 }
 
 pub(super) struct Output<'a> {

@@ -3,6 +3,7 @@
 use super::file::Shape;
 use super::history::records_for;
 use super::index::Index;
+use super::places::Places;
 use super::sealed::{FrameTable, Sealed, Span, is_worth_sealing, least_span};
 use crate::price::{Cost, Counts};
 use crate::row_times::RowTimes;
@@ -28,8 +29,23 @@ pub(crate) fn resting_bytes(schema: &Schema, counts: Counts) -> u64 {
 }
 
 /// The memory of an index whose pages have this many records.
-pub(super) fn index_bytes(is_timed: bool, nodes: u64, records: u64) -> u64 {
+fn index_bytes(is_timed: bool, nodes: u64, records: u64) -> u64 {
     nodes * Index::NODE_BYTES + records * Index::record_bytes_if(is_timed)
+}
+
+/// The same for any group, in which `nodes` of this many `slots` have rows.
+pub(super) fn group_index_bytes(
+    schema: &Schema,
+    group: &Group,
+    (nodes, slots): (u64, u64),
+    records: u64,
+) -> u64 {
+    match group.added {
+        None => index_bytes(schema.timed.is_some(), nodes, records),
+        Some(_) => {
+            index_bytes(schema.timed.is_some(), 0, records) + Places::most_bytes(nodes, slots)
+        }
+    }
 }
 
 /// The cost of some `rows`, among which are the first of `created` nodes, for a table that has `held`.
@@ -43,9 +59,9 @@ pub(crate) fn cost(schema: &Schema, group: &Group, held: Counts, rows: u64, crea
     // A short history grows by no more than it has.
     let records = (CHARGED_RECORDS * further).min(2 * (held.versions + further));
     let activity = Cost::logged(if schema.drops_idle() { 16 } else { 0 });
-    (row + activity) * rows
-        + Cost::new(24, 32, 0) * further
-        + Cost::new(index_bytes(is_timed, created, created + records), 0, 0)
+    let index =
+        group_index_bytes(schema, group, (created, held.nodes() + created), created + records);
+    (row + activity) * rows + Cost::new(24, 32, 0) * further + Cost::new(index, 0, 0)
 }
 
 /// The old versions of one partition's rows, for a plan.

@@ -17,7 +17,7 @@ use super::file::{Cell, Key};
 use super::history::records_for;
 use super::lease::Lease;
 use super::ledger::{GROUP, Ledger};
-use super::price::{CHECKSUM_BYTES, index_bytes};
+use super::price::CHECKSUM_BYTES;
 use super::sealed::FrameTable;
 use super::store::RowStore;
 use super::version::{Stamp, Version};
@@ -93,7 +93,7 @@ impl RowMemory {
 impl RowStore {
     pub fn memory(&self) -> RowMemory {
         let (ledger, row_bytes) = (self.ledger.lock(), self.arena.frames.row_bytes as u64);
-        let recent = u64::from(ledger.nodes) + ledger.replaced.len() as u64;
+        let recent = u64::from(self.index.nodes(ledger.nodes)) + ledger.replaced.len() as u64;
         let used = u64::from(self.arena.frames.used());
         let unsealed = used.max(if self.step.is_some() { ledger.versions } else { recent });
         // History will take all that is left, so the newest rows ask for room to grow.
@@ -101,7 +101,7 @@ impl RowStore {
         let frames = [&self.arena, &self.past.arena].map(|it| u64::from(it.frames.last()));
         let (all_frames, sealed) = (frames.iter().sum::<u64>(), self.sealed());
         let (index, table_bytes) = (
-            index_bytes(self.step.is_some(), ledger.nodes.into(), ledger.heap.records()),
+            self.index.node_bytes(ledger.nodes) + ledger.heap.records() * self.index.record_bytes(),
             sealed.table_bytes(),
         );
         let given_back = frames.map(|frames| frames.saturating_sub(LEAST_GIVEN_BACK.into()));
@@ -126,7 +126,10 @@ impl RowStore {
     pub fn owed(&self) -> Owed {
         let ledger = self.ledger.lock();
         let records = records_for(ledger.longest) + 2 * ledger.dropped_versions();
-        Owed { memory: records * self.index.record_bytes(), disk: 0 }
+        Owed {
+            memory: records * self.index.record_bytes() + self.index.owed_bytes(ledger.nodes),
+            disk: 0,
+        }
     }
 
     /// Sets how much memory the rows may take. [`RowStore::evict`] gives back what is over.
@@ -143,7 +146,7 @@ impl RowStore {
 
     /// Gives the sealed rows the memory that the others leave, once each node has its newest.
     fn share_with_past(&self) {
-        let taken = self.arena.frames.last().max(self.ledger.lock().nodes);
+        let taken = self.arena.frames.last().max(self.index.nodes(self.ledger.lock().nodes));
         let (left, [past_row, row]) =
             (self.arena.capacity().saturating_sub(taken), self.frame_costs());
         self.limit_past(u64::from(left) * row / past_row);
@@ -230,9 +233,10 @@ impl RowStore {
         self.recycle(&mut self.ledger.lock());
         self.share_with_past();
         self.evict_past();
-        let is_crowded = self.arena.is_nearly_full(2);
+        let slots = self.ledger.lock().nodes;
+        let is_crowded = self.index.nodes(slots) > 0 && self.arena.is_nearly_full(2);
         match is_crowded {
-            true => self.heat.start_counting(self.ledger.lock().nodes),
+            true => self.heat.start_counting(self.index.places(slots)),
             false => self.heat.stop_counting(),
         }
         // Memory can be returned to the kernel only from the end, so every row in a frame above the
@@ -251,7 +255,7 @@ impl RowStore {
         if is_crowded {
             let (ran_out, cutoff) = (self.arena.is_nearly_full(0), self.cold_heat());
             let excess = self.resident().saturating_sub(capacity - capacity / SLACK);
-            self.evict_where(excess, |slot, _| self.heat.of(slot) <= cutoff);
+            self.evict_where(excess, |slot, _| self.heat.of(self.index.place(slot)) <= cutoff);
             self.heat.adjust_admission(cutoff, ran_out);
         }
     }
@@ -350,16 +354,16 @@ impl RowStore {
     fn cold_heat(&self) -> u8 {
         let (nodes, slots) = self.sample_slots();
         let resident = slots.filter(|&slot| self.index.newest_at(slot, Stamp::MAX_EPOCH).is_some());
-        let mut heats: Vec<_> = resident.map(|slot| self.heat.of(slot)).collect();
+        let mut heats: Vec<_> = resident.map(|slot| self.heat.of(self.index.place(slot))).collect();
         heats.sort_unstable();
         let cutoff = heats.get(heats.len() * 2 / SLACK as usize).copied().unwrap_or(0);
-        self.heat.age(nodes, cutoff)
+        self.heat.age(self.index.places(nodes), cutoff)
     }
 
     /// Takes the rows that a read has fetched from disk, and keeps in memory those that are read often
     /// enough.
     pub(super) fn offer(&self, mut rows: Vec<(u32, Stamp, Cell)>) {
-        self.heat.admit(&mut rows, |row| row.0);
+        self.heat.admit(&mut rows, |row| self.index.place(row.0));
         self.load(&rows);
     }
 

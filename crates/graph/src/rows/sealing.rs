@@ -48,14 +48,14 @@ fn first_reader(step: &SealedStep, kept: &Retention, horizon_at: HorizonAt) -> O
 }
 
 impl RowStore {
-    /// The time through which to seal, if that is due in a graph with this clock.
-    pub fn due_sealing(&self, manifest: &Manifest, clock: Time) -> Option<Time> {
+    /// The time through which to seal, if that is due in a replica of this size with this clock.
+    pub fn due_sealing(&self, replica_bytes: u64, clock: Time) -> Option<Time> {
         let (sealed, version_bytes) = (self.sealed().held().count(), self.shape.version_bytes());
         let ledger = self.ledger.lock();
         let (due, mut bytes) = (ledger.backlog.due(clock, ledger.nodes, version_bytes, sealed), 0);
         let fitting = due.iter().take(MOST_STEPS).take_while(|(_, versions)| {
             bytes += versions * version_bytes;
-            bytes <= (manifest.bytes() / SHARE).min(MOST_BYTES)
+            bytes <= (replica_bytes / SHARE).min(MOST_BYTES)
         });
         fitting.last().or(due.first()).map(|step| step.0)
     }
@@ -101,7 +101,7 @@ impl RowStore {
         let (sealed, kept) = (self.sealed(), manifest.layout.kept.clone());
         let (mut listing, mut needless) = (sealed.listing(), HashSet::new());
         for step in sealed.held().filter(|step| first_reader(step, &kept, horizon_at).is_none()) {
-            step.files.iter().try_for_each(|file| file.keep_open())?;
+            step.files.iter().for_each(|it| self.files.folder.keep_while_used(&it.entry, it));
             needless.extend(&step.listed.files);
         }
         listing.steps.retain(|step| !needless.contains(&step.files[0]));

@@ -89,7 +89,10 @@ impl RowStore {
         let store = Self {
             shape: Shape::new(row_bytes, true),
             step: step.clone().map(ArcSwap::from_pointee),
-            index: Index::new(if step.is_some() { 0 } else { imported }, step.is_some()),
+            index: match schema.group().added {
+                None => Index::dense(if step.is_some() { 0 } else { imported }, step.is_some()),
+                Some(_) => Index::sparse(step.is_some()),
+            },
             arena: Arena::new(row_bytes),
             past: Past::new(row_bytes),
             files: Files::new(folder.clone()),

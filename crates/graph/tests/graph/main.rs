@@ -10,6 +10,7 @@ mod flips;
 mod hostile;
 mod identical;
 mod limits;
+mod many_groups;
 mod many_versions;
 mod model;
 mod parity;

@@ -206,7 +206,9 @@ fn short_steps_are_sealed_in_spans_which_are_loaded_ahead_and_leave_the_window()
         replica.apply_at(epoch, clock, []).unwrap();
         replica.retain(epoch, &[]);
         replica.compact(&mut |_| ()).unwrap();
-        while let work @ Some(_) = replica.due_rewrite(true) {
+        while let work @ Some(_) =
+            replica.due_rewrite(RowPolicy { has_spans: true, ..RowPolicy::default() })
+        {
             replica.save_alone(work, &mut |_| ()).unwrap();
             replica.tidy(&mut |_| ()).unwrap();
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::{Command, Save, State};
-use shoal_graph::{Replica, Work};
+use shoal_graph::{Replica, RowPolicy, Work};
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -25,6 +25,9 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const EARLY_CHECKPOINT_AGE: Duration = Duration::from_secs(2);
 /// Saving less than this is not worth having other files than the peers.
 const LEAST_ALONE_BYTES: u64 = 1 << 20;
+
+/// The work in one proposal takes at most this much. The other replicas' follows in the next.
+const MOST_PROPOSED_BYTES: usize = shoal_replication::MAX_COMMAND_BYTES / 2;
 
 /// The save that a replica may propose now, unless it has an order to carry out first.
 pub(super) fn next_save(
@@ -50,8 +53,12 @@ impl Replicas {
             let _ = timeout_at(tick, self.wakers.to_propose.notified()).await;
             sleep_until(rested).await;
             let state = self.ports.state();
-            let saves =
-                Vec::from_iter(self.slots().iter().filter_map(|it| self.due_save(&state, it)));
+            let (slots, mut bytes) = (self.slots(), 0);
+            let due = slots.iter().filter_map(|it| self.due_save(&state, it));
+            let saves = Vec::from_iter(due.take_while(|save| {
+                bytes += save.work.len();
+                bytes <= MOST_PROPOSED_BYTES
+            }));
             if !saves.is_empty() && !self.propose(saves).await && self.headroom.wants_rows_gone() {
                 for slot in self.slots() {
                     self.save_alone(&slot).await;
@@ -76,21 +83,21 @@ impl Replicas {
             replica.set_disk_short(self.headroom.is_disk_short());
             replica.seal_lists();
         }
-        // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
-        let mut due = [
-            replica.due_merge(self.headroom.is_memory_short()),
-            replica.due_rewrite(state.layout.uses(12)).filter(self.has_disk_for()),
-        ];
-        due.rotate_left(number as usize % 2);
-        let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
-        let work = due.into_iter().flatten().next().filter(|_| !is_resting);
-        let is_due = work.is_some()
-            || replica.wants_checkpoint()
+        let saves_anyway = replica.wants_checkpoint()
             || replica.has_freed_slots()
             || replica.unsaved_bytes() >= self.budget.unsaved_bytes()
             || saving.of_peers > replica.last_order()
             || self.holds_wanted_memory(&replica)
             || self.has_old_writes(state, slot, &replica);
+        // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
+        let mut due = [
+            replica.due_merge(self.headroom.is_memory_short()),
+            replica.due_rewrite(self.row_policy(state, saves_anyway)),
+        ];
+        due.rotate_left(number as usize % 2);
+        let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
+        let work = due.into_iter().flatten().next().filter(|_| !is_resting);
+        let is_due = saves_anyway || work.is_some();
         next_save(state, slot, &replica, work).filter(|save| is_due && save.number == number)
     }
 
@@ -99,10 +106,13 @@ impl Replicas {
         self.headroom.wants_rows_gone() && replica.row_memory().unsaved_bytes > 0
     }
 
-    /// Sealing copies rows long before a rewrite frees the originals. So it waits while the disk is short.
-    fn has_disk_for(&self) -> impl Fn(&Work) -> bool + Copy + use<> {
-        let is_short = self.headroom.is_disk_short();
-        move |work| !(is_short && work.seals_rows())
+    fn row_policy(&self, state: &State, saves_anyway: bool) -> RowPolicy {
+        RowPolicy {
+            has_spans: state.layout.uses(12),
+            has_groups: state.layout.uses(13),
+            is_disk_short: self.headroom.is_disk_short(),
+            saves_anyway,
+        }
     }
 
     fn has_old_writes(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
@@ -122,9 +132,9 @@ impl Replicas {
     /// Frees what it can of a replica's memory and disk without an order, unless one is pending. This is for a
     /// replica that has no room to reach its next order, or whose catalog has no majority.
     pub(in crate::replicas) async fn save_alone(&self, slot: &Slot) {
-        let (has_spans, has_disk_for) = (self.ports.state().layout.uses(12), self.has_disk_for());
+        let policy = self.row_policy(&self.ports.state(), false);
         let work = move |replica: &Replica| {
-            replica.due_rewrite(has_spans).filter(has_disk_for).or_else(|| replica.due_merge(true))
+            replica.due_rewrite(policy).or_else(|| replica.due_merge(true))
         };
         if let Some(replica) = slot.compactable().filter(|it| it.next_step().is_none())
             && (replica.unsaved_bytes() >= LEAST_ALONE_BYTES
