@@ -155,6 +155,8 @@ pub enum Command {
         name: String,
         /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
         nonce: u64,
+        /// The version of the layout that the caller knew. The command is refused if its subject has changed since.
+        known_version: Option<u64>,
     },
     /// Orders the replicas of some partitions to [save](crate::Saves) the newest epoch. A save whose number has
     /// been used is passed over.
@@ -284,6 +286,8 @@ pub enum Command {
         idle_after: Duration,
         /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
         nonce: u64,
+        /// As in [`Command::Unpin`].
+        known_version: Option<u64>,
     },
     /// Says that a writer which has been held up is trying again. It gets the [`Refusal::Ahead`] that
     /// its commit would get.
@@ -308,6 +312,8 @@ pub enum Command {
         change: GroupChange,
         /// As in [`Command::Pin`].
         nonce: u64,
+        /// As in [`Command::Unpin`].
+        known_version: Option<u64>,
     },
     /// Changes the window or the row step, in a new epoch. It is answered with [`Outcome::Rules`].
     ChangeRules {
@@ -315,6 +321,8 @@ pub enum Command {
         change: shoal_types::RuleChange,
         /// As in [`Command::Pin`].
         nonce: u64,
+        /// As in [`Command::Unpin`].
+        known_version: Option<u64>,
     },
     /// Says that a hidden group is about to get rows up to this time. Those do not move the clock.
     NoteBackfill(shoal_types::Time),
@@ -328,7 +336,7 @@ shoal_wire::oneof! {
         10: CommitImport { 1: graph, 2: partitions, 3: edges }, 11: AbortImport(1: it),
         12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
         15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce },
-        17: Unpin { 1: name, 2: nonce }, 18: Checkpointed { 1: by, 2: checkpoints },
+        17: Unpin { 1: name, 2: nonce, 3: known_version }, 18: Checkpointed { 1: by, 2: checkpoints },
         82: SetMemory { 1: by, 2: bytes },
         80: SetReaders { 1: server, 2: partitions }, 81: Offer { 1: by, 2: places, 3: ready },
         40: Save { 1: by, 2: saves },
@@ -338,10 +346,10 @@ shoal_wire::oneof! {
         25: ListBookmarks, 26: Withdraw { 1: key, 2: call },
         27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
         30: ImportBookmarks(1: it),
-        50: SetFeeds { 1: names, 2: idle_after, 3: nonce }, 51: Retry { 1: bookmark, 2: latest },
+        50: SetFeeds { 1: names, 2: idle_after, 3: nonce, 4: known_version }, 51: Retry { 1: bookmark, 2: latest },
         52: ReadClock, 53: PauseFeeds,
-        70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce },
-        71: ChangeRules { 1: change, 2: nonce }, 72: NoteBackfill(1: it),
+        70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce, 5: known_version },
+        71: ChangeRules { 1: change, 2: nonce, 3: known_version }, 72: NoteBackfill(1: it),
     }
 }
 

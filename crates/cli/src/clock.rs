@@ -23,7 +23,7 @@ pub struct Args {
     // This allows a move that expires every edge, and gains nothing that could be measured. It is
     // off because a mistyped time would empty the graph for good. Turn it on after a gap in the
     // feed that is longer than the window. See journal/time.md.
-    /// Move the clock even if every edge then falls out of the graph's window.
+    /// Move the clock even if every edge of a relation then falls out of its window.
     #[arg(long, requires = "move_to")]
     force: bool,
     /// Declare the writers that are each in order of time, by their bookmarks or the names of their
@@ -48,8 +48,10 @@ pub fn run(args: Args) -> Result<()> {
     let mut clock = Source::Live(client.clone()).clock(&call)?;
     if let Some(to) = &args.move_to {
         let to = parse_time(to, unit, true)?;
+        let newest = client.newest_schema(&call)?;
+        let mut relations = newest.relations.iter().filter_map(|it| newest.only(it.table));
         ensure!(
-            args.force || schema.next_horizon(to) <= clock,
+            args.force || relations.all(|it| it.next_horizon(to) <= clock),
             "every edge would leave the window for good, since the clock is at {}. Check the time's \
              unit, and add --force if that is what you want",
             format_time(clock, unit)

@@ -20,7 +20,7 @@ impl Client {
         call: &Call,
     ) -> Result<Epoch, Error> {
         let reply = self.add_group((node_type, name), (columns, dtype), false, call)?;
-        self.newest_schema(call).map(|_| Epoch(reply.epoch))
+        Ok(Epoch(reply.epoch))
     }
 
     /// Begins a new group that has a past. Nobody can read it until [`FeatureImport::finish`]. It replaces any
@@ -50,7 +50,7 @@ impl Client {
         call: &Call,
     ) -> Result<proto::ChangeFeaturesReply, Error> {
         let column = |it: &Column| proto::Column { name: it.name.clone(), width: it.width };
-        let request = proto::AddFeaturesRequest {
+        let request = |known_version| proto::AddFeaturesRequest {
             node_type: node_type.into(),
             name: name.into(),
             dim: columns.dim(),
@@ -58,10 +58,22 @@ impl Client {
             columns: columns.named().iter().map(column).collect(),
             nonce: getrandom::u64().ok(),
             hidden,
+            known_version,
         };
         let send =
             async |mut graph: GraphClient<Channel>, request| graph.add_features(request).await;
-        self.cluster.change(self.deadline(call), request, REMEDY, send)
+        let reply = self.change_in_turn(call, |version, deadline| {
+            self.cluster.change(deadline, request(version), REMEDY, send)
+        })?;
+        self.note_change(&reply);
+        Ok(reply)
+    }
+
+    /// Has later reads see a change that has been made, and returns its epoch.
+    fn note_change(&self, reply: &proto::ChangeFeaturesReply) -> Epoch {
+        shoal_wire::decode(&reply.schema).iter().for_each(|it| self.cluster.offer_schema(it));
+        self.advance_to(Epoch(reply.epoch));
+        Epoch(reply.epoch)
     }
 
     /// Drops a group. Earlier epochs keep it. Returns the first epoch that does not have it.
@@ -75,12 +87,19 @@ impl Client {
         hidden: Option<u32>,
         call: &Call,
     ) -> Result<Epoch, Error> {
-        let (node_type, name, nonce) = (node_type.into(), name.into(), getrandom::u64().ok());
-        let request = proto::DropFeaturesRequest { node_type, name, nonce, hidden };
+        let request = |known_version| proto::DropFeaturesRequest {
+            node_type: node_type.into(),
+            name: name.into(),
+            nonce: getrandom::u64().ok(),
+            hidden,
+            known_version,
+        };
         let send =
             async |mut graph: GraphClient<Channel>, request| graph.drop_features(request).await;
-        let reply = self.cluster.change(self.deadline(call), request, REMEDY, send)?;
-        self.newest_schema(call).map(|_| Epoch(reply.epoch))
+        let reply = self.change_in_turn(call, |version, deadline| {
+            self.cluster.change(deadline, request(version), REMEDY, send)
+        })?;
+        Ok(self.note_change(&reply))
     }
 
     /// The whole schema, with every group that was added or dropped before this call. It needs the catalog.
@@ -90,6 +109,11 @@ impl Client {
             .map_err(|error| Error::unavailable(format!("a server sent no schema: {error}")))?;
         self.cluster.offer_schema(&schema);
         Ok(self.known_schema())
+    }
+
+    /// [`Schema::changed`] of the [known schema](Self::known_schema).
+    pub fn schema_version(&self) -> Epoch {
+        self.cluster.newest_schema.load().changed()
     }
 
     /// The whole schema, with the changes to its groups that this connection has heard of. Reads bring those.
@@ -145,6 +169,6 @@ impl FeatureImport {
             async |mut graph: GraphClient<Channel>, request| graph.show_features(request).await;
         let reply =
             self.client.cluster.change(self.client.deadline(call), request, REMEDY, send)?;
-        self.client.newest_schema(call).map(|_| Epoch(reply.epoch))
+        Ok(self.client.note_change(&reply))
     }
 }

@@ -35,6 +35,7 @@ mod admission;
 mod batch;
 mod buffer;
 mod caching;
+mod changes;
 mod channels;
 mod client;
 mod cluster;

@@ -166,7 +166,10 @@ impl<'a> Deadline<'a> {
 
     pub fn check_interrupted(&self) -> Result<(), Error> {
         match self.interrupted {
-            Some(interrupted) if interrupted() => Err(Error::Interrupted),
+            // It may run a signal handler, which may make a call of its own.
+            Some(interrupted) if tokio::task::block_in_place(interrupted) => {
+                Err(Error::Interrupted)
+            }
             _ => Ok(()),
         }
     }

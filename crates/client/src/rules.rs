@@ -9,16 +9,19 @@ use crate::{Call, Client};
 impl Client {
     /// Makes a change, and returns an epoch that has it. Later reads through this client see it.
     pub fn change_rules(&self, change: &RuleChange, call: &Call) -> Result<Epoch, Error> {
-        let request = proto::ChangeRulesRequest {
+        let request = |known_version| proto::ChangeRulesRequest {
             windows: change.windows.iter().map(|&(table, window)| (table.0, window)).collect(),
             row_step: change.row_step,
             may_shorten: change.may_shorten,
             nonce: getrandom::u64().ok(),
+            known_version,
         };
         let send =
             async |mut graph: GraphClient<Channel>, request| graph.change_rules(request).await;
         let remedy = "It is safe to make the same change again";
-        let reply = self.cluster.change(self.deadline(call), request, remedy, send)?;
+        let reply = self.change_in_turn(call, |version, deadline| {
+            self.cluster.change(deadline, request(version), remedy, send)
+        })?;
         shoal_wire::decode(&reply.schema).iter().for_each(|it| self.cluster.offer_schema(it));
         self.advance_to(Epoch(reply.epoch));
         Ok(Epoch(reply.epoch))

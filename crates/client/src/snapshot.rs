@@ -98,9 +98,15 @@ impl Client {
     /// Removes a pin, if there is one of this name.
     pub fn unpin(&self, name: &str, call: &Call) -> Result<(), Error> {
         let name = checked_name("a pin's name", name)?;
-        let request = proto::UnpinRequest { name: name.clone(), nonce: getrandom::u64().ok() };
-        self.cluster.change_pin(self.deadline(call), &name, request, async |mut graph, request| {
-            graph.unpin(request).await
+        self.change_in_turn(call, |known_version, deadline| {
+            let request = proto::UnpinRequest {
+                name: name.clone(),
+                nonce: getrandom::u64().ok(),
+                known_version,
+            };
+            self.cluster.change_pin(deadline, &name, request, async |mut graph, request| {
+                graph.unpin(request).await
+            })
         })
     }
 }

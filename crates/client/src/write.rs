@@ -178,15 +178,22 @@ impl Client {
         call: &Call,
     ) -> Result<(), Error> {
         let names = names.iter().map(|name| checked_name("a feed's name", name.as_ref()));
-        let request = proto::SetFeedsRequest {
-            names: names.collect::<Result<_, _>>()?,
+        let names: Vec<_> = names.collect::<Result<_, _>>()?;
+        let request = |known_version| proto::SetFeedsRequest {
+            names: names.clone(),
             idle_after_ms: Some(idle_after.as_millis().try_into().unwrap_or(u64::MAX)),
-            nonce: Some(random()? as u64),
+            nonce: getrandom::u64().ok(),
+            known_version,
         };
         let remedy = "It is safe to set the same feeds again";
         let send = async |mut graph: GraphClient<Channel>, request| graph.set_feeds(request).await;
-        self.cluster.change(self.deadline(call), request, remedy, send)?;
-        self.catch_up(call)
+        self.change_in_turn(call, |version, deadline| {
+            self.cluster.change(deadline, request(version), remedy, send)
+        })?;
+        self.catch_up(call).map_err(|error| match error {
+            Error::Unavailable { .. } => Error::change_in_doubt(error, remedy),
+            other => other,
+        })
     }
 
     /// Tells a server the `times` of a write that has found [no room](Error::full) before any server saw them.

@@ -11,6 +11,9 @@ use crate::proto::failure::{self, Kind};
 const IDS_SHOWN: usize = 5;
 /// The most ids or partitions that are sent with a gRPC status, whose trailers are small.
 const ITEMS_SENT: usize = 256;
+/// A status has its message twice, in trailers that gRPC libraries limit to 8 KiB. These are the most bytes for
+/// the plain one, which may triple as it is encoded, and for the one in the details.
+const MESSAGE_BYTES: (usize, usize) = (512, 2048);
 
 /// Why a call failed. Messages say what happened and what to do.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -295,6 +298,29 @@ impl From<Error> for Status {
             Error::Interrupted => (Code::Cancelled, Kind::Unspecified),
         };
         (failure.code, failure.kind) = (code.into(), kind.into());
-        Status::with_details(code, failure.message.clone(), failure.encode_to_vec().into())
+        let plain = shortened(&failure.message, MESSAGE_BYTES.0);
+        failure.message = shortened(&failure.message, MESSAGE_BYTES.1);
+        Status::with_details(code, plain, failure.encode_to_vec().into())
+    }
+}
+
+fn shortened(message: &str, bytes: usize) -> String {
+    match message.char_indices().find(|&(at, _)| at >= bytes) {
+        Some((end, _)) => format!("{} ...", &message[..end]),
+        None => message.to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_refusal_fits_the_trailers_that_a_grpc_library_accepts() {
+        let status = Status::from(Error::InvalidArgument("é".repeat(10_000)));
+        let mut trailers = Default::default();
+        status.add_header(&mut trailers).unwrap();
+        assert!(trailers.values().map(|it| it.len()).sum::<usize>() < 6 << 10);
+        assert!(matches!(Error::from_status(&status), Some(Error::InvalidArgument(_))));
     }
 }

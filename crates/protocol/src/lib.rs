@@ -49,3 +49,7 @@ pub const COUNTS_HEADER: &str = "shoal-counts";
 pub mod proto {
     tonic::include_proto!("shoal.v1");
 }
+
+/// The refusal of a change whose `known_version` is from before the last change to the same thing.
+pub const OUTDATED_CHANGE: &str =
+    "nothing was changed, because another change came after `known_version`";

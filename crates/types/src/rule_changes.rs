@@ -217,6 +217,33 @@ impl Schema {
         Ok(Self { timed: Some(Timed { window, max_jump, ..old }), ..new })
     }
 
+    /// Fails if a change gives a relation and its reverse different windows. They are the same edges.
+    pub fn check_reverses(&self, change: &RuleChange) -> Result<(), String> {
+        for &(table, window) in &change.windows {
+            if let Some(reverse) = self.relation_of(table)
+                && change
+                    .windows
+                    .iter()
+                    .any(|it| Some(it.0) == reverse.reverse_of && it.1 != window)
+            {
+                return Err(format!(
+                    "nothing was changed: {:?} has the window of the relation that it reverses, so leave it out or give both the same",
+                    self.triple(reverse)
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a graph that has a window the default limit on jumps, if it has none. Format 10 set none without a window.
+    pub fn limit_jumps(&mut self) {
+        let shortest =
+            self.relations.iter().filter_map(|it| self.only(it.table)?.timed?.window).min();
+        if let Some(timed) = self.timed.as_mut().filter(|it| it.max_jump.is_none()) {
+            timed.max_jump = shortest.map(Timed::max_jump_within);
+        }
+    }
+
     /// Undoes the changes to its rules that came after an epoch.
     pub(crate) fn undo_rule_changes(&mut self, epoch: Epoch) {
         let kept = self.former_rules.partition_point(|former| former.epoch <= epoch);

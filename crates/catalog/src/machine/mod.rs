@@ -13,6 +13,7 @@ pub(crate) mod graphs;
 mod history;
 mod import;
 mod inheriting;
+mod late_changes;
 mod moves;
 mod pins;
 mod proof;
@@ -28,6 +29,7 @@ use std::time::Duration;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, Position, Schema};
 
+use self::late_changes::{LastChanges, Subject};
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
 use crate::clock::Clock;
@@ -63,6 +65,7 @@ pub struct Catalog {
     checkpoints: Checkpoints,
     replaced: Replaced,
     decided: pins::Decided,
+    last_changes: LastChanges,
     /// Settles the races over which of a write's nodes exist.
     arbiter: Arbiter,
     withdrawals: Withdrawals,
@@ -74,7 +77,7 @@ pub struct Catalog {
 shoal_wire::message! {
     Catalog {
         1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
-        8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals, 30: replaced,
+        8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals, 30: replaced, 60: last_changes,
         20: begun, 21: is_swapped_out
     }
 }
@@ -117,10 +120,14 @@ impl Catalog {
                     *verdict = self.commit(commit, listing, &mut record).map(Outcome::Committed);
                 }
                 Command::MoveClock(to) => *verdict = self.move_clock(*to),
-                Command::ChangeFeatures { node_type, name, change, nonce } => {
+                Command::ChangeFeatures { node_type, name, change, nonce, known_version } => {
                     let group = (node_type.as_str(), name.as_str());
-                    *verdict =
-                        self.once(*nonce, |this| this.change_features(group, change, record.epoch));
+                    *verdict = self.in_turn(
+                        Subject::Group(node_type.clone(), name.clone()),
+                        *nonce,
+                        *known_version,
+                        |this| this.change_features(group, change, record.epoch),
+                    );
                 }
                 _ => {}
             }
@@ -128,8 +135,10 @@ impl Catalog {
         self.clock.iter_mut().for_each(|clock| clock.tick(self.state.now));
         record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
         for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
-            if let Command::ChangeRules { change, nonce } = command {
-                *verdict = self.once(*nonce, |this| this.change_rules(change, record.epoch));
+            if let Command::ChangeRules { change, nonce, known_version } = command {
+                *verdict = self.in_turn(Subject::Rules, *nonce, *known_version, |this| {
+                    this.change_rules(change, record.epoch)
+                });
             }
         }
         let has_changed =
@@ -171,8 +180,16 @@ impl Catalog {
             }
             Command::ImportBookmarks(bookmarks) => self.import_bookmarks(bookmarks),
             Command::AbortImport(graph) => self.abort_import(*graph),
-            Command::Pin { name, epoch, nonce } => self.once(*nonce, |this| this.pin(name, *epoch)),
-            Command::Unpin { name, nonce } => self.once(*nonce, |this| this.unpin(name)),
+            Command::Pin { name, epoch, nonce } => {
+                self.in_turn(Subject::Pin(name.clone()), *nonce, None, |this| {
+                    this.pin(name, *epoch)
+                })
+            }
+            Command::Unpin { name, nonce, known_version } => {
+                self.in_turn(Subject::Pin(name.clone()), *nonce, *known_version, |this| {
+                    this.unpin(name)
+                })
+            }
             Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
             Command::Save { by, saves } => self.order_saves(*by, saves),
             Command::CutLog { through } => {
@@ -199,8 +216,10 @@ impl Catalog {
                 .withdrawals
                 .admit(*key, *call, *write, self.state.fence)
                 .map(|()| Outcome::Done),
-            Command::SetFeeds { names, idle_after, nonce } => {
-                self.once(*nonce, |this| this.set_feeds(names, *idle_after))
+            Command::SetFeeds { names, idle_after, nonce, known_version } => {
+                self.in_turn(Subject::Feeds, *nonce, *known_version, |this| {
+                    this.set_feeds(names, *idle_after)
+                })
             }
             Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
             Command::NoteBackfill(latest) => self.note_backfill(*latest),

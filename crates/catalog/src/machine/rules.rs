@@ -14,7 +14,7 @@ impl Catalog {
             return Err(Refusal::SwappedOut);
         }
         let old = self.state.schema().ok_or(Refusal::NoGraph)?;
-        let new = old.with_rule_change(change, epoch, times).map_err(Refusal::Invalid)?;
+        let mut new = old.with_rule_change(change, epoch, times).map_err(Refusal::Invalid)?;
         if new == *old {
             return Ok(Outcome::Rules(old.changed().max(self.state.newest())));
         }
@@ -30,6 +30,9 @@ impl Catalog {
                 "the features named {name:?} were imported under format version 11, which did not record how late their \
                  rows are: export the graph, and import it with the new --row-step"
             )));
+        }
+        if self.state.layout.uses(13) {
+            new.limit_jumps();
         }
         self.edit().graph.iter_mut().for_each(|graph| graph.schema = new.clone());
         Ok(Outcome::Rules(epoch))

@@ -9,7 +9,7 @@ use shoal_types::{Epoch, PartitionId, Schema, Timed};
 use crate::rig::{Rig, schema};
 
 /// Two partitions, with the clock at 100.
-fn timed(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
+pub fn timed(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
     let mut rig = Rig::founded(3);
     let timed = Some(Timed { first_clock: 100, max_late, max_jump, ..Timed::default() });
     rig.must(Command::BeginImport {
@@ -91,7 +91,7 @@ fn with_feeds() -> Rig {
 
 fn set_feeds(rig: &mut Rig, names: &[&str]) {
     let (names, nonce) = (names.iter().map(|&it| it.into()).collect(), rig.state().revision);
-    rig.must(Command::SetFeeds { names, idle_after: IDLE_AFTER, nonce });
+    rig.must(Command::SetFeeds { names, idle_after: IDLE_AFTER, nonce, known_version: None });
 }
 
 fn feed(rig: &mut Rig, name: &str, times: [i64; 2], edges: u64) -> Result<Ack, Refusal> {

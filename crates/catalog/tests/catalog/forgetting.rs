@@ -12,7 +12,8 @@ fn pin(rig: &mut Rig, name: &str, epoch: Epoch) -> Verdict {
 }
 
 fn unpin(rig: &mut Rig, name: &str) -> Command {
-    let command = Command::Unpin { name: name.into(), nonce: rig.state().revision };
+    let command =
+        Command::Unpin { name: name.into(), nonce: rig.state().revision, known_version: None };
     rig.must(command.clone());
     command
 }

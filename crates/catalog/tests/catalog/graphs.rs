@@ -296,7 +296,7 @@ fn a_pin_stops_a_swap_and_a_drop() {
         .command(1, Command::Pin { name: name.clone(), epoch: Epoch::IMPORT, nonce: 9 })
         .unwrap();
     assert!(!cluster.swaps("a", "b") && !cluster.drops("a"));
-    cluster.command(1, Command::Unpin { name, nonce: 10 }).unwrap();
+    cluster.command(1, Command::Unpin { name, nonce: 10, known_version: None }).unwrap();
     assert!(cluster.swaps("a", "b") && cluster.drops("b"));
 }
 

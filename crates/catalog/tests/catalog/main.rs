@@ -10,6 +10,7 @@ mod forgetting;
 mod graphs;
 mod histories;
 mod import;
+mod late_changes;
 mod model;
 mod moves;
 mod placement;

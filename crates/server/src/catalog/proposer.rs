@@ -135,6 +135,12 @@ impl Proposer {
         self.mirror.graph(graph).map(|mirror| mirror.state()).ok_or_else(Error::other_history)
     }
 
+    /// The encoded schema after a change, or nothing if it does not come in time. The change is made in any case.
+    pub async fn schema_for_reply(&self, deadline: Instant) -> bytes::Bytes {
+        let state = self.newest_state(deadline).await.ok();
+        state.and_then(|it| it.schema().map(wire::encode)).unwrap_or_default()
+    }
+
     /// The root's state, once it shows every swap and drop that was decided before this call.
     ///
     /// Every call that names a graph waits for this. So the server asks the leader one question at a

@@ -38,6 +38,7 @@ impl Server {
         &self,
         graph: GraphId,
         (node_type, name, change, nonce): (String, String, GroupChange, Option<u64>),
+        known_version: Option<u64>,
         deadline: Instant,
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let hosted = self.started()?.graphs.wait_for(graph, deadline).await?;
@@ -47,11 +48,13 @@ impl Server {
             );
         }
         let nonce = nonce.unwrap_or_else(rand::random);
-        let command = Command::ChangeFeatures { node_type, name, change, nonce };
-        let outcome = self.proposer.for_graph(graph).propose(command, deadline).await;
+        let command = Command::ChangeFeatures { node_type, name, change, nonce, known_version };
+        let catalog = self.proposer.for_graph(graph);
+        let outcome = catalog.propose(command, deadline).await;
         match outcome.map_err(ProposeError::of_change)? {
             Outcome::Group(table, epoch) => {
-                Ok(Response::new(ChangeFeaturesReply { epoch: epoch.0, table: table.0 }))
+                let schema = catalog.schema_for_reply(deadline).await;
+                Ok(Response::new(ChangeFeaturesReply { epoch: epoch.0, table: table.0, schema }))
             }
             other => unreachable!("a change of features was answered with {other:?}"),
         }

@@ -164,7 +164,7 @@ impl Graph for Server {
         request: Request<SetFeedsRequest>,
     ) -> Result<Response<SetFeedsReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let SetFeedsRequest { names, idle_after_ms, nonce } = request.into_inner();
+        let SetFeedsRequest { names, idle_after_ms, nonce, known_version } = request.into_inner();
         let idle_after = idle_after_ms.map_or(DEFAULT_IDLE_AFTER, Duration::from_millis);
         if names.len() > MAX_FEEDS {
             return Err(
@@ -177,8 +177,12 @@ impl Graph for Server {
             );
         }
         let names = names.into_iter().map(checked).collect::<Result<_, _>>()?;
-        let command =
-            Command::SetFeeds { names, idle_after, nonce: nonce.unwrap_or_else(rand::random) };
+        let command = Command::SetFeeds {
+            names,
+            idle_after,
+            nonce: nonce.unwrap_or_else(rand::random),
+            known_version,
+        };
         let catalog = self.proposer.for_graph(graph);
         catalog.propose(command, deadline).await.map_err(ProposeError::of_change)?;
         Ok(Response::new(SetFeedsReply {}))
@@ -189,11 +193,19 @@ impl Graph for Server {
         request: Request<AddFeaturesRequest>,
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let AddFeaturesRequest { node_type, name, dim, dtype, columns, nonce, hidden } =
-            request.into_inner();
+        let AddFeaturesRequest {
+            node_type,
+            name,
+            dim,
+            dtype,
+            columns,
+            nonce,
+            hidden,
+            known_version,
+        } = request.into_inner();
         let (columns, dtype) = features::shape(dim, &dtype, columns)?;
         let change = if hidden { GroupChange::Hide } else { GroupChange::Add }(columns, dtype);
-        self.change_features(graph, (node_type, name, change, nonce), deadline).await
+        self.change_features(graph, (node_type, name, change, nonce), known_version, deadline).await
     }
 
     async fn show_features(
@@ -203,7 +215,7 @@ impl Graph for Server {
         let (graph, deadline) = self.target(&request).await?;
         let ShowFeaturesRequest { node_type, name, table, nonce } = request.into_inner();
         let change = GroupChange::Show(TableId(table));
-        self.change_features(graph, (node_type, name, change, nonce), deadline).await
+        self.change_features(graph, (node_type, name, change, nonce), None, deadline).await
     }
 
     async fn drop_features(
@@ -211,9 +223,10 @@ impl Graph for Server {
         request: Request<DropFeaturesRequest>,
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let DropFeaturesRequest { node_type, name, nonce, hidden } = request.into_inner();
+        let DropFeaturesRequest { node_type, name, nonce, hidden, known_version } =
+            request.into_inner();
         let change = hidden.map(TableId).map_or(GroupChange::Drop, GroupChange::Abandon);
-        self.change_features(graph, (node_type, name, change, nonce), deadline).await
+        self.change_features(graph, (node_type, name, change, nonce), known_version, deadline).await
     }
 
     async fn change_rules(
@@ -221,24 +234,33 @@ impl Graph for Server {
         request: Request<ChangeRulesRequest>,
     ) -> Result<Response<ChangeRulesReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let ChangeRulesRequest { windows, row_step, may_shorten, nonce } = request.into_inner();
+        let ChangeRulesRequest { windows, row_step, may_shorten, nonce, known_version } =
+            request.into_inner();
         let catalog = self.proposer.for_graph(graph);
-        if !catalog.newest_state(deadline).await?.layout.uses(12) {
+        let state = catalog.newest_state(deadline).await?;
+        if !state.layout.uses(12) {
             let problem = "the window and the row step can be changed once `shoal upgrade` has run";
             return Err(Error::InvalidArgument(problem.into()).into());
         }
         let mut windows = Vec::from_iter(windows.into_iter().map(|it| (TableId(it.0), it.1)));
         windows.sort_unstable();
         let change = shoal_types::RuleChange { windows, row_step, may_shorten };
-        let command = Command::ChangeRules { change, nonce: nonce.unwrap_or_else(rand::random) };
+        state
+            .schema()
+            .map_or(Ok(()), |it| it.check_reverses(&change))
+            .map_err(Error::InvalidArgument)?;
+        let command = Command::ChangeRules {
+            change,
+            nonce: nonce.unwrap_or_else(rand::random),
+            known_version,
+        };
         let epoch =
             match catalog.propose(command, deadline).await.map_err(ProposeError::of_change)? {
                 Outcome::Rules(epoch) => epoch.0,
                 other => unreachable!("a change of rules was answered with {other:?}"),
             };
-        let state = catalog.newest_state(deadline).await.ok();
-        let schema = state.and_then(|it| it.schema().map(shoal_wire::encode)).unwrap_or_default();
-        Ok(Response::new(ChangeRulesReply { epoch, schema: schema.into() }))
+        let schema = catalog.schema_for_reply(deadline).await;
+        Ok(Response::new(ChangeRulesReply { epoch, schema }))
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
@@ -252,10 +274,11 @@ impl Graph for Server {
 
     async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let UnpinRequest { name, nonce } = request.into_inner();
+        let UnpinRequest { name, nonce, known_version } = request.into_inner();
         let command = Command::Unpin {
             name: checked(name.clone())?,
             nonce: nonce.unwrap_or_else(rand::random),
+            known_version,
         };
         self.change_pin(graph, name, command, deadline).await?;
         Ok(Response::new(UnpinReply {}))
@@ -282,7 +305,14 @@ impl Graph for Server {
         };
         let pins = state.layout.pins.iter().map(|(name, epoch)| (name.clone(), epoch.0)).collect();
         let schema = shoal_wire::encode(schema).into();
-        Ok(Response::new(DescribeReply { epoch: state.newest().0, nodes, edges, pins, schema }))
+        Ok(Response::new(DescribeReply {
+            epoch: state.newest().0,
+            nodes,
+            edges,
+            pins,
+            schema,
+            version: state.layout.version,
+        }))
     }
 
     async fn resolve(

@@ -250,7 +250,9 @@ fn command(world: &Arc<World>, id: usize) {
     let placement = state.placement(partition).unwrap();
     let nonce = state.revision << 8 | id as u64;
     let command = match (world.roll(0..4), placement.moving) {
-        (0, _) if state.layout.pins.contains_key(&name) => Command::Unpin { name, nonce },
+        (0, _) if state.layout.pins.contains_key(&name) => {
+            Command::Unpin { name, nonce, known_version: None }
+        }
         (0, _) => {
             let epoch = world.roll(state.horizon.0 as usize..state.newest().0 as usize + 1);
             Command::Pin { name, epoch: Epoch(epoch as u64), nonce }

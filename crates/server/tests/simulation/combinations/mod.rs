@@ -133,6 +133,7 @@ impl Run {
                 names,
                 idle_after: Duration::from_secs(1 << 30),
                 nonce: u64::MAX,
+                known_version: None,
             };
             self.world.decide(command).await.unwrap();
         }
@@ -244,7 +245,7 @@ impl<G: Subject> Run<G> {
     async fn pin_or_unpin(&mut self) {
         let (state, name) = (self.world.state(), self.dice.pick(&["a", "b"]).to_owned());
         let command = match state.layout.pins.contains_key(&name) {
-            true => Command::Unpin { name, nonce: state.revision },
+            true => Command::Unpin { name, nonce: state.revision, known_version: None },
             false => Command::Pin { name, epoch: state.newest(), nonce: state.revision },
         };
         self.world.note(format_args!("{command:?}"));

@@ -48,7 +48,8 @@ impl Run<Typed> {
             (nodes.name.clone(), name.into(), self.world.state().revision);
         let change =
             shape.map_or(GroupChange::Drop, |(columns, dtype)| GroupChange::Add(columns, dtype));
-        let command = Command::ChangeFeatures { node_type, name, change, nonce };
+        let command =
+            Command::ChangeFeatures { node_type, name, change, nonce, known_version: None };
         self.world.note(format_args!("{command:?}"));
         self.world.decide(command).await.unwrap();
         let state = self.world.state();
