@@ -30,7 +30,7 @@ from .errors import (
     warn,
 )
 from .graph import live_graph
-from .reader import REFRESH_SECONDS
+from .reader import REFRESH_SECONDS, Features
 from .results import Loaded
 
 T = TypeVar("T")
@@ -72,14 +72,14 @@ class Fetcher:
         self,
         inputs: Nodes,
         sampling: dict[str, Any],
+        features: Features,
         groups: list[Group],
         dtype: str | None,
         depth: _prefetch.Depth,
         retry_for: float,
     ) -> None:
         self._inputs, self._sampling, self._dtype = inputs, sampling, dtype
-        types = inputs.graph._schema.node_types.values()
-        self.groups = {(of.name, it.name): it for it in groups for of in types if it in of.groups}
+        self._features, self.groups = features, self._by_name(groups)
         self.has_own_buffers = False  # Whether no other read may get the memory of its batches.
         self.device_cache_bytes: int | None = None  # With a size, its rows come `Scattered`.
         self.depth, self.retry_for = depth, retry_for
@@ -107,23 +107,38 @@ class Fetcher:
             if not self.follow_groups(groups):
                 raise
             return self.fetch(step)
+        if self.has_gained_groups(groups):
+            return self.fetch(step)
         self.skipped += batch.skipped
         return batch
 
+    def _by_name(self, groups: list[Group]) -> Groups:
+        types, tables = self._inputs.graph._schema.node_types.values(), [it.table for it in groups]
+        return {
+            (of.name, it.name): it
+            for table in tables
+            for of in types
+            for it in of.groups
+            if it.table == table
+        }
+
+    def has_gained_groups(self, fetched: Groups) -> bool:
+        """Takes up a group that a batch lacks, as when another type of node has got an `x`."""
+        graph = self._inputs.graph
+        is_short = graph._schema.adds_to(fetched.values(), self._features, graph._epoch, None)
+        return is_short and self.follow_groups(fetched)
+
     def follow_groups(self, refused: Groups) -> bool:
-        """Moves on to any group that has replaced one of these. Returns whether there is one."""
+        """Moves on from these groups to the present ones. Returns whether those are others."""
         graph = self._inputs.graph
         with suppress(Error):
             graph._refresh(REFRESH_SECONDS)
-        types = graph._schema.node_types
-        newest = {(of, name): types[of].group(name, graph._epoch) for of, name in refused}
-        for old, new in zip(refused.values(), newest.values(), strict=True):
-            is_alike = (old.dim, old.dtype, old.columns) == (new.dim, new.dtype, new.columns)
-            if self.min_epoch and not is_alike:
-                raise InvalidArgument(
-                    f"the features named {old.name!r} were dropped and added again with another"
-                    " type or other columns than this loader's batches had: make a new loader"
-                )
+        schema = graph._schema
+        newest = self._by_name(schema.choose(self._features, graph._epoch))
+        for (of, name), old in refused.items():
+            new = schema.node_types[of].group(name, graph._epoch)
+            if self.min_epoch:
+                old.check_successor(new, "loader")
         if [it.table for it in newest.values()] != [it.table for it in self.groups.values()]:
             # That frees the old groups' caches on a device.
             vars(self).pop("_source", None)
@@ -335,6 +350,8 @@ class Loop(Steps[Loaded]):
         except InvalidArgument:
             if not self._fetcher.follow_groups(ahead.groups):
                 raise
+            return self._fetch()
+        if self._fetcher.has_gained_groups(ahead.groups):
             return self._fetch()
         self._reported_lag = batch.lag
         # The wait for the first batch is ignored, since fetching more batches ahead would not

@@ -35,6 +35,18 @@ class Group(NamedTuple):
             return self.dropped is None
         return (self.added or 0) <= epoch and (self.dropped is None or epoch < self.dropped)
 
+    def is_like(self, other: "Group") -> bool:
+        """Whether rows of the two mean the same."""
+        return (self.dim, self.dtype, self.columns) == (other.dim, other.dtype, other.columns)
+
+    def check_successor(self, new: "Group", user: str) -> None:
+        """Raises unless a `user` of this group, such as a loader, can go on with a `new` one."""
+        if not self.is_like(new):
+            raise InvalidArgument(
+                f"the features named {self.name!r} were dropped and added again with another"
+                f" type or other columns than this {user}'s batches had: make a new {user}"
+            )
+
     def read_as(self, dtype: str | None) -> str:
         """The type of the rows that a reader gets. Integers are never converted."""
         return self.dtype if dtype is None or self.dtype.startswith("int") else dtype
@@ -86,6 +98,7 @@ class Schema:
         self.node_types = {it.name: it for it in types}
         self.relations = {it.key: it for it in map(Relation._make, fields["relations"])}
         self.groups = {group.table: group for it in types for group in it.groups}
+        self.version: int = fields["version"]
         self.is_typed = "" not in self.node_types
 
     def by_type(self, values: Mapping[Any, Any]) -> Any:
@@ -149,14 +162,19 @@ class Schema:
             raise InvalidArgument(f"the fanouts name an edge type twice: {list(value)}")
         return [(relation.table, fanouts) for relation, fanouts in given]
 
-    def default_time_window(self, fanouts: list[tuple[int, list[int]]]) -> int | None:
+    def default_time_window(
+        self, fanouts: list[tuple[int, list[int]]], windows: list[int | None]
+    ) -> int | None:
         """How far a loader looks back from each seed's time, if it is not told.
 
         Half of a window leaves the other half for the seeds' times. See journal/typed-import.md.
         """
         sampled = {table for table, own in fanouts if any(own) and self.is_typed}
-        relations = [it for it in self.relations.values() if it.table in sampled]
-        return min((it.window // 2 for it in relations if it.window is not None), default=None)
+        own = zip(self.relations.values(), windows, strict=True)
+        return min(
+            (window // 2 for it, window in own if it.table in sampled and window is not None),
+            default=None,
+        )
 
     def choose(self, value: Any, epoch: int | None, only: NodeType | None = None) -> list[Group]:
         """The groups that the argument `features` asks for, of all types or of `only` one."""
@@ -167,9 +185,7 @@ class Schema:
             return [it for of, names in own if of in types for it in self.choose(names, epoch, of)]
         if isinstance(value, str) or not isinstance(value, Iterable):
             if not isinstance(value, str):
-                types = [it for it in types if any(group.name == "x" for group in it.groups)]
-                wanted = types if _checks.flag("features", value) else []
-                return [it.group("x", epoch) for it in wanted]
+                return _default_groups(types, epoch) if _checks.flag("features", value) else []
             value = [value]
         chosen = []
         for name in dict.fromkeys(_checks.text("each of features", it) for it in value):
@@ -178,6 +194,35 @@ class Schema:
                 raise UnknownGroup(f"no type of node has features named {name!r}")
             chosen += [it.group(name, epoch) for it in owners or types]
         return chosen
+
+    def adds_to(
+        self, groups: Iterable[Group], value: Any, epoch: int | None, node_type: str | None
+    ) -> bool:
+        """Whether the argument `features` asks for more than `groups`, which it once did."""
+        try:
+            chosen = self.choose(
+                value, epoch, None if node_type is None else self.node_types[node_type]
+            )
+        except UnknownGroup:
+            return False
+        return not {it.table for it in chosen} <= {it.table for it in groups}
+
+
+def _default_groups(types: list[NodeType], epoch: int | None) -> list[Group]:
+    """Every `x` that the epoch has. It raises if the last one has been dropped."""
+    owners = [it for it in types if "x" in it.groups_at(epoch)]
+
+    def was_dropped(group: Group) -> bool:
+        return (
+            group.name == "x"
+            and group.dropped is not None
+            and group.dropped <= (epoch or group.dropped)
+        )
+
+    return [
+        it.group("x", epoch)
+        for it in owners or [it for it in types if any(map(was_dropped, it.groups))]
+    ]
 
 
 def is_edge_type(value: Any) -> bool:

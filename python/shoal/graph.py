@@ -113,19 +113,19 @@ class Graph(Reader):
         self._client = _native.Client(settings, min_epoch, saved)
         self._source = self._client.source()
         schema = self._client.schema()
-        self._schema, self._epoch = Schema(schema), None
+        self._last_schema, self._epoch = Schema(schema), None
         types, relations = self._schema.node_types.values(), self._schema.relations.values()
         self._names = Names(self._client, any(it.has_names for it in types))
         self._names_of = {
             it.name: Names(self._client, it.has_names, it.name, self._names) for it in types
         }
+        self._told_columns = {
+            (of.name, it.name): it.columns for of in types for it in of.groups_at(None).values()
+        }
         self._communities, self._drops_idle = schema["communities"], schema["drops_idle"]
         self._has_time, self.time_unit = schema["has_time"], schema["time_unit"]
         self.num_partitions = schema["partitions"]
         self.directed = all(it.is_directed and not it.is_reverse for it in relations)
-
-    def _refresh(self, timeout: float | None) -> None:
-        self._schema = Schema(self._client.newest_schema(timeout))
 
     @property
     def num_nodes(self) -> int:
@@ -300,20 +300,18 @@ class Graph(Reader):
             _checks.dtype(dtype, _checks.STORED_DTYPES) or "float32",
             _checks.seconds("timeout", timeout),
         )
-        self._refresh(timeout)
+        self._told_columns[node_type or "", name] = names
         return epoch
 
     def drop_features(
         self, name: str, *, node_type: str | None = None, timeout: float | None = None
     ) -> int:
         """Drops a group of features. Returns the first epoch without it. Earlier ones keep it."""
-        epoch = self._client.drop_features(
+        return self._client.drop_features(
             self._schema.node_type(node_type).name,
             _checks.text("name", name),
             _checks.seconds("timeout", timeout),
         )
-        self._refresh(timeout)
-        return epoch
 
     def set_window(
         self,
@@ -469,12 +467,8 @@ class Snapshot(Reader, Stamped):
         self._source, self._names = snapshot.source(), graph._names
         self.epoch, self.graph = snapshot.epoch(), graph
         self._epoch, self._client, self._names_of = self.epoch, graph._client, graph._names_of
-        self._schema, self._communities = graph._schema, graph._communities
+        self._last_schema, self._communities = graph._schema, graph._communities
         self._has_time, self.time_unit = graph._has_time, graph.time_unit
-
-    def _refresh(self, timeout: float | None) -> None:
-        self.graph._refresh(timeout)
-        self._schema = self.graph._schema
 
     def ids(
         self, node_type: str | None = None, *, timeout: float | None = None

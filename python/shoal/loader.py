@@ -4,7 +4,7 @@ A loader checks its arguments and joins two parts: `_plan` says what each step h
 `_fetching` gets it. The PyTorch loaders use the same two.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, KeysView, Mapping
 from contextlib import suppress
 from typing import Any, Literal
 
@@ -132,6 +132,7 @@ class Loader:
             prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
         dtype, timeout = _checks.dtype(dtype), _checks.seconds("timeout", timeout)
         retry_for = _checks.seconds("retry_for", retry_for, zero=True) or 0.0
+        features = list(features) if isinstance(features, Iterator | KeysView) else features
         if not isinstance(features, bool):
             # Another client may have replaced a group of that name.
             with suppress(Unavailable):
@@ -150,7 +151,7 @@ class Loader:
             ),
         }
         if input_time is not None and time_window is None:
-            sampling["time_window"] = graph._schema.default_time_window(by_relation)
+            sampling["time_window"] = _default_time_window(graph, by_relation, timeout)
         kind: type[Nodes] = Pairs if isinstance(input_nodes, Links) else Nodes
         inputs = kind(
             graph,
@@ -174,7 +175,7 @@ class Loader:
             time_slice=time_slice,
         )
         depth = _prefetch.Depth(prefetch)
-        self.fetcher = Fetcher(inputs, sampling, groups, dtype, depth, retry_for)
+        self.fetcher = Fetcher(inputs, sampling, features, groups, dtype, depth, retry_for)
 
     @property
     def batch_size(self) -> int:
@@ -249,3 +250,13 @@ class Loader:
         except OtherHistory:
             return False
         return True
+
+
+def _default_time_window(
+    graph: Graph | Snapshot, fanouts: list[tuple[int, list[int]]], timeout: float | None
+) -> int | None:
+    """By the windows of a snapshot's epoch, or of the newest."""
+    if not graph._schema.is_typed:
+        return None
+    snapshot = graph if isinstance(graph, Snapshot) else graph.snapshot(timeout=timeout)
+    return graph._schema.default_time_window(fanouts, graph._client.rules(snapshot.epoch)[1])

@@ -49,8 +49,18 @@ class Reader:
     _has_time: bool
     _names: Names
     _names_of: dict[str, Names]
-    _schema: Schema
     _source: _native.Source
+    _last_schema: Schema
+    _told_columns: dict[tuple[str, str], list[str]]
+    """The columns of each group, by its type and name, as the program last learned them."""
+
+    @property
+    def _schema(self) -> Schema:
+        """The newest schema that the client has heard of. It covers every epoch that was read."""
+        schema = self._last_schema
+        if fields := self._client.schema_after(schema.version):
+            schema = self._last_schema = Schema(fields)
+        return schema
 
     @property
     def node_types(self) -> list[str]:
@@ -81,6 +91,10 @@ class Reader:
         """
         self._refresh(None)
         groups = {name: it.groups_at(self._epoch) for name, it in self._schema.node_types.items()}
+        if self._epoch is None:
+            self._told_columns |= {
+                (of, it.name): it.columns for of, own in groups.items() for it in own.values()
+            }
         return self._schema.by_type(
             {
                 name: {it.name: it.columns or [it.name][: it.dim] for it in own.values()}
@@ -293,7 +307,7 @@ class Reader:
 
     def _refresh(self, timeout: float | None) -> None:
         """Learns of the groups that have been added or dropped since the schema was last read."""
-        raise NotImplementedError
+        self._client.newest_schema(timeout)
 
     def _with_groups(
         self,
@@ -305,7 +319,7 @@ class Reader:
         """Calls `use` with the groups that `features` names, of one type or of all.
 
         Another client may have added a group, or replaced one, so a refusal is checked against the
-        newest schema.
+        newest schema. So is an answer, if it brings a newer one.
         """
 
         def choose() -> list[Group]:
@@ -317,14 +331,18 @@ class Reader:
         except UnknownGroup:
             self._refresh(deadline.left())
             groups = choose()
-        try:
-            return use(groups)
-        except InvalidArgument:
-            with suppress(Error):
-                self._refresh(min(deadline.left(), REFRESH_SECONDS))
-            if choose() == groups:
-                raise
-        return use(choose())
+        while True:
+            try:
+                answer = use(groups)
+            except InvalidArgument:
+                with suppress(Error):
+                    self._refresh(min(deadline.left(), REFRESH_SECONDS))
+                if choose() == groups:
+                    raise
+            else:
+                if not self._schema.adds_to(groups, features, self._epoch, node_type):
+                    return answer
+            groups = choose()
 
     def _for_each(
         self, what: str, ids: Nodes, timeout: float | None, table: int | None = None

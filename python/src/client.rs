@@ -99,6 +99,16 @@ impl Client {
         schema::fields(py, self.0.schema())
     }
 
+    /// The schema that the client has heard of, if it is of a later version than this.
+    fn schema_after<'py>(
+        &self,
+        py: Python<'py>,
+        version: u64,
+    ) -> PyResult<Option<Bound<'py, PyDict>>> {
+        let is_later = self.0.schema_version().0 > version;
+        is_later.then(|| schema::fields(py, &self.0.known_schema())).transpose()
+    }
+
     fn newest_schema<'py>(
         &self,
         py: Python<'py>,

@@ -28,6 +28,7 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
     let (fields, timed) = (PyDict::new(py), schema.timed);
     fields.set_item("node_types", Vec::from_iter(node_types))?;
     fields.set_item("relations", Vec::from_iter(relations))?;
+    fields.set_item("version", schema.changed().0)?;
     fields.set_item("partitions", schema.partitions)?;
     fields.set_item("communities", schema.communities)?;
     fields.set_item("drops_idle", schema.drops_idle())?;

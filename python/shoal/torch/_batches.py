@@ -37,8 +37,10 @@ def to_data(batch: Loaded, local: Local | None, is_induced: bool) -> Local:
     for own in data.stores:
         for name in list(own.keys()):
             del own[name]
+    # The attributes of a `HeteroData` and its types of node share their names.
     for name in ADDED:
-        setattr(data, name, getattr(batch, name))
+        if name not in nodes:
+            setattr(data, name, getattr(batch, name))
     for node_type, part in nodes.items():
         own = store(data, node_type)
         put(own, part, NODE_FIELDS)
@@ -157,6 +159,11 @@ def add_local_attributes(data: Local, local: Local, merged: list[EdgeType]) -> N
     """
     if isinstance(local, Data):
         return _add(data._store, local._store, local, "data", False)
+    if any("time" in it for it in local.node_stores):
+        # A script that dates its nodes expects only its own keys in `time_dict`.
+        for key, ours in data.edge_items():
+            if "time" not in edge_stores(local).get(key, ()):
+                del ours["time"]
     for key, theirs in (node_stores(local) | edge_stores(local)).items():
         _add(data[key], theirs, local, title(key), key in merged)
     for name, value in local._global_store.items():

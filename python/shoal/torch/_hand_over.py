@@ -13,6 +13,7 @@ import copy
 import functools
 import gc
 import threading
+import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from types import FrameType, FunctionType, ModuleType
@@ -53,6 +54,10 @@ class CheckedSampler(BaseSampler):  # type: ignore[misc]
     _reading: Reading
 
 
+# Every sampler that this process has made.
+SAMPLERS: weakref.WeakSet[CheckedSampler] = weakref.WeakSet()
+
+
 def _parts(held: Any) -> Iterable[Any]:
     """What an object holds. Classes, modules and frames would lead on to the whole program."""
     kind = type(held)
@@ -75,7 +80,9 @@ def _samplers(loader: Any) -> list[Any]:
             # Numbers, strings and arrays hold nothing, and a sampler may have millions of them.
             left += filter(gc.is_tracked, _parts(held))
     # Unlike `isinstance`, this asks the object nothing, which a proxy might fail to answer.
-    return [it for it in met.values() if issubclass(type(it), CheckedSampler)]
+    found = [it for it in met.values() if issubclass(type(it), CheckedSampler)]
+    # The sampler of a remote backend may also reach Shoal's through a global variable or its class.
+    return found or (list(SAMPLERS) if isinstance(loader.data, tuple) else [])
 
 
 def _make(collate: Collate, samplers: list[Any], index: Any) -> Made:

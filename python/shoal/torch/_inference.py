@@ -66,18 +66,29 @@ def _of_graph(loader: NeighborLoader) -> tuple[_AllNodes, Ids]:
     graph, inner = loader.graph, loader._loader
     snapshot = graph if isinstance(graph, Snapshot) else graph.snapshot()
     ids, seeds = _seeds.all_ids(_seeds.Population(snapshot, "")), inner.plan.inputs.seeds
-    _require_all(loader, ids[np.isin(ids, seeds)] if inner.plan.inputs.are_listed else ids)
+    if isinstance(loader.data, Data):
+        _require_all(loader, np.arange(loader.data.num_nodes))
+    else:
+        _require_all(loader, ids[np.isin(ids, seeds)] if inner.plan.inputs.are_listed else ids)
     if inner.plan.inputs.times is not None:
         raise InvalidArgument("inference has one output for each node: leave input_time out")
-    x = np.concatenate([snapshot.features(page).x for page in _seeds.pages(ids)])
+    dtype, timeout = inner.fetcher._dtype, inner.fetcher._sampling["timeout"]
+    x = np.concatenate(
+        [snapshot.features(page, dtype=dtype, timeout=timeout).x for page in _seeds.pages(ids)]
+    )
+    # Only a transform can use the other attributes of the user's `Data`.
+    has_data = isinstance(loader.data, Data) and loader.transform is not None
     alone = NeighborLoader(
-        snapshot,
+        loader.data if has_data else snapshot,
         inner.fanouts,
         ids,
         batch_size=loader.batch_size,
         subgraph_type=loader._subgraph_type,
         transform=loader.transform,
         features=loader.transform is not None,
+        graph=snapshot if has_data else None,
+        dtype=dtype,
+        timeout=timeout,
         seed=inner.plan.seed,
         retry_for=inner.fetcher.retry_for,
         rank=0,
@@ -102,7 +113,8 @@ def _inference(self: Any, loader: Any, *args: Any, **kwargs: Any) -> Any:
         raise InvalidArgument("PyG's inference knows no types: call the model on each batch")
     if len(loader._loader.fanouts) != 1:
         raise InvalidArgument("inference goes layer by layer: pass one fanout, such as [-1]")
-    if isinstance(loader.data, Data) and "x" in loader.data:
+    fetches_x = any(it.name == "x" and it.dim for it in loader._loader.fetcher.groups.values())
+    if isinstance(loader.data, Data) and "x" in loader.data and not fetches_x:
         return _plain_inference(self, _of_data(loader, loader.data), *args, **kwargs)
     batches, places = _of_graph(loader)
     out = _plain_inference(self, batches, *args, **kwargs)

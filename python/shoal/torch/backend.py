@@ -33,7 +33,7 @@ from .._schema import PLAIN_EDGES
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
 from ..reader import Fanouts, Features
-from ._hand_over import CheckedSampler, Reading
+from ._hand_over import SAMPLERS, CheckedSampler, Reading
 from ._tensors import rows_tensor
 from ._workers import Choices
 
@@ -67,6 +67,11 @@ class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
         self._live = live_graph(graph)
         self.graph = graph
         self._groups = graph._with_groups(features, None, list, graph._names.deadline(None))
+        for group in self._groups:
+            if group.name in ORIGIN_FIELDS:
+                raise InvalidArgument(
+                    f"each batch has a field {group.name}, so no group can be called so"
+                )
 
     def get_all_tensor_attrs(self) -> list[pyg.TensorAttr]:
         tables = {group.table for group in self._groups}
@@ -77,7 +82,20 @@ class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
         ]
 
     def _get_tensor(self, attr: pyg.TensorAttr) -> Any:
-        origin: Origin | None = getattr(attr.index, "shoal_origin", None)
+        return self._read(attr, self.graph)
+
+    def _multi_get_tensor(self, attrs: list[pyg.TensorAttr]) -> list[Any]:
+        reader, unsampled = self.graph, [it for it in attrs if _origin(it) is None]
+        if isinstance(reader, Graph) and len(unsampled) > 1:
+            # Unlike taking a snapshot, this waits for nodes that another client has just created.
+            for attr in unsampled:
+                reader.owner((self._type_of(attr), attr.index))
+            reader = reader.snapshot()
+        return [self._read(attr, reader) for attr in attrs]
+
+    def _read(self, attr: pyg.TensorAttr, reader: Graph | Snapshot) -> Any:
+        """Reads the ids of a sample at its epoch, and any others from `reader`."""
+        origin = _origin(attr)
         if origin is not None and attr.attr_name in ORIGIN_FIELDS:
             return origin.seed if attr.attr_name == "seed" else getattr(origin.read, attr.attr_name)
         if attr.attr_name in ORIGIN_FIELDS:
@@ -87,8 +105,13 @@ class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
                 "these ids were sampled from another graph or history than this store's, so no"
                 " epoch holds both: build the stores and the sampler on the same graph"
             )
-        reader = self.graph if origin is None else self._live.snapshot(origin.read.epoch)
+        reader = reader if origin is None else self._live.snapshot(origin.read.epoch)
         rows = reader.features((self._type_of(attr), attr.index), features=[attr.attr_name])
+        of = self.graph._schema.node_type(attr.group_name)
+        namesakes = {it.table for it in of.groups if it.name == attr.attr_name}
+        for group in self._groups:
+            if group.table in namesakes:
+                group.check_successor(of.group(group.name, rows.epoch), "store")
         return rows_tensor(rows.features[attr.attr_name])
 
     def _type_of(self, attr: pyg.TensorAttr) -> str:
@@ -167,6 +190,7 @@ class NeighborSampler(CheckedSampler):
         self.graph = graph
         self._choices = Choices()
         self._reading = Reading()
+        SAMPLERS.add(self)
         graph._schema.fanouts(num_neighbors)
         is_by_type = isinstance(num_neighbors, Mapping)
         self.num_neighbors = num_neighbors if is_by_type else _checks.fanouts(num_neighbors)
@@ -221,6 +245,12 @@ class NeighborSampler(CheckedSampler):
         if torch.utils.data.get_worker_info() is None:
             floor = self._reading.floor
             return self.graph if floor is None else self.graph.snapshot(floor)
+        if self._reading.reads is None:
+            raise InvalidArgument(
+                "this worker's batch could be older than what the trainer has written, and nothing"
+                " would notice: iterate over a NodeLoader or LinkLoader that holds this sampler, or"
+                " use a snapshot or num_workers=0"
+            )
         # Unlike taking a snapshot, this waits for seeds that another client has only just created.
         for nodes in seeds.items():
             self.graph.owner(nodes)
@@ -273,6 +303,10 @@ class _Output(_HasOrigin, SamplerOutput):  # type: ignore[misc]
 
 class _TypedOutput(_HasOrigin, HeteroSamplerOutput):  # type: ignore[misc]
     pass
+
+
+def _origin(attr: pyg.TensorAttr) -> Origin | None:
+    return getattr(attr.index, "shoal_origin", None)
 
 
 def _writable(graph: Graph | Snapshot) -> Graph:

@@ -190,6 +190,9 @@ class LinkNeighborLoader(BaseLoader):
 
     def _mark(self, data: Local, batch: Loaded) -> None:
         _batches.put(store(data, self._key), batch, ("input_id",))
+        for nodes in data.node_stores:
+            if "batch" in nodes and batch.batch_size:
+                nodes.batch %= batch.batch_size
         if self._key != PLAIN_EDGES:
             data.input_type = self._key
 
@@ -198,12 +201,11 @@ class LinkNeighborLoader(BaseLoader):
         ends, pairs = torch.from_numpy(batch.ends), batch.batch_size
         times = None if batch.seed_time is None else torch.from_numpy(batch.seed_time)
         src, own, dst = (store(data, it) for it in (self._key[0], self._key, self._key[2]))
-        for nodes in data.node_stores:
-            if "batch" in nodes and pairs:
-                nodes.batch %= pairs
         if self._negatives and not self._negatives.is_binary:
             src.src_index, dst.dst_pos_index, false = ends.tensor_split([pairs, 2 * pairs])
-            dst.dst_neg_index = false.view(int(self._negatives.amount), pairs).T.squeeze(-1)
+            dst.dst_neg_index = (
+                false.view(int(self._negatives.amount), pairs).T.squeeze(-1).contiguous()
+            )
             src.seed_time = dst.seed_time = None if times is None else times[:pairs]
             # Clear any that were copied from the user's `Data`, as `RandomLinkSplit` sets them.
             own.edge_label_index = own.edge_label_time = None

@@ -1,0 +1,87 @@
+"""Batches and `inference` behave as a PyG script expects."""
+
+import uuid
+
+import numpy as np
+import pytest
+import torch
+from torch_geometric.data import Data, HeteroData
+from torch_geometric.loader import NodeLoader
+from torch_geometric.nn import GraphSAGE
+from torch_geometric.sampler import BaseSampler, NegativeSampling
+
+import shoal
+from shoal.torch import (
+    FeatureStore,
+    GraphStore,
+    LinkNeighborLoader,
+    NeighborLoader,
+    NeighborSampler,
+    import_data,
+)
+
+NODES = torch.arange(12)
+RING = torch.stack([NODES, NODES.roll(1)])
+
+
+@pytest.fixture
+def upload(cluster):
+    def upload(data, **options):
+        import_data(cluster.address, data, name=(name := uuid.uuid4().hex), **options)
+        return shoal.connect(cluster.address, 60, graph=name)
+
+    return upload
+
+
+@pytest.mark.parametrize("transform", [None, lambda it: it], ids=["plain", "transform"])
+def test_inference_reads_the_graphs_rows_in_the_loaders_dtype(upload, transform):
+    data = Data(x=torch.rand(12, 3).half(), edge_index=RING)
+    graph, model = upload(data), GraphSAGE(3, 4, 1).eval()
+    graph.write(ids=[5], x=np.full((1, 3), 9, np.float16))
+    options = {"graph": graph, "batch_size": 12, "dtype": "float32", "transform": transform}
+    [batch] = loader = NeighborLoader(data, [-1], **options)
+    assert torch.allclose(model.inference(loader), model(batch.x, batch.edge_index), atol=1e-5)
+
+
+def test_a_link_loader_keeps_the_attribute_batch_and_gives_contiguous_negatives(upload):
+    data = Data(x=torch.rand(12, 3), edge_index=RING, batch=NODES)
+    options = {"batch_size": 4, "neg_sampling": NegativeSampling("triplet", 3)}
+    for batch in LinkNeighborLoader(data, [-1], graph=upload(data), **options):
+        assert torch.equal(batch.batch, batch.n_id)
+        assert len(batch.dst_neg_index.view(-1)) == 12
+
+
+@pytest.mark.parametrize("name", ["item", "history", "stats", "lag"])
+def test_a_typed_batch_has_the_types_and_the_times_of_its_data(upload, name):
+    data = HeteroData()
+    for of in ("user", name):
+        data[of].x, data[of].time = torch.rand(12, 2), NODES
+    data[name, "of", "user"].edge_index = RING
+    options = {"graph": upload(data, time_attr="time"), "time_attr": "time", "batch_size": 12}
+    [batch] = NeighborLoader(data, [-1], "user", NODES, **options)
+    assert torch.equal(batch[name].x, data[name].x[batch[name].n_id])
+    assert set(batch.time_dict) == {"user", name}
+
+
+class ThroughItsClass(BaseSampler):
+    inner = None
+
+    def sample_from_nodes(self, index):
+        return self.inner.sample_from_nodes(index)
+
+    def sample_from_edges(self, *args):
+        return self.inner.sample_from_edges(*args)
+
+
+def test_workers_see_the_trainers_writes_however_the_sampler_is_held(upload, monkeypatch):
+    graph = upload(Data(x=torch.zeros(12, 1), edge_index=RING))
+    monkeypatch.setattr(ThroughItsClass, "inner", NeighborSampler(graph, [1]))
+    stores, seeds = (FeatureStore(graph), GraphStore(graph)), torch.zeros(6, dtype=torch.long)
+    workers = {"num_workers": 2, "multiprocessing_context": "fork"}
+    for step, batch in enumerate(NodeLoader(stores, ThroughItsClass(), seeds, **workers)):
+        assert batch.x[0, 0] == step
+        graph.write(ids=[0], x=np.float32([[step + 1]]))
+
+    unchecked = NodeLoader(stores, ThroughItsClass(), seeds)
+    with pytest.raises(shoal.InvalidArgument, match="nothing would notice"):
+        list(torch.utils.data.DataLoader(range(6), collate_fn=unchecked, **workers))
