@@ -56,7 +56,7 @@ def array(name: str, value: Any) -> NDArray[Any]:
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidArgument(f"{name} must be an array, a tensor or a list: {error}") from None
     is_converted = given.dtype.kind == "f" and not (given is value or _is_tensor(value))
-    if is_converted and np.isnan(given).any() and _has_nulls(value):
+    if is_converted and np.isnan(given).any() and has_nulls(value):
         raise InvalidArgument(f"{name} has nulls: replace them, with NaN if that is what you mean")
     if given.dtype.kind == "M" and isinstance(value, list | tuple):
         # NumPy has given all these times the finest of their units, in which some may wrap around.
@@ -72,17 +72,17 @@ def array(name: str, value: Any) -> NDArray[Any]:
     return given
 
 
-def _has_nulls(value: Any) -> bool:
+def has_nulls(value: Any) -> bool:
     """Whether `value` holds a null of Arrow, Polars or pandas, which NumPy turns into NaN."""
     kind = type(value)
     if kind.__module__.partition(".")[0] in ("pyarrow", "polars", "pandas"):
         for lister in ("to_pylist", "rows", "to_list", "tolist"):
             if hasattr(kind, lister):
-                return _has_nulls(getattr(value, lister)())
+                return has_nulls(getattr(value, lister)())
         if kind.__name__ == "DataFrame":
-            return _has_nulls(value.astype(object).to_numpy().tolist())
+            return has_nulls(value.astype(object).to_numpy().tolist())
     if isinstance(value, dict | list | tuple):
-        return any(map(_has_nulls, value.values() if isinstance(value, dict) else value))
+        return any(map(has_nulls, value.values() if isinstance(value, dict) else value))
     return value is None or value is np.ma.masked or kind.__name__ == "NAType"
 
 
@@ -128,6 +128,28 @@ def floats(name: str, value: Any, dtype: Any) -> NDArray[Any]:
     return rounded
 
 
+def exactly(name: str, given: NDArray[Any], dtype: str) -> NDArray[Any]:
+    """The same numbers as `dtype`, which must hold each of them exactly."""
+    if given.size and (given.dtype.kind not in "biuf" or dtype in TORCH_BITS):
+        raise _wrong_type(name, str(given.dtype), dtype)
+    with np.errstate(over="ignore", invalid="ignore"):
+        stored: NDArray[Any] = given.astype(NUMPY_DTYPES[dtype], copy=False)
+    if stored is given or not given.size:
+        return stored
+    # NumPy would round a large integer to compare it with a float, and Python does not.
+    is_large = bool((np.abs(given.astype(np.float64)) >= 2**53).any())
+    differs = stored.astype(object) != given.astype(object) if is_large else stored != given
+    if len(changed := given[differs & ~np.isnan(stored)]):
+        raise InvalidArgument(f"{name} holds {changed[0]}, which {dtype} cannot hold exactly")
+    return stored
+
+
+def _wrong_type(name: str, given: str, dtype: str) -> InvalidArgument:
+    bits = np.dtype(NUMPY_DTYPES[dtype])
+    how = f"a {dtype} tensor, or its bits as {bits} in an array" if dtype in TORCH_BITS else dtype
+    return InvalidArgument(f"{name} holds {given}, but this graph's rows are {dtype}: pass {how}")
+
+
 def local_path(name: str, value: str | os.PathLike[str]) -> Path:
     """`value` as a path. A URL would name a folder such as `s3:`."""
     if "".join((path := Path(value)).parts[:1]).endswith(":"):
@@ -145,28 +167,15 @@ def rows(name: str, value: Any, count: int, dim: int, dtype: str) -> bytes:
     elif dtype.startswith("int"):
         x = array(name, value)
         if x.dtype.kind in "biu" and x.size:
-            limits = np.iinfo(dtype)
-            if outside := [
-                it for it in map(int, (x.min(), x.max())) if not limits.min <= it <= limits.max
-            ]:
-                raise InvalidArgument(f"{name} holds {outside[0]}, which {dtype} cannot hold")
-            x = x.astype(dtype, copy=False)
+            x = exactly(name, x, dtype)
         given = str(x.dtype)
     else:
         x = floats(name, value, np.float32 if dtype in TORCH_BITS else NUMPY_DTYPES[dtype])
-        # A data frame's small integers are counts or flags, and never bits.
-        holds_counts = dtype in TORCH_BITS and hasattr(value, "columns")
-        given = dtype if x.dtype == NUMPY_DTYPES[dtype] and not holds_counts else str(x.dtype)
+        given = dtype if x.dtype == NUMPY_DTYPES[dtype] else str(x.dtype)
     if count == 0 and x.size == 0:
         return b""
     if given != dtype:
-        bits = np.dtype(NUMPY_DTYPES[dtype])
-        how = (
-            f"a {dtype} tensor, or its bits as {bits} in an array" if dtype in TORCH_BITS else dtype
-        )
-        raise InvalidArgument(
-            f"{name} holds {given}, but this graph's rows are {dtype}: pass {how}"
-        )
+        raise _wrong_type(name, given, dtype)
     if x.shape != (count, dim):
         raise InvalidArgument(
             f"{name} must have shape ({count}, {dim}), one row for each id, but has shape {x.shape}"

@@ -48,6 +48,7 @@ def sort(nodes: Any, edges: Mapping[Any, Any], options: Options) -> dict[str | E
         key: {} for key in [*nodes, *(end for it in edges for end in it[::2])]
     }
     own |= {key: {} for key in edges}
+    dtype = options.get("dtype")
     for name, given in list(options.items()):
         if not isinstance(given, Mapping) or (name in BY_GROUP and not own.keys() & given.keys()):
             continue
@@ -57,7 +58,25 @@ def sort(nodes: Any, edges: Mapping[Any, Any], options: Options) -> dict[str | E
             if name not in (OF_NODES if isinstance(key, str) else OF_EDGES):
                 raise InvalidArgument(f"{name} cannot be chosen for {key!r} by itself")
             own[key] |= {} if value is None else {name: value}
+    if isinstance(dtype, Mapping):
+        for node_type in nodes:
+            _refuse_namesakes(dtype, node_type, (options | own[node_type]), own)
     return own
+
+
+def _refuse_namesakes(
+    dtype: Mapping[Any, Any], node_type: str, options: Options, types: Iterable[Any]
+) -> None:
+    """Raises if a key of `dtype` may mean either one of the `types` or a group of `node_type`."""
+    features, more = options.get("features"), options.get("group") or []
+    groups = list(features) if isinstance(features, Mapping) else ["x"]
+    groups += [it.partition("=")[0] for it in ([more] if isinstance(more, str) else more)]
+    for key in set(groups) & set(types) & set(dtype):
+        if not isinstance(dtype[key], Mapping) and [key, key] != [node_type, *groups]:
+            raise InvalidArgument(
+                f"dtype names {key!r}, which is both a type and a group of features: give it by"
+                f" type and then by group, as in { ({node_type: {key: word(dtype[key])}}) }"
+            )
 
 
 def text(tables: Mapping[str | EdgeType, Options]) -> str:

@@ -19,13 +19,15 @@ from .errors import InvalidArgument
 ROW_GROUP_BYTES = 16 << 20
 # The columns that an import reads without being told to.
 ALWAYS_READ = ["x", "known_at", "shoal_*"]
+# Parquet turns seconds into milliseconds. This tells the import which unit a column had.
+IN_SECONDS = {"shoal.unit": "s"}
 
 
-def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> dict[str, str]:
+def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> None:
     """Writes the table that the argument `name` holds to `path`.
 
-    A column that the import will not read may hold anything, so it is written as nulls. Returns the
-    unit of each column of timestamps, since Parquet turns seconds into milliseconds.
+    A column that the import will not read may hold anything, so only its name is written. It gets a
+    type that the import refuses to read, since mere nulls could be filled in.
     """
     try:
         import pyarrow as pa
@@ -40,7 +42,7 @@ def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> dict[str,
             titles.append(str(title))
             with _refusing(f"{name} has a column {title} that cannot be read"):
                 arrays.append(how(pa, str(title), column) if is_among(str(title), wanted) else None)
-        nulls = pa.nulls(next((len(it) for it in arrays if it is not None), 0))
+        nulls = pa.nulls(next((len(it) for it in arrays if it is not None), 0), pa.binary())
         return pa.table([nulls if it is None else it for it in arrays], names=titles)
 
     def plain(batch: Any) -> Any:
@@ -55,11 +57,13 @@ def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> dict[str,
             table = convert(table.items(), _column)
         batches = pa.RecordBatchReader.from_stream(table)
         schema = plain(pa.Table.from_batches([], batches.schema)).schema
+        for at, field in enumerate(schema):
+            if pa.types.is_timestamp(field.type) and field.type.unit == "s":
+                schema = schema.set(at, field.with_metadata(IN_SECONDS))
         with pq.ParquetWriter(path, schema, compression="none") as writer:
             for batch in map(plain, batches):
                 rows = max(1, len(batch) * ROW_GROUP_BYTES // max(1, batch.nbytes))
                 writer.write_table(batch, row_group_size=rows)
-    return {it.name: it.type.unit for it in schema if pa.types.is_timestamp(it.type)}
 
 
 def is_among(column: str, names: Iterable[str]) -> bool:
@@ -79,8 +83,14 @@ def _refusing(problem: str) -> Iterator[None]:
 
 
 def _decoded(pa: Any, name: str, column: Any) -> Any:
-    """An Arrow column with its categories as plain strings, since Parquet cannot take Polars's."""
+    """An Arrow column with plain values in place of categories that Parquet cannot take."""
     kind = column.type
+    # Parquet would keep neither the unit of such categories nor that they are periods.
+    if pa.types.is_dictionary(kind) and (
+        pa.types.is_temporal(kind.value_type) or isinstance(kind.value_type, pa.BaseExtensionType)
+    ):
+        chunks = column.chunks if isinstance(column, pa.ChunkedArray) else [column]
+        return pa.chunked_array([it.dictionary_decode() for it in chunks], kind.value_type)
     if pa.types.is_dictionary(kind) and str(kind.value_type) == "string_view":
         return column.cast(pa.dictionary(pa.int64(), pa.large_string())).cast(pa.large_string())
     return column

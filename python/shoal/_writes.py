@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _checks, _times
+from . import _checks, _columns, _times
 from ._names import Deadline
 from ._schema import Group
 from .errors import InvalidArgument
@@ -74,8 +74,9 @@ class Sections:
         def rows(name: str) -> bytes:
             def convert(groups: list[Group]) -> bytes:
                 title = f"{name} of {node_type}" if node_type else name
-                own = _in_order(title, features[name], groups[0].columns)
-                data = _checks.rows(title, own, len(ids), groups[0].dim, groups[0].dtype)
+                shape = groups[0].dim, groups[0].dtype
+                own = _columns.in_order(title, features[name], groups[0].columns, *shape)
+                data = _checks.rows(title, own, len(ids), *shape)
                 self.encoded_for.append(groups[0].table)
                 return data
 
@@ -114,7 +115,8 @@ class Sections:
             ends[end] = read(end, () if ids is None else ids, self._deadline)
             hints |= self._hints(given, f"{end}_near", node_type, len(ends[end]))
         count, e_id = len(ends["src"]), given.get("e_id")
-        attr = _in_order("edge_attr", given.get("edge_attr"), relation.columns)
+        attr = given.get("edge_attr")
+        attr = _columns.in_order("edge_attr", attr, relation.columns, relation.dim, "float32")
         if count != len(ends["dst"]):
             raise InvalidArgument(
                 f"src has {count} ids and dst {len(ends['dst'])}: they must pair up"
@@ -144,18 +146,6 @@ class Sections:
             node_type = of.name
         ids = self._graph._names_of[node_type].hints(name, near, self._deadline)
         return {name: _times.int64s(name, ids, count).tobytes(), f"{name}_type": node_type}
-
-
-def _in_order(name: str, value: Any, columns: list[str]) -> Any:
-    """Matches the columns of a data frame to the graph's, if it calls any of them as that does."""
-    given = [it for it in getattr(value, "columns", ()) if isinstance(it, str)]
-    if given == columns or not set(given) & set(columns):
-        return value
-    if sorted(given) == sorted(columns):
-        return value[columns]
-    if any(it in columns and columns.index(it) != at for at, it in enumerate(given)):
-        raise InvalidArgument(f"{name} has the columns {given}, and the graph's are {columns}")
-    return value
 
 
 def _sections(name: str, given: Any, known: tuple[str, ...]) -> Iterator[tuple[Any, Columns]]:

@@ -12,7 +12,7 @@ from typing import Any, TypeAlias, TypeVar
 
 from . import _checks, _command, _schema_file
 from ._schema_file import Options, word
-from ._tables import is_among, write
+from ._tables import write
 from .errors import Error, InvalidArgument, Unauthorized, Unavailable, warn
 from .graph import Graph, connect
 
@@ -21,7 +21,9 @@ ByType: TypeAlias = T | Mapping[Any, T]
 
 ERRORS: dict[str, type[Error]] = {"unavailable": Unavailable, "unauthorized": Unauthorized}
 # The options that name columns.
-COLUMNS = ["id", "features", "src", "dst", "time", "edge_attr", "edge_id"]
+COLUMNS = ["id", "features", "group", "src", "dst", "time", "edge_attr", "edge_id"]
+# Those among them that the command splits at commas.
+LISTS = ["features", "edge_attr"]
 # A table that lacks the `id`, `src` or `dst` that was chosen for all has these.
 KEYS = ["id", "src", "dst"]
 
@@ -163,21 +165,20 @@ def _write_tables(
     is_typed: bool,
 ) -> None:
     """Writes the tables that are in memory into `folder`, and makes `options` name all of them."""
-    are_seconds = []
+    # A stream can be read only once, so a table that is given twice is written once for both uses.
+    written: dict[int, Path] = {}
     for number, (key, table) in enumerate(tables.items()):
         if isinstance(table, str | os.PathLike):
             is_local = is_typed and "://" not in os.fspath(table)
             own[key]["path"] = Path(table).absolute() if is_local else table
         elif table is not None:
-            chosen = options | own[key]
-            wanted = _names([chosen.get(option) for option in COLUMNS]) + (KEYS if is_typed else [])
-            own[key]["path"] = folder / (f"table-{number}" if is_typed else key)
-            units = write(str(key), table, wanted, own[key]["path"])
-            if key == "edges" or isinstance(key, tuple):
-                time = [str(chosen.get("time"))]
-                are_seconds += [unit == "s" for name, unit in units.items() if is_among(name, time)]
-    if are_seconds and all(are_seconds):
-        options.setdefault("time_unit", "s")
+            path = own[key]["path"] = folder / (f"table-{number}" if is_typed else key)
+            if written.setdefault(id(table), path) != path:
+                path.symlink_to(written[id(table)].name)
+                continue
+            uses = [options | own[other] for other, it in tables.items() if it is table]
+            wanted = _names([chosen.get(option) for chosen in uses for option in COLUMNS])
+            write(str(key), table, wanted + (KEYS if is_typed else []), path)
     if is_typed:
         options["schema"] = folder / "graph.toml"
         options["schema"].write_text(_schema_file.text(own), encoding="utf-8")
@@ -217,12 +218,22 @@ def _run(
 
 
 def _names(option: Any) -> list[str]:
-    """The names of columns in an option's value."""
+    """Every name of a column that an option's value may hold."""
     if isinstance(option, Mapping):
         return _names(option.values())
     if not isinstance(option, str) and hasattr(option, "__iter__"):
         return [name for each in option for name in _names(each)]
-    return [] if option is None else str(option).split(",")
+    if option is None:
+        return []
+    text = str(option)
+    return [text, *text.split(","), *text.split("=", 1)[-1].split(",")]
+
+
+def _joined(columns: Any) -> str:
+    """Names of columns as the command takes them. One that is in a list is never split."""
+    if isinstance(columns, str) or not isinstance(columns, Iterable):
+        return str(columns)
+    return ",".join(re.sub(r"([\\,])", r"\\\1", str(it)) for it in columns)
 
 
 def _flags(options: Mapping[str, Any]) -> list[str]:
@@ -233,12 +244,12 @@ def _flags(options: Mapping[str, Any]) -> list[str]:
             flags.append(flag)
         elif isinstance(value, Mapping) and name in _schema_file.BY_GROUP:
             flag = "--group" if name == "features" else flag
-            words = _names if name == "features" else lambda it: [word(it)]
-            flags += [f"{flag}={group}={','.join(words(it))}" for group, it in value.items()]
+            words = _joined if name == "features" else word
+            flags += [f"{flag}={group}={words(it)}" for group, it in value.items()]
         elif isinstance(value, Mapping):
             raise InvalidArgument(f"{name} is a dict by type, but these tables have no types")
         elif isinstance(value, Iterable) and not isinstance(value, str):
-            flags += [f"{flag}={each}" for each in value]
+            flags += [f"{flag}={_joined([it]) if name in LISTS else it}" for it in value]
         elif value is not None and value is not False:
             flags.append(f"{flag}={word(value)}")
     return flags

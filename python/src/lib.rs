@@ -19,6 +19,7 @@ mod write;
 #[pyo3::pymodule(name = "_native")]
 mod native {
     use pyo3::prelude::*;
+    use shoal_types::ColumnMatch;
 
     #[pymodule_export]
     use crate::{
@@ -45,6 +46,16 @@ mod native {
     #[pyfunction]
     fn likely_ids(strings: Vec<String>) -> Vec<i64> {
         strings.iter().map(|string| shoal_types::names::candidate(string, 0)).collect()
+    }
+
+    /// For each of `names`, the position of the one among `columns` that it means, if there is just one.
+    #[pyfunction]
+    fn find_columns(names: Vec<String>, columns: Vec<String>) -> Vec<Option<usize>> {
+        let find = |name: &String| match ColumnMatch::of(name, columns.iter().map(String::as_str)) {
+            ColumnMatch::One(at) => Some(at),
+            ColumnMatch::Missing | ColumnMatch::Several(_) => None,
+        };
+        names.iter().map(find).collect()
     }
 
     /// The cores that this process may use, within its affinity and its control groups.

@@ -12,8 +12,8 @@ pub struct Args {
     #[arg(long, value_name = "COLUMN", default_value = "id")]
     id: String,
     /// The columns of the nodes' features, as in age,balance or 'feature_*' [default: x, if there
-    /// is such a column].
-    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    /// is such a column]. Write \, for a comma within a name.
+    #[arg(long, value_name = "COLUMNS")]
     features: Vec<String>,
     /// A named group of features and its columns, as in codes=mcc,bin. Give it once for each group. A
     /// name alone means the column of that name or, in an ingest, the columns that the group was made from.
@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "COLUMN")]
     time: Option<String>,
     /// The columns of the edges' attributes, in the same form as --features.
-    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    #[arg(long, value_name = "COLUMNS")]
     edge_attr: Vec<String>,
     /// The column of your own int64 id for each edge.
     #[arg(long, value_name = "COLUMN")]
@@ -52,11 +52,11 @@ impl Args {
     pub fn columns(&self) -> Columns {
         let mut columns = Columns {
             id: self.id.clone(),
-            features: self.features.clone(),
+            features: names(&self.features),
             src: self.src.clone(),
             dst: self.dst.clone(),
             time: self.time.clone(),
-            edge_attr: self.edge_attr.clone(),
+            edge_attr: names(&self.edge_attr),
             edge_id: self.edge_id.clone(),
             casts: Casts { round: self.round, fill_nulls: self.fill_nulls, rounds_twice: false },
             ..Columns::default()
@@ -67,9 +67,32 @@ impl Args {
 }
 
 fn group(text: &str) -> Result<GroupColumns, Infallible> {
-    let (name, columns) = text.split_once('=').unwrap_or((text, text));
-    let columns = columns.split(',').map(str::to_owned).collect();
-    Ok(GroupColumns::new(name, columns))
+    Ok(match text.split_once('=') {
+        Some((name, columns)) => GroupColumns::new(name, names(&[columns])),
+        None => GroupColumns::new(text, vec![text.into()]),
+    })
+}
+
+/// The names in some lists of columns. Commas separate them, unless a backslash comes first.
+pub fn names(lists: &[impl AsRef<str>]) -> Vec<String> {
+    let mut names = Vec::new();
+    for list in lists {
+        let (mut name, mut rest) = (String::new(), list.as_ref().chars().peekable());
+        while let Some(next) = rest.next() {
+            match next {
+                ',' => names.push(std::mem::take(&mut name)),
+                '\\' => name.push(rest.next_if(|it| matches!(it, ',' | '\\')).unwrap_or(next)),
+                _ => name.push(next),
+            }
+        }
+        names.push(name);
+    }
+    names
+}
+
+/// A name as it is written in such a list.
+pub fn escaped(name: &str) -> String {
+    name.replace('\\', r"\\").replace(',', r"\,")
 }
 
 /// Says which columns are not being read. `title` names the tables' type, if they have one.

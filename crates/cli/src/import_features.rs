@@ -41,13 +41,7 @@ pub struct Args {
     #[arg(long, value_name = "COLUMN")]
     time: Option<String>,
     /// The columns of the features [default: all the others].
-    #[arg(
-        long,
-        value_name = "COLUMNS",
-        value_delimiter = ',',
-        default_value = "*",
-        hide_default_value = true
-    )]
+    #[arg(long, value_name = "COLUMNS", default_value = "*", hide_default_value = true)]
     features: Vec<String>,
     /// The type to store them in: float32, float16, bfloat16, float8_e4m3fn, int32 or int64 [default: as for an import].
     #[arg(long, value_name = "TYPE")]
@@ -132,7 +126,7 @@ fn open(args: &Args, client: &Client, names: Option<Arc<Names>>) -> Result<Table
         id: args.id.clone(),
         time: args.time.clone(),
         time_unit: timed.and_then(|it| it.unit),
-        features: args.features.clone(),
+        features: crate::columns::names(&args.features),
         dtype: args.dtype,
         casts: Casts { round: args.round, fill_nulls: args.fill_nulls, rounds_twice: false },
         ..Columns::default()

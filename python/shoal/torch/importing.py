@@ -56,6 +56,11 @@ def import_data(
         log.warning("these attributes stay in data, and are not imported: %s", ", ".join(left_out))
     if {own["x"].dtype for name, own in of_nodes.items() if "x" in nodes[name]} == {FLOAT8}:
         options = {"dtype": FLOAT8, **options}  # Its table has it as float16.
+    for table in tables.values():
+        # The import takes uint16 for the bits of bfloat16 only where it stores that type.
+        for name in ["edge_attr", "x"] if options.get("dtype") else ["edge_attr"]:
+            if name in table and table[name].dtype == np.uint16:
+                table[name] = (table[name].astype(np.uint32) << 16).view(np.float32)
     options = {"directed": True, "edge_id": "e_id" if edges else None, **options}
     given = (nodes[""], edges[PLAIN_EDGES]) if isinstance(data, Data) else (nodes, edges)
     graph = import_graph(addresses, *given, **options)

@@ -100,6 +100,12 @@ impl SchemaFile {
         let mut flags = Vec::new();
         for (key, value) in &self.options {
             let flag = format!("--{}", key.replace('_', "-"));
+            let is_of_columns = ["features", "edge_attr"].contains(&key.as_str());
+            // The command splits its lists at commas, and a name that is in a list here must stay whole.
+            let texts = |value: &Value| match value.as_array().filter(|_| is_of_columns) {
+                Some(names) => names.iter().map(|it| crate::columns::escaped(&text(it))).collect(),
+                None => texts(value),
+            };
             match (key.as_str(), value) {
                 ("directed", Value::Boolean(false)) => flags.push("--undirected".into()),
                 (_, Value::Boolean(is_set)) => flags.extend(is_set.then_some(flag)),

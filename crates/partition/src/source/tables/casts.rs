@@ -1,8 +1,14 @@
-//! The changes to values that a user may ask for, and rounding.
+//! Turns one number of the input into the bytes that a graph stores, whichever kind of input it came from.
+//!
+//! A value is changed only if the user has asked for that.
+
+use std::fmt;
 
 use half::{bf16, f16};
 use shoal_types::{Dtype, float8_bits, float8_value};
 
+/// A float64 of this magnitude or more may be a rounded integer.
+const INEXACT_INTEGERS: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 /// Anything larger would round to more than 448, the largest 8-bit float.
 const FLOAT8_OVERFLOW: f64 = 464.0;
 
@@ -18,7 +24,100 @@ pub struct Casts {
     pub rounds_twice: bool,
 }
 
+/// One value of a feature or an attribute, as the input gives it.
+#[derive(Clone, Copy, Debug)]
+pub enum Given<'a> {
+    /// No value.
+    Null,
+    /// An integer, or a boolean.
+    Integer(i128),
+    /// A float of any width.
+    Float(f64),
+    /// Text, or the digits of a decimal.
+    Text(&'a str),
+}
+
+impl fmt::Display for Given<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Null => out.write_str("null"),
+            Self::Integer(value) => write!(out, "{value}"),
+            Self::Float(value) if value.abs() >= 1e21 => write!(out, "{value:e}"),
+            Self::Float(value) => write!(out, "{value}"),
+            Self::Text(text) => out.write_str(text),
+        }
+    }
+}
+
+/// Why a value cannot be stored.
+#[derive(Debug)]
+pub struct Unfit {
+    /// The value, and what is wrong with it.
+    pub problem: String,
+    /// What to do about it.
+    pub remedy: &'static str,
+}
+
 impl Casts {
+    /// Appends a value as `dtype`, unless that would change it in a way that the user has not asked for.
+    pub fn push(self, given: Given<'_>, dtype: Dtype, bytes: &mut Vec<u8>) -> Result<(), Unfit> {
+        let refuse = |problem, remedy| Err(Unfit { problem, remedy });
+        // The nearest float64, whether that is the very value, and the value itself if it is an integer.
+        let (value, is_exact, integer) = match given {
+            Given::Integer(it) => match i32::try_from(it) {
+                Ok(small) => (small.into(), true, Some(it)),
+                Err(_) => (it as f64, it as f64 as i128 == it, Some(it)),
+            },
+            Given::Float(it) => {
+                (it, true, (dtype.is_integer() && it.fract() == 0.0).then_some(it as i128))
+            }
+            Given::Text(text) => match text.trim().parse() {
+                Ok(it) => (it, is_printed_as(it, text), integer_in(text.trim())),
+                Err(_) => {
+                    let remedy =
+                        "Encode it as plain numbers, such as -1234.5, or leave the column out";
+                    return refuse(format!("{text:?}"), remedy);
+                }
+            },
+            Given::Null => {
+                let remedy = match (self.fill_nulls, dtype.is_integer()) {
+                    (Some(fill), is_integer) if !is_integer || fill.fract() == 0.0 => {
+                        return self.push(Given::Float(fill), dtype, bytes);
+                    }
+                    (_, true) => "Give an integer for nulls with --fill-nulls",
+                    (_, false) => "Give a value for nulls with --fill-nulls",
+                };
+                return refuse(given.to_string(), remedy);
+            }
+        };
+        let inexact = || format!("{given}, which {dtype} cannot hold exactly");
+        if dtype.is_integer() {
+            let may_stand_in = value.abs() < INEXACT_INTEGERS
+                && (self.round || (is_exact && value.fract() == 0.0));
+            let integer = integer.or_else(|| may_stand_in.then(|| value.round_ties_even() as i128));
+            let fits = |it: &i64| dtype == Dtype::Int64 || i32::try_from(*it).is_ok();
+            let Some(integer) = integer.and_then(|it| it.try_into().ok()).filter(fits) else {
+                return refuse(
+                    inexact(),
+                    "Write it as an integer that fits, or choose another dtype",
+                );
+            };
+            bytes.extend_from_slice(&integer.to_le_bytes()[..dtype.bytes()]);
+            return Ok(());
+        }
+        let stored = self.push_rounded(value, dtype, bytes);
+        let has_digits =
+            matches!(given, Given::Text(it) if it.contains(|it: char| it.is_ascii_digit()));
+        if stored.is_infinite() && (value.is_finite() || has_digits || dtype == Dtype::Float8) {
+            let given = if value.is_finite() { format!("{value:e}") } else { given.to_string() };
+            return refuse(format!("{given}, which is too large for {dtype}"), "Scale or clip it");
+        }
+        match self.round || value.is_nan() || (is_exact && stored == value) {
+            true => Ok(()),
+            false => refuse(inexact(), "Allow rounding with --round"),
+        }
+    }
+
     /// Appends the value of `dtype` that is nearest to `value`, and returns it. For a value that is too
     /// large for a type of float, it returns an infinity, even if the type has none.
     pub fn push_rounded(self, value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
@@ -54,6 +153,28 @@ impl Casts {
             }
         }
     }
+}
+
+/// The integer that text such as `12` or `12.00` stands for.
+pub(super) fn integer_in(text: &str) -> Option<i128> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    fraction.bytes().all(|digit| digit == b'0').then(|| whole.parse().ok())?
+}
+
+/// Whether `text`, which was parsed as `value`, is what printing `value` gives at some precision. If it
+/// is not, then parsing has dropped digits, as it does from 9007199254740993 and from 1e-400.
+fn is_printed_as(value: f64, text: &str) -> bool {
+    /// The digits without the zeros at either end, with which a decimal type or Java pads a number.
+    fn digits(text: &str) -> impl Iterator<Item = u8> {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.trim_matches(|it| !matches!(it, '1'..='9')).bytes().filter(u8::is_ascii_digit)
+    }
+    let count = digits(text).count();
+    if value == 0.0 || count <= f64::DIGITS as usize {
+        return value != 0.0 || count == 0;
+    }
+    let prints = [format!("{value:e}"), format!("{value:.*e}", count.min(u16::MAX.into()) - 1)];
+    prints.iter().any(|print| digits(print).eq(digits(text)))
 }
 
 /// `value` itself if float32 holds it, and otherwise whichever of its two neighbors has an odd last bit.

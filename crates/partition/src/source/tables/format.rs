@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use arrow_array::{ArrayRef, RecordBatch};
-use arrow_schema::{ArrowError, DataType, SchemaRef};
+use arrow_schema::{ArrowError, DataType, Field, SchemaRef};
 
 use super::files::Reader;
 use crate::Error;
@@ -14,8 +14,8 @@ pub(super) type Batches = Box<dyn Iterator<Item = Result<RecordBatch, ArrowError
 /// A file that has been opened, and divided into chunks that can be read independently.
 pub(super) trait Format: Send + Sync {
     fn schema(&self) -> &SchemaRef;
-    /// A column's type as its writer declared it, if the file says. It may give the length of a list.
-    fn declared_type(&self, _column: &str) -> Option<DataType> {
+    /// A column as its writer declared it, if the file says. It may give the length of a list.
+    fn declared(&self, _column: &str) -> Option<&Field> {
         None
     }
     /// How many rows each chunk has.

@@ -8,6 +8,7 @@ use arrow_array::types::Int64Type;
 use arrow_array::{Array, ArrayRef, Int64Array, StringArray};
 use arrow_schema::DataType;
 
+use super::casts::integer_in;
 use crate::source::Place;
 use crate::{Error, Result};
 
@@ -48,9 +49,13 @@ pub(super) fn integers_or_none(
 /// A column of integers as int64, with a null for each that does not fit. One word makes text of a whole
 /// CSV column, so text is read too, and the error names the row of that word.
 pub(super) fn widen(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<ArrayRef> {
-    if let Some(texts) = column.as_string_opt::<i32>() {
+    let kind = column.data_type();
+    let digits = kind.is_decimal().then(|| digits_of(column));
+    if let Some(texts) = digits.as_ref().or(column.as_string_opt()) {
+        // In a column that is declared to hold strings, `2.0` and `2` are two ids.
+        let integer = if place.lines.is_some() { whole_number } else { plain_integer };
         let parse = |at, text: &str| {
-            whole_number(text.as_bytes()).ok_or_else(|| {
+            integer(text.as_bytes()).ok_or_else(|| {
                 let problem = format!("{name} is {text:?}, which is not a plain int64");
                 Error::input(place.after(at), problem, "Correct it, or drop the row")
             })
@@ -58,7 +63,6 @@ pub(super) fn widen(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<A
         let parsed = (0..).zip(texts).map(|(at, text)| text.map(|it| parse(at, it)).transpose());
         return Ok(Arc::new(parsed.collect::<Result<Int64Array>>()?));
     }
-    let kind = column.data_type();
     let widened = arrow_cast::cast(column, &DataType::Int64).ok().filter(|_| kind.is_integer());
     widened.ok_or_else(|| {
         Error::input(
@@ -83,6 +87,9 @@ pub(super) fn strings_or_nulls(
     place: Place<'_>,
 ) -> Result<StringArray> {
     let kind = column.data_type();
+    if kind.is_decimal() {
+        return Ok(digits_of(column));
+    }
     let cast = arrow_cast::cast(column, &DataType::Utf8).ok();
     let cast = cast
         .filter(|_| kind.is_integer() || matches!(kind, DataType::Utf8 | DataType::Null))
@@ -94,6 +101,18 @@ pub(super) fn strings_or_nulls(
             )
         })?;
     Ok(cast.as_string().clone())
+}
+
+/// Whether a column of this type is read as integers. A warehouse writes its integers as decimals.
+pub(super) fn holds_integers(kind: &DataType) -> bool {
+    kind.is_integer() || kind.is_decimal()
+}
+
+/// A column of decimals as text, in which a whole number has no point.
+fn digits_of(decimals: &ArrayRef) -> StringArray {
+    let texts = arrow_cast::cast(decimals, &DataType::Utf8).expect("a decimal can be printed");
+    let plain = |text: &str| integer_in(text).map_or_else(|| text.into(), |it| it.to_string());
+    texts.as_string::<i32>().iter().map(|text| text.map(plain)).collect()
 }
 
 fn refuse_nulls(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<()> {

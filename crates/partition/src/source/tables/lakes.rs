@@ -1,15 +1,18 @@
-//! Refuses the folder of a Delta, Iceberg or Hudi table.
+//! Tables whose folders hold files that are not part of them.
 //!
-//! Such a table keeps the files that it has replaced, and only its log says which are current. Reading
-//! them all would repeat rows, and bring deleted ones back.
+//! A Delta, Iceberg or Hudi table keeps the files that it has replaced, and only its log says which are current.
+//! Reading them all would repeat rows, and bring deleted ones back, so such a folder is refused. A stream of
+//! Spark's keeps the files of failed tasks. Its log is a plain list, and is followed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
+
+use serde::Deserialize;
 
 use super::files::{self, InputFile};
 use crate::{Error, Result};
 
-/// Fails if `files`, which were found in the folder `location`, belong to such a table.
-pub(super) fn refuse(location: &str, files: &[InputFile]) -> Result<()> {
+/// Those of `files`, which were found in the folder `location`, that are part of its table.
+pub(super) fn current(location: &str, mut files: Vec<InputFile>) -> Result<Vec<InputFile>> {
     let real = std::fs::canonicalize(location).map(|path| path.display().to_string());
     let location = location.trim_end_matches('/');
     let folder = real.as_deref().unwrap_or(location);
@@ -37,8 +40,60 @@ pub(super) fn refuse(location: &str, files: &[InputFile]) -> Result<()> {
                 "Write the table out as plain Parquet, or read it in Python and import the frame",
             ));
         }
+        if let Some(committed) = committed_by_spark(&root)? {
+            files.retain(|it| {
+                let path =
+                    format!("{folder}{}", it.name.strip_prefix(location).unwrap_or_default());
+                !path.starts_with(&format!("{root}/")) || committed.contains(last_name(&path))
+            });
+            if files.is_empty() {
+                let problem = "Spark has committed none of its files";
+                return Err(Error::input(location, problem, "Run this again when it has"));
+            }
+        }
     }
-    Ok(())
+    Ok(files)
+}
+
+/// The names of the files that a stream of Spark's has committed to this folder, if one writes there.
+fn committed_by_spark(root: &str) -> Result<Option<HashSet<String>>> {
+    #[derive(Deserialize)]
+    struct Entry {
+        path: String,
+    }
+    let log = format!("{root}/_spark_metadata");
+    let listed = files::names_in(&log)?;
+    let numbered = listed
+        .iter()
+        .map(|it| last_name(it))
+        .filter_map(|name| Some((name.trim_end_matches(".compact").parse::<u64>().ok()?, name)));
+    let batches = BTreeSet::from_iter(numbered);
+    let mut names = HashSet::new();
+    for (_, batch) in batches.iter().rev() {
+        let place = format!("{log}/{batch}");
+        let text =
+            files::read_if_there(&place)?.ok_or_else(|| Error::unreadable(&place, "it is gone"))?;
+        // The first line is the version of the log.
+        for line in text.split(|&byte| byte == b'\n').skip(1).filter(|it| !it.is_empty()) {
+            let entry: Entry = serde_json::from_slice(line).map_err(|cause| {
+                Error::input(
+                    &place,
+                    format!("it is not a list of files ({cause})"),
+                    "Copy it again",
+                )
+            })?;
+            names.insert(last_name(&entry.path).to_owned());
+        }
+        // This one lists the files of all earlier batches too.
+        if batch.ends_with(".compact") {
+            break;
+        }
+    }
+    Ok((!batches.is_empty() || std::path::Path::new(&log).is_dir()).then_some(names))
+}
+
+fn last_name(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or(path)
 }
 
 fn kind_of(root: &str) -> Result<Option<&'static str>> {

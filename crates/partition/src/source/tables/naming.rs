@@ -104,7 +104,9 @@ pub(super) fn strings_of(
     if !are_declared && !columns.iter().any(has_text) {
         return Ok(None);
     }
-    let are_declared = are_declared || columns.iter().all(|it| it.table.declares_strings(it.title));
+    let declared = || columns.iter().flat_map(|it| it.table.declared_types_of(it.title));
+    let are_declared = are_declared
+        || (declared().any(|it| *it == DataType::Utf8) && !declared().any(ids::holds_integers));
     if are_declared && !wanted {
         return Ok(Some(Vec::new()));
     }

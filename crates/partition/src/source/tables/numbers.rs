@@ -3,27 +3,23 @@
 //! A value is changed only if the user has asked for that. Otherwise a value that the graph's type
 //! cannot hold exactly, or a null, stops the import.
 
-use std::cell::OnceCell;
 use std::slice::Iter;
+use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Float64Type, Int64Type};
+use arrow_array::types::{Float64Type, Int64Type, UInt16Type, UInt64Type};
 use arrow_array::{Array, ArrayRef};
 use arrow_schema::DataType;
 use bytes::Bytes;
 use half::bf16;
 use shoal_types::{Column, ColumnSet, Dtype};
 
-use super::casts::Casts;
+use super::casts::{Casts, Given, Unfit};
 use super::columns::expand;
-use super::ids::{first_null, whole_number};
+use super::ids::first_null;
 use super::table::Table;
 use crate::source::Place;
 use crate::{Error, Result};
-
-/// Values are cast to float64 on their way to the graph's type. That cast may already round an integer
-/// of this magnitude or more.
-const INEXACT_INTEGERS: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// Columns of numbers, or of lists of numbers, which side by side make a row.
 #[derive(Debug)]
@@ -32,6 +28,8 @@ pub(super) struct Numbers {
     columns: Vec<(String, usize)>,
     pub dtype: Dtype,
     casts: Casts,
+    /// Whether a list of uint16 is known to hold the bits of bfloat16 values.
+    has_bits: bool,
 }
 
 impl Numbers {
@@ -61,7 +59,8 @@ impl Numbers {
             lists.map_or(1, |lists| lists.value_length(0) as usize)
         };
         let columns = names.iter().enumerate().map(|(at, name)| (name.clone(), width(at)));
-        Ok(Self { columns: columns.collect(), dtype, casts })
+        let has_bits = dtype == Dtype::Bfloat16 || table.is_exported;
+        Ok(Self { columns: columns.collect(), dtype, casts, has_bits })
     }
 
     /// The type of a row that is made of columns of these `kinds`. It is float32 unless all have the
@@ -110,136 +109,69 @@ impl Numbers {
                 .slice_with_length(data.offset() * size, data.len() * size)
                 .into());
         }
-        if self.dtype.is_integer() {
-            return self.read_integers(&values, name, width, place);
+        if own == Some(Dtype::Bfloat16) && self.has_bits {
+            let bits = values.as_primitive::<UInt16Type>();
+            values = Arc::new(bits.unary::<_, Float64Type>(|it| bf16::from_bits(it).to_f64()));
+        } else if own == Some(Dtype::Bfloat16) && !self.dtype.is_integer() {
+            return Err(Error::input(
+                place.file,
+                format!(
+                    "the column {name} holds lists of uint16, which may be counts or the bits of bfloat16"
+                ),
+                "Write it as int32 or float32",
+            ));
         }
-        // A decimal may have more digits than a float64. As text, it shows whether any are lost.
-        if values.data_type().is_decimal() {
-            values = arrow_cast::cast(&values, &DataType::Utf8).expect("a decimal can be printed");
-        }
-        let kind = values.data_type();
-        let is_readable = kind.is_numeric()
-            || matches!(kind, DataType::Boolean | DataType::Utf8 | DataType::Null);
-        let wide = arrow_cast::cast(&values, &DataType::Float64).ok().filter(|_| is_readable);
-        let wide = wide.ok_or_else(|| {
-            let problem = format!("the column {name} holds {kind}");
+        let mut bytes = Vec::with_capacity(values.len() * self.dtype.bytes());
+        let read = for_each_value(&values, |at, given| {
+            self.casts.push(given, self.dtype, &mut bytes).map_err(|Unfit { problem, remedy }| {
+                let which =
+                    if width == 1 { String::new() } else { format!("value {} of ", at % width) };
+                Error::input(place.after(at / width), format!("{which}{name} is {problem}"), remedy)
+            })
+        });
+        read.ok_or_else(|| {
+            let problem = format!("the column {name} holds {}", values.data_type());
             Error::input(
                 place.file,
                 problem,
                 "Write it as numbers or as lists of them, or leave it out",
             )
-        })?;
-        let mut bytes = Vec::with_capacity(values.len() * self.dtype.bytes());
-        for (at, value) in wide.as_primitive::<Float64Type>().iter().enumerate() {
-            let refuse = |problem: String, remedy| {
-                let which =
-                    if width == 1 { String::new() } else { format!("value {} of ", at % width) };
-                Err(Error::input(
-                    place.after(at / width),
-                    format!("{which}{name} is {problem}"),
-                    remedy,
-                ))
-            };
-            let texts = values.as_string_opt::<i32>().filter(|texts| texts.is_valid(at));
-            let text = texts.map(|texts| texts.value(at));
-            let value = match (value, self.casts.fill_nulls) {
-                (Some(bits), _) if own == Some(Dtype::Bfloat16) => {
-                    bf16::from_bits(bits as u16).to_f64()
-                }
-                (Some(value), _) => value,
-                (None, _) if text.is_some() => {
-                    return refuse(
-                        format!("{:?}", text.unwrap_or_default()),
-                        "Encode it as plain numbers, such as -1234.5, or leave the column out",
-                    );
-                }
-                (None, Some(fill)) => fill,
-                (None, None) => {
-                    return refuse("null".into(), "Give a value for nulls with --fill-nulls");
-                }
-            };
-            let stored = self.casts.push_rounded(value, self.dtype, &mut bytes);
-            let (dtype, has_infinity) = (self.dtype, self.dtype != Dtype::Float8);
-            let digits = text.filter(|text| text.contains(|it: char| it.is_ascii_digit()));
-            if stored.is_infinite() && (value.is_finite() || digits.is_some() || !has_infinity) {
-                let given = digits.filter(|_| value.is_infinite());
-                let given = given.map_or_else(|| format!("{value:e}"), str::to_owned);
-                return refuse(
-                    format!("{given}, which is too large for {dtype}"),
-                    "Scale or clip it",
-                );
-            }
-            let is_exact = (stored == value || value.is_nan())
-                && !(kind.is_integer() && value.abs() >= INEXACT_INTEGERS)
-                && digits.is_none_or(|text| is_printed_as(value, text));
-            if !is_exact && !self.casts.round {
-                let given = digits.map_or_else(|| value.to_string(), str::to_owned);
-                return refuse(
-                    format!("{given}, which {dtype} cannot hold exactly"),
-                    "Allow rounding with --round",
-                );
-            }
-        }
+        })??;
         Ok(bytes.into())
     }
+}
 
-    /// Reads values for a group of integers. They never pass through a float, unless they are given as one.
-    fn read_integers(
-        &self,
-        values: &ArrayRef,
-        name: &str,
-        width: usize,
-        place: Place<'_>,
-    ) -> Result<Bytes> {
-        let cast = |to: &DataType| arrow_cast::cast(values, to).ok();
-        let kind = values.data_type();
-        let is_exact = kind.is_integer() || matches!(kind, DataType::Boolean | DataType::Null);
-        let is_readable = is_exact || kind.is_numeric() || *kind == DataType::Utf8;
-        let (integers, texts) =
-            (cast(&DataType::Int64).filter(|_| is_exact), OnceCell::<Option<ArrayRef>>::new());
-        let text_at = |at| {
-            let texts = texts.get_or_init(|| cast(&DataType::Utf8)).as_ref()?;
-            Some(texts.as_string::<i32>().value(at).trim())
-        };
-        if !is_readable {
-            let problem = format!("the column {name} holds {kind}");
-            return Err(Error::input(place.file, problem, "Write it as integers, or leave it out"));
+/// Passes on each value with its position, and with none of its digits lost. Returns `None` if the values are
+/// of a type that cannot hold numbers.
+fn for_each_value(
+    values: &ArrayRef,
+    each: impl FnMut(usize, Given<'_>) -> Result<()>,
+) -> Option<Result<()>> {
+    fn all<'a, T>(
+        values: impl IntoIterator<Item = Option<T>>,
+        given: impl Fn(T) -> Given<'a>,
+        mut each: impl FnMut(usize, Given<'_>) -> Result<()>,
+    ) -> Option<Result<()>> {
+        let mut values = values.into_iter().enumerate();
+        Some(values.try_for_each(|(at, it)| each(at, it.map_or(Given::Null, &given))))
+    }
+    let cast = |to| arrow_cast::cast(values, &to).ok();
+    match values.data_type() {
+        DataType::UInt64 => {
+            all(values.as_primitive::<UInt64Type>(), |it| Given::Integer(it.into()), each)
         }
-        let integers = integers.as_ref().map(|it| it.as_primitive::<Int64Type>());
-        let of_float = |value: f64, may_round: bool| {
-            let fits = value.abs() < INEXACT_INTEGERS && (may_round || value.fract() == 0.0);
-            fits.then(|| value.round_ties_even() as i64)
-        };
-        let of_text = |text: &str| {
-            let float = || of_float(text.parse().ok()?, self.casts.round);
-            text.parse().ok().or_else(|| whole_number(text.as_bytes())).or_else(float)
-        };
-        let (nulls, mut bytes) = (values.logical_nulls(), Vec::new());
-        for at in 0..values.len() {
-            let is_null = nulls.as_ref().is_some_and(|nulls| nulls.is_null(at));
-            let value = match integers {
-                _ if is_null => self.casts.fill_nulls.and_then(|fill| of_float(fill, false)),
-                Some(integers) => integers.is_valid(at).then(|| integers.value(at)),
-                None => text_at(at).and_then(of_text),
-            };
-            let fits = |&value: &i64| self.dtype == Dtype::Int64 || i32::try_from(value).is_ok();
-            let Some(value) = value.filter(fits) else {
-                let (given, remedy) = match text_at(at).filter(|_| !is_null) {
-                    None => ("null".into(), "Give an integer for nulls with --fill-nulls"),
-                    Some(text) => (
-                        format!("{text}, which {} cannot hold exactly", self.dtype),
-                        "Write it as an integer that fits, or choose another dtype",
-                    ),
-                };
-                return Err(Error::input(
-                    place.after(at / width),
-                    format!("{name} is {given}"),
-                    remedy,
-                ));
-            };
-            bytes.extend_from_slice(&value.to_le_bytes()[..self.dtype.bytes()]);
+        kind if kind.is_integer() || matches!(kind, DataType::Boolean | DataType::Null) => all(
+            cast(DataType::Int64)?.as_primitive::<Int64Type>(),
+            |it| Given::Integer(it.into()),
+            each,
+        ),
+        kind if kind.is_floating() => {
+            all(cast(DataType::Float64)?.as_primitive::<Float64Type>(), Given::Float, each)
         }
-        Ok(bytes.into())
+        kind if kind.is_decimal() || *kind == DataType::Utf8 => {
+            all(cast(DataType::Utf8)?.as_string::<i32>(), Given::Text, each)
+        }
+        _ => None,
     }
 }
 
@@ -257,22 +189,6 @@ pub(super) fn side_by_side(mut matrices: Vec<Bytes>, rows: usize) -> Bytes {
         }
     }
     joined.into()
-}
-
-/// Whether `text`, which was parsed as `value`, is what printing `value` gives at some precision. If it
-/// is not, then parsing has dropped digits, as it does from 9007199254740993 and from 1e-400.
-fn is_printed_as(value: f64, text: &str) -> bool {
-    /// The digits without the zeros at either end, with which a decimal type or Java pads a number.
-    fn digits(text: &str) -> impl Iterator<Item = u8> {
-        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
-        mantissa.trim_matches(|it| !matches!(it, '1'..='9')).bytes().filter(u8::is_ascii_digit)
-    }
-    let count = digits(text).count();
-    if value == 0.0 || count <= f64::DIGITS as usize {
-        return value != 0.0 || count == 0;
-    }
-    let prints = [format!("{value:e}"), format!("{value:.*e}", count.min(u16::MAX.into()) - 1)];
-    prints.iter().any(|print| digits(print).eq(digits(text)))
 }
 
 /// The type of a column's values, if a graph can store that type. Parquet has no bfloat16, so a list of

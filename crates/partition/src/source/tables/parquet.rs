@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use arrow_array::cast::AsArray;
 use arrow_array::types::{TimestampMillisecondType, TimestampNanosecondType};
 use arrow_array::{RecordBatch, TimestampNanosecondArray};
-use arrow_schema::{ArrowError, DataType, Schema, SchemaRef, TimeUnit};
+use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
@@ -88,11 +88,11 @@ impl Format for Parquet {
         self.footer.schema()
     }
 
-    fn declared_type(&self, column: &str) -> Option<DataType> {
+    fn declared(&self, column: &str) -> Option<&Field> {
         let file = self.footer.metadata().file_metadata();
         let parse = || parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata()).ok();
         let schema = self.declared.get_or_init(parse).as_ref()?;
-        Some(schema.field_with_name(column).ok()?.data_type().clone())
+        schema.field_with_name(column).ok()
     }
 
     fn chunk_rows(&self) -> Vec<u64> {

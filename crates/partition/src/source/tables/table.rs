@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, FixedSizeListArray, new_null_array};
-use arrow_schema::DataType;
+use arrow_schema::{DataType, Field};
 use rayon::prelude::*;
+use shoal_types::{ColumnMatch, is_same_name};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::columns::is_same_name;
 use super::csv::{Compression, Csv};
 use super::files::{self, InputFile};
 use super::format::Format;
@@ -31,6 +31,8 @@ pub(crate) struct Table {
     chunks: Vec<Chunk>,
     /// Whether a read that fails at some row must first hand over all the rows before it.
     keeps_rows_before_an_error: bool,
+    /// Whether `shoal export` wrote it.
+    pub is_exported: bool,
 }
 
 struct TableFile {
@@ -78,7 +80,7 @@ impl Table {
     }
 
     fn open_despite_bad_lines(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
-        lakes::refuse(location, &files)?;
+        let files = lakes::current(location, files)?;
         let files: Vec<_> = files.into_par_iter().map(|file| TableFile::open(file, key)).collect();
         let files = files.into_iter().collect::<Result<Vec<_>>>()?;
         let mut chunks = Vec::new();
@@ -122,10 +124,23 @@ impl Table {
         self.files.iter().filter_map(move |file| file.type_of(name))
     }
 
-    /// Whether every file declares a column to hold strings, which a CSV file cannot.
-    pub fn declares_strings(&self, name: &str) -> bool {
-        self.files.iter().all(|it| it.format.lines().is_none())
-            && self.types_of(name).all(|kind| !kind.is_integer())
+    /// The types that files declare for a column, which a CSV file cannot. One without rows counts only if all are so.
+    pub fn declared_types_of(&self, name: &str) -> impl Iterator<Item = &DataType> {
+        self.deciding_files()
+            .filter(|it| it.format.lines().is_none())
+            .filter_map(move |it| it.type_of(name))
+    }
+
+    /// Whether a column was in seconds until Python wrote it as Parquet, which has no such unit.
+    pub fn was_in_seconds(&self, name: &str) -> bool {
+        let unit =
+            self.files.first().and_then(|it| it.declared(name)?.metadata().get("shoal.unit"));
+        unit.is_some_and(|it| it == "s")
+    }
+
+    fn deciding_files(&self) -> impl Iterator<Item = &TableFile> {
+        let has_rows = |it: &TableFile| it.format.chunk_rows().iter().any(|&rows| rows > 0);
+        self.files.iter().filter(move |it| self.chunks.is_empty() || has_rows(it))
     }
 
     /// The type of a column in each file in which it has a value, with that file's name. If there is no
@@ -207,8 +222,8 @@ impl Table {
     /// lists have the lengths that the first file's schema declares.
     pub fn first_row(&self) -> Result<Vec<ArrayRef>> {
         let Some(chunk) = self.chunks.first() else {
-            let declared = |name: &String| self.files.first()?.declared_type(name);
-            let row = self.names.iter().map(|name| nulls(declared(name)?));
+            let declared = |name: &String| self.files.first()?.declared(name);
+            let row = self.names.iter().map(|name| nulls(declared(name)?.data_type().clone()));
             return Ok(row.collect::<Option<_>>().unwrap_or_default());
         };
         Ok(self.runs(chunk, 1)?.next().transpose()?.map_or_else(Vec::new, |(_, columns)| columns))
@@ -321,15 +336,19 @@ fn nulls(kind: DataType) -> Option<ArrayRef> {
     arrow_cast::cast(&list, &DataType::List(item)).ok()
 }
 
-fn holds_durations(kind: &DataType) -> bool {
-    match kind {
+/// What a column holds, if Parquet stores that as bare integers whose unit may differ from file to file.
+fn counted_in_a_unit(column: &Field) -> Option<&'static str> {
+    match column.data_type() {
+        _ if column.extension_type_name() == Some("pandas.period") => Some("periods"),
         DataType::List(item)
         | DataType::LargeList(item)
         | DataType::ListView(item)
         | DataType::LargeListView(item)
-        | DataType::FixedSizeList(item, _) => holds_durations(item.data_type()),
-        DataType::Dictionary(_, values) => holds_durations(values),
-        kind => matches!(kind, DataType::Duration(_)),
+        | DataType::FixedSizeList(item, _) => counted_in_a_unit(item),
+        DataType::Dictionary(_, values) => {
+            counted_in_a_unit(&Field::new("", *values.clone(), true))
+        }
+        kind => matches!(kind, DataType::Duration(_)).then_some("durations"),
     }
 }
 
@@ -349,53 +368,49 @@ impl TableFile {
         Ok(Self { file, format, columns: Vec::new() })
     }
 
-    /// The columns that have exactly this name, or else those that have it in another case.
-    fn find(&self, name: &str) -> Vec<usize> {
-        let matching = |is_match: fn(&str, &str) -> bool| {
-            let fields = self.format.schema().fields().iter().enumerate();
-            Vec::from_iter(fields.filter(|(_, it)| is_match(it.name(), name)).map(|(at, _)| at))
-        };
-        let exact = matching(str::eq);
-        if exact.is_empty() { matching(is_same_name) } else { exact }
+    fn find(&self, name: &str) -> ColumnMatch {
+        ColumnMatch::of(name, self.format.schema().fields().iter().map(|it| it.name().as_str()))
     }
 
     fn type_of(&self, name: &str) -> Option<&DataType> {
-        Some(self.format.schema().field(*self.find(name).first()?).data_type())
+        Some(self.format.schema().field(self.find(name).first()?).data_type())
     }
 
-    fn declared_type(&self, name: &str) -> Option<DataType> {
-        self.format.declared_type(self.format.schema().field(*self.find(name).first()?).name())
+    fn declared(&self, name: &str) -> Option<&Field> {
+        self.format.declared(self.format.schema().field(self.find(name).first()?).name())
     }
 
     fn require(&mut self, name: &str, remedy: &'static str) -> Result<()> {
-        let (problem, remedy) = match self.find(name)[..] {
-            // Parquet stores a duration as a bare integer, whose unit may differ from file to file.
-            [_] if self.declared_type(name).is_some_and(|kind| holds_durations(&kind)) => (
-                format!("the column {name} holds durations, which would lose their unit"),
-                "Write it as numbers, in one unit throughout",
-            ),
-            [at] => {
-                self.columns.push(at);
-                return Ok(());
-            }
-            // Spark, pandas and pyarrow leave out the column that they partition a table by.
-            [] if is_in_folder_of(&self.file.name, name) => (
-                format!("{name} is only in the name of its folder, which is not read"),
-                "Write it as a column of the files",
-            ),
-            [] => {
-                let fields = self.format.schema().fields().iter();
-                let has = Vec::from_iter(fields.map(|it| it.name().escape_debug().to_string()));
-                let text =
-                    self.format.lines().map(|_| " (its first line must be a header, in UTF-8)");
-                let (has, text) = (has.join(", "), text.unwrap_or_default());
-                match has.is_empty() {
-                    true => ("the file is empty".into(), "Write it again, or remove it"),
-                    false => (format!("there is no column {name}, only {has}{text}"), remedy),
+        let (problem, remedy) =
+            match (self.find(name), self.declared(name).and_then(counted_in_a_unit)) {
+                (ColumnMatch::One(_), Some(what)) => (
+                    format!("the column {name} holds {what}, which would lose their unit"),
+                    "Write it as timestamps, or as numbers in one unit throughout",
+                ),
+                (ColumnMatch::One(at), None) => {
+                    self.columns.push(at);
+                    return Ok(());
                 }
-            }
-            _ => (format!("several columns are called {name}"), "Rename one of them"),
-        };
+                // Spark, pandas and pyarrow leave out the column that they partition a table by.
+                (ColumnMatch::Missing, _) if is_in_folder_of(&self.file.name, name) => (
+                    format!("{name} is only in the name of its folder, which is not read"),
+                    "Write it as a column of the files",
+                ),
+                (ColumnMatch::Missing, _) => {
+                    let fields = self.format.schema().fields().iter();
+                    let has = Vec::from_iter(fields.map(|it| it.name().escape_debug().to_string()));
+                    let text =
+                        self.format.lines().map(|_| " (its first line must be a header, in UTF-8)");
+                    let (has, text) = (has.join(", "), text.unwrap_or_default());
+                    match has.is_empty() {
+                        true => ("the file is empty".into(), "Write it again, or remove it"),
+                        false => (format!("there is no column {name}, only {has}{text}"), remedy),
+                    }
+                }
+                (ColumnMatch::Several(_), _) => {
+                    (format!("several columns are called {name}"), "Rename one of them")
+                }
+            };
         Err(Error::input(&self.file.name, problem, remedy))
     }
 }

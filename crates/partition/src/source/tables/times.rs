@@ -86,8 +86,8 @@ pub(super) fn times(
         return Ok(vec![Time::MIN; column.len()]);
     }
     // One word makes text of a CSV column of integers.
-    if let (Some(texts), None) = (column.as_string_opt::<i32>(), unit)
-        && texts.iter().flatten().any(|text| parse_nanos(text).is_err())
+    let texts = column.as_string_opt::<i32>().filter(|_| unit.is_none());
+    if kind.is_decimal() || texts.into_iter().flatten().flatten().any(|it| parse_nanos(it).is_err())
     {
         return times(&ids::widen(column, name, place)?, name, unit, may_round, place);
     }

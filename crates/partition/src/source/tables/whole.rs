@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrow_schema::DataType;
 use foldhash::HashSet;
 use shoal_types::{Time, TimeUnit};
 
@@ -60,11 +61,19 @@ impl Whole<'_> {
         }
         let all = || edges.iter().chain(&nodes);
         let timestamps = all().find(|(.., kind)| times::unit_for(kind).is_some());
-        let integers = all().find(|(.., kind)| kind.is_integer());
+        let integers = all().find(|(.., kind)| ids::holds_integers(kind));
         if let (Some((name, one, _)), Some((_, other, _))) = (timestamps, integers) {
             let problem = format!("{one} has timestamps, and {other} integers");
             let place = format!("the column {name}");
             return Err(Error::input(place, problem, "Write both in the same way"));
+        }
+        let timed =
+            self.tables.iter().filter_map(|it| Some((&it.edges.table, it.columns.time.as_ref()?)));
+        let (in_seconds, others): (Vec<_>, Vec<_>) =
+            timed.partition(|(it, name)| it.was_in_seconds(name));
+        let mut others = others.iter().flat_map(|(table, name)| table.value_types_of(name));
+        if !in_seconds.is_empty() && others.all(|(_, kind)| *kind == DataType::Date32) {
+            return Ok(Some(TimeUnit::Seconds));
         }
         let deciding = if edges.is_empty() { &nodes } else { &edges };
         let units = deciding.iter().filter_map(|(.., kind)| times::unit_for(kind));

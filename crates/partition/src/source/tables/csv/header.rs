@@ -3,8 +3,9 @@
 //! Nothing is guessed from how often a character occurs. The header is the line that names a column which
 //! the table must have, and the delimiter is the one that sets that name apart.
 
-use super::records::{Failure, Position, Record, Records};
-use crate::source::tables::columns::is_same_name;
+use shoal_types::is_same_name;
+
+use super::records::{Dialect, Failure, Position, Record, Records};
 
 const DELIMITERS: [u8; 4] = *b",\t;|";
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -13,7 +14,7 @@ const MAX_TITLES: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct Header {
-    pub delimiter: u8,
+    pub dialect: Dialect,
     pub names: Record,
     /// Where the first row begins.
     pub end: Position,
@@ -22,14 +23,15 @@ pub(super) struct Header {
 impl Header {
     /// Finds the header in the `start` of a file. If no line has the column `key`, it is the first line, so
     /// that an error can say which columns there are.
-    pub fn find(start: &[u8], key: &str) -> Result<Self, Failure> {
+    pub fn find(start: &[u8], key: &str, has_escapes: bool) -> Result<Self, Failure> {
         let text = start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(start);
         let first = Position { byte: (start.len() - text.len()) as u64, line: 1 };
         let lines = |delimiter| {
-            let mut records = Records::new(text, delimiter, first);
+            let dialect = Dialect { delimiter, has_escapes };
+            let mut records = Records::new(text, dialect, first);
             std::iter::repeat_with(move || {
                 let mut names = Record::default();
-                records.read(&mut names).map(|_| Self { delimiter, names, end: records.position() })
+                records.read(&mut names).map(|_| Self { dialect, names, end: records.position() })
             })
         };
         let readings = DELIMITERS
@@ -54,6 +56,25 @@ impl Header {
             )));
         }
         Ok(header.clone())
+    }
+
+    /// Whether a record with as many fields is this header again, as in files that were joined end to end. It is
+    /// an error if it has the same names in another order or case, since the rows below may then be read wrongly.
+    pub fn is_repeated_by(&self, row: &Record) -> Result<bool, Failure> {
+        // A mark hides the quotes after it from the parser.
+        let first = row.field(0).strip_prefix(BYTE_ORDER_MARK).map(<[u8]>::trim_ascii);
+        let first = first
+            .map(|it| it.strip_prefix(b"\"").and_then(|it| it.strip_suffix(b"\"")).unwrap_or(it));
+        let fields = || first.into_iter().chain(row.fields().skip(first.iter().len()));
+        if !self.names.fields().all(|name| fields().any(|it| it.eq_ignore_ascii_case(name))) {
+            return Ok(false);
+        }
+        fields().eq(self.names.fields()).then_some(true).ok_or_else(|| {
+            Failure::Malformed(format!(
+                "line {} has the header's names in another order or case: keep such files apart",
+                row.line
+            ))
+        })
     }
 
     pub fn titles(&self) -> impl Iterator<Item = String> {

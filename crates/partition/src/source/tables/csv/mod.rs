@@ -19,7 +19,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, BinaryArray, Int64Array, NullArray, RecordBatch, StringArray};
 use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef};
 use parquet::file::reader::{ChunkReader, Length};
-use shoal_types::TimeUnit;
+use shoal_types::{TimeUnit, is_same_name};
 
 use self::header::Header;
 use self::records::{Failure, Position, Record, Records};
@@ -84,6 +84,10 @@ pub(super) struct Csv {
     /// Why the scan ended early, if it did. The last row then stands for the line at which it did.
     bad_line: Option<String>,
     ends_in_mid_line: bool,
+    /// How many rows come before the first whose quotes or fields are wrong, if there is one.
+    sound_rows: Option<u64>,
+    /// Whether a quote follows a backslash within quotes.
+    may_have_escapes: bool,
     lines: Lines,
     /// Where each chunk begins, and its number of rows.
     chunks: Vec<(Position, u64)>,
@@ -92,25 +96,24 @@ pub(super) struct Csv {
 /// Reads the rows of a file, which are the records that have the header's shape.
 struct Rows {
     records: Records<BufReader<Box<dyn Read>>>,
-    header: Record,
+    header: Header,
     row: Record,
 }
 
 impl Rows {
     fn new(text: Box<dyn Read>, header: &Header, start: Position) -> Self {
-        let records = Records::new(BufReader::new(text), header.delimiter, start);
-        Self { records, header: header.names.clone(), row: Record::default() }
+        let records = Records::new(BufReader::new(text), header.dialect, start);
+        Self { records, header: header.clone(), row: Record::default() }
     }
 
     fn next(&mut self) -> Result<Option<&Record>, Failure> {
         while self.records.read(&mut self.row)? {
-            let (line, found, wanted) = (self.row.line, self.row.len(), self.header.len());
+            let (line, found, wanted) = (self.row.line, self.row.len(), self.header.names.len());
             if found != wanted {
                 let cause = format!("line {line} has {found} fields, and the header {wanted}");
                 return Err(Failure::Malformed(cause));
             }
-            // Files that were joined end to end repeat their header.
-            if !self.row.has_fields_of(&self.header) {
+            if !self.header.is_repeated_by(&self.row)? {
                 return Ok(Some(&self.row));
             }
         }
@@ -140,20 +143,39 @@ impl Csv {
             let problem = format!("a first line that has {key} may be a row, and not a header");
             return Err(Error::input(name, problem, "Begin the file with a header of words"));
         }
-        reader.decode(|cause| malformed(&name, cause), || Self::scan(reader, compression, key))
+        let scan = |has_escapes| {
+            reader.decode(
+                |cause| malformed(&name, cause),
+                || Self::scan(reader, compression, key, has_escapes),
+            )
+        };
+        // A file that is valid as standard CSV is always read as that.
+        let standard = scan(false)?;
+        let Some(sound_rows) = standard.sound_rows.filter(|_| standard.may_have_escapes) else {
+            return Ok(standard);
+        };
+        let escaped = scan(true)?;
+        Ok(if escaped.sound_rows.is_none_or(|it| it > sound_rows) { escaped } else { standard })
     }
 
-    fn scan(reader: &Reader, compression: Compression, key: &str) -> Result<Self, Failure> {
+    fn scan(
+        reader: &Reader,
+        compression: Compression,
+        key: &str,
+        has_escapes: bool,
+    ) -> Result<Self, Failure> {
         let last = reader.len().checked_sub(1).filter(|_| compression == Compression::None);
         let last = last.map(|at| reader.get_bytes(at, 1)).transpose().map_err(io::Error::from)?;
         let ends_in_mid_line = last.is_some_and(|last| !matches!(last[0], b'\r' | b'\n'));
         let mut start = Vec::new();
         compression.text(reader, 0)?.take(HEADER_BYTES).read_to_end(&mut start)?;
-        let header = Header::find(&start, key)?;
+        let header = Header::find(&start, key, has_escapes)?;
 
         let mut rows = Rows::new(compression.text(reader, header.end.byte)?, &header, header.end);
         let (mut kinds, mut spoiled) = (vec![DataType::Null; header.names.len()], Vec::new());
         let (mut chunks, mut chunk, mut lines) = (Vec::new(), (header.end, 0), Lines::default());
+        let (mut count, mut sound_rows, mut total) = (0, None, None);
+        let key_at = header.titles().position(|it| is_same_name(&it, key));
         let bad_line = loop {
             let position = rows.records.position();
             if compression == Compression::None && position.byte - chunk.0.byte >= CHUNK_BYTES {
@@ -165,16 +187,36 @@ impl Csv {
                 Err(Failure::Malformed(cause)) => break Some(cause),
                 Err(failure) => return Err(failure),
             };
-            chunk.1 += 1;
+            sound_rows = sound_rows.or((!row.flaws.is_empty()).then_some(count));
+            total = key_at.filter(|&at| count > 0 && is_total(row, at)).map(|_| row.line);
+            (count, chunk.1) = (count + 1, chunk.1 + 1);
             lines.push(row.line);
             for (at, field) in row.fields().enumerate().filter(|(_, field)| !field.is_empty()) {
                 spoiled.extend(widen(&mut kinds[at], field).map(|before| (at, before)));
             }
         };
+        if let (Some(line), None) = (total, &bad_line) {
+            return Err(Failure::Malformed(format!(
+                "line {line} may be the total of the rows above: remove it, or move it up if it is a row"
+            )));
+        }
+        let sound_rows = sound_rows.or(bad_line.as_ref().map(|_| count));
+        let may_have_escapes = rows.records.has_met_escape();
         chunks.push((chunk.0, chunk.1 + u64::from(bad_line.is_some())));
         let fields = header.titles().zip(kinds).map(|(name, kind)| Field::new(name, kind, true));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
-        Ok(Self { compression, header, schema, spoiled, bad_line, ends_in_mid_line, lines, chunks })
+        Ok(Self {
+            compression,
+            header,
+            schema,
+            spoiled,
+            bad_line,
+            ends_in_mid_line,
+            sound_rows,
+            may_have_escapes,
+            lines,
+            chunks,
+        })
     }
 }
 
@@ -233,6 +275,15 @@ impl Format for Csv {
     fn damaged(&self, place: &dyn Display, cause: &str) -> Error {
         malformed(place, cause)
     }
+}
+
+/// Whether a row is like the one that a spreadsheet adds below a table, with a label in the column `key`.
+fn is_total(row: &Record, key: usize) -> bool {
+    const LABELS: [&[u8]; 4] = [b"total", b"totals", b"grand total", b"sum"];
+    let label = row.field(key).strip_suffix(b":").unwrap_or(row.field(key));
+    let is_sum = |field: &[u8]| !field.first().is_some_and(u8::is_ascii_alphabetic);
+    LABELS.iter().any(|it| label.eq_ignore_ascii_case(it))
+        && row.fields().enumerate().all(|(at, field)| at == key || is_sum(field))
 }
 
 /// Some values as a column of type `kind`, or as text if that would lose how any of them is written.

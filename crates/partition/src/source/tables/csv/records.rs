@@ -45,9 +45,32 @@ impl Record {
         (0..self.len()).map(|at| self.field(at))
     }
 
-    pub fn has_fields_of(&self, other: &Self) -> bool {
-        self.bytes == other.bytes && self.ends == other.ends
+    /// Whether nearly each of its lines would be a row like it, if its quotes were only text. Many programs
+    /// write without quoting, so nothing then says which was meant.
+    fn may_be_several_rows(&self, delimiter: u8) -> bool {
+        let is_number =
+            |field: &[u8]| str::from_utf8(field).is_ok_and(|it| it.trim().parse::<f64>().is_ok());
+        let numbers = Vec::from_iter((0..self.len()).filter(|&at| is_number(self.field(at))));
+        let is_row = |line: &&[u8]| {
+            let fields = Vec::from_iter(line.split(|&byte| byte == delimiter));
+            // A quote that is left was doubled, which only a program that quotes would do.
+            fields.len() == self.len()
+                && !line.contains(&b'"')
+                && (numbers.is_empty() || numbers.iter().any(|&at| is_number(fields[at])))
+        };
+        let text = Vec::from_iter(self.fields()).join(&delimiter);
+        let lines = text.split(|byte| matches!(byte, b'\r' | b'\n')).filter(|it| !it.is_empty());
+        let count = lines.clone().count();
+        count > 1 && 4 * lines.filter(is_row).count() > 3 * count
     }
+}
+
+/// How a file sets its fields apart.
+#[derive(Clone, Copy)]
+pub(super) struct Dialect {
+    pub delimiter: u8,
+    /// Whether a quote within quotes follows a backslash, as Spark writes it. The standard is to double it.
+    pub has_escapes: bool,
 }
 
 /// Where a record begins.
@@ -62,6 +85,8 @@ enum State {
     FieldStart,
     Plain,
     Quoted,
+    /// After a backslash in a quoted field, in a dialect that has escapes.
+    Escaped,
     /// After a quote in a quoted field. It either closes the field or is the first of a pair.
     AfterQuote,
     /// After a closing quote and some spaces.
@@ -74,35 +99,36 @@ pub(super) struct Records<R> {
 }
 
 struct Parser {
-    delimiter: u8,
+    dialect: Dialect,
     position: Position,
     state: State,
     previous: u8,
     /// The line on which the current field's quote was opened.
     opened_on: u64,
-    /// How many delimiters the current line has so far, in quotes or not.
-    line_delimiters: usize,
-    /// The same for each earlier line of the current record that is not blank.
-    earlier_lines: Vec<usize>,
+    has_met_escape: bool,
 }
 
 impl<R: BufRead> Records<R> {
     /// Reads `input`, whose next byte is at `position` in its file.
-    pub fn new(input: R, delimiter: u8, position: Position) -> Self {
+    pub fn new(input: R, dialect: Dialect, position: Position) -> Self {
         let parser = Parser {
-            delimiter,
+            dialect,
             position,
             state: State::FieldStart,
             previous: b'\n',
             opened_on: 0,
-            line_delimiters: 0,
-            earlier_lines: Vec::new(),
+            has_met_escape: false,
         };
         Self { input, parser }
     }
 
     pub fn position(&self) -> Position {
         self.parser.position
+    }
+
+    /// Whether a quote has followed a backslash within quotes.
+    pub fn has_met_escape(&self) -> bool {
+        self.parser.has_met_escape
     }
 
     /// Reads the next record that has a value in any field. Returns false at the end of the input.
@@ -152,19 +178,23 @@ impl Parser {
     /// Takes one byte, and returns whether it ends the record.
     #[inline]
     fn step(&mut self, byte: u8, record: &mut Record) -> Result<bool, Failure> {
-        let (is_delimiter, is_line_end) = (byte == self.delimiter, matches!(byte, b'\r' | b'\n'));
+        let (is_delimiter, is_line_end) =
+            (byte == self.dialect.delimiter, matches!(byte, b'\r' | b'\n'));
         let previous = std::mem::replace(&mut self.previous, byte);
-        self.line_delimiters += usize::from(is_delimiter);
         match (self.state, byte) {
             (State::Plain, _) if !is_delimiter && !is_line_end => record.bytes.push(byte),
-            (State::Quoted, b'"') => self.state = State::AfterQuote,
-            (State::Quoted, _) | (State::AfterQuote, b'"') => {
+            (State::Quoted, b'"') => {
+                self.has_met_escape |= previous == b'\\';
+                self.state = State::AfterQuote;
+            }
+            (State::Quoted, b'\\') if self.dialect.has_escapes => self.state = State::Escaped,
+            (State::Quoted | State::Escaped, _) | (State::AfterQuote, b'"') => {
+                if self.state == State::Escaped && !matches!(byte, b'"' | b'\\') {
+                    record.bytes.push(b'\\');
+                }
                 self.state = State::Quoted;
                 record.bytes.push(byte);
                 self.position.line += u64::from(is_line_end && (previous, byte) != (b'\r', b'\n'));
-                if is_line_end && !matches!(previous, b'\r' | b'\n') {
-                    self.earlier_lines.push(std::mem::take(&mut self.line_delimiters));
-                }
             }
             _ if is_delimiter => self.end_field(record),
             _ if is_line_end => {
@@ -209,23 +239,17 @@ impl Parser {
     }
 
     fn end_record(&mut self, record: &mut Record) -> Result<(), Failure> {
-        if self.state == State::Quoted {
+        if matches!(self.state, State::Quoted | State::Escaped) {
             return Err(self.unclosed_quote());
         }
         self.end_field(record);
-        // Many programs write TSV without quoting, so a quote in it may be only text. If a row of several
-        // lines could as well be several rows, nothing says which was meant.
-        let is_row = |delimiters: &usize| delimiters + 1 == record.len();
-        let are_rows = is_row(&self.line_delimiters) && self.earlier_lines.iter().all(is_row);
         let (first, last) = (record.line, self.position.line);
-        if self.delimiter == b'\t' && first != last && are_rows {
+        if first != last && record.may_be_several_rows(self.dialect.delimiter) {
             return Err(Failure::Malformed(format!(
                 "lines {first} to {last} are one row if their quotes enclose a field, and otherwise \
-                 several: write the table as CSV or Parquet"
+                 several: remove the stray quotes, or write the table as Parquet"
             )));
         }
-        self.earlier_lines.clear();
-        self.line_delimiters = 0;
         Ok(())
     }
 

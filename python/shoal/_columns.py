@@ -1,0 +1,98 @@
+"""Matches the columns of a write's rows to the graph's by name, as an import does."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _checks, _native
+from .errors import InvalidArgument
+
+
+def in_order(name: str, value: Any, columns: list[str], dim: int, dtype: str) -> Any:
+    """The rows in `value`, with their values in the order of the graph's `columns`.
+
+    Rows that do not name their columns are returned as they are.
+    """
+    given = named_columns(name, value)
+    if not given:
+        return value
+    titles = [str(title) for title, _ in given]
+    places = _native.find_columns(columns, titles)
+    if columns and None not in places:
+        given = [given[at] for at in places if at is not None]
+    elif not any(isinstance(title, str) for title, _ in given):
+        return value
+    # The values of a single column have no names, so other columns give their order.
+    elif len(columns) > 1 or (columns and dim == 1):
+        raise InvalidArgument(
+            f"{name} has the columns {titles}, and needs one called"
+            f" {columns[places.index(None)]!r}: name them {columns}, or pass an array"
+        )
+    return _side_by_side(name, given, dtype)
+
+
+def named_columns(name: str, value: Any) -> list[tuple[Any, Any]]:
+    """Each column of a table with its name. There are none if `value` is a bare array."""
+    if isinstance(value, Mapping):
+        return list(value.items())
+    if isinstance(value, np.ndarray):
+        return [(title, value[title]) for title in value.dtype.names or ()]
+    if isinstance(value, list | tuple):
+        return _of_rows(name, value)
+    # A pandas frame has an attribute for each column, so only its class says what it is.
+    kind = type(value)
+    if hasattr(kind, "column_names"):
+        return [(title, value[title]) for title in _distinct(name, value.column_names)]
+    if hasattr(kind, "columns") and hasattr(kind, "items"):
+        return list(value.items())
+    if hasattr(kind, "columns"):
+        return [(title, value[title]) for title in value.columns]
+    if hasattr(kind, "struct") and hasattr(value.dtype, "fields") and value.dtype.fields:
+        return named_columns(name, value.struct.unnest())
+    return []
+
+
+def _distinct(name: str, titles: list[Any]) -> list[Any]:
+    if len(set(titles)) < len(titles):
+        raise InvalidArgument(f"{name} has the columns {titles}: give each a name of its own")
+    return titles
+
+
+def _of_rows(name: str, rows: Any) -> list[tuple[Any, Any]]:
+    """The columns of a list of dicts, of named tuples, or of the rows of a pandas frame."""
+
+    def fields(row: Any) -> dict[Any, Any]:
+        if hasattr(type(row), "_asdict"):
+            return dict(row._asdict())
+        if isinstance(row, np.void):
+            return {title: row[title] for title in row.dtype.names or ()}
+        if hasattr(type(row), "keys"):
+            return {title: row[title] for title in _distinct(name, list(row.keys()))}
+        return {}
+
+    if not rows or not (first := fields(rows[0])):
+        return []
+    named = list(map(fields, rows))
+    if any(row.keys() != first.keys() for row in named):
+        raise InvalidArgument(f"every row of {name} must have the columns {list(first)}")
+    return [(title, [row[title] for row in named]) for title in first]
+
+
+def _side_by_side(name: str, columns: list[tuple[Any, Any]], dtype: str) -> NDArray[Any]:
+    """One matrix of the graph's `dtype`. Libraries may round when they make one of mixed types."""
+    wanted = np.dtype(_checks.NUMPY_DTYPES[dtype])
+    parts: list[NDArray[Any]] = []
+    for title, column in columns:
+        who = f"the column {title} of {name}"
+        is_plain = wanted.kind == "f"
+        part = _checks.floats(who, column, wanted) if is_plain else _checks.array(who, column)
+        if part.dtype == object and part.ndim == 1 and len(part):  # It may hold a list in each row.
+            if _checks.has_nulls(column):
+                raise InvalidArgument(f"{who} has nulls: replace them")
+            part = _checks.array(who, list(part))
+        if part.ndim not in (1, 2) or len(part) != len(parts[0] if parts else part):
+            raise InvalidArgument(f"{who} must have one number or one list for each row")
+        parts.append(_checks.exactly(who, part, dtype))
+    return np.column_stack(parts)

@@ -1,0 +1,204 @@
+"""Tables as pandas, Spark and warehouses make them are stored as given, or refused."""
+
+import collections
+import decimal
+import itertools
+import json
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import shoal
+from servers import Servers
+
+EDGE = {"src": [1], "dst": [2]}
+PAYS, USES = ("account", "pays", "merchant"), ("account", "uses", "device")
+NAMES = (f"graph-{number}" for number in itertools.count())
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    with Servers(tmp_path_factory.mktemp("server"), 1) as server:
+        yield server.up()
+
+
+@pytest.fixture
+def load(server):
+    return lambda *tables, **options: shoal.import_graph(
+        server.address, *tables, **{"name": next(NAMES), **options}
+    )
+
+
+@pytest.fixture
+def file(tmp_path):
+    def write(name, content):
+        (path := tmp_path / name).parent.mkdir(exist_ok=True, parents=True)
+        if isinstance(content, str):
+            path.write_bytes(content.encode())
+        else:
+            pq.write_table(pa.table(content), path)
+        return path
+
+    return write
+
+
+def strings(graph):
+    return sorted(graph.names(np.concatenate(list(graph.ids()))))
+
+
+def test_a_name_in_a_list_is_not_split_at_its_comma(load):
+    names = ["age_(0, 30]", "back\\", "both\\,"]
+    nodes = {"id": [1, 2], "mcc": [7, 8]} | {it: [at + 1, None] for at, it in enumerate(names)}
+    edges = EDGE | {it: [at + 1] for at, it in enumerate(names)}
+    for features in (names, {"x": names}):
+        graph = load(nodes, edges, features=features, edge_attr=names, fill_nulls=0)
+        batch = graph.sample([1], [1])
+        assert batch.x[0].tolist() == batch.edge_attr[0].tolist() == [1, 2, 3]
+    typed = {"account": nodes}, {PAYS: EDGE}
+    graph = load(*typed, features={"account": names}, fill_nulls=0)
+    assert graph.features(("account", [1])).x.tolist() == [[1, 2, 3]]
+    graph = load(*typed, group="codes=mcc", fill_nulls=0)
+    assert graph.features(("account", [1]), features="codes").features["codes"].item() == 7
+
+
+def test_one_stream_serves_two_relations(load):
+    stream = pa.table({"src": [1, 2], "merchant": [3, 4], "device": [5, 5]}).to_reader()
+    graph = load(None, {PAYS: stream, USES: stream}, dst={PAYS: "merchant", USES: "device"})
+    assert graph.degree(("merchant", [3, 4]), PAYS).tolist() == [1, 1]
+    assert graph.degree(("device", [5]), USES).tolist() == [2]
+
+
+@pytest.mark.parametrize("delimiter", ",;|")
+@pytest.mark.parametrize("last", [11, 90])
+def test_two_stray_quotes_do_not_swallow_rows(load, file, delimiter, last):
+    memos = {10: '"Joe', 50: "rent, May", last: 'pizza 12"'}
+    rows = "".join(f"{at},{at + 1},{memos.get(at, 'rent')}\n" for at in range(last + 1))
+    with pytest.raises(shoal.InvalidArgument, match=f"lines 12 to {last + 2}"):
+        load(None, file("e.csv", f"src,dst,memo\n{rows}".replace(",", delimiter)))
+    address = 'src,dst,memo\n1,2,"12 Main St\nSpringfield, IL, USA"\n'
+    assert load(None, file("e.csv", address.replace(",", delimiter))).num_edges == 1
+
+
+@pytest.mark.parametrize("header", ["\ufeffsrc,dst", '\ufeff"src","dst"'])
+def test_a_repeated_header_is_no_edge(load, file, header):
+    edges = file("e.csv", f"{header}\r\nann,bob\r\n{header}\r\ncy,bob\r\n")
+    assert strings(load(None, edges)) == ["ann", "bob", "cy"]
+    for other in ("dst,src", "SRC,DST"):
+        with pytest.raises(shoal.InvalidArgument, match="line 3 has the header's names"):
+            load(None, file("e.csv", f"{header}\nann,bob\n{other}\ncy,bob\n"))
+
+
+def test_a_row_of_totals_is_no_node(load, file):
+    edge = {"src": ["ann"], "dst": ["bob"]}
+    with pytest.raises(shoal.InvalidArgument, match="line 4 may be the total"):
+        load(file("n.csv", "id,x\nann,1\nbob,2\nTotal,3\n"), edge)
+    assert load(file("n.csv", "id,x\nann,1\nTotal,3\nbob,2\n"), edge).num_nodes == 3
+
+
+def test_quotes_may_be_escaped_as_spark_does(load, file):
+    spark = 'src,dst,memo\n"a\\"b",c,"TV 55\\""\n"d\\\\",c,"for \\"tea\\", thanks"\n'
+    assert strings(load(None, file("spark.csv", spark))) == ['a"b', "c", "d\\"]
+    assert strings(load(None, file("standard.csv", 'src,dst\n"a\\","b\\\\"\n'))) == ["a\\", "b\\\\"]
+
+
+def test_only_the_files_that_a_stream_of_sparks_has_committed_are_read(load, file, tmp_path):
+    for node, name in enumerate(["old", "new", "failed"]):
+        file(f"day=1/{name}.parquet", {"src": [node], "dst": [9]})
+    for batch, name in {"9.compact": "old", "10": "new"}.items():
+        entry = {"path": f"file:///elsewhere/day=1/{name}.parquet", "action": "add"}
+        file(f"_spark_metadata/{batch}", f"v1\n{json.dumps(entry)}")
+    for folder in (tmp_path, tmp_path / "day=1"):
+        assert sorted(load(None, folder).sample([9], [-1]).n_id) == [0, 1, 9]
+
+
+def test_a_frame_in_seconds_does_not_choose_the_unit_of_other_relations(load, file):
+    seconds = EDGE | {"ts": np.array([5], "M8[s]")}
+    millis = file("logins.parquet", EDGE | {"ts": np.array([5250], "M8[ms]")})
+    for other, unit in [(millis, "ms"), (file("untimed.parquet", EDGE), "s")]:
+        assert load(None, {PAYS: seconds, USES: other}, time="ts", round=True).time_unit == unit
+    with pytest.raises(shoal.InvalidArgument, match="integers"):
+        load(None, {PAYS: seconds, USES: EDGE | {"ts": [20231114]}}, time="ts")
+
+
+@pytest.mark.parametrize("form", [pd.DataFrame, dict, "categories", "file"])
+def test_periods_are_not_taken_for_their_ordinals(load, file, form):
+    edges = EDGE | {"booked": pd.PeriodIndex(["2024-02"], freq="M")}
+    if form == "categories":
+        edges = pd.DataFrame(edges).astype({"booked": "category"})
+    else:
+        edges = file("e.parquet", pd.DataFrame(edges)) if form == "file" else form(edges)
+    with pytest.raises(shoal.InvalidArgument, match=r"booked.*period"):
+        load(None, edges, time="booked")
+
+
+def test_whole_floats_keep_their_values_as_integers(load):
+    values = [123456792, 2**62]
+    graph = load({"id": [1, 2], "x": np.float32(values)}, EDGE, dtype="int64")
+    assert graph.features([1, 2]).x.ravel().tolist() == values
+
+
+def test_counts_in_uint16_are_not_taken_for_bits(load):
+    nodes = {"id": [1, 2], "x": np.uint16([[3, 500], [0, 0]])}
+    with pytest.raises(shoal.InvalidArgument, match="x holds lists of uint16"):
+        load(nodes, EDGE, dtype="float32")
+    assert load(nodes, EDGE, dtype="int32").features([1]).x.tolist() == [[3, 500]]
+
+
+@pytest.mark.parametrize("scale", [0, 2])
+def test_whole_decimals_are_integers(load, scale):
+    def decimals(*values):
+        return pa.array(map(decimal.Decimal, values), pa.decimal128(38, scale))
+
+    edge = {"src": decimals(2**53 + 1), "dst": decimals(2), "t": decimals(7), "e": decimals(-3)}
+    batch = load(None, edge, time="t", edge_id="e").sample([2], [1])
+    assert (batch.n_id[1], batch.time.item(), batch.e_id.item()) == (2**53 + 1, 7, -3)
+    with pytest.raises(shoal.InvalidArgument, match="row 0: dst is"):
+        load(None, edge | {"dst": decimals("2.5" if scale else 2**63)})
+
+
+def test_declared_strings_never_merge(load, file):
+    codes, other = {"src": [1, 2, 3], "dst": ["250", "250.0", "250.00"]}, ("drug", "for", "device")
+    graph = load(None, {USES: codes, other: file("e.csv", "src,dst\n1,250\n")})
+    assert graph.degree(("device", codes["dst"]), USES).tolist() == [1, 1, 1]
+    with pytest.raises(shoal.InvalidArgument, match=r'dst is "250\.0"'):
+        load(None, {USES: codes, other: {"src": [1], "dst": [250]}})
+
+
+def test_a_dtype_for_a_name_that_is_a_type_and_a_group_is_refused(load):
+    tables = {"account": {"id": [1], "model": [35209901]}}, {USES: EDGE}
+    options = {"features": {"account": {"device": ["model"]}}, "round": True}
+    with pytest.raises(shoal.InvalidArgument, match="both a type and a group"):
+        load(*tables, dtype={"device": "int64"}, **options)
+    graph = load(*tables, dtype={"account": {"device": "int64"}}, **options)
+    assert graph.features(("account", [1]), features="device").features["device"].item() == 35209901
+
+
+TABLES = {
+    "arrow": pa.table,
+    "batch": pa.record_batch,
+    "pandas": pd.DataFrame,
+    "polars": pl.DataFrame,
+    "struct": lambda it: pl.DataFrame(it).to_struct(),
+    "dict": dict,
+    "records": lambda it: pd.DataFrame(it).to_records(index=False),
+    "series": lambda it: [pd.DataFrame(it).iloc[0]],
+    "dicts": lambda it: pa.table(it).to_pylist(),
+    "tuples": lambda it: [collections.namedtuple("Row", it)(*(own[0] for own in it.values()))],
+}
+
+
+@pytest.mark.parametrize("kind", TABLES)
+def test_a_write_matches_any_table_by_name(load, kind):
+    names, zeros = ["age", "spend"], {"age": [0], "spend": [0]}
+    edge = {"src": [1], "dst": [1], **zeros}
+    graph = load({"id": [1], **zeros}, edge, features=names, edge_attr=names)
+    table = TABLES[kind]({"SPEND": np.float32([950]), "other": np.float32([1]), "Age": [30]})
+    graph.write(ids=[2], x=table, src=[1], dst=[2], edge_attr=table)
+    batch = graph.sample([2], [1])
+    assert batch.x[0].tolist() == batch.edge_attr[0].tolist() == [30, 950]
+    with pytest.raises(shoal.InvalidArgument, match="needs one called 'age'"):
+        graph.write(ids=[2], x=TABLES[kind]({"amount": np.float32([1]), "years": np.float32([2])}))
