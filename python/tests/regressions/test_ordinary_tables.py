@@ -202,3 +202,64 @@ def test_a_write_matches_any_table_by_name(load, kind):
     assert batch.x[0].tolist() == batch.edge_attr[0].tolist() == [30, 950]
     with pytest.raises(shoal.InvalidArgument, match="needs one called 'age'"):
         graph.write(ids=[2], x=TABLES[kind]({"amount": np.float32([1]), "years": np.float32([2])}))
+
+
+def test_a_star_does_not_stand_for_the_index_of_a_frame(load, tmp_path):
+    frame = pd.DataFrame({"id": [1, 2, 3], "a": [4, 5, 6]}, index=[7, 9, 8])
+    frame.to_parquet(tmp_path / "n.parquet")
+    frame.to_csv(tmp_path / "n.csv")
+    for name in ("n.parquet", "n.csv"):
+        assert load(tmp_path / name, EDGE, features="*").feature_names == {"x": ["a"]}
+
+
+@pytest.fixture
+def ingest(server):
+    """Returns the error of an ingest, which is empty if it succeeds."""
+
+    def run(name, *options, lines=()):
+        text = "".join(json.dumps(it) + "\n" for it in lines)
+        done = server.command(
+            "ingest", "--graph", name, "--name", next(NAMES), *options, input=text
+        )
+        return done.stderr if done.returncode else ""
+
+    return run
+
+
+def test_a_group_does_not_read_the_column_of_another(load, file, ingest):
+    nodes = {"id": [1, 2], "age": [30, 30], "x": [7, 7], "y": [1, 1]}
+    graph = load(nodes, EDGE, features={"x": ["age"], "place": ["x", "y"]}, name="places")
+    both = ["--group", "x", "--group", "place"]
+    assert not ingest("places", "--nodes", file("1.csv", "id,age,x,y\n1,31,9,3\n"), *both)
+    assert not ingest("places", lines=[{"id": 2, "age": 32, "x": 9}])
+    assert "no column age" in ingest("places", "--nodes", file("2.csv", "id,x,y\n1,9,3\n"), *both)
+    assert 'no "age"' in ingest("places", lines=[{"id": 2, "x": 9}])
+    graph.bookmark("catches up")
+    assert graph.features([1, 2]).x.tolist() == [[31], [32]]
+
+
+def test_a_line_may_say_when_its_edge_became_known(load, ingest):
+    graph = load(None, EDGE | {"time": [0]}, time="time", name="known")
+    assert not ingest("known", lines=[{"SRC": 1, "dst": 2, "Time": 10, "known_at": 50}])
+    graph.bookmark("catches up")
+    assert graph.sample([1], [-1], input_time=49).time.tolist() == [0]
+    assert graph.sample([1], [-1], input_time=50).time.tolist() == [0, 10]
+
+
+def test_the_rows_of_one_days_folder_are_not_dated_earlier(load, file, ingest):
+    edge = EDGE | {"time": [2]}
+    load({"id": [1, 2], "x": [0, 0]}, edge, time="time", name="days")
+    rows, edges = file("n/time=9/0.csv", "id,x\n1,1\n2,1\n"), file("e.parquet", edge)
+    for nodes, more in itertools.product([rows, rows.parent], [[], ["--time", "time"]]):
+        assert "its folder" in ingest("days", "--nodes", nodes, "--edges", edges, *more)
+        with pytest.raises(shoal.InvalidArgument, match="its folder"):
+            load(nodes, edge, time="time")
+
+
+def test_an_export_in_bfloat16_can_be_ingested_as_float32(server, load, ingest, tmp_path):
+    load({"id": [1, 2], "x": [[3], [500]]}, EDGE, dtype="bfloat16", name="narrow")
+    server.must("export", "--graph", "narrow", "--out", tmp_path)
+    graph = load({"id": [1, 2], "x": [[0], [0]]}, EDGE, name="wide")
+    assert not ingest("wide", "--nodes", tmp_path / "nodes")
+    graph.bookmark("catches up")
+    assert graph.features([1, 2]).x.tolist() == [[3], [500]]

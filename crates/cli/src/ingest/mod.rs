@@ -9,6 +9,7 @@
 mod batch;
 mod files;
 mod input;
+mod line;
 mod lines;
 mod names;
 mod order;
@@ -24,7 +25,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{Ack, Bookmark, Call, Client, Dtype, Error, Options, Source, Time, Write};
-use shoal_import::source::{Columns, Origin, Source as _};
+use shoal_import::source::{Columns, Origin, Source as _, Tables, folder_value};
 use shoal_types::{Group, format_time};
 
 use self::batch::Rules;
@@ -34,9 +35,10 @@ use self::progress::{Backlog, Progress, Start};
 use self::saved::Saved;
 use self::target::Target;
 use crate::bookmarks::{Bookmarks, Export};
+use crate::clock::parse_time;
 use crate::cluster::{Cluster, GraphName};
-use crate::columns;
 use crate::patience::{is_passing, patiently};
+use crate::{columns, tables};
 
 /// About how many bytes of the input are read ahead. It is turned into a number of records by assuming
 /// that each is a row.
@@ -166,13 +168,8 @@ pub fn run(args: Args) -> Result<()> {
         }
     };
 
-    // Rows need no times, so only a table of edges would otherwise show that the name is wrong.
-    if let (Some(time), Some(Files { source, .. }), None) = (named_time, &files, &edges) {
-        ensure!(
-            source.rows_have_times(),
-            "the nodes have no column {time}: check the name given to --time, or leave that out to \
-             give every row the time of the graph's clock"
-        );
+    if let (Some(files), Some(nodes)) = (&files, &nodes) {
+        ingest.check_undated(&files.source, nodes, named_time.as_deref(), edges.is_some())?;
     }
 
     let export = edges.as_deref().map(|it| Export::of(nodes.as_deref(), it, None));
@@ -247,6 +244,36 @@ struct Ingest {
 }
 
 impl Ingest {
+    /// Refuses rows without times, if they were meant to have some. `nodes` is where they are, and `named` is the
+    /// user's `--time`.
+    fn check_undated(
+        &self,
+        source: &Tables,
+        nodes: &str,
+        named: Option<&str>,
+        has_edges: bool,
+    ) -> Result<()> {
+        let are_undated = source.shape().nodes > 0 && !source.rows_have_times();
+        let Some(timed) = self.client.schema().timed.filter(|_| are_undated) else { return Ok(()) };
+        let time = named.unwrap_or(tables::TIME);
+        if let Some(value) = folder_value(nodes, time) {
+            // Rows that get a later time than their own leak nothing.
+            let clock = self.clock()?;
+            ensure!(
+                named.is_none() && parse_time(value, timed.unit, true).is_ok_and(|it| it <= clock),
+                "{nodes}: {time} is only in the name of its folder, which is not read. Write it as a column of \
+                 the files."
+            );
+        }
+        // Rows need no times, so only a table of edges would otherwise show that the name is wrong.
+        ensure!(
+            named.is_none() || has_edges,
+            "the nodes have no column {time}: check the name given to --time, or leave that out to give every \
+             row the graph's latest time"
+        );
+        Ok(())
+    }
+
     /// Writes all the records. One write is in flight at a time, and holds the records that arrived
     /// during the previous one.
     fn write_all(

@@ -32,6 +32,8 @@ pub struct Target {
     pub edge_type: Option<[String; 3]>,
     /// Whether the nodes, the edges' `src` and their `dst` have string ids.
     pub strings: [bool; 3],
+    /// See [`Columns::of_any_group`].
+    of_any_group: Vec<String>,
 }
 
 impl Deref for Target {
@@ -81,7 +83,9 @@ impl Target {
         ];
         let names = types.iter().flatten().find_map(|it| it.names);
         schema.node_types = Arc::new(vec![NodeType { groups, names, ..own.clone() }]);
+        let all_groups = nodes.iter().flat_map(|it| it.live_groups());
         Ok(Self {
+            of_any_group: all_groups.flat_map(|it| it.columns.names()).map(str::to_owned).collect(),
             schema,
             node_type: node_type.map(str::to_owned),
             edge_type: relation.map(|it| <[&str; 3]>::from(graph.triple(it)).map(str::to_owned)),
@@ -124,7 +128,12 @@ impl Target {
         let x = group(Group::DEFAULT);
         let features = x.map(|it| it.columns.clone()).unwrap_or_default();
         let of_graph = Some([features, self.relation().attributes.clone()]);
-        Ok(Columns { dtype: x.map(|it| it.dtype), of_graph, ..columns })
+        Ok(Columns {
+            dtype: x.map(|it| it.dtype),
+            of_graph,
+            of_any_group: self.of_any_group.clone(),
+            ..columns
+        })
     }
 }
 

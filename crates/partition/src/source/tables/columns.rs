@@ -1,6 +1,6 @@
 //! Which columns of the input mean what.
 
-use shoal_types::{ColumnSet, Dtype, Group, TimeUnit};
+use shoal_types::{ColumnSet, Dtype, Group, TimeUnit, is_same_name};
 
 use super::casts::Casts;
 
@@ -60,6 +60,8 @@ pub struct Columns {
     pub casts: Casts,
     /// If the records are for an existing graph, its features and its attributes, which they are matched to.
     pub of_graph: Option<[ColumnSet; 2]>,
+    /// The columns of all that graph's groups for these nodes. None of them holds whole rows, whatever its name.
+    pub of_any_group: Vec<String>,
 }
 
 /// The columns of a named group of features.
@@ -101,11 +103,17 @@ impl Default for Columns {
             ends_near: [None, None],
             casts: Casts::default(),
             of_graph: None,
+            of_any_group: Vec::new(),
         }
     }
 }
 
 impl Columns {
+    /// Whether a column that has the name of a group may hold its whole rows.
+    pub fn may_be_whole(&self, name: &str) -> bool {
+        !self.of_any_group.iter().any(|it| is_same_name(it, name))
+    }
+
     /// Adds groups of features. One called `x` gives the columns of [`features`](Self::features).
     pub fn set_groups(&mut self, groups: impl IntoIterator<Item = GroupColumns>) {
         for group in groups {
@@ -117,10 +125,9 @@ impl Columns {
     }
 }
 
-/// Whether two names of columns differ at most in their case, and in the spaces around them.
-pub fn is_same_name(one: &str, other: &str) -> bool {
-    let [one, other] = [one, other].map(|it| it.trim().chars().flat_map(char::to_lowercase));
-    one.eq(other)
+/// Whether pandas has made this column of a frame's unnamed index. A `*` does not stand for it.
+pub(super) fn is_index(name: &str) -> bool {
+    name.is_empty() || name == "Unnamed: 0" || name.starts_with("__index_level_")
 }
 
 /// Replaces each name that ends in `*` by the `available` ones that it matches, if there are any.
@@ -130,6 +137,9 @@ pub(super) fn expand<'a>(
 ) -> Vec<String> {
     let available: Vec<_> = available.collect();
     let matching = |name: &String| {
+        if available.contains(&name.as_str()) {
+            return vec![name.clone()];
+        }
         let matches = |fold: fn(&str) -> String| -> Vec<_> {
             let start = name.strip_suffix('*').map(fold);
             let fits = |other: &&&str| start.as_ref().is_some_and(|it| fold(other).starts_with(it));

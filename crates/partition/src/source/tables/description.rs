@@ -56,6 +56,11 @@ struct TimeSettings {
 }
 
 impl Description {
+    /// Whether it describes an export that has any rows.
+    pub fn is_of_export(&self) -> bool {
+        self.nodes > 0
+    }
+
     /// The unit of a graph whose table has times in `unit`. Parquet has no seconds, so an export writes
     /// those as milliseconds.
     pub fn unit_for(&self, unit: Option<TimeUnit>) -> Option<TimeUnit> {

@@ -71,15 +71,27 @@ impl Store {
 /// The file at `location`, or those below it, in the order of their names. Numbers in the names are
 /// compared as numbers, so `month=9` comes before `month=10`.
 pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
+    Some(find_any(location, false)?).filter(|it| !it.is_empty()).ok_or_else(|| none_at(location))
+}
+
+pub(super) fn none_at(location: &str) -> Error {
+    Error::input(
+        location,
+        "there are no files here",
+        "Name a Parquet or CSV file, or a folder of them",
+    )
+}
+
+/// As [`find`], but the folder may be empty. On an object store it is then gone too.
+pub(super) fn find_any(location: &str, may_be_gone: bool) -> Result<Vec<InputFile>> {
     let mut files = Vec::new();
     if location.contains("://") {
         find_remote(location, &mut files).map_err(|cause| Error::unreadable(location, cause))?;
-    } else {
+        if files.is_empty() && !may_be_gone {
+            return Err(none_at(location));
+        }
+    } else if !(may_be_gone && is_gone(Path::new(location))) {
         find_local(Path::new(location), 0, &mut files)?;
-    }
-    if files.is_empty() {
-        let remedy = "Name a Parquet or CSV file, or a folder of them";
-        return Err(Error::input(location, "there are no files here", remedy));
     }
     files.sort_by(|a, b| natord::compare(&a.name, &b.name).then_with(|| a.name.cmp(&b.name)));
     Ok(files)
@@ -90,8 +102,9 @@ pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
 pub(super) fn find_together(
     nodes_at: Option<&str>,
     edges_at: Option<&str>,
+    find: impl Fn(&str) -> Result<Vec<InputFile>>,
 ) -> Result<(Vec<InputFile>, Vec<InputFile>)> {
-    let list = |at: Option<&str>| at.map_or_else(|| Ok(Vec::new()), find);
+    let list = |at: Option<&str>| at.map_or_else(|| Ok(Vec::new()), &find);
     let (mut nodes, mut edges) = (list(nodes_at)?, Vec::new());
     for _ in 0..edges_at.map_or(0, |_| MAX_LISTINGS) {
         edges = list(edges_at)?;
@@ -144,6 +157,10 @@ pub(super) fn names_in(folder: &str) -> Result<Vec<String>> {
         Err(NotFound { .. } | PermissionDenied { .. }) => Ok(Vec::new()),
         Err(cause) => Err(Error::unreadable(folder, cause)),
     }
+}
+
+fn is_gone(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_err_and(|cause| cause.kind() == ErrorKind::NotFound)
 }
 
 fn find_local(path: &Path, depth: usize, files: &mut Vec<InputFile>) -> Result<()> {

@@ -46,10 +46,6 @@ pub(super) fn current(location: &str, mut files: Vec<InputFile>) -> Result<Vec<I
                     format!("{folder}{}", it.name.strip_prefix(location).unwrap_or_default());
                 !path.starts_with(&format!("{root}/")) || committed.contains(last_name(&path))
             });
-            if files.is_empty() {
-                let problem = "Spark has committed none of its files";
-                return Err(Error::input(location, problem, "Run this again when it has"));
-            }
         }
     }
     Ok(files)

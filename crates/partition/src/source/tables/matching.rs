@@ -2,7 +2,7 @@
 
 use shoal_types::{Column, ColumnSet, is_same_name};
 
-use super::columns::expand;
+use super::columns::{expand, is_index};
 use crate::{Error, Result};
 
 /// The features of nodes, or the attributes of edges.
@@ -10,7 +10,7 @@ use crate::{Error, Result};
 pub struct Role<'a> {
     flag: &'static str,
     /// The column of lists that holds whole rows, as an export's does.
-    pub(super) whole: &'a str,
+    pub whole: &'a str,
 }
 
 impl<'a> Role<'a> {
@@ -20,8 +20,12 @@ impl<'a> Role<'a> {
     pub const ATTRIBUTES: Self = Self { flag: "--edge-attr", whole: "edge_attr" };
 
     /// The features of a named group.
-    pub(super) fn group(name: &'a str) -> Self {
-        Self { flag: "--group", whole: name }
+    pub fn group(name: &'a str) -> Self {
+        if name == Self::FEATURES.whole {
+            Self::FEATURES
+        } else {
+            Self { flag: "--group", whole: name }
+        }
     }
 
     /// Whether the user has named no columns but that of whole rows.
@@ -37,7 +41,8 @@ impl<'a> Role<'a> {
         available: &[&str],
         graph: &ColumnSet,
     ) -> Result<Vec<String>> {
-        let expanded = |names| expand(names, available.iter().copied());
+        let is_data = |name: &&str| !is_index(name) || graph.names().any(|it| it == *name);
+        let expanded = |names| expand(names, available.iter().copied().filter(is_data));
         if graph.named().is_empty() {
             return match given.chunks(1).find(|name| expanded(name).len() > 1) {
                 None => Ok(expanded(given)),

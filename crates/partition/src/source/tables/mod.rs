@@ -38,14 +38,13 @@ use self::whole::Whole;
 use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
-pub use casts::Casts;
-pub use columns::{
-    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME, is_same_name,
-};
+pub use casts::{Casts, Given, Unfit};
+pub use columns::{Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME};
 pub use description::{DESCRIPTION, Origin};
 pub use files::read_if_there as read_small_file;
 pub use matching::Role;
 pub(crate) use table::Table;
+pub use table::folder_value;
 pub use times::parse_timestamp;
 pub use typed::{TableSpec, TypedTables};
 
@@ -73,7 +72,27 @@ impl Tables {
     /// Such files often arrive while they are being read, and a record cannot be taken back. So a text
     /// file that ends in the middle of a line is refused.
     pub fn open_any(nodes: Option<&str>, edges: Option<&str>, columns: Columns) -> Result<Self> {
-        let tables = Self::open_columns(nodes, edges, columns, Table::open_up_to_errors)?;
+        Self::open_records(nodes, edges, columns, files::find)
+    }
+
+    /// As [`open_any`](Self::open_any), for a feed that deletes its finished files. A folder may be empty, and
+    /// `may_be_gone` says which locations need not exist at all.
+    pub fn open_feed(
+        nodes: Option<&str>,
+        edges: Option<&str>,
+        columns: Columns,
+        may_be_gone: impl Fn(&str) -> bool,
+    ) -> Result<Self> {
+        Self::open_records(nodes, edges, columns, |at| files::find_any(at, may_be_gone(at)))
+    }
+
+    fn open_records(
+        nodes: Option<&str>,
+        edges: Option<&str>,
+        columns: Columns,
+        find: impl Fn(&str) -> Result<Vec<files::InputFile>>,
+    ) -> Result<Self> {
+        let tables = Self::open_columns(nodes, edges, columns, find, Table::open_up_to_errors)?;
         for table in [&tables.nodes.table, &tables.edges.table] {
             if let Some(file) = table.file_that_may_be_cut_off() {
                 return Err(Error::input(
@@ -99,12 +118,13 @@ impl Tables {
         nodes_at: Option<&str>,
         edges_at: Option<&str>,
         columns: Columns,
+        find: impl Fn(&str) -> Result<Vec<files::InputFile>>,
         open: fn(&str, Vec<files::InputFile>, &str) -> Result<Table>,
     ) -> Result<Self> {
         let open = |at: Option<&str>, files, key| {
             at.map_or(Ok(Table::default()), |at| open(at, files, key))
         };
-        let (nodes, edges) = files::find_together(nodes_at, edges_at)?;
+        let (nodes, edges) = files::find_together(nodes_at, edges_at, find)?;
         let nodes = open(nodes_at, nodes, &columns.id)?;
         let edges = open(edges_at, edges, &columns.src)?;
         let description = Description::check(nodes_at, "nodes", &nodes)?
@@ -113,11 +133,12 @@ impl Tables {
     }
 
     fn new(
-        [nodes, edges]: [Table; 2],
+        [mut nodes, edges]: [Table; 2],
         nodes_at: Option<&str>,
         columns: Columns,
         description: Description,
     ) -> Result<Self> {
+        nodes.is_exported = description.is_of_export();
         let nodes = NodeTable::new(nodes, nodes_at, &columns)?;
         let edges = EdgeTable::new(edges, &columns)?;
         Ok(Self { nodes, edges, columns, description, awaited_export: None })
@@ -148,7 +169,8 @@ impl Tables {
                 "Give one with --nodes",
             ));
         }
-        let mut tables = Self::open_columns(nodes, Some(edges), columns, Table::open_files)?;
+        let mut tables =
+            Self::open_columns(nodes, Some(edges), columns, files::find, Table::open_files)?;
         let (node_types, relations) = (vec![(0, String::new())], vec![(0, [0, 0])]);
         Whole { tables: std::slice::from_mut(&mut tables), node_types, relations, is_empty }
             .settle()?;

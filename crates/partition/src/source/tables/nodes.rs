@@ -2,13 +2,13 @@
 
 use arrow_array::cast::AsArray;
 use arrow_schema::DataType;
-use shoal_types::{Group, Time};
+use shoal_types::{ColumnSet, Group, Time, is_same_name};
 
 use super::columns::{Columns, FIRST_ROW, GroupColumns, LAST_ACTIVE, ROW_TIME};
 use super::matching::{self, Role};
 use super::naming::Naming;
 use super::numbers::{Numbers, side_by_side};
-use super::table::{RUN_BYTES, Table};
+use super::table::{RUN_BYTES, Table, folder_value};
 use super::times::times;
 use crate::Result;
 use crate::source::{NodeRun, NodeSink, Place};
@@ -42,7 +42,12 @@ impl NodeTable {
         let (mut has_times, mut marks_first_rows) = (false, false);
         if let Some(time) = &columns.time {
             has_times = table.has(time);
-            if has_times || location.is_some_and(|at| table.has_folder_of(at, time)) {
+            // An ingest knows the graph's clock, and so judges for itself the one folder that it is given.
+            let is_in_folders = |at| {
+                table.has_folder_of(at, time)
+                    || (columns.of_graph.is_none() && folder_value(at, time).is_some())
+            };
+            if has_times || location.is_some_and(is_in_folders) {
                 table.require(time, ALL_OR_NONE)?;
             }
             table.expect(time, DataType::Int64);
@@ -60,9 +65,18 @@ impl NodeTable {
         }
         let available = Vec::from_iter(table.unread().map(str::to_owned));
         let available = Vec::from_iter(available.iter().map(String::as_str));
+        let choose = |role: Role<'_>, given: &[String], graph: &ColumnSet| {
+            let is_of_another_group = !columns.may_be_whole(role.whole)
+                && role.is_whole(given)
+                && !graph.names().any(|it| is_same_name(it, role.whole));
+            let own = available
+                .iter()
+                .filter(|it| !(is_of_another_group && is_same_name(it, role.whole)));
+            role.choose(given, &Vec::from_iter(own.copied()), graph)
+        };
         let mut features = columns.features.clone();
         if let Some([graph, _]) = columns.of_graph.as_ref().filter(|_| table.chunks() > 0) {
-            features = Role::FEATURES.choose(&features, &available, graph)?;
+            features = choose(Role::FEATURES, &features, graph)?;
         }
         // An ingest that names other groups leaves `x` alone.
         let is_in_a_group =
@@ -78,8 +92,7 @@ impl NodeTable {
         {
             let (role, graph) =
                 (Role::group(name), of_graph.as_ref().filter(|_| table.chunks() > 0));
-            let names = &graph
-                .map_or_else(|| Ok(names.clone()), |it| role.choose(names, &available, it))?;
+            let names = &graph.map_or_else(|| Ok(names.clone()), |it| choose(role, names, it))?;
             let remedy = "Check the names given to --features";
             let numbers =
                 Numbers::of(&mut table, names, &available, *dtype, columns.casts, remedy)?;

@@ -15,7 +15,7 @@ use half::bf16;
 use shoal_types::{Column, ColumnSet, Dtype};
 
 use super::casts::{Casts, Given, Unfit};
-use super::columns::expand;
+use super::columns::{expand, is_index};
 use super::ids::first_null;
 use super::table::Table;
 use crate::source::Place;
@@ -43,7 +43,7 @@ impl Numbers {
         casts: Casts,
         remedy: &'static str,
     ) -> Result<Self> {
-        let names = expand(names, available.iter().copied());
+        let names = expand(names, available.iter().copied().filter(|it| !is_index(it)));
         names.iter().try_for_each(|name| table.require(name, remedy))?;
         names.iter().for_each(|name| table.expect(name, DataType::Boolean));
         let first = if names.is_empty() { Vec::new() } else { table.first_row()? };

@@ -60,6 +60,9 @@ impl Table {
     /// As [`open`](Self::open), for files that have been found already.
     pub(super) fn open_files(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
         let table = Self::open_despite_bad_lines(location, files, key)?;
+        if !table.is_given() {
+            return Err(files::none_at(location));
+        }
         for TableFile { file, format, .. } in &table.files {
             if let Some(cause) = format.bad_line() {
                 return Err(format.damaged(&file.name, cause));
@@ -350,6 +353,16 @@ fn counted_in_a_unit(column: &Field) -> Option<&'static str> {
         }
         kind => matches!(kind, DataType::Duration(_)).then_some("durations"),
     }
+}
+
+/// If `location` is a part of a table that is divided by a column, as `accounts/day=5` is, that column's value.
+pub fn folder_value<'a>(location: &'a str, column: &str) -> Option<&'a str> {
+    let mut names = location.trim_end_matches('/').rsplit('/').peekable();
+    names.next_if(|file| !file.contains('='));
+    names
+        .map_while(|it| it.split_once('='))
+        .find(|(key, _)| is_same_name(key, column))
+        .map(|it| it.1)
 }
 
 /// Whether a file lies in a folder such as `column=5`.

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use super::columns::{Columns, expand, is_same_name};
+use shoal_types::is_same_name;
+
+use super::columns::{Columns, expand};
 use super::description::Description;
-use super::table::Table;
+use super::table::{Table, folder_value};
 use super::whole::Whole;
 use super::{Tables, files};
 use crate::source::input::{title_of_edges, title_of_nodes};
@@ -156,7 +158,9 @@ impl TableSpec {
         let mut keeps = |name: &String| {
             let matches = expand(std::slice::from_ref(name), table.unread());
             let is_there = table.unread().any(|it| is_same_name(it, &matches[0]))
-                || location.as_ref().is_some_and(|at| table.has_folder_of(at, name));
+                || location.as_ref().is_some_and(|at| {
+                    table.has_folder_of(at, name) || folder_value(at, name).is_some()
+                });
             found.extend(is_there.then(|| name.clone()));
             is_there || !shared.contains(name)
         };

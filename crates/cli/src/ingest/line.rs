@@ -1,0 +1,266 @@
+//! The record in one line of JSON. Its fields are found and converted as the columns of a file are.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::slice::from_ref;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+use shoal_client::{Dtype, Time};
+use shoal_import::source::{Casts, Columns, Given, KNOWN_AT, Role, Unfit};
+use shoal_types::{ColumnMatch, ColumnSet, Group};
+
+use super::input::{NO_HINT, Record};
+use super::target::Target;
+use crate::clock::parse_time;
+use crate::tables;
+
+const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"#;
+
+/// The fields of a line. A map would keep only the last of two with the same name.
+struct Fields<'a>(Vec<(Name<'a>, Value)>);
+
+#[derive(Deserialize)]
+struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl<'a> Deserialize<'a> for Fields<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::with_capacity(8)))
+    }
+}
+
+impl<'a> Visitor<'a> for Fields<'a> {
+    type Value = Self;
+
+    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(field) = map.next_entry()? {
+            self.0.push(field);
+        }
+        Ok(self)
+    }
+}
+
+impl Fields<'_> {
+    fn find(&self, name: &str) -> ColumnMatch {
+        ColumnMatch::of(name, self.0.iter().map(|(name, _)| &*name.0))
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.find(name) != ColumnMatch::Missing
+    }
+
+    /// The value of a field, which may be null.
+    fn get(&self, name: &str) -> Result<Option<&Value>> {
+        match self.find(name) {
+            ColumnMatch::Missing => Ok(None),
+            ColumnMatch::One(at) => Ok(Some(&self.0[at].1)),
+            ColumnMatch::Several(_) => bail!("several fields are called {name:?}"),
+        }
+    }
+
+    /// The value of a field, unless it is missing or null.
+    fn value(&self, name: &str) -> Result<Option<&Value>> {
+        Ok(self.get(name)?.filter(|it| !it.is_null()))
+    }
+}
+
+/// The fields that hold a node's features, or an edge's attributes.
+struct Numbers {
+    /// The fields to put side by side.
+    names: Vec<String>,
+    /// The fields that may hold a whole row, in a line that lacks any of those.
+    whole: Vec<String>,
+    graph: ColumnSet,
+    dtype: Dtype,
+}
+
+impl Numbers {
+    /// `given` are the user's names. Only if there are none may one of `whole` stand for the `graph`'s.
+    fn new(
+        role: Role,
+        given: &[String],
+        whole: &[&str],
+        graph: &ColumnSet,
+        dtype: Dtype,
+    ) -> Result<Self> {
+        if let Some(name) = given.iter().find(|it| it.ends_with('*') && graph.named().is_empty()) {
+            bail!(
+                "the fields of JSON have no order, so {name} cannot stand for several: list them"
+            );
+        }
+        let names = role.choose(given, &Vec::from_iter(graph.names()), graph)?;
+        let names = if names.is_empty() { vec![role.whole.into()] } else { names };
+        let whole = whole.iter().filter(|_| role.is_whole(given)).map(|&it| it.into()).collect();
+        Ok(Self { names, whole, graph: graph.clone(), dtype })
+    }
+
+    fn read(&self, line: &Fields, casts: Casts) -> Result<Box<[u8]>> {
+        let has_names = self.names.iter().all(|it| line.has(it));
+        let whole = self.whole.iter().find(|it| !has_names && line.has(it));
+        let (names, dim) = (whole.map_or(&self.names[..], from_ref), self.graph.dim() as usize);
+        let columns = Some(self.graph.named()).filter(|it| it.len() == names.len());
+        let mut bytes = Vec::with_capacity(dim * self.dtype.bytes());
+        for (at, name) in names.iter().enumerate().filter(|(_, name)| dim > 0 || line.has(name)) {
+            let value = line.get(name)?.with_context(|| format!("it has no {name:?}"))?;
+            let values = value.as_array().map_or(from_ref(value), Vec::as_slice);
+            let (given, width) = (values.len(), columns.map(|it| it[at].width as usize));
+            if let Some(width) = width.filter(|&it| it != given) {
+                bail!("{name} has {given} values, and in the graph {width}");
+            }
+            for value in values {
+                let given =
+                    number(value).with_context(|| format!("{name} is not a list of numbers"))?;
+                let pushed = casts.push(given, self.dtype, &mut bytes);
+                pushed.map_err(|Unfit { problem, remedy }| {
+                    anyhow!("{name} has {problem}. {remedy}.")
+                })?;
+            }
+        }
+        let given = bytes.len() / self.dtype.bytes();
+        ensure!(
+            given == dim,
+            "{} has {given} features, and the graph's rows {dim}",
+            names.join(" with ")
+        );
+        Ok(bytes.into())
+    }
+}
+
+fn number(value: &Value) -> Option<Given<'_>> {
+    match value {
+        Value::Null => Some(Given::Null),
+        Value::Bool(it) => Some(Given::Integer((*it).into())),
+        Value::Number(it) => it.as_i128().map(Given::Integer).or(it.as_f64().map(Given::Float)),
+        Value::String(it) => Some(Given::Text(it)),
+        Value::Array(_) | Value::Object(_) => None,
+    }
+}
+
+fn integer(name: &str, value: &Value) -> Result<i64> {
+    value.as_i64().with_context(|| format!("the {name} {value} is not an integer"))
+}
+
+/// Makes records of lines.
+pub struct Parser<'a> {
+    schema: &'a Target,
+    columns: &'a Columns,
+    features: Option<Numbers>,
+    attributes: Option<Numbers>,
+    /// In a graph with string ids, a record holds the positions of its strings here.
+    pub strings: Vec<String>,
+}
+
+impl<'a> Parser<'a> {
+    pub fn new(schema: &'a Target, columns: &'a Columns) -> Result<Self> {
+        ensure!(
+            (columns.edge_attr.is_empty() || schema.attr_dim() > 0)
+                && (columns.edge_id.is_none() || schema.edge_ids()),
+            "this graph was imported without --edge-attr or --edge-id, so it cannot keep them"
+        );
+        ensure!(
+            schema.groups().len() <= 1,
+            "a line has one group of features: ingest each by itself"
+        );
+        let features = schema.groups().first().map(|group| {
+            let given = columns.groups.first().map_or(&columns.features, |it| &it.columns);
+            let mut whole = vec![group.name.as_str(), Group::DEFAULT];
+            whole.retain(|it| columns.may_be_whole(it));
+            Numbers::new(Role::group(&group.name), given, &whole, &group.columns, group.dtype)
+        });
+        let attributes = (schema.attr_dim() > 0).then(|| {
+            let (role, graph) = (Role::ATTRIBUTES, &schema.relation().attributes);
+            Numbers::new(role, &columns.edge_attr, &[role.whole], graph, Dtype::Float32)
+        });
+        let (features, attributes) = (features.transpose()?, attributes.transpose()?);
+        Ok(Self { schema, columns, features, attributes, strings: Vec::new() })
+    }
+
+    pub fn record(&mut self, line: &str) -> Result<Record> {
+        let line: Fields = serde_json::from_str(line).context(FORMS)?;
+        let Columns { id, src, dst, .. } = self.columns;
+        let has_row = || line.0.iter().any(|(name, it)| name.0 == Group::DEFAULT && it.is_array());
+        let is_attribute = |it: &Numbers| it.names.iter().any(|name| name == Group::DEFAULT);
+        let expects_row = self.features.iter().any(|it| !it.whole.is_empty())
+            && !self.attributes.iter().any(is_attribute);
+        match (line.value(src)?, line.value(dst)?) {
+            // An edge may have an `id` too, which is ignored. A row beside it would be lost.
+            (Some(src), Some(dst)) if !(expects_row && has_row()) => self.edge(&line, [src, dst]),
+            (None, None) if line.has(id) => self.row(&line),
+            _ => bail!("it is neither an edge nor a row: {FORMS}"),
+        }
+    }
+
+    fn edge(&mut self, line: &Fields, [src, dst]: [&Value; 2]) -> Result<Record> {
+        let Self { schema, columns, .. } = *self;
+        ensure!(schema.edge_type.is_some(), "it is an edge: say its type with --edge-type");
+        let missing = |name: &str| format!("the edge has no {name:?}");
+        let (mut time, mut known_at, mut e_id) = (None, None, None);
+        if let Some(name) = &columns.time {
+            time = Some(self.time(line, name)?.with_context(|| missing(name))?);
+            known_at = self.time(line, KNOWN_AT)?.max(time);
+        }
+        if let Some(name) = &columns.edge_id {
+            e_id = Some(integer(name, line.value(name)?.with_context(|| missing(name))?)?);
+        }
+        let attr = self.attributes.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
+        let [_, of_src, of_dst] = schema.strings;
+        let (src, dst) = (self.node("src", src, of_src)?, self.node("dst", dst, of_dst)?);
+        let near = [self.hint(line, "src_near", of_src)?, self.hint(line, "dst_near", of_dst)?];
+        Ok(Record::Edge { src, dst, time, known_at, attr: attr.unwrap_or_default(), e_id, near })
+    }
+
+    fn row(&mut self, line: &Fields) -> Result<Record> {
+        let Self { schema, columns, .. } = *self;
+        ensure!(schema.node_type.is_some(), "it is a node: say its type with --node-type");
+        let x = self.features.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
+        let mut time = None;
+        if let Some(name) = &columns.time {
+            // A row needs no time, so nothing else would show that the name is wrong.
+            ensure!(
+                name == tables::TIME || line.has(name),
+                "it has no {name:?}: give a row null to use the graph's latest time"
+            );
+            time = self.time(line, name)?;
+        }
+        let id =
+            self.node("id", line.get(&columns.id)?.unwrap_or(&Value::Null), schema.strings[0])?;
+        let near = self.hint(line, "near", schema.strings[0])?;
+        Ok(Record::Row { id, x: x.unwrap_or_default(), time, near })
+    }
+
+    fn time(&self, line: &Fields, name: &str) -> Result<Option<Time>> {
+        let unit = self.schema.timed.and_then(|timed| timed.unit);
+        let time = line.value(name)?.map(|value| match value {
+            Value::String(text) => parse_time(text, unit, self.columns.casts.round),
+            number => integer(name, number),
+        });
+        time.transpose()
+    }
+
+    fn hint(&mut self, line: &Fields, name: &str, is_string: bool) -> Result<i64> {
+        line.value(name)?.map_or(Ok(NO_HINT), |value| self.node(name, value, is_string))
+    }
+
+    fn node(&mut self, field: &str, value: &Value, is_string: bool) -> Result<i64> {
+        let Some(table) = self.schema.names().filter(|_| is_string) else {
+            return integer(field, value);
+        };
+        let Value::String(name) = value else {
+            bail!("the {field} {value} is not a string, as this graph's ids are");
+        };
+        let width = table.width as usize;
+        ensure!(
+            name.len() <= width,
+            "the {field} {name:?} is longer than the {width} bytes that this graph was imported with: \
+             shorten it"
+        );
+        self.strings.push(name.clone());
+        Ok(self.strings.len() as i64 - 1)
+    }
+}
