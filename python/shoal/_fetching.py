@@ -136,9 +136,7 @@ class Fetcher:
         schema = graph._schema
         newest = self._by_name(schema.choose(self._features, graph._epoch))
         for (of, name), old in refused.items():
-            new = schema.node_types[of].group(name, graph._epoch)
-            if self.min_epoch:
-                old.check_successor(new, "loader")
+            old.check_successor(schema.node_types[of].group(name, graph._epoch), "loader")
         if [it.table for it in newest.values()] != [it.table for it in self.groups.values()]:
             # That frees the old groups' caches on a device.
             vars(self).pop("_source", None)

@@ -110,3 +110,11 @@ def test_a_feature_store_refuses_a_group_that_its_own_fields_would_hide(connect)
     graph.add_features("lag", 1, node_type="account")
     with pytest.raises(shoal.InvalidArgument, match="has a field lag"):
         FeatureStore(graph, ["x", "lag"])
+
+
+def test_a_loader_that_has_not_been_used_stops_at_a_group_with_other_columns(connect):
+    loader = shoal.Loader(graph := connect(), [1], SEEDS, features="codes")
+    graph.drop_features("codes", node_type="account")
+    graph.add_features("codes", None, "int64", columns=["bin", "mcc"], node_type="account")
+    with pytest.raises(shoal.InvalidArgument, match="make a new loader"):
+        next(iter(loader))
