@@ -44,8 +44,18 @@ class Sections:
             if own.get(name) is not None
         )
 
-    def nodes(self) -> list[dict[str, Any]]:
-        return [self._of_nodes(*it) for it in self._nodes]
+    def nodes(self, epoch: int | None = None) -> list[dict[str, Any]]:
+        """Encodes the rows for the present groups, or for those of an `epoch`."""
+        self.encoded_for.clear()
+        return [self._of_nodes(*it, epoch) for it in self._nodes]
+
+    def former_epochs(self) -> list[int]:
+        """The last epoch of each group that one of this write's has replaced, newest first."""
+        epochs = set()
+        for of in self._graph._schema.node_types.values():
+            names = {it.name for it in of.groups if it.table in self.encoded_for}
+            epochs |= {it.dropped - 1 for it in of.groups if it.name in names and it.dropped}
+        return sorted(epochs, reverse=True)
 
     def edges(self, create_missing: bool) -> list[dict[str, Any]]:
         return [self._of_edges(*it, create_missing) for it in self._edges]
@@ -54,7 +64,7 @@ class Sections:
         values = [own.get(name) for _, own in self._nodes + self._edges for name in names]
         return [value for value in values if value is not None]
 
-    def _of_nodes(self, node_type: Any, given: Columns) -> dict[str, Any]:
+    def _of_nodes(self, node_type: Any, given: Columns, epoch: int | None) -> dict[str, Any]:
         graph, features = self._graph, given.get("features")
         node_type = graph._schema.node_type(node_type).name
         if features is not None and not isinstance(features, Mapping):
@@ -76,10 +86,19 @@ class Sections:
                 title = f"{name} of {node_type}" if node_type else name
                 shape = groups[0].dim, groups[0].dtype
                 own = _columns.in_order(title, features[name], groups[0].columns, *shape)
+                told = graph._told_columns.setdefault((node_type, name), groups[0].columns)
+                if own is features[name] and told and groups[0].columns not in (told, []):
+                    raise InvalidArgument(
+                        f"the features named {name!r} were dropped and added again with the columns"
+                        f" {groups[0].columns}, in place of {told}: pass a table that names its"
+                        " columns, or read graph.feature_names and put the values in that order"
+                    )
                 data = _checks.rows(title, own, len(ids), *shape)
                 self.encoded_for.append(groups[0].table)
                 return data
 
+            if epoch is not None:
+                return convert([graph._schema.node_types[node_type].group(name, epoch)])
             try:
                 return graph._with_groups([name], node_type, convert, self._deadline)
             except InvalidArgument:

@@ -6,6 +6,7 @@ is the Rust client's, which runs on the calling thread with the GIL released.
 
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
@@ -25,6 +26,8 @@ from .results import Ack
 REPR_SECONDS = 0.5
 # Part of the refusal of rows that were encoded for a group which has been replaced.
 RESHAPED = "were dropped and added again"
+# Part of the refusal of a key that a write with other bytes has used.
+KEY_REUSED = "for a write with other contents"
 # Python shows the same warning only once for each line of code. This message holds no numbers, so
 # that it stays the same and is not repeated for every write.
 LATE_MESSAGE = (
@@ -253,17 +256,23 @@ class Graph(Reader):
             "edges_before": None if edges_before is None else _edge_counts(edges_before, count),
         }
 
-        def send() -> tuple[Any, bool]:
+        def send(rows: list[dict[str, Any]]) -> tuple[Any, bool]:
+            return self._client.write(rows, links, options, deadline.left())
+
+        def send_as_needed() -> tuple[Any, bool]:
             try:
-                return self._client.write(rows, links, options, deadline.left())
+                return send(rows)
             except InvalidArgument as error:
+                # The same rows may have been committed with their columns in another order.
+                for epoch in sections.former_epochs() if KEY_REUSED in str(error) else ():
+                    with suppress(InvalidArgument):
+                        return send(sections.nodes(epoch))
                 if RESHAPED not in str(error):
                     raise
             self._refresh(deadline.left())
-            sections.encoded_for.clear()
-            return self._client.write(sections.nodes(), links, options, deadline.left())
+            return send(sections.nodes())
 
-        fields, is_very_late = self._explaining(send, sections.given_ids(), deadline)
+        fields, is_very_late = self._explaining(send_as_needed, sections.given_ids(), deadline)
         ack = Ack(*fields, history=self.history)
         if is_very_late or (ack.superseded and not sections.dates_rows()):
             warn(LateWarning(SUPERSEDED_MESSAGE if ack.superseded else LATE_MESSAGE))

@@ -118,3 +118,24 @@ def test_a_loader_that_has_not_been_used_stops_at_a_group_with_other_columns(con
     graph.add_features("codes", None, "int64", columns=["bin", "mcc"], node_type="account")
     with pytest.raises(shoal.InvalidArgument, match="make a new loader"):
         next(iter(loader))
+
+
+def test_a_running_writer_does_not_fill_a_group_with_other_columns(connect):
+    writer, changer = connect(), connect()
+
+    def write(rows, key=None):
+        return writer.write(nodes={"account": {"ids": [1], "features": {"codes": rows}}}, key=key)
+
+    first = write({"mcc": [1], "bin": [2]}, "first")
+    changer.drop_features("codes", node_type="account")
+    changer.add_features("codes", None, "int64", columns=["bin", "mcc"], node_type="account")
+    for key in (None, None, "second"):
+        with pytest.raises(shoal.InvalidArgument, match="dropped and added again"):
+            write(np.array([[1, 2]]), key)
+    assert write({"mcc": [1], "bin": [2]}, "first").epoch == first.epoch
+    write({"mcc": [3], "bin": [4]})
+    assert writer.features(("account", [1]), features="codes").features["codes"].tolist() == [
+        [4, 3]
+    ]
+    assert writer.feature_names["account"]["codes"] == ["bin", "mcc"]
+    write(np.array([[6, 5]]))
