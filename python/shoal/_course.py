@@ -100,15 +100,28 @@ class Course:
         self._loops: list[Progress] = []  # The latest loop, and those that were open as it began.
         self._asks = 0
         self._is_told = False  # Whether the script has ever called `set_pass` or `agree_on`.
+        self._is_managed = False  # Whether a framework makes the loops. See `set_managed_pass`.
         self._resumed: Place | None = None  # A loaded place, until a loop has used it up.
         self._unsure: Place | None = None  # A loaded place at which no loop may begin.
 
     def set_pass(self, number: int) -> None:
         """Makes the next loop this pass, or the rest of it if it is being resumed."""
-        self._is_told = True
+        self._is_told, self._is_managed = True, False
         if self._resumed is None or self._resumed.number != number:
             self._resumed = self._unsure = None
         self._move(self._resumed or Place(number, 0), Hold(LOOK))
+
+    def set_managed_pass(self, number: int, goes_on: bool) -> None:
+        """As `set_pass`, for a framework such as Lightning, whose epochs need not be passes.
+
+        It counts an epoch that was cut short as done, and begins a short loader anew within an
+        epoch. So if it `goes_on` with an epoch, a loaded place holds whatever the `number`. And all
+        ranks follow a loop that has ended with the next pass.
+        """
+        if self._resumed and goes_on and not self._loops:
+            number = self._resumed.number
+        self.set_pass(number)
+        self._is_managed = True
 
     def resume(self, place: Place, is_sure: bool) -> None:
         """Goes to a place that `saved` gave."""
@@ -157,6 +170,9 @@ class Course:
             for earlier in self._loops[: self._loops.index(loop)]:
                 earlier.is_overtaken = True
         hold = self._hold
+        if self._is_managed and loop.is_finished and hold in (None, loop.hold):
+            self.next, self._hold, self._resumed = Place(loop.start.number + 1, 0), Hold(LOOK), None
+            return
         if hold is None or hold is not loop.hold:
             return
         is_more = loop.taken >= hold.look and not (loop.is_finished and loop.taken == hold.look > 0)

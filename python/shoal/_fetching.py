@@ -259,9 +259,11 @@ class Loop(Steps[Loaded]):
         """
         if not self.has_begun:
             plan = self._plan
-            if (self.planned.start, self.planned.seed) != (plan.course.next, plan.seed):
+            has_moved = (self.planned.start, self.planned.seed) != (plan.course.next, plan.seed)
+            if has_moved or plan.has_sampler_with_epochs:
                 self._ahead = None
                 self.planned = plan.next_pass()
+                plan.check_resumed_order(self.planned.start, self.planned.drawn)
             plan.course.begin(self.planned)
             self._fetcher.totals, self.has_begun = Totals(), True
 

@@ -79,6 +79,12 @@ class Nodes:
             return self.lasting_seeds()
         return self.lasting_seeds() ^ _native.likely_ids([self.nodes.node_type])[0]
 
+    def dated_fingerprints(self) -> Ids:
+        """The same with each input's time, unless all have one, such as the graph's clock."""
+        if self.times is None or self.has_one_time():
+            return self.fingerprints()
+        return self.fingerprints() * 0x369DEA0F31A53F85 + self.times
+
     def lasting_seeds(self) -> Ids:
         """The seeds, with the ids that unknown strings are going to get."""
         return self.seeds if self.are_listed else self._awaited.lasting_ids()

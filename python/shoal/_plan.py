@@ -113,6 +113,7 @@ class Plan:
         # If a pass is resumed part of the way through, the state that it is resumed from. The pass
         # must go on with the same shares, even if the ranks are now on other hosts.
         self._resumed: Mapping[str, Any] = {}
+        self._managed_epoch: int | None = None
 
     def join(self, job: Job) -> None:
         """Says which ranks use the loader. A sampler's own split among them is not split again."""
@@ -133,12 +134,26 @@ class Plan:
         """The number of steps in which a rank takes `share` inputs."""
         return share // self.batch_size if self.drop_last else -(-share // self.batch_size)
 
+    @property
+    def has_sampler_with_epochs(self) -> bool:
+        """Whether the script may change the sampler's order until a loop begins."""
+        return hasattr(self.sampler, "set_epoch")
+
+    def set_managed_epoch(self, number: int, goes_on: bool) -> None:
+        """Begins an epoch of a framework, which has told the sampler the same `number`."""
+        self.course.set_managed_pass(number, goes_on)
+        saved = self._resumed_at(self.course.next).get("managed_epoch")
+        self._managed_epoch = number if saved is None else saved
+        if self.has_sampler_with_epochs and self._managed_epoch != number:
+            self.sampler.set_epoch(self._managed_epoch)
+
     def next_pass(self) -> "Pass":
         """The pass of the next loop, which has not begun until it is given to `Course.begin`."""
         start, job = self.course.next, self.job
         order = self.order(start.number)
         drawn = None if self.sampler is None else digest(order)
-        self._check_resumed_order(start, drawn)
+        if not self.has_sampler_with_epochs:
+            self.check_resumed_order(start, drawn)
         ranks = range(job.world_size) if job.balance else [job.rank]
         is_drawn = self.sampler is not None and not _seeds.needs_no_agreement(self.sampler)
         is_reordered = self.shuffle or (is_drawn and _dealing.is_whole(order, len(self.inputs)))
@@ -167,11 +182,12 @@ class Plan:
             "deal": self._describe_deal(),
             "hosts": hosts,
             "drawn": drawn,
+            "managed_epoch": self._managed_epoch,
         }
 
     def restore(self, state: Mapping[str, Any]) -> None:
         for name, ours in self._describe_deal().items():
-            if (theirs := state["deal"].get(name)) != ours:
+            if (theirs := state["deal"].get(name, ours if name == "inputs" else None)) != ours:
                 raise InvalidArgument(
                     f"the state is of a loader with other {name} ({theirs}, not"
                     f" {ours}): build this one alike, or start a whole pass with set_epoch()"
@@ -284,7 +300,8 @@ class Plan:
     def _resumed_at(self, start: Place) -> Mapping[str, Any]:
         return self._resumed if start.step else {}
 
-    def _check_resumed_order(self, start: Place, drawn: str | None) -> None:
+    def check_resumed_order(self, start: Place, drawn: str | None) -> None:
+        """Raises if a pass is resumed at `start` in another order than it began in."""
         rank, saved = self._resumed_at(start).get("drawn") or (None, None)
         is_ours = saved and (self.job.shares_inputs or rank == self.job.rank)
         if is_ours and saved != drawn:
@@ -312,6 +329,7 @@ class Plan:
         is_shared = self.job.shares_inputs
         return {
             "input_nodes": digest(self.inputs.lasting_seeds()) if is_shared else "each rank's own",
+            "inputs": digest(self.inputs.dated_fingerprints()) if is_shared else None,
             "batch_size": self.batch_size,
             "shuffle": self.shuffle if self.sampler is None else "sampler",
             "drop_last": self.drop_last,

@@ -11,6 +11,7 @@ import lightning
 import pytest
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
+from torch.utils.data import DistributedSampler
 
 import shoal
 from cluster import free_ports
@@ -25,7 +26,8 @@ class Model(lightning.LightningModule):
         self.weight, self.steps = torch.nn.Parameter(torch.ones(1)), []
 
     def training_step(self, data: Any, _: int) -> torch.Tensor:
-        self.steps.append([self.current_epoch, data.input_id.item()])
+        batches = data if isinstance(data, list) else [data]
+        self.steps.append([self.current_epoch, *(it.input_id.item() for it in batches)])
         return self.weight.sum()
 
     def validation_step(self, data: Any, _: int) -> None:
@@ -35,15 +37,19 @@ class Model(lightning.LightningModule):
         return torch.optim.SGD(self.parameters(), 0.1)
 
 
-def check_every_checkpoint(address: str, seeds: list[int], folder: Path, **options: Any) -> None:
-    graph, ranks = shoal.connect(address, timeout=60), len(seeds) // STEPS
+def settings(ranks: int) -> dict[str, Any]:
     quiet = {"logger": False, "enable_progress_bar": False, "enable_model_summary": False}
     where = {"accelerator": "cpu", "devices": ranks, "strategy": "ddp" if ranks > 1 else "auto"}
+    return quiet | where
+
+
+def check_every_checkpoint(address: str, seeds: list[int], folder: Path, **options: Any) -> None:
+    graph, ranks = shoal.connect(address, timeout=60), len(seeds) // STEPS
 
     def fit(name: str, every: int | None, limit: int, resume: Path | None = None) -> list[Any]:
         saver = ModelCheckpoint(folder / name, "{step}", save_top_k=-1, every_n_train_steps=every)
         trainer = lightning.Trainer(
-            max_epochs=PASSES, limit_train_batches=limit, callbacks=[saver], **quiet, **where
+            max_epochs=PASSES, limit_train_batches=limit, callbacks=[saver], **settings(ranks)
         )
         loaders = [NeighborLoader(graph, [1], seeds, shuffle=True, **options) for _ in range(2)]
         trainer.fit(model := Model(), *loaders, ckpt_path=resume)
@@ -59,18 +65,53 @@ def check_every_checkpoint(address: str, seeds: list[int], folder: Path, **optio
             assert rest == whole[step:], (every, limit, step)
 
 
+def check_uneven_runs(address: str, seeds: list[int], folder: Path) -> None:
+    """Resumes with a second, shorter loader, with a `DistributedSampler`, and after `max_steps`."""
+    graph, ranks = shoal.connect(address, timeout=60), len(seeds) // STEPS
+
+    def two() -> Any:
+        return [NeighborLoader(graph, [1], it, shuffle=True) for it in (seeds, seeds[: 3 * ranks])]
+
+    def sampled() -> Any:
+        rank = int(os.environ.get("LOCAL_RANK", 0))
+        return NeighborLoader(graph, [1], seeds, sampler=DistributedSampler(seeds, ranks, rank))
+
+    def fit(make: Any, name: str, steps: int, every: int | None, resume: str = "") -> list[Any]:
+        own = folder / make.__name__
+        saver = ModelCheckpoint(own / name, "{step}", save_top_k=-1, every_n_train_steps=every)
+        trainer = lightning.Trainer(max_steps=steps, callbacks=[saver], **settings(ranks))
+        trainer.fit(model := Model(), make(), ckpt_path=own / resume if resume else None)
+        return [step[1] for step in model.steps]
+
+    for make in (two, sampled):
+        whole = fit(make, "whole", 2 * STEPS, 1)
+        assert len(whole) == 2 * STEPS
+        for step in range(1, STEPS + 4):
+            assert fit(make, "rest", 2 * STEPS, 1, f"whole/step={step}.ckpt") == whole[step:], step
+        fit(make, "cut", 5, None)
+        assert fit(make, "rest", STEPS, None, "cut/step=5.ckpt") == whole[5:STEPS]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_uneven_runs_of_one_process(cluster, reference, tmp_path):
+    check_uneven_runs(cluster.address, reference.ids[:STEPS].tolist(), tmp_path)
+
+
 @pytest.mark.filterwarnings("ignore")
 def test_one_process(cluster, reference, tmp_path):
     check_every_checkpoint(cluster.address, reference.ids[:STEPS].tolist(), tmp_path)
 
 
-@pytest.mark.parametrize("balance", [False, True])
-def test_two_ranks(cluster, reference, tmp_path, balance):
-    given = [cluster.address, reference.ids[: 2 * STEPS].tolist(), str(tmp_path), balance]
+@pytest.mark.parametrize("kind", ["plain", "balanced", "uneven"])
+def test_two_ranks(cluster, reference, tmp_path, kind):
+    given = [cluster.address, reference.ids[: 2 * STEPS].tolist(), str(tmp_path), kind]
     environment = os.environ | {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_ports(1))}
     subprocess.run([sys.executable, __file__, json.dumps(given)], env=environment, check=True)
 
 
 if __name__ == "__main__":  # Lightning starts the second rank by running this file again.
-    address, seeds, folder, balance = json.loads(sys.argv[1])
-    check_every_checkpoint(address, seeds, Path(folder), balance=balance)
+    address, seeds, folder, kind = json.loads(sys.argv[1])
+    if kind == "uneven":
+        check_uneven_runs(address, seeds, Path(folder))
+    else:
+        check_every_checkpoint(address, seeds, Path(folder), balance=kind == "balanced")

@@ -18,7 +18,7 @@ from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
 from ..loader import Loader
 from ..results import Loaded
-from . import _arguments, _balance, _batches, _gpu, _presence, _ranks, _same_graph
+from . import _arguments, _balance, _batches, _gpu, _lightning, _presence, _ranks, _same_graph
 from ._stores import Local, gathered
 
 
@@ -109,7 +109,7 @@ class BaseLoader:
     @property
     def batch_sampler(self) -> Any:
         """Lightning calls `batch_sampler.sampler.set_epoch` before each of its epochs."""
-        return SimpleNamespace(sampler=self)
+        return SimpleNamespace(sampler=SimpleNamespace(set_epoch=self._set_managed_epoch))
 
     @property
     def dataset(self) -> range:
@@ -165,6 +165,9 @@ class BaseLoader:
         """Makes the next loop resume at the first batch that had not been returned."""
         self._ready().load_state_dict(state)
 
+    def _set_managed_epoch(self, number: int) -> None:
+        self._ready().plan.set_managed_epoch(number, _lightning.is_in_mid_epoch())
+
     def _mark(self, data: Local, batch: Loaded) -> None:
         """Adds the fields that say which inputs a batch is of."""
         raise NotImplementedError
@@ -181,6 +184,7 @@ class BaseLoader:
         inputs, settings = _describe_inputs(plan, self._may_list_again)
         names = ("batch_size", "shuffle", "drop_last", "locality", "seed", "time_slice")
         settings |= {"balance": self._is_balanced, **{name: getattr(plan, name) for name in names}}
+        settings["their graphs"] = str(graph.history)
         settings["split"] = _seeds.splits(plan.sampler)
         local = graph.local_partitions() if plan.locality else []
         epoch = self.graph.epoch if isinstance(self.graph, Snapshot) else graph._client.seen()
@@ -245,14 +249,14 @@ def _describe_inputs(plan: Plan, may_list_again: bool) -> tuple[Ids, dict[str, A
     inputs = plan.inputs
     drawn = slice(None) if plan.sampler is None else plan.order(0)
     numbers = inputs.fingerprints()[drawn]
-    nodes = "all nodes" if may_list_again else digest(numbers)
+    nodes = f"all nodes {inputs.nodes.node_type}" if may_list_again else digest(numbers)
     if inputs.times is None:
         times = None
     elif inputs.has_one_time():
         times = str(inputs.times[:1])
     else:
         # Ranks that have split their inputs by time may well have many nodes in common.
-        numbers = numbers * 0x369DEA0F31A53F85 + inputs.times[drawn]
+        numbers = inputs.dated_fingerprints()[drawn]
         times = digest(numbers)
     return np.ascontiguousarray(numbers), {"their inputs": nodes, "their times": times}
 

@@ -33,6 +33,7 @@ SAMPLE_SIZE = 32
 GRACE_BEATS = 5
 
 ALONE = "If only some ranks use this loader, pass rank=0, world_size=1"
+SILENT = "gives no sign of life"
 
 Verdict = Literal["shared", "own", "alone"]
 """All ranks have the same seeds, or each has its own, or some ranks do not have this loader."""
@@ -109,11 +110,14 @@ class Comparison:
             self.findings = [Findings(*it) for it in findings]
             self.name = self._key(0, self._loader)
             if _are_same(settings, samples):
+                # A rank that gave up on the silent ones may be a loader ahead of them.
+                self._refuse_if_any(self._ranks_that_were("unheard"))
                 store().delete_key(self._key(self.presence.rank, self._unshared))
                 self._verdict = "shared"
             else:
-                taken_by = _presence.read({0: f"shoal/alone-{self._digest}"}).values()
-                self._refuse_if_any([r for r, life in self._lives.items() if life in taken_by])
+                own = settings[self.presence.rank]
+                self._refuse_if_any(self._ranks_that_were("alone"))
+                self._refuse_if_made_by(r for r, theirs in enumerate(settings) if theirs != own)
                 self._verdict = "own"
         return self._verdict
 
@@ -184,9 +188,9 @@ class Comparison:
         """
         presence = self.presence
         store().set(f"shoal/alone-{self._digest}", presence.life)
-        self._refuse_if_any(
-            _presence.read({r: self._key(r, self._unshared) for r in self._lives if r in obstacles})
-        )
+        if SILENT in obstacles.values():
+            store().set(f"shoal/unheard-{self._digest}", presence.life)
+        self._refuse_if_made_by(r for r in self._lives if r in obstacles)
         warn(
             RuntimeWarning(
                 f"rank {presence.rank} takes all the seeds, since others have not made this loader:"
@@ -200,6 +204,15 @@ class Comparison:
         for number in range(self._number, presence.loaders + 1):
             store().delete_key(self._key(presence.rank, f"loader-{number}/made"))
         presence.loaders = self._number - 1
+
+    def _ranks_that_were(self, state: str) -> list[int]:
+        """The rank, if any, that `_go_alone` has noted so for a loader like this one."""
+        lives = _presence.read({0: f"shoal/{state}-{self._digest}"}).values()
+        return [rank for rank, life in self._lives.items() if life in lives]
+
+    def _refuse_if_made_by(self, ranks: Iterable[int]) -> None:
+        """Raises if any of these ranks has a loader like this one that it shares with nobody."""
+        self._refuse_if_any(_presence.read({r: self._key(r, self._unshared) for r in ranks}))
 
     def _refuse_if_any(self, ranks: Iterable[int]) -> None:
         """Raises if any of these ranks, which have this loader at another place, is another one."""
@@ -261,7 +274,7 @@ class Comparison:
                 if status and is_fresh and is_main and status.still_for >= _presence.STILL_SECONDS:
                     doing[rank], stuck = "waits in a collective", stuck + is_long
                 elif (status.silent_for if status else waited) >= _presence.SILENT_SECONDS:
-                    doing[rank], stuck = "gives no sign of life", stuck + is_only_one
+                    doing[rank], stuck = SILENT, stuck + is_only_one
             if stuck == len(missing):
                 return told, doing
             problem = f"some ranks have not {done}: {describe(doing)}. {ALONE}"

@@ -85,3 +85,11 @@ def test_workers_see_the_trainers_writes_however_the_sampler_is_held(upload, mon
     unchecked = NodeLoader(stores, ThroughItsClass(), seeds)
     with pytest.raises(shoal.InvalidArgument, match="nothing would notice"):
         list(torch.utils.data.DataLoader(range(6), collate_fn=unchecked, **workers))
+
+
+def test_a_link_loader_refuses_the_state_of_pairs_with_other_ends(upload):
+    graph = upload(Data(x=torch.zeros(12, 1), edge_index=RING))
+    state = LinkNeighborLoader(graph, [1], RING).state_dict()
+    LinkNeighborLoader(graph, [1], RING).load_state_dict(state)
+    with pytest.raises(shoal.InvalidArgument, match="other inputs"):
+        LinkNeighborLoader(graph, [1], torch.stack([NODES, NODES.roll(2)])).load_state_dict(state)
