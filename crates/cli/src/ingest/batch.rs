@@ -50,6 +50,8 @@ pub struct Batch {
     near: [Vec<i64>; 3],
     /// For each record that has a time of its own, that time and the one from which it is known.
     times: Vec<(Time, Time)>,
+    /// How many of the rows came with an edge, only to create its node. Either all did, or none.
+    first_rows: usize,
 }
 
 impl Batch {
@@ -57,6 +59,7 @@ impl Batch {
         let (src, dst, ids, x, time, edge_attr, e_id, row_time) = Default::default();
         let (edges_before, near, times) = Default::default();
         Self {
+            first_rows: 0,
             known_at: Vec::new(),
             row_known_at: Vec::new(),
             rules,
@@ -75,7 +78,7 @@ impl Batch {
     }
 
     pub fn records(&self) -> usize {
-        self.src.len() + self.ids.len()
+        self.src.len() + self.ids.len() - self.first_rows
     }
 
     /// The latest time of any of its records.
@@ -88,9 +91,16 @@ impl Batch {
         let bytes = size_of::<i64>() * (2 * self.src.len() + self.ids.len())
             + self.x.len()
             + self.edge_attr.len();
+        let is_alike = match record {
+            Record::Edge { first_rows, .. } => {
+                first_rows.is_empty() || self.first_rows == self.ids.len()
+            }
+            Record::Row { .. } => self.first_rows == 0,
+        };
         self.records() == 0
             || (self.records() < self.rules.most_records
                 && bytes < WRITE_BYTES
+                && is_alike
                 && record.known_at().is_none_or(|time| self.takes_time(time)))
     }
 
@@ -112,7 +122,11 @@ impl Batch {
         let given = self.latest().max(record.known_at());
         self.times.extend(record.known_at().zip(given));
         match record {
-            Record::Edge { src, dst, attr, e_id, near, .. } => {
+            Record::Edge { src, dst, attr, e_id, near, first_rows, .. } => {
+                for (end, x) in first_rows {
+                    self.push_row([*src, *dst][*end], x, near[*end], None, given);
+                }
+                self.first_rows += first_rows.len();
                 self.near.iter_mut().zip(near).for_each(|(hints, &hint)| hints.push(hint));
                 self.src.push(*src);
                 self.dst.push(*dst);
@@ -121,19 +135,31 @@ impl Batch {
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
             }
-            Record::Row { id, x, near, .. } => {
-                self.near[2].push(*near);
-                self.ids.push(*id);
-                self.x.extend_from_slice(x);
-                self.row_time.extend(given.map(|_| record.time().unwrap_or(Time::MIN)));
-                self.row_known_at.extend(given);
-                self.edges_before.push(self.src.len() as u32);
-            }
+            Record::Row { id, x, near, time, .. } => self.push_row(*id, x, *near, *time, given),
         }
+    }
+
+    fn push_row(
+        &mut self,
+        id: i64,
+        x: &[u8],
+        near: i64,
+        time: Option<Time>,
+        known_at: Option<Time>,
+    ) {
+        self.near[2].push(near);
+        self.ids.push(id);
+        self.x.extend_from_slice(x);
+        self.row_time.extend(known_at.map(|_| time.unwrap_or(Time::MIN)));
+        self.row_known_at.extend(known_at);
+        self.edges_before.push(self.src.len() as u32);
     }
 
     /// Calls `send` with the write of these records to the `target`'s tables.
     pub fn send<T>(&self, target: &Target, send: impl FnOnce(&Write) -> T) -> T {
+        if self.records() == 0 {
+            return send(&Write::default());
+        }
         let encoded_for = &Vec::from_iter(
             target.groups().iter().filter(|_| !self.ids.is_empty()).map(|it| it.table.0),
         );
@@ -185,12 +211,13 @@ impl Batch {
             near,
             near_types,
         }];
-        let Write { edges_before, create_missing, ids_have_names, .. } = whole;
+        let Write { edges_before, create_missing, keep_rows, ids_have_names, .. } = whole;
         send(&Write {
             nodes: nodes.as_slice(),
             edges,
             edges_before,
             create_missing,
+            keep_rows,
             ids_have_names,
             encoded_for,
             ..Write::default()
@@ -219,6 +246,7 @@ impl Batch {
             known_at: if self.known_at == *time { &[] } else { &self.known_at },
             row_known_at: if self.row_known_at == *row_time { &[] } else { &self.row_known_at },
             create_missing: rules.create_missing,
+            keep_rows: self.first_rows > 0,
             ids_have_names: true,
             ..Write::default()
         }

@@ -13,6 +13,7 @@ pub const NO_HINT: i64 = -1;
 
 /// An edge or a row. For each node that the record names, `near` may give a placement hint: an existing
 /// node beside which to store that node, if it is new.
+#[derive(Clone)]
 pub enum Record {
     Edge {
         src: i64,
@@ -23,12 +24,16 @@ pub enum Record {
         attr: Box<[u8]>,
         e_id: Option<i64>,
         near: [i64; 2],
+        /// Rows with which to create its ends, if those do not exist. 0 stands for `src`, and 1 for `dst`.
+        first_rows: Vec<(usize, Box<[u8]>)>,
     },
     Row {
         id: i64,
         x: Box<[u8]>,
         time: Option<Time>,
         near: i64,
+        /// Whether an export marks it as its node's first.
+        is_first: bool,
     },
 }
 
@@ -44,6 +49,15 @@ impl Record {
         };
         let add = |digest, number: i64| xxh3_64_with_seed(&number.to_le_bytes(), digest);
         xxh3_64_with_seed(bytes, numbers.into_iter().flatten().fold(before, add))
+    }
+
+    /// A hash of this record alone.
+    pub fn hash(&self) -> u64 {
+        self.chain(0)
+    }
+
+    pub fn e_id(&self) -> Option<i64> {
+        if let Self::Edge { e_id, .. } = self { *e_id } else { None }
     }
 
     /// Every node and hint that the record names by a string. See [`Target::strings`].
@@ -74,6 +88,11 @@ impl Record {
     }
 }
 
+/// Whether a file could not be listed or fetched, as when it is deleted meanwhile.
+pub fn is_unreadable(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(shoal_import::partition::Error::Unreadable { .. }))
+}
+
 /// Passes on the records of one piece of a file, in the file's order.
 pub fn read_piece(
     source: &Tables,
@@ -81,7 +100,9 @@ pub fn read_piece(
     schema: &Target,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
-    let (Some(file), mut row) = (&piece.file, 0) else { return Ok(()) };
+    let (Some(file), mut row) = (piece.file.as_ref().filter(|_| !piece.rows.is_empty()), 0) else {
+        return Ok(());
+    };
     let hint = |hints: &[i64], at: usize| hints.get(at).copied().unwrap_or(NO_HINT);
     let mut each = |record| {
         if piece.rows.contains(&row) {
@@ -94,7 +115,8 @@ pub fn read_piece(
             for (at, &id) in run.ids.iter().enumerate() {
                 let x = &run.x[at * schema.row_bytes()..][..schema.row_bytes()];
                 let time = Some(run.time_of(at)).filter(|&time| time != Time::MIN);
-                each(Record::Row { id, x: x.into(), time, near: hint(run.near, at) });
+                let is_first = run.is_first.get(at) == Some(&true);
+                each(Record::Row { id, x: x.into(), time, near: hint(run.near, at), is_first });
             }
             Ok(())
         }),
@@ -104,7 +126,16 @@ pub fn read_piece(
                 let [time, known_at, e_id] = [&run.data.times, &run.data.known_at, &run.data.ids]
                     .map(|it| it.get(at).copied());
                 let near = run.near.map(|hints| hint(hints, at));
-                each(Record::Edge { src, dst, time, known_at, attr, e_id, near });
+                each(Record::Edge {
+                    src,
+                    dst,
+                    time,
+                    known_at,
+                    attr,
+                    e_id,
+                    near,
+                    first_rows: Vec::new(),
+                });
             }
             Ok(())
         }),

@@ -212,7 +212,16 @@ impl<'a> Parser<'a> {
         let [_, of_src, of_dst] = schema.strings;
         let (src, dst) = (self.node("src", src, of_src)?, self.node("dst", dst, of_dst)?);
         let near = [self.hint(line, "src_near", of_src)?, self.hint(line, "dst_near", of_dst)?];
-        Ok(Record::Edge { src, dst, time, known_at, attr: attr.unwrap_or_default(), e_id, near })
+        Ok(Record::Edge {
+            src,
+            dst,
+            time,
+            known_at,
+            attr: attr.unwrap_or_default(),
+            e_id,
+            near,
+            first_rows: Vec::new(),
+        })
     }
 
     fn row(&mut self, line: &Fields) -> Result<Record> {
@@ -231,7 +240,7 @@ impl<'a> Parser<'a> {
         let id =
             self.node("id", line.get(&columns.id)?.unwrap_or(&Value::Null), schema.strings[0])?;
         let near = self.hint(line, "near", schema.strings[0])?;
-        Ok(Record::Row { id, x: x.unwrap_or_default(), time, near })
+        Ok(Record::Row { id, x: x.unwrap_or_default(), time, near, is_first: false })
     }
 
     fn time(&self, line: &Fields, name: &str) -> Result<Option<Time>> {

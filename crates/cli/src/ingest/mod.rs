@@ -6,15 +6,20 @@
 //! write commits only if the bookmark still holds the value that the write expects. No record can
 //! therefore be written twice, whether by a write that timed out or by another copy of this command.
 
+mod arrange;
 mod batch;
+mod contents;
 mod files;
 mod input;
 mod line;
 mod lines;
+mod lookup;
 mod names;
 mod order;
 mod progress;
+mod repeats;
 mod saved;
+mod scratch;
 mod sorted;
 mod target;
 
@@ -28,8 +33,10 @@ use shoal_client::{Ack, Bookmark, Call, Client, Dtype, Error, Options, Source, T
 use shoal_import::source::{Columns, Origin, Source as _, Tables, folder_value};
 use shoal_types::{Group, format_time};
 
-use self::batch::Rules;
+use self::batch::{Batch, Rules};
 use self::files::Files;
+use self::input::is_unreadable;
+use self::lookup::Lookup;
 use self::names::Registrar;
 use self::progress::{Backlog, Progress, Start};
 use self::saved::Saved;
@@ -43,6 +50,8 @@ use crate::{columns, tables};
 /// About how many bytes of the input are read ahead. It is turned into a number of records by assuming
 /// that each is a row.
 const AHEAD_BYTES: usize = 16 << 20;
+/// How often the files are listed again if they, or the progress, change while they are being checked.
+const MORE_LISTINGS: usize = 3;
 
 #[derive(clap::Args)]
 #[command(
@@ -138,7 +147,7 @@ pub fn run(args: Args) -> Result<()> {
         println!("{}", ingest.progress()?.records);
         return Ok(());
     }
-    let (before, saved) = ingest.load()?;
+    let (mut before, mut saved) = ingest.load()?;
     if forget {
         let listed = ingest.list_pages()?;
         ingest.send(&Write::default(), before, Progress::default())?;
@@ -163,8 +172,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut files = match (nodes.as_deref(), edges.as_deref()) {
         (None, None) => None,
         (nodes, edges) => {
-            let (schema, written) = (target.clone(), (before, &saved.order()?));
-            Some(Files::open([nodes, edges], columns.clone(), schema, written, registrar.clone())?)
+            Some(ingest.open([nodes, edges], &columns, &target, (&mut before, &mut saved))?)
         }
     };
 
@@ -193,8 +201,7 @@ pub fn run(args: Args) -> Result<()> {
         files.sort(ingest.clock()?)?;
     }
     let order = files.as_ref().map(Files::order);
-    let start =
-        files.as_ref().map_or(Start { records: after, digest: None, latest: None }, Files::start);
+    let start = files.as_ref().map_or(Start::after(after), Files::start);
 
     let (schema, salt) = (target.clone(), target.salt());
     let rules =
@@ -244,6 +251,40 @@ struct Ingest {
 }
 
 impl Ingest {
+    /// Opens and checks the files. Meanwhile a finished one may be deleted, or another copy of the command may
+    /// write the new ones. It then begins again, with the `progress` and the order that are `saved` by then.
+    fn open(
+        &self,
+        tables: [Option<&str>; 2],
+        columns: &Columns,
+        target: &Target,
+        (progress, saved): (&mut Progress, &mut Saved),
+    ) -> Result<Files> {
+        let has_a_past = target.timed.is_some() && self.clock()? > Time::MIN;
+        let (lookup, mut listings) =
+            (Lookup { client: &self.client, patience: self.patience }, 0..MORE_LISTINGS);
+        loop {
+            let (written, registrar) = ((*progress, &saved.order()?), self.registrar.clone());
+            let error = match Files::open(
+                tables,
+                columns.clone(),
+                target.clone(),
+                written,
+                registrar,
+                &lookup,
+                has_a_past,
+            ) {
+                Ok(files) => return Ok(files),
+                Err(error) => error,
+            };
+            let may_pass = is_unreadable(&error) || self.progress()? != *progress;
+            if !may_pass || listings.next().is_none() {
+                return Err(error);
+            }
+            (*progress, *saved) = self.load()?;
+        }
+    }
+
     /// Refuses rows without times, if they were meant to have some. `nodes` is where they are, and `named` is the
     /// user's `--time`.
     fn check_undated(
@@ -300,7 +341,13 @@ impl Ingest {
             }
             bar.set_position(progress.records);
             let unwritten = || format!("cannot write record {}", progress.records + 1);
-            let Some((batch, mut after)) = backlog.next_batch(rules).with_context(unwritten)?
+            // With no record to write, the order is still saved, so that later runs know which files are gone.
+            let is_outdated = || {
+                progress.records > 0 && !is_overtaken && order.is_some_and(|it| it != saved.bytes())
+            };
+            let next = backlog.next_batch(rules).with_context(unwritten)?;
+            let Some((batch, mut after)) =
+                next.or_else(|| is_outdated().then(|| (Batch::new(rules), progress)))
             else {
                 bar.finish_and_clear();
                 if late > 0 {

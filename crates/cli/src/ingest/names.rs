@@ -68,17 +68,22 @@ impl StandIns {
         Ok(ids)
     }
 
-    fn take(&mut self, stand_in: i64) -> io::Result<String> {
+    fn get(&self, stand_in: i64) -> io::Result<String> {
         let file = self.file.as_ref().expect("each stand-in is in one record");
         let (at, mut length) = (stand_in.abs_diff(NO_HINT - 1), [0; 4]);
         file.read_exact_at(&mut length, at)?;
         let mut string = vec![0; u32::from_le_bytes(length) as usize];
         file.read_exact_at(&mut string, at + length.len() as u64)?;
+        String::from_utf8(string).map_err(io::Error::other)
+    }
+
+    fn take(&mut self, stand_in: i64) -> io::Result<String> {
+        let string = self.get(stand_in)?;
         self.left -= 1;
         if self.left == 0 {
             *self = Self::default();
         }
-        String::from_utf8(string).map_err(io::Error::other)
+        Ok(string)
     }
 }
 
@@ -117,6 +122,14 @@ impl Registrar {
     /// Says that the records which are in the graph have been passed over.
     pub fn begin_writing(&self) {
         self.is_writing.store(true, Relaxed);
+    }
+
+    /// The same number for every mention of a node. Each mention of a new string has a stand-in of its own.
+    pub fn likely_id(&self, id: i64) -> io::Result<i64> {
+        if id >= NO_HINT {
+            return Ok(id);
+        }
+        Ok(shoal_types::names::candidate(&self.stand_ins.lock().get(id)?, 0))
     }
 
     pub fn has_stand_ins(&self, record: &mut Record) -> bool {

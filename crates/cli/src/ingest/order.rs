@@ -9,13 +9,15 @@
 //! together, so later runs add nothing to it. A group that is wholly written is not read in order again: those
 //! of its files that are still there are only compared with their digests.
 
-use std::collections::HashMap;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::time::SystemTime;
 
 use shoal_client::Time;
 use shoal_import::source::Tables;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::contents::{Contents, Sketch};
 
 /// A hash of a file's table and of its path within that table's folder. It is never zero.
 type Tag = u64;
@@ -24,12 +26,14 @@ type Tag = u64;
 /// with the tag [`FORGOTTEN`], so that a feed can go on for ever.
 const REMEMBERED_FILES: usize = 2048;
 const FORGOTTEN: Tag = 0;
+/// The order has sketches of at least this many of the latest pieces, and of at most twice as many.
+const SKETCHED_FILES: usize = 256;
 
 /// What a saved order begins with. That of an earlier release is a bare list of tags.
 const HEAD: [u8; 8] = [0; 8];
 
 /// A file with no more records than this is small.
-const FEW_RECORDS: u64 = 1000;
+pub const FEW_RECORDS: u64 = 1000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Table {
@@ -40,8 +44,11 @@ pub enum Table {
 /// One file of the input.
 #[derive(Clone)]
 pub struct File {
+    pub name: String,
     pub table: Table,
     modified: Option<u32>,
+    /// If it is on this machine, a hash that stays the same when it is written over, and differs for a new file.
+    pub birth: Option<u32>,
     pub chunks: Range<usize>,
     pub records: u64,
     tag: Tag,
@@ -50,17 +57,22 @@ pub struct File {
 /// A file's share of a group. That is the whole file, unless it has grown since it was first read.
 #[derive(Clone, Default)]
 pub struct Piece {
-    tag: Tag,
+    pub tag: Tag,
     pub records: u64,
     /// The digest of those records, if they could all be read.
     pub digest: Option<u64>,
     /// How many of its group's records come no later than its own last one.
     pub end: u64,
-    /// A hash of when the file was last modified, if it is a small one on this machine.
+    /// A hash of when the file was last modified, if it is on this machine, and is small or has rows.
     modified: Option<u32>,
+    /// See [`Contents::sum`]. It is saved while the piece has a sketch, or its group may be unfinished.
+    pub sum: u64,
+    pub sketch: Option<Sketch>,
+    /// Whether its file was found deleted.
+    pub is_gone: bool,
 }
 
-shoal_wire::message! { Piece { 1: tag, 2: records, 3: digest, 4: end, 5: modified } }
+shoal_wire::message! { Piece { 1: tag, 2: records, 3: digest, 4: end, 5: modified, 6: sum, 7: sketch; is_gone } }
 
 /// Files that are read together.
 #[derive(Clone, Default)]
@@ -72,21 +84,32 @@ pub struct Group {
     pub digest_before: Option<u64>,
     /// The latest time of its records.
     pub latest: Option<Time>,
+    /// Whether the first rows of an export come before other rows of their time.
+    pub first_rows_lead: bool,
+    /// Whether its rows have no times, and so follow its edges, since they may reflect any of them.
+    pub rows_come_last: bool,
 }
 
-shoal_wire::message! { Group { 1: pieces, 2: is_sorted, 3: digest_before, 4: latest } }
+shoal_wire::message! {
+    Group { 1: pieces, 2: is_sorted, 3: digest_before, 4: latest, 5: first_rows_lead, 6: rows_come_last }
+}
 
 #[derive(Default)]
 pub struct Order {
-    groups: Vec<Group>,
+    pub groups: Vec<Group>,
     /// Whether it has only the low half of each tag, as the earliest releases saved them.
     has_short_tags: bool,
+    /// The pieces, counted through all groups, whose `is_gone` differs from that of the one before. It is saved
+    /// at the end, so that a deletion changes only the last pages.
+    gone_changes_at: Vec<u64>,
+    /// A hash of each path that the command was given.
+    locations: Vec<u64>,
 }
 
-shoal_wire::message! { Order { 1: groups, 2: has_short_tags } }
+shoal_wire::message! { Order { 1: groups, 2: has_short_tags, 3: gone_changes_at, 4: locations } }
 
 impl Order {
-    pub fn encode(placed: &[Placed]) -> Vec<u8> {
+    pub fn encode(placed: &[Placed], locations: &[String]) -> Vec<u8> {
         let is_gone = |placed: &Placed| placed.files().next().is_none();
         let gone: usize = placed.iter().filter(|it| is_gone(it)).map(|it| it.sources.len()).sum();
         // Forgetting changes every later page of the order, so it is done seldom.
@@ -104,19 +127,43 @@ impl Order {
                     records,
                     end: records,
                     digest: Some(0),
-                    modified: None,
+                    is_gone: true,
+                    ..Piece::default()
                 };
                 let latest = both().filter_map(|it| it.latest).max();
                 group = Group { pieces: vec![piece], latest, ..Group::default() };
             }
             groups.push(group);
         }
-        [&HEAD[..], &shoal_wire::encode(&Self { groups, has_short_tags: false })].concat()
+        let count: usize = groups.iter().map(|it| it.pieces.len()).sum();
+        let first_sketched = (count / SKETCHED_FILES).saturating_sub(1) * SKETCHED_FILES;
+        let first_unfinished =
+            count - groups.iter().rev().take(2).map(|it| it.pieces.len()).sum::<usize>();
+        let mut gone_changes_at = Vec::new();
+        for (at, piece) in groups.iter_mut().flat_map(|it| &mut it.pieces).enumerate() {
+            piece.sketch.take_if(|_| at < first_sketched);
+            if at < first_sketched.min(first_unfinished) {
+                piece.sum = 0;
+            }
+            if piece.is_gone != (gone_changes_at.len() % 2 == 1) {
+                gone_changes_at.push(at as u64);
+            }
+        }
+        let locations = locations.iter().map(|it| hash_of_location(it)).collect();
+        let order = Self { groups, has_short_tags: false, gone_changes_at, locations };
+        [&HEAD[..], &shoal_wire::encode(&order)].concat()
     }
 
     pub fn decode(bytes: &[u8]) -> anyhow::Result<Self> {
         match bytes.strip_prefix(&HEAD) {
-            Some(message) => Ok(shoal_wire::decode(message)?),
+            Some(message) => {
+                let mut order: Self = shoal_wire::decode(message)?;
+                for (at, piece) in (0..).zip(order.groups.iter_mut().flat_map(|it| &mut it.pieces))
+                {
+                    piece.is_gone = order.gone_changes_at.partition_point(|&it| it <= at) % 2 == 1;
+                }
+                Ok(order)
+            }
             None => Ok(Self::of_tags(bytes.as_chunks().0.iter().map(|&it| Tag::from_le_bytes(it)))),
         }
     }
@@ -130,84 +177,31 @@ impl Order {
     fn of_tags(tags: impl Iterator<Item = Tag>) -> Self {
         let pieces = Vec::from_iter(tags.map(|tag| Piece { tag, ..Piece::default() }));
         let group = |pieces: &[Piece]| Group { pieces: pieces.to_vec(), ..Group::default() };
-        Self { groups: pieces.split(|it| it.tag == 0).map(group).collect(), has_short_tags: false }
+        Self { groups: pieces.split(|it| it.tag == 0).map(group).collect(), ..Self::default() }
     }
 
-    /// Orders the `files` for reading. The groups that hold the first `written` records come first, and all else
-    /// follows as one new group. `digest` is that of the written records. A file that is missing keeps its place
-    /// if it is wholly written and files `may_be_gone`.
-    pub fn arrange(
-        &self,
-        files: &[File],
-        (written, digest): (u64, u64),
-        has_times: bool,
-        may_be_gone: bool,
-    ) -> Vec<Placed> {
-        let mut places: HashMap<Tag, Vec<usize>> = HashMap::new();
-        for (place, &File { tag, .. }) in files.iter().enumerate() {
-            let tag = if self.has_short_tags { (tag as u32).max(1).into() } else { tag };
-            places.entry(tag).or_default().push(place);
-        }
-        // How many records of each file are in a group, if the file is in any.
-        let mut taken = vec![None; files.len()];
-        let (mut groups, mut records) = (Vec::<Placed>::new(), 0);
-        for saved in &self.groups {
-            let start = records;
-            let is_finished =
-                saved.pieces.iter().all(|it| it.is_within(written.saturating_sub(start)));
-            groups.push(Placed::new(Group { pieces: Vec::new(), ..*saved }, start));
-            for piece in &saved.pieces {
-                // Sorting makes a group's first records depend on all of its files.
-                if (if has_times { start } else { records }) >= written {
-                    break;
-                }
-                let found = places.get(&piece.tag).into_iter().flatten();
-                let place = found.copied().min_by_key(|&place| taken[place]);
-                let file = place.map(|place| &files[place]);
-                // The earliest releases did not mark where a group ends, but none has nodes after edges.
-                if file.is_some_and(|it| it.table == Table::Nodes)
-                    && groups.last().is_some_and(Placed::has_edges)
-                {
-                    groups.push(Placed::new(Group::default(), records));
-                }
-                let first = place.and_then(|place| taken[place]).unwrap_or(0);
-                let count = match file {
-                    Some(file) if is_finished => piece.records.min(file.records - first),
-                    Some(file) => file.records - first,
-                    None if may_be_gone && piece.is_within(written - start) => piece.records,
-                    None => {
-                        groups.last_mut().into_iter().for_each(|it| it.lacks_a_file = true);
-                        continue;
-                    }
-                };
-                groups
-                    .last_mut()
-                    .into_iter()
-                    .for_each(|it| it.push(file, first..first + count, Some(piece)));
-                place.into_iter().for_each(|place| taken[place] = Some(first + count));
-                records += count;
-            }
-        }
-        let digest_before =
-            if records == 0 { Some(0) } else { (records == written).then_some(digest) };
-        let mut new =
-            Placed::new(Group { is_sorted: has_times, digest_before, ..Group::default() }, records);
-        for (file, taken) in
-            files.iter().zip(taken).filter(|(file, taken)| *taken != Some(file.records))
-        {
-            new.push(Some(file), taken.unwrap_or(0)..file.records, None);
-        }
-        groups.push(new);
-        groups.retain(|it| !it.sources.is_empty());
-        groups
+    /// The tag that a file's pieces have in this order.
+    pub fn tag_of(&self, file: &File) -> Tag {
+        if self.has_short_tags { (file.tag as u32).max(1).into() } else { file.tag }
+    }
+
+    /// Whether an earlier run was given this path, which is therefore not mistyped. Earlier releases saved none.
+    pub fn has_read(&self, location: &str) -> bool {
+        self.locations.contains(&hash_of_location(location))
+            || (self.locations.is_empty() && self.groups.iter().any(|it| !it.pieces.is_empty()))
     }
 }
 
+fn hash_of_location(location: &str) -> u64 {
+    xxh3_64_with_seed(location.trim_end_matches('/').as_bytes(), 0)
+}
+
 impl Piece {
-    /// Whether this may be the same file as `other` under another name, given that their records are the same.
-    /// Two small files without times may well be equal by chance, but renaming keeps the time of modification.
-    pub fn may_be(&self, other: &Self) -> bool {
-        self.modified.zip(other.modified).is_none_or(|(own, others)| own == others)
+    /// Whether a file that begins with this deleted piece's `contents` is another, and not the old one come back.
+    /// Moving a file keeps its time of modification. If that is unknown, only rows get the benefit of the doubt.
+    pub fn is_sent_again(&self, file: &File, contents: &Contents) -> bool {
+        let times = self.modified.zip(file.modified);
+        contents.may_recur() && times.map_or(!contents.is_of_edges(), |(old, new)| old != new)
     }
 
     /// Whether it is known to lie within the first so many records of its group.
@@ -227,20 +221,61 @@ pub struct Placed {
     pub lacks_a_file: bool,
 }
 
+#[derive(Default)]
 pub struct PieceSource {
     /// `None` if it has been deleted.
     pub file: Option<File>,
     /// Which of the file's records the piece has.
     pub rows: Range<u64>,
-    /// What an earlier run saved of the piece.
-    pub saved: Option<Piece>,
-    /// Whether the piece ends at a record that cannot be read.
+    pub standing: Standing,
+    /// Its records, up to any that is at `fault`.
+    pub contents: Contents,
+    pub fault: Option<anyhow::Error>,
+    /// Whether a record that cannot be read may follow the piece.
     pub ends_at_fault: bool,
 }
 
+/// How a piece compares with the saved order.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    #[default]
+    Same,
+    /// It was not wholly written, and has other records now.
+    Changed,
+    New,
+}
+
+impl PieceSource {
+    pub fn gone(records: u64) -> Self {
+        Self { rows: 0..records, ..Self::default() }
+    }
+
+    pub fn unread(file: &File, rows: Range<u64>, standing: Standing) -> Self {
+        Self { file: Some(file.clone()), rows, standing, ..Self::default() }
+    }
+
+    pub fn records(&self) -> u64 {
+        self.rows.end - self.rows.start
+    }
+
+    /// Whether its file is there, and belongs to this table.
+    pub fn is_of(&self, table: Table) -> bool {
+        self.file.as_ref().is_some_and(|it| it.table == table)
+    }
+}
+
 impl Placed {
-    fn new(group: Group, start: u64) -> Self {
+    pub fn new(group: Group, start: u64) -> Self {
         Self { group, start, sources: Vec::new(), lacks_a_file: false }
+    }
+
+    pub fn pieces(&self) -> impl Iterator<Item = (&Piece, &PieceSource)> {
+        self.group.pieces.iter().zip(&self.sources)
+    }
+
+    /// How many records come no later than its last.
+    pub fn end(&self) -> u64 {
+        self.start + self.sources.iter().map(PieceSource::records).sum::<u64>()
     }
 
     /// Its files that are still there.
@@ -248,7 +283,7 @@ impl Placed {
         self.sources.iter().flat_map(|source| &source.file)
     }
 
-    fn has_edges(&self) -> bool {
+    pub fn ends_with_edges(&self) -> bool {
         self.sources
             .iter()
             .rev()
@@ -256,18 +291,25 @@ impl Placed {
             .is_some_and(|it| it.table == Table::Edges)
     }
 
-    fn push(&mut self, file: Option<&File>, rows: Range<u64>, saved: Option<&Piece>) {
-        let (records, old) = (rows.end - rows.start, saved.cloned().unwrap_or_default());
-        let in_turn = self.group.pieces.last().map_or(0, |last| last.end) + records;
-        let end = if file.is_none() || self.group.latest.is_some() { old.end } else { in_turn };
-        let (tag, modified) = file.map_or((old.tag, old.modified), |it| (it.tag, it.modified));
-        self.group.pieces.push(Piece { tag, records, end, modified, ..old });
-        self.sources.push(PieceSource {
-            file: file.cloned(),
-            rows,
-            saved: saved.cloned(),
-            ends_at_fault: false,
+    /// Adds a piece, of which `saved` is what an earlier run knew.
+    pub fn push(&mut self, from: PieceSource, saved: Piece) {
+        let in_turn = self.group.pieces.last().map_or(0, |last| last.end) + from.records();
+        self.group.pieces.push(match &from.file {
+            None => Piece { is_gone: true, ..saved },
+            Some(file) => Piece {
+                tag: file.tag,
+                records: from.records(),
+                digest: Some(from.contents.digest),
+                end: if self.group.latest.is_some() { saved.end } else { in_turn },
+                modified: file
+                    .modified
+                    .filter(|_| from.records() <= FEW_RECORDS || file.table == Table::Nodes),
+                sum: from.contents.sum,
+                sketch: from.contents.sketch(file.birth),
+                is_gone: false,
+            },
         });
+        self.sources.push(from);
     }
 }
 
@@ -284,9 +326,14 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
             let path = group[0].0.strip_prefix(folder).unwrap_or(group[0].0);
             let hash = xxh3_64_with_seed(path.trim_start_matches('/').as_bytes(), table as u64);
             let records = group.iter().map(|&(_, rows)| rows).sum();
+            let about = std::fs::metadata(group[0].0).ok();
             files.push(File {
+                name: group[0].0.into(),
                 table,
-                modified: (records <= FEW_RECORDS).then(|| modified(group[0].0)).flatten(),
+                modified: about.as_ref().and_then(|it| Some(hash_of_time(it.modified().ok()?, 0))),
+                birth: about.map(|it| {
+                    hash_of_time(it.created().unwrap_or(SystemTime::UNIX_EPOCH), it.ino())
+                }),
                 chunks: start..start + group.len(),
                 records,
                 tag: hash.max(1),
@@ -297,8 +344,7 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
     files
 }
 
-fn modified(path: &str) -> Option<u32> {
-    let time =
-        std::fs::metadata(path).ok()?.modified().ok()?.duration_since(SystemTime::UNIX_EPOCH);
-    Some(xxh3_64_with_seed(&time.ok()?.as_nanos().to_le_bytes(), 0) as u32)
+fn hash_of_time(time: SystemTime, seed: u64) -> u32 {
+    let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    xxh3_64_with_seed(&time.as_nanos().to_le_bytes(), seed) as u32
 }

@@ -25,6 +25,9 @@ pub struct Progress {
     pub digest: u64,
     /// The last page of the [saved order](super::saved) of the input's files, or 0.
     pub last_page: u64,
+    /// While a group of files is partly written, the sum of the hashes of its written records, and otherwise 0.
+    /// Unlike the digest, it can still be checked when some of those files have been deleted.
+    pub sum: u64,
     /// Whether the records are of 16-bit rows, and were rounded to the nearest such value. Earlier
     /// releases could miss it, and the digest covers the rounded values.
     pub rounds_once: bool,
@@ -34,7 +37,8 @@ impl Progress {
     /// The catalog reads the count too: see [`shoal_protocol::bookmarks::ingested_records`].
     pub fn encode(self) -> Vec<u8> {
         let last_page = (self.last_page != 0).then_some(self.last_page);
-        let fields = [self.records, self.digest].into_iter().chain(last_page);
+        let sum = last_page.and((self.sum != 0).then_some(self.sum));
+        let fields = [self.records, self.digest].into_iter().chain(last_page).chain(sum);
         let version = if self.rounds_once { VERSION_ROUNDING_ONCE } else { VERSION };
         let bytes = [version].into_iter().chain(fields.flat_map(u64::to_le_bytes));
         if self.records == 0 { Vec::new() } else { bytes.collect() }
@@ -46,26 +50,54 @@ impl Progress {
             return None;
         };
         let rounds_once = version == VERSION_ROUNDING_ONCE;
-        match Vec::from_iter(fields.iter().copied().map(u64::from_le_bytes))[..] {
-            [records, digest] => Some(Self { records, digest, last_page: 0, rounds_once }),
-            [records, digest, last_page] => Some(Self { records, digest, last_page, rounds_once }),
-            _ => None,
-        }
+        let [records, digest, last_page, sum] =
+            match Vec::from_iter(fields.iter().copied().map(u64::from_le_bytes))[..] {
+                [records, digest] => [records, digest, 0, 0],
+                [records, digest, last_page] => [records, digest, last_page, 0],
+                [records, digest, last_page, sum] => [records, digest, last_page, sum],
+                _ => return None,
+            };
+        Some(Self { records, digest, last_page, sum, rounds_once })
     }
 
-    fn add(&mut self, record: &Record, salt: u64) {
+    fn add(&mut self, record: &Record, salt: u64, group_ends: &[u64]) {
+        if !group_ends.is_empty() {
+            let before = if group_ends.contains(&self.records) { 0 } else { self.sum };
+            self.sum = before.wrapping_add(record.hash());
+        }
         (self.records, self.digest) = (self.records + 1, record.chain(self.digest ^ salt));
     }
 }
 
 /// What is missing from the start of an input, because it is written already.
-#[derive(Clone, Copy)]
 pub struct Start {
     pub records: u64,
-    /// Their digest, if it is known.
-    pub digest: Option<u64>,
+    pub check: Check,
+    /// Their share of [`Progress::sum`].
+    pub sum: u64,
     /// Their latest time, if it is known.
     pub latest: Option<Time>,
+    /// The number of records at the end of each group of files that follows.
+    pub group_ends: Vec<u64>,
+}
+
+impl Start {
+    /// For lines, of which so many are missing.
+    pub fn after(records: u64) -> Self {
+        let check = if records == 0 { Check::Digest(0) } else { Check::Nothing };
+        Self { records, check, sum: 0, latest: None, group_ends: Vec::new() }
+    }
+}
+
+/// How to tell that the written records which an input still has are the right ones.
+#[derive(Clone, Copy)]
+pub enum Check {
+    /// By the digest, which is this for the missing records.
+    Digest(u64),
+    /// By [`Progress::sum`].
+    Sum,
+    /// They have been checked file by file, or cannot be.
+    Nothing,
 }
 
 /// The error for an input that does not begin with the `count` records that are written.
@@ -87,10 +119,9 @@ pub struct Backlog {
     salt: u64,
     /// The progress just before the first of these records.
     passed: Progress,
-    /// Whether the digest in `passed` can be compared with the bookmark's. It cannot at
-    /// first if the input lacks the earliest records. It can once the bookmark's digest has been
-    /// adopted.
-    is_checked: bool,
+    /// What in `passed` can be compared with the bookmark. Its digest can, once the bookmark's has been adopted.
+    check: Check,
+    group_ends: Vec<u64>,
     /// The latest time among the records that `passed` counts.
     pub latest: Option<Time>,
 }
@@ -98,13 +129,13 @@ pub struct Backlog {
 impl Backlog {
     pub fn new(
         arrivals: Receiver<Record>,
-        Start { records, digest, latest }: Start,
+        Start { records, check, sum, latest, group_ends }: Start,
         registrar: Option<Arc<Registrar>>,
         salt: u64,
     ) -> Self {
-        let passed = Progress { records, digest: digest.unwrap_or(0), ..Progress::default() };
-        let (held, is_checked) = (VecDeque::new(), records == 0 || digest.is_some());
-        Self { arrivals, held, registrar, salt, passed, is_checked, latest }
+        let digest = if let Check::Digest(digest) = check { digest } else { 0 };
+        let passed = Progress { records, digest, sum, ..Progress::default() };
+        Self { arrivals, held: VecDeque::new(), registrar, salt, passed, check, group_ends, latest }
     }
 
     /// Waits until the next record is held, unless the input has ended. If it has stand-ins, they are
@@ -138,11 +169,17 @@ impl Backlog {
             let short =
                 || format!("the input ends before the {count} records that are in the graph");
             let record = self.held.pop_front().with_context(short)?;
-            self.passed.add(&record, self.salt);
+            self.passed.add(&record, self.salt, &self.group_ends);
             self.latest = self.latest.max(record.time());
         }
-        ensure!(!self.is_checked || self.passed.digest == written.digest, differs(count));
-        (self.passed, self.is_checked) = (written, true);
+        let are_the_same = match self.check {
+            Check::Digest(_) => self.passed.digest == written.digest,
+            Check::Sum => self.passed.sum == written.sum && written.sum != 0,
+            Check::Nothing => true,
+        };
+        ensure!(are_the_same, differs(count));
+        self.passed = Progress { sum: self.passed.sum, ..written };
+        self.check = Check::Digest(written.digest);
         Ok(())
     }
 
@@ -165,7 +202,10 @@ impl Backlog {
                 break;
             }
             batch.push(record);
-            progress.add(record, self.salt);
+            progress.add(record, self.salt, &self.group_ends);
+        }
+        if self.group_ends.is_empty() || self.group_ends.contains(&progress.records) {
+            progress.sum = 0;
         }
         Ok(Some((batch, progress)))
     }

@@ -42,11 +42,13 @@ impl Saved {
         self.pages.last().map_or(0, |page| page.0)
     }
 
+    pub fn bytes(&self) -> Vec<u8> {
+        self.pages.iter().flat_map(|page| &page.1).copied().collect()
+    }
+
     pub fn order(&self) -> Result<Order> {
         match self.old_pages.is_empty() {
-            true => {
-                Order::decode(&Vec::from_iter(self.pages.iter().flat_map(|page| &page.1).copied()))
-            }
+            true => Order::decode(&self.bytes()),
             false => Ok(Order::decode_short(&self.old_pages.concat())),
         }
     }

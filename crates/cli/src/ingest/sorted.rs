@@ -3,19 +3,23 @@
 //! Rows come before edges of the same time, and otherwise ties keep the order of the files. So the order is
 //! the same in every run. To correct a time moves its record, which it must not do among those that are
 //! written. Times that are plainly wrong are therefore refused here, before any of the group is written.
+//!
+//! Rows from a table without times are dated as in one write with the edges. They come after the last edge, and
+//! the first edge of each node brings that node's row along, in case the node is new.
 
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, bail};
 use shoal_client::Time;
 use shoal_import::source::Tables;
 use shoal_types::{format_span, format_time};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::input::{Record, read_piece};
-use super::order::{Placed, Table};
+use super::input::{NO_HINT, Record, read_piece};
+use super::names::Registrar;
+use super::order::{PieceSource, Placed, Table};
+use super::scratch::{Cursor, Items, Scratch};
 use super::target::Target;
-use crate::sort::{BUFFER_BYTES, Sorted, Sorter};
 
 /// A record in the scratch file. Its row or its attributes follow.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
@@ -33,8 +37,20 @@ struct Head {
     e_id: i64,
 }
 
-/// The rows and the edges of a group, each in a scratch file.
-pub struct SortedGroup([Sorted; 2]);
+pub struct SortedGroup {
+    /// The rows and the edges.
+    tables: [Items; 2],
+    /// The rows that edges bring along. Each follows its [slot] and its placement hint.
+    first_rows: Option<Items>,
+}
+
+/// Where the row begins in an item of [`SortedGroup::first_rows`].
+const ROW_AT: usize = 2 * size_of::<i64>();
+
+/// A number for one end of the edge that has this place among the sorted edges.
+fn slot(edge: i64, end: usize) -> i64 {
+    2 * edge + end as i64
+}
 
 fn width(table: Table, schema: &Target) -> usize {
     size_of::<Head>() + if table == Table::Nodes { schema.row_bytes() } else { schema.attr_bytes() }
@@ -42,9 +58,18 @@ fn width(table: Table, schema: &Target) -> usize {
 
 impl SortedGroup {
     /// Sorts a group, and notes in it where each piece ends. `clock` is the graph's.
-    pub fn new(source: &Tables, schema: &Target, group: &mut Placed, clock: Time) -> Result<Self> {
+    pub fn new(
+        source: &Tables,
+        schema: &Target,
+        group: &mut Placed,
+        clock: Time,
+        registrar: Option<&Registrar>,
+    ) -> Result<Self> {
         let sort = |table| sort(source, schema, group, table);
-        let sorted = Self([sort(Table::Nodes)?, sort(Table::Edges)?]);
+        let tables = [sort(Table::Nodes)?, sort(Table::Edges)?];
+        let first_rows = (group.group.rows_come_last && group.ends_with_edges())
+            .then(|| first_rows(source, schema, group, &tables[1], registrar));
+        let sorted = Self { first_rows: first_rows.transpose()?, tables };
         let rules = schema.timed.unwrap_or_default();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Placed { group, sources, .. } = group;
@@ -57,7 +82,7 @@ impl SortedGroup {
         // The last row of each piece that comes before the first gap in the times.
         let mut last_rows = vec![0; sources.len()];
         let mut ends = vec![0; sources.len()];
-        sorted.merge(schema, |_, head, _| {
+        sorted.merge(|_, head, _| {
             let (piece, before) = (head.piece as usize, group.latest.unwrap_or(clock).max(clock));
             count += 1;
             ends[piece] = count;
@@ -83,113 +108,136 @@ impl SortedGroup {
             }
             Ok(())
         })?;
-        if sources.iter().all(|it| it.file.is_some()) {
-            group.pieces.iter_mut().zip(ends).for_each(|(piece, end)| piece.end = end);
+        // The records of deleted files are all written, so they come before any that is not.
+        let deleted: u64 = group.pieces.iter().filter(|it| it.is_gone).map(|it| it.records).sum();
+        for (piece, end) in group.pieces.iter_mut().zip(ends).filter(|it| !it.0.is_gone) {
+            piece.end = deleted + end;
         }
         Ok(sorted)
     }
 
     /// Passes on the records in order.
     pub fn read(&self, schema: &Target, mut each: impl FnMut(Record)) -> Result<()> {
-        self.merge(
-            schema,
-            |table, Head { known_at, time, nodes: [src, dst], near, e_id, .. }, rest| {
-                let time = Some(time).filter(|&time| time != Time::MIN);
-                each(match table {
-                    Table::Nodes => Record::Row { id: src, x: rest.into(), time, near: near[0] },
-                    Table::Edges => {
-                        let e_id = schema.edge_ids().then_some(e_id);
-                        Record::Edge {
-                            src,
-                            dst,
-                            time,
-                            known_at: Some(known_at),
-                            attr: rest.into(),
-                            e_id,
-                            near,
-                        }
+        let (mut brought, mut edges) =
+            (self.first_rows.as_ref().map(Items::cursor).transpose()?, 0);
+        self.merge(|table, Head { known_at, time, nodes: [src, dst], mut near, e_id, .. }, rest| {
+            let time = Some(time).filter(|&time| time != Time::MIN);
+            each(match table {
+                Table::Nodes => {
+                    Record::Row { id: src, x: rest.into(), time, near: near[0], is_first: false }
+                }
+                Table::Edges => {
+                    let e_id = schema.edge_ids().then_some(e_id);
+                    let mut first_rows = Vec::new();
+                    for (end, near) in near.iter_mut().enumerate() {
+                        let is_due = |it: &&mut Cursor| it.integer(0) == Some(slot(edges, end));
+                        let Some(rows) = brought.as_mut().filter(is_due) else { continue };
+                        *near = rows.integer(1).filter(|&it| it != NO_HINT).unwrap_or(*near);
+                        first_rows.extend(rows.item().map(|it| (end, it[ROW_AT..].into())));
+                        rows.advance()?;
                     }
-                });
-                Ok(())
-            },
-        )
+                    edges += 1;
+                    Record::Edge {
+                        src,
+                        dst,
+                        time,
+                        known_at: Some(known_at),
+                        attr: rest.into(),
+                        e_id,
+                        near,
+                        first_rows,
+                    }
+                }
+            });
+            Ok(())
+        })
     }
 
-    fn merge(
-        &self,
-        schema: &Target,
-        mut each: impl FnMut(Table, Head, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        let mut tables = [self.0[0].share(0)?.fuse(), self.0[1].share(0)?.fuse()];
-        // Each table's present page, and how much of it has been passed on.
-        let mut pages = [(Vec::new(), 0), (Vec::new(), 0)];
+    fn merge(&self, mut each: impl FnMut(Table, Head, &[u8]) -> Result<()>) -> Result<()> {
+        let mut tables = [self.tables[0].cursor()?, self.tables[1].cursor()?];
         loop {
-            for (table, page) in
-                tables.iter_mut().zip(&mut pages).filter(|(_, it)| it.1 == it.0.len())
-            {
-                *page = (table.next().transpose()?.unwrap_or_default(), 0);
-            }
-            let next = |table| Some((table, Head::read_from_prefix(rest(&pages, table)).ok()?.0));
+            let next =
+                |table| Some((table, Head::read_from_prefix(tables[table as usize].item()?).ok()?));
             let heads = [Table::Nodes, Table::Edges].into_iter().filter_map(next);
-            let Some((table, head)) = heads.min_by_key(|(_, head)| head.known_at) else {
-                return Ok(());
-            };
-            each(table, head, &rest(&pages, table)[size_of::<Head>()..width(table, schema)])?;
-            pages[table as usize].1 += width(table, schema);
+            let comes_last = |table| self.first_rows.is_some() && table == Table::Nodes;
+            let first = heads.min_by_key(|(table, (head, _))| (comes_last(*table), head.known_at));
+            let Some((table, (head, rest))) = first else { return Ok(()) };
+            each(table, head, rest)?;
+            tables[table as usize].advance()?;
         }
     }
-}
-
-fn rest(pages: &[(Vec<u8>, usize); 2], table: Table) -> &[u8] {
-    let (page, passed) = &pages[table as usize];
-    &page[*passed..]
 }
 
 /// Sorts the records of one of a group's tables.
-fn sort(source: &Tables, schema: &Target, placed: &Placed, table: Table) -> Result<Sorted> {
-    let folder = std::env::temp_dir();
-    let failed = || {
-        anyhow!("cannot sort the records in {}: set TMPDIR to a folder with room", folder.display())
-    };
-    let sorter = Sorter::new(&folder, width(table, schema), BUFFER_BYTES)
-        .with_context(failed)?
-        .for_one_share();
-    let (mut run, mut added) = (Vec::new(), Ok(()));
-    for (piece, from) in (0..).zip(&placed.sources) {
-        if from.file.as_ref().is_none_or(|file| file.table != table) || added.is_err() {
-            continue;
-        }
+fn sort(source: &Tables, schema: &Target, placed: &Placed, table: Table) -> Result<Items> {
+    let mut scratch = Scratch::new(width(table, schema))?;
+    for (piece, from) in (0..).zip(&placed.sources).filter(|it| it.1.is_of(table)) {
         let mut rows = from.rows.clone();
         read_piece(source, from, schema, |record| {
             let [time, known_at] =
                 [record.time(), record.known_at()].map(|it| it.unwrap_or(Time::MIN));
             let (key, known_at) =
                 if placed.group.is_sorted { (known_at, known_at) } else { (0, time) };
-            let head = Head {
-                key,
-                known_at,
-                time,
-                piece,
-                row: rows.next().unwrap_or(0),
-                ..Head::default()
-            };
-            let (head, rest) = match record {
-                Record::Row { id, x, near, .. } => {
-                    (Head { nodes: [id; 2], near: [near; 2], ..head }, x)
+            let row = rows.next().unwrap_or(0);
+            let head = Head { key, known_at, time, piece, row, ..Head::default() };
+            let (head, rest, leads) = match record {
+                Record::Row { id, x, near, is_first, .. } => {
+                    (Head { nodes: [id; 2], near: [near; 2], ..head }, x, is_first)
                 }
                 Record::Edge { src, dst, attr, e_id, near, .. } => {
-                    (Head { nodes: [src, dst], near, e_id: e_id.unwrap_or(0), ..head }, attr)
+                    (Head { nodes: [src, dst], near, e_id: e_id.unwrap_or(0), ..head }, attr, false)
                 }
             };
-            run.extend_from_slice(head.as_bytes());
-            run.extend_from_slice(&rest);
-            if run.len() >= BUFFER_BYTES {
-                added =
-                    std::mem::replace(&mut added, Ok(())).and_then(|()| sorter.add_run(0, &run));
-                run.clear();
+            scratch.add(&[head.as_bytes(), &rest], leads && placed.group.first_rows_lead);
+        })?;
+    }
+    scratch.finish()
+}
+
+/// Pairs the first row of each node with the first of the sorted `edges` that ends at that node.
+fn first_rows(
+    source: &Tables,
+    schema: &Target,
+    placed: &Placed,
+    edges: &Items,
+    registrar: Option<&Registrar>,
+) -> Result<Items> {
+    let node_of = |id| registrar.map_or(Ok(id), |it| it.likely_id(id));
+    let (mut rows, mut named) = (Scratch::new(ROW_AT + schema.row_bytes())?, Ok(()));
+    for from in &placed.sources {
+        let Some(file) = from.file.as_ref().filter(|it| it.table == Table::Nodes) else { continue };
+        // A fault among the edges has cut all rows off, and the edges before it still need theirs.
+        let end = if from.rows.is_empty() { file.records } else { from.rows.end };
+        let from = PieceSource::unread(file, from.rows.start..end, from.standing);
+        read_piece(source, &from, schema, |record| {
+            let Record::Row { id, x, near, .. } = record else { return };
+            match node_of(id) {
+                Ok(node) => rows.add(&[[node, near].as_bytes(), &x], false),
+                Err(error) => named = Err(error),
             }
         })?;
     }
-    added.and_then(|()| sorter.add_run(0, &run)).with_context(failed)?;
-    Ok(sorter.finish(1))
+    named?;
+    let (rows, mut ends) = (rows.finish()?, Scratch::new(2 * size_of::<i64>())?);
+    let (mut edges, mut edge) = (edges.cursor()?, 0);
+    while let Some((head, _)) = edges.item().and_then(|it| Head::read_from_prefix(it).ok()) {
+        for (end, id) in head.nodes.into_iter().enumerate() {
+            ends.add(&[[node_of(id)?, slot(edge, end)].as_bytes()], false);
+        }
+        edge += 1;
+        edges.advance()?;
+    }
+    let (ends, mut paired) = (ends.finish()?, Scratch::new(ROW_AT + schema.row_bytes())?);
+    let (mut rows, mut ends, mut previous) = (rows.cursor()?, ends.cursor()?, None);
+    while let Some((node, row)) = rows.integer(0).zip(rows.item()) {
+        while ends.integer(0).is_some_and(|end| end < node) {
+            ends.advance()?;
+        }
+        let is_first = previous.replace(node) != Some(node);
+        if let Some(slot) = ends.integer(1).filter(|_| is_first && ends.integer(0) == Some(node)) {
+            paired.add(&[slot.as_bytes(), &row[size_of::<i64>()..]], false);
+        }
+        rows.advance()?;
+    }
+    paired.finish()
 }

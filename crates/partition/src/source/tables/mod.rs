@@ -191,6 +191,11 @@ impl Tables {
         (self.nodes.naming, self.edges.namings) = (nodes, [src, dst]);
     }
 
+    /// Whether either table has a file, be it one without rows.
+    pub fn has_files(&self) -> bool {
+        self.nodes.table.is_given() || self.edges.table.is_given()
+    }
+
     /// Whether the table of nodes has the column of times.
     pub fn rows_have_times(&self) -> bool {
         self.nodes.has_times

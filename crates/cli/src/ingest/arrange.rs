@@ -1,0 +1,209 @@
+//! Matches the files that a run finds to the [order](super::order) that earlier runs saved.
+//!
+//! A name only says where to look. A file is the one that was written if it begins with the same records.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use anyhow::{Result, anyhow};
+use shoal_import::source::Tables;
+
+use super::contents::{Contents, subject};
+use super::input::read_piece;
+use super::order::{File, Group, Order, Piece, PieceSource, Placed, Standing, Table};
+use super::progress::{Progress, differs};
+use super::target::Target;
+
+pub struct Arranger<'a> {
+    pub source: &'a Tables,
+    pub schema: &'a Target,
+    pub written: Progress,
+}
+
+impl Arranger<'_> {
+    /// Orders the `files` for reading. The groups that hold written records come first, and all else follows
+    /// as one new group, whose rows may [come last](Group::rows_come_last).
+    pub fn arrange(
+        &self,
+        order: &Order,
+        files: &[File],
+        rows_come_last: bool,
+    ) -> Result<Vec<Placed>> {
+        let (written, has_times) = (self.written.records, self.schema.timed.is_some());
+        let mut places = HashMap::<_, Vec<usize>>::new();
+        for (place, file) in files.iter().enumerate() {
+            places.entry(order.tag_of(file)).or_default().push(place);
+        }
+        // How many records of each file are in a group, if the file is in any.
+        let mut taken = vec![None; files.len()];
+        let (mut groups, mut records) = (Vec::new(), 0);
+        for saved in &order.groups {
+            let mut placed = Placed::new(Group { pieces: Vec::new(), ..*saved }, records);
+            let start = records;
+            for piece in &saved.pieces {
+                // Sorting makes a group's first records depend on all of its files.
+                if (if has_times { start } else { records }) >= written {
+                    break;
+                }
+                let found = places.get(&piece.tag).into_iter().flatten();
+                let place = found.copied().min_by_key(|&place| taken[place]);
+                let file = place.map(|place| (&files[place], taken[place].unwrap_or(0)));
+                // The earliest releases did not mark where a group ends, but none has nodes after edges.
+                if file.is_some_and(|it| it.0.table == Table::Nodes) && placed.ends_with_edges() {
+                    groups.push(std::mem::replace(
+                        &mut placed,
+                        Placed::new(Group::default(), records),
+                    ));
+                }
+                let Some(from) = self.find(piece, piece.is_within(written - start), file)? else {
+                    placed.lacks_a_file = true;
+                    continue;
+                };
+                if let Some(place) = place.filter(|_| from.file.is_some()) {
+                    taken[place] = Some(from.rows.end);
+                }
+                records += from.records();
+                placed.push(from, piece.clone());
+            }
+            groups.push(placed);
+        }
+        let digest_before = if records == 0 {
+            Some(0)
+        } else {
+            (records == written).then_some(self.written.digest)
+        };
+        let group = Group {
+            is_sorted: has_times,
+            first_rows_lead: has_times,
+            rows_come_last,
+            digest_before,
+            ..Group::default()
+        };
+        let mut new = Placed::new(group, records);
+        for (file, taken) in
+            files.iter().zip(taken).filter(|(file, taken)| *taken != Some(file.records))
+        {
+            new.push(
+                self.read(file, taken.unwrap_or(0)..file.records, Standing::New)?,
+                Piece::default(),
+            );
+        }
+        groups.push(new);
+        groups.retain(|it| !it.sources.is_empty());
+        Ok(groups)
+    }
+
+    /// Looks for a saved piece in the file that has its name, from some row on. Returns `None` if the piece is
+    /// missing although it was not wholly written.
+    fn find(
+        &self,
+        piece: &Piece,
+        is_written: bool,
+        file: Option<(&File, u64)>,
+    ) -> Result<Option<PieceSource>> {
+        let gone = || Ok(is_written.then(|| PieceSource::gone(piece.records)));
+        let Some((file, first)) = file else { return gone() };
+        let found =
+            self.read(file, first..file.records.min(first + piece.records), Standing::Same)?;
+        if (piece.records, piece.digest) == (found.contents.records, Some(found.contents.digest)) {
+            let is_another = piece.is_gone && piece.is_sent_again(file, &found.contents);
+            return if is_another { gone() } else { Ok(Some(found)) };
+        }
+        if !is_written {
+            return self.read(file, first..file.records, Standing::Changed).map(Some);
+        }
+        if piece.is_gone || (first == 0 && self.has_replaced(file, piece)?) {
+            return gone();
+        }
+        let problem = format!("{} has changed: {}", file.name, differs(self.written.records));
+        Err(match found.fault {
+            Some(fault) => fault.context(problem),
+            None => anyhow!(problem),
+        })
+    }
+
+    /// Whether a file has taken the name of a deleted piece, although no run has seen that name free. It must not
+    /// be the same file written over, and must have none of the piece's samples, not even in a corrected form.
+    fn has_replaced(&self, file: &File, piece: &Piece) -> Result<bool> {
+        let old = piece.sketch.as_ref().filter(|it| it.birth.is_none() || it.birth != file.birth);
+        let (Some(old), mut is_new) = (old, true) else { return Ok(false) };
+        let whole = PieceSource::unread(file, 0..file.records, Standing::New);
+        read_piece(self.source, &whole, self.schema, |record| {
+            is_new &= subject(&record) != old.subject && !old.samples.contains(&record.hash());
+        })?;
+        Ok(is_new)
+    }
+
+    fn read(&self, file: &File, rows: Range<u64>, standing: Standing) -> Result<PieceSource> {
+        let mut from = PieceSource::unread(file, rows, standing);
+        (from.contents, from.fault) = Contents::of(self.source, &from, self.schema)?;
+        Ok(from)
+    }
+
+    /// If a record cannot be read, cuts the input short just before it, and returns the error. What is cut off
+    /// forms a group of its own once it has been corrected.
+    pub fn stop_at_fault(&self, groups: &mut Vec<Placed>) -> Result<Option<anyhow::Error>> {
+        let is_faulty = |it: &Placed| it.sources.iter().position(|it| it.fault.is_some());
+        let Some((at, mut faulty)) =
+            groups.iter().enumerate().find_map(|(at, it)| Some((at, is_faulty(it)?)))
+        else {
+            return Ok(None);
+        };
+        groups.truncate(at + 1);
+        let placed = &mut groups[at];
+        let mut kept =
+            Vec::from_iter(placed.sources[..=faulty].iter().map(|it| it.contents.records));
+        if self.schema.timed.is_some() {
+            match self.cut_in_time(placed) {
+                Some(cut) => (faulty, kept) = cut,
+                None => return placed.sources[faulty].fault.take().map_or(Ok(None), Err),
+            }
+        }
+        let fault = placed.sources[faulty].fault.take();
+        let pieces = std::mem::take(&mut placed.group.pieces);
+        for ((mut from, piece), kept) in
+            std::mem::take(&mut placed.sources).into_iter().zip(pieces).zip(kept)
+        {
+            if from.file.is_some() {
+                from.rows.end = from.rows.start + kept;
+                from.ends_at_fault = true;
+                if kept < from.contents.records {
+                    from.standing = from.standing.max(Standing::Changed);
+                    from.contents = Contents::of(self.source, &from, self.schema)?.0;
+                }
+            }
+            placed.push(from, piece);
+        }
+        Ok(fault)
+    }
+
+    /// Which piece of a group has the earliest fault, and how many records of each piece come before that.
+    /// That is known only of files which are each in order of time.
+    fn cut_in_time(&self, placed: &Placed) -> Option<(usize, Vec<u64>)> {
+        let has_edges = placed.ends_with_edges();
+        let comes_last = |from: &PieceSource| {
+            placed.group.rows_come_last && has_edges && from.is_of(Table::Nodes)
+        };
+        // Records are ordered by their time, and then by the number of their piece.
+        let (mut faults, mut is_in_order) = (Vec::new(), placed.group.is_sorted);
+        for (number, from) in placed.sources.iter().enumerate() {
+            let mut last = None;
+            let read = read_piece(self.source, from, self.schema, |record| {
+                is_in_order &= std::mem::replace(&mut last, record.known_at()) <= record.known_at();
+            });
+            // An edge may need any of the rows that come last, to create its node.
+            is_in_order &= read.is_ok() || !comes_last(from);
+            faults.extend(from.fault.is_some().then_some((last, number)));
+        }
+        let end = faults.into_iter().min().filter(|_| is_in_order)?;
+        let kept = placed.sources.iter().enumerate().map(|(number, from)| {
+            let (mut kept, mut read) = (0, 0);
+            let outcome = read_piece(self.source, from, self.schema, |it| {
+                kept += u64::from((it.known_at(), number) <= end && !comes_last(from));
+                read += 1;
+            });
+            (outcome.is_ok() || read == from.contents.records).then_some(kept)
+        });
+        Some((end.1, kept.collect::<Option<_>>()?))
+    }
+}

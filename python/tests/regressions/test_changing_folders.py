@@ -1,0 +1,310 @@
+"""Whatever happens to its folder, an ingest writes each record once, or refuses and writes none."""
+
+import itertools
+import os
+import random
+import subprocess
+import time
+from collections import Counter
+
+import pyarrow.parquet as pq
+import pytest
+
+import shoal
+from cluster import BIN
+from servers import Servers
+
+FIRST_SEED, END_SEED = map(int, os.environ.get("SHOAL_SEEDS", "0..10").split(".."))
+NAMES = (f"graph-{number}" for number in itertools.count())
+PAYERS, UNKNOWN = 2000, 10**12
+# Whether edges have times, whether they have ids, and whether nodes have strings.
+KINDS = [(0, 0, 0), (1, 0, 0), (0, 1, 0), (1, 1, 0), (1, 1, 1)]
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    with Servers(tmp_path_factory.mktemp("server"), 1) as server:
+        yield server.up()
+
+
+@pytest.fixture(scope="module")
+def graphs():
+    return {}
+
+
+class Feed:
+    """A folder of payments to one node of a shared graph. Each payment is known by its payer."""
+
+    HUBS = itertools.count(PAYERS)
+
+    def __init__(self, server, graphs, folder, kind):
+        self.has_times, self.has_ids, has_strings = kind
+        self.node = "n{}".format if has_strings else int
+        name = "kind-" + "".join(map(str, kind))
+        if name not in graphs:
+            nodes = {"id": list(map(self.node, range(PAYERS)))}
+            edge = {"src": nodes["id"][:1], "dst": nodes["id"][:1], "time": [0], "e_id": [-1]}
+            options = {"time": "time", "max_jump": 10**6} if self.has_times else {}
+            options |= {"edge_id": "e_id" if self.has_ids else None, "directed": True}
+            graphs[name] = shoal.import_graph(server.address, nodes, edge, name=name, **options)
+        self.graph, self.folder, self.files = graphs[name], folder, {}
+        self.hub, self.name = self.node(next(self.HUBS)), next(NAMES)
+        self.graph.write(ids=[self.hub], x=[[]])
+        self.start = self.graph.clock + 1 if self.has_times else 0
+        self.command = [BIN / "shoal", "ingest", "--cluster", server.address, "--graph", name]
+        self.command += ["--name", self.name, "--edges", folder]
+
+    def put(self, name, payments, in_place=False):
+        """A payment is its payer's number, or a pair of that and what is written in its place."""
+        lines = ["src,dst,time,e_id"]
+        for payment in payments:
+            number, payer = payment if isinstance(payment, tuple) else (payment, self.node(payment))
+            lines.append(f"{payer},{self.hub},{self.start + number},{number}")
+        written = self.folder / (name if in_place else ".new")
+        written.write_text("\n".join(lines) + "\n")
+        written.rename(self.folder / name)
+        self.files[name] = list(payments)
+
+    def delete(self, *names):
+        for name in names:
+            (self.folder / name).unlink()
+            del self.files[name]
+
+    def run(self):
+        """Returns the error, which is empty if the run succeeds."""
+        done = subprocess.run(self.command, capture_output=True, text=True)
+        assert done.returncode in (0, 1), done.stderr
+        return done.stderr if done.returncode else ""
+
+    def run_and_kill(self):
+        held = self.graph.bookmark(self.name)
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        with subprocess.Popen(self.command, **quiet) as running:
+            while running.poll() is None and self.graph.bookmark(self.name) == held:
+                time.sleep(0.001)
+            running.kill()
+
+    def written(self):
+        self.graph.bookmark(self.name)  # Later reads are at least as new as this.
+        batch = self.graph.sample([self.hub], [-1])
+        return Counter((batch.e_id if self.has_ids else batch.n_id[batch.edge_index[0]]).tolist())
+
+
+@pytest.fixture
+def feed(server, graphs, tmp_path):
+    return lambda kind: Feed(server, graphs, tmp_path, kind)
+
+
+class Story:
+    """Random changes to a feed's folder."""
+
+    def __init__(self, feed, seed):
+        self.feed, self.dice, self.numbers = feed, random.Random(seed), itertools.count()
+        self.finished = set()
+
+    def free_name(self):
+        """A name that no file has now, though an earlier one may have had it."""
+        names = (f"{it}.csv" for it in itertools.count() if f"{it}.csv" not in self.feed.files)
+        return self.dice.choice(list(itertools.islice(names, 3)))
+
+    def add(self):
+        """Adds files whose times are interleaved. Some have a payer that is unknown, or none."""
+        dice, count = self.dice, self.dice.randint(1, 3)
+        numbers = list(itertools.islice(self.numbers, count * dice.randint(6, 30)))
+        for payments in (numbers[at::count] for at in range(count)):
+            if dice.random() < 0.3:
+                at, may_be_cut = dice.randrange(len(payments)), self.feed.has_ids
+                payments[at] = payments[at], dice.choice([UNKNOWN, ""][: 1 + may_be_cut])
+            self.feed.put(self.free_name(), payments)
+
+    def delete_finished(self):
+        written = self.feed.written()
+        for name, payments in list(self.feed.files.items()):
+            if all(it in written for it in payments) and self.dice.random() < 0.6:
+                self.finished |= set(payments)
+                self.feed.delete(name)
+
+    def bad_files(self):
+        files = self.feed.files.items()
+        return [name for name, own in files if any(isinstance(it, tuple) for it in own)]
+
+    def correct(self):
+        for name in self.bad_files():
+            keeps = self.dice.random() < 0.7
+            kept = [it for it in self.feed.files[name] if keeps or not isinstance(it, tuple)]
+            corrected = [it[0] if isinstance(it, tuple) else it for it in kept]
+            self.feed.put(name, corrected, in_place=self.dice.random() < 0.5)
+
+    def rearrange(self):
+        """Renames, joins or rewrites some files, which the documents forbid."""
+        feed, dice = self.feed, self.dice
+        names = dice.sample(sorted(feed.files), min(len(feed.files), dice.randint(1, 3)))
+        payments = [it for name in names for it in feed.files[name]]
+        # Edges without times or ids are known only as long as they stay together.
+        may_mix = feed.has_times or feed.has_ids
+        if dice.random() < 0.3:
+            payments = [next(self.numbers), *payments]
+        elif may_mix or len(names) == 1:
+            dice.choice([list.sort, list.reverse, dice.shuffle, len])(payments)
+        if feed.has_ids and dice.random() < 0.3:
+            payments = payments[len(payments) // 3 : -1]
+        if dice.random() < 0.3:
+            feed.put(names.pop(), payments, in_place=dice.random() < 0.5)
+            feed.delete(*names)
+            return
+        feed.delete(*names)
+        parts = dice.randint(1, 2) if feed.has_ids else 1
+        for at in range(parts):
+            feed.put(self.free_name(), payments[at::parts])
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, END_SEED))
+def test_each_record_is_written_once_or_the_run_is_refused(feed, seed):
+    feed = feed(KINDS[seed % len(KINDS)])
+    story, was_killed = Story(feed, seed), False
+    for _ in range(6):
+        story.delete_finished()
+        if feed.files and story.dice.random() < 0.4:
+            story.correct()
+            files, before = dict(feed.files), feed.written()
+            story.rearrange()
+            if feed.run():
+                # The last write of a killed run may be committed at any time.
+                assert was_killed or feed.written() == before
+                feed.delete(*feed.files)
+                for name, payments in files.items():
+                    feed.put(name, payments)
+            else:
+                assert set().union(*feed.files.values()) <= set(feed.written())
+        else:
+            for change in story.dice.sample([story.add, story.add, story.correct], 2):
+                change()
+            if was_killed := story.dice.random() < 0.4:
+                feed.run_and_kill()
+            elif error := feed.run():
+                assert story.bad_files(), error
+                assert str(UNKNOWN) in error or "src is null" in error
+                assert "has changed" not in error
+        assert set(feed.written().values()) <= {1}
+    story.correct()
+    assert not feed.run()
+    written = feed.written()
+    assert story.finished.union(*feed.files.values()) <= set(written)
+    assert set(written.values()) <= {1}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_what_is_written_of_a_file_is_checked_after_another_is_deleted(feed, kind):
+    feed = feed(kind)
+    feed.put("1.csv", range(10))
+    feed.put("2.csv", [10, 11, 12, (13, UNKNOWN), 14])
+    assert str(UNKNOWN) in feed.run()
+    feed.delete("1.csv")
+    feed.put("2.csv", [10, 12, 13, 14])
+    assert "differ from those already ingested" in feed.run()
+    feed.put("2.csv", range(10, 15))
+    assert not feed.run()
+    assert feed.written() == Counter(range(15))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_finished_files_that_are_joined_are_refused(feed, kind):
+    feed = feed(kind)
+    feed.put("1.csv", range(0, 20, 2))
+    feed.put("2.csv", range(1, 20, 2))
+    assert not feed.run()
+    feed.delete("1.csv", "2.csv")
+    feed.put("joined.csv", range(20))
+    assert "joined.csv has records of a file that was ingested before" in feed.run()
+    assert feed.written() == Counter(range(20))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_folder_may_be_emptied_and_a_name_used_again(feed, kind):
+    feed = feed(kind)
+    for payment in range(4):
+        feed.put("spool.csv", [payment])
+        assert not feed.run()
+        feed.delete("spool.csv")
+        if payment == 1:
+            feed.folder.rmdir()
+        if payment > 0:
+            assert not feed.run()
+        feed.folder.mkdir(exist_ok=True)
+    assert feed.written() == Counter(range(4))
+    feed.command[-1] = feed.folder / "mistyped"
+    assert "mistyped" in feed.run()
+
+
+@pytest.mark.parametrize("kind", KINDS[1:3])
+def test_a_file_that_returns_after_it_is_forgotten_is_refused(feed, kind):
+    feed = feed(kind)
+    feed.put("first.csv", [0])
+    assert not feed.run()
+    for number in range(4100):
+        feed.put(f"{number}.csv", [1], in_place=True)
+    assert not feed.run()
+    feed.delete(*feed.files)
+    assert not feed.run()
+    feed.put("first.csv", [0])
+    assert "first.csv has records" in feed.run()
+
+
+def ingest(server, name, *options):
+    server.must("ingest", "--graph", name, "--name", "feed", *options)
+
+
+@pytest.mark.parametrize("node", [int, "n{}".format])
+def test_rows_without_times_are_dated_as_in_one_write(server, tmp_path, node):
+    old, other, new, alone = nodes = list(map(node, range(4)))
+    tables = {"id": [old, other], "x": [0, 0]}, {"src": [old], "dst": [other], "time": [100]}
+    names = next(NAMES), next(NAMES)
+    graphs = [shoal.import_graph(server.address, *tables, time="time", name=it) for it in names]
+    (tmp_path / "n.csv").write_text(f"id,x\n{old},2\n{new},3\n{alone},4\n")
+    feed = ["--nodes", tmp_path / "n.csv", "--edges", tmp_path / "e.csv"]
+    edges = f"src,dst,time\n{old},{other},110\n{new},{old},115\n{old},{new},120\n"
+    (tmp_path / "e.csv").write_text(edges.replace("120", "oops"))
+    assert "oops" in server.command("ingest", "--graph", names[0], "--name", "feed", *feed).stderr
+    (tmp_path / "e.csv").write_text(edges)
+    ingest(server, names[0], *feed)
+    rows = {"ids": [old, new, alone], "x": [[2], [3], [4]]}
+    graphs[1].write(src=[old, new, old], dst=[other, old, new], time=[110, 115, 120], **rows)
+
+    def row(graph, node, time):
+        graph.bookmark("feed")
+        try:
+            return graph.features([node], input_time=time).x.item()
+        except shoal.UnknownNode:
+            return None
+
+    reads = list(itertools.product(nodes, [105, 114, 115, 119, 120]))
+    assert [row(graphs[0], *it) for it in reads] == [row(graphs[1], *it) for it in reads]
+    assert (row(graphs[0], old, 119), row(graphs[0], old, 120)) == (0, 2)
+
+
+def test_each_day_may_bring_the_whole_list_of_nodes_again(server, tmp_path):
+    name, nodes = next(NAMES), {"id": [1], "x": [0]}
+    graph = shoal.import_graph(server.address, nodes, {"src": [1], "dst": [1]}, name=name)
+    for day, rows in enumerate(["1,5\n", "1,6\n", "1,5\n2,7\n"]):
+        (file := tmp_path / f"{day}.csv").write_text(f"id,x\n{rows}")
+        ingest(server, name, "--nodes", tmp_path)
+        file.unlink()
+    graph.bookmark("feed")
+    assert graph.features([1, 2]).x.tolist() == [[5], [7]]
+
+
+def test_an_exports_first_row_leads_wherever_its_file_has_it(server, tmp_path):
+    original, copy = next(NAMES), next(NAMES)
+    tables = {"id": [1], "x": [0]}, {"src": [1], "dst": [1], "time": [5]}
+    graph = shoal.import_graph(server.address, *tables, time="time", name=original, partitions=1)
+    for value in (1, 2):
+        graph.write(ids=[3], x=[[value]], row_time=5)
+    server.must("export", "--graph", original, "--out", tmp_path / "export")
+    for table in ("nodes", "edges"):
+        pq.write_table(pq.read_table(tmp_path / "export" / table)[::-1], tmp_path / table)
+    feed = ["--nodes", tmp_path / "nodes", "--edges", tmp_path / "edges", "--time", "time"]
+    server.must("import", "--graph", copy, "--empty", *feed)
+    ingest(server, copy, *feed)
+    graph = server.connect(graph=copy)
+    graph.bookmark("feed")
+    assert graph.features([3]).x.item() == 2
