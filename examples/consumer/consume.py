@@ -21,27 +21,32 @@ RECORDS_PER_WRITE = 1_000
 PAUSE_SECONDS = 0.2
 
 
-def poll(log, offset):
+def poll(log, offset, most):
     """The next records from `offset` on, and the offset after them."""
     log.seek(offset)
+    records = []
     # The producer may be half way through the last line.
-    lines = list(takewhile(lambda line: line.endswith(b"\n"), islice(log, RECORDS_PER_WRITE)))
-    return [json.loads(line) for line in lines], offset + sum(map(len, lines))
+    for line in takewhile(lambda line: line.endswith(b"\n"), islice(log, most)):
+        record = json.loads(line)
+        # A late record begins the next write, where it is judged as if it had come alone.
+        if records and record["time"] < records[-1]["time"]:
+            break
+        records.append(record)
+        offset += len(line)
+    return records, offset
 
 
 def to_columns(records):
     """The arguments of one `graph.write` that stores these records in their order."""
-    columns, payments, latest = defaultdict(list), 0, records[0]["time"]
+    columns, payments = defaultdict(list), 0
     for record in records:
-        # A late record keeps its time, and is known from the time at which it arrived.
-        latest = max(latest, record["time"])
         if "payment" in record:
             fields = {"src": record["payer"], "dst": record["payee"], "e_id": record["payment"]}
-            fields |= {"time": record["time"], "known_at": latest}
+            fields |= {"time": record["time"]}
             payments += 1
         else:
             fields = {"ids": record["account"], "x": record["features"], "row_time": record["time"]}
-            fields |= {"row_known_at": latest, "edges_before": payments}
+            fields |= {"edges_before": payments}
         for name, value in fields.items():
             columns[name].append(value)
     return columns
@@ -49,9 +54,9 @@ def to_columns(records):
 
 def consume(graph, log, name):
     """Writes the records after the bookmark, until another process moves it or a call fails."""
-    held = graph.bookmark(name)  # It is empty until the first write.
+    held, most = graph.bookmark(name), RECORDS_PER_WRITE  # It is empty until the first write.
     while True:
-        records, offset = poll(log, int(held or 0))
+        records, offset = poll(log, int(held or 0), most)
         if not records:
             time.sleep(PAUSE_SECONDS)
             continue
@@ -62,8 +67,12 @@ def consume(graph, log, name):
             # The last write of a killed consumer may have been committed after this one started.
             if graph.bookmark(name) != held:
                 return
-            raise
-        held = moved
+            if len(records) == 1:
+                raise
+            # A backlog may span more time than one write may. Only a record alone is at fault.
+            most = len(records) // 2
+        else:
+            held, most = moved, min(RECORDS_PER_WRITE, most + most // 4 + 1)
 
 
 def main():

@@ -1,7 +1,8 @@
 """Writes the newer payments at a steady rate, as a payments pipeline would.
 
-Each write's key is its offset in the stream. So this can be stopped and started again, and servers
-can fail under it, and still every payment is in the graph exactly once.
+Each write moves a bookmark in the cluster to its end in the stream. So this can be stopped and
+started again after any time, and servers can fail under it, and still every payment is in the graph
+exactly once.
 """
 
 import argparse
@@ -14,14 +15,15 @@ import shoal
 
 PAYMENTS_PER_WRITE = 1_000
 PATIENCE_SECONDS = 600
+BOOKMARK = "payments"
 
 
-def write_once(graph, **write):
-    """Sends a write until it is acknowledged."""
+def patiently(call, *arguments, **options):
+    """Makes a call until the cluster answers it."""
     give_up = time.monotonic() + PATIENCE_SECONDS
     while True:
         try:
-            return graph.write(**write)
+            return call(*arguments, **options)
         except (shoal.Unavailable, shoal.WriteInDoubt) as error:
             if time.monotonic() > give_up:
                 raise
@@ -38,12 +40,14 @@ def main():
 
     graph = shoal.connect(args.cluster)
     payments = pq.read_table(args.data / "stream.parquet")
-    began = time.monotonic()
-    for offset in range(0, len(payments), PAYMENTS_PER_WRITE):
-        time.sleep(max(0, began + offset / args.rate - time.monotonic()))
+    first, began = int(patiently(graph.bookmark, BOOKMARK) or 0), time.monotonic()
+    for offset in range(first, len(payments), PAYMENTS_PER_WRITE):
+        time.sleep(max(0, began + (offset - first) / args.rate - time.monotonic()))
         some = payments.slice(offset, PAYMENTS_PER_WRITE)
-        ack = write_once(graph, src=some["src"], dst=some["dst"], key=f"payments:{offset}")
-    print(f"wrote {len(payments):,} payments; the last are in epoch {ack.epoch}")
+        # The bookmark is empty at first. The key makes a write safe to send again when in doubt.
+        move, key = (BOOKMARK, str(offset or ""), str(offset + len(some))), f"payments:{offset}"
+        patiently(graph.write, src=some["src"], dst=some["dst"], bookmark=move, key=key)
+    print(f"all {len(payments):,} payments are in the graph, {len(payments) - first:,} of them new")
 
 
 if __name__ == "__main__":

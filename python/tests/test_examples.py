@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from types import SimpleNamespace
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -68,6 +69,30 @@ def test_neighbors_find_fraud_while_a_server_dies(fraud, spawn, tmp_path, locali
         expected += 2 * len(src) - (src == dst).sum()
     everyone = pq.read_table(tmp_path / "nodes.parquet")["id"]
     assert graph.snapshot().sample(everyone, [-1]).num_sampled_edges == [expected]
+
+
+def test_the_stream_goes_on_from_its_bookmark_when_its_keys_are_forgotten(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    graph = shoal.import_graph(cluster.address, {"id": [0, 1, 2]}, {"src": [0], "dst": [0]})
+    pq.write_table(pa.table({"src": [1] * 1500, "dst": [2] * 1500}), tmp_path / "stream.parquet")
+    graph.write(src=[1] * 1000, dst=[2] * 1000, bookmark=("payments", "", "1000"))
+    run(sys.executable, FRAUD / "stream.py", "--cluster", cluster.address, "--data", tmp_path)
+    assert (graph.bookmark("payments"), graph.degree([1]).item()) == (b"1500", 1500)
+
+
+def test_the_consumer_catches_up_and_stops_at_a_record_that_is_too_late(start_cluster, tmp_path):
+    cluster, start, day = start_cluster(1), 1_700_000_000, 86_400
+    edge = {"src": [1], "dst": [2], "e": [-1], "t": np.array([start], "M8[s]")}
+    graph = shoal.import_graph(cluster.address, edges=edge, time="t", edge_id="e")
+    with (log := tmp_path / "log").open("w") as lines:
+        for payment, days in enumerate([*range(20), 0]):
+            record = {"payment": payment, "payer": 1, "payee": 2, "time": start + days * day}
+            print(json.dumps(record), file=lines)
+    consumer = [sys.executable, ROOT / "examples/consumer/consume.py", "--log", log, "--cluster"]
+    done = subprocess.run([*consumer, cluster.address], capture_output=True, timeout=PATIENCE)
+    assert b"InvalidArgument" in done.stderr
+    graph.bookmark("payments")
+    assert graph.sample([1], [-1]).e_id.tolist() == list(range(-1, 20))
 
 
 def test_every_rank_gets_the_error_when_a_majority_is_lost(fraud, spawn):
