@@ -27,13 +27,13 @@ pub struct Sketch {
 
 shoal_wire::message! { Sketch { 1: samples, 2: subject, 3: is_of_edges, 4: has_ids, 5: birth } }
 
-/// A hash of what a record is about. It stays the same if the record's time or values are corrected.
+/// A 42-bit hash of what a record is about. It stays the same if the record's time or values are corrected.
 pub fn subject(record: &Record) -> u64 {
     let ids = match *record {
         Record::Edge { src, dst, e_id, .. } => [src, dst, e_id.unwrap_or(0)],
         Record::Row { id, .. } => [id, 0, 0],
     };
-    ids.into_iter().fold(1, |hash, id| mix(mix(hash) ^ id as u64))
+    ids.into_iter().fold(1, |hash, id| mix(mix(hash) ^ id as u64)) >> 22
 }
 
 /// A summary of some consecutive records.

@@ -103,10 +103,12 @@ pub struct Order {
     /// at the end, so that a deletion changes only the last pages.
     gone_changes_at: Vec<u64>,
     /// A hash of each path that the command was given.
-    locations: Vec<u64>,
+    locations: Vec<u32>,
+    /// The sums of the last pieces that have no sketch, while their groups may be unfinished.
+    sums: Vec<u64>,
 }
 
-shoal_wire::message! { Order { 1: groups, 2: has_short_tags, 3: gone_changes_at, 4: locations } }
+shoal_wire::message! { Order { 1: groups, 2: has_short_tags, 3: gone_changes_at, 4: locations, 5: sums } }
 
 impl Order {
     pub fn encode(placed: &[Placed], locations: &[String]) -> Vec<u8> {
@@ -136,13 +138,14 @@ impl Order {
             groups.push(group);
         }
         let count: usize = groups.iter().map(|it| it.pieces.len()).sum();
-        let first_sketched = (count / SKETCHED_FILES).saturating_sub(1) * SKETCHED_FILES;
+        let first_sketched = first_sketched(count);
         let first_unfinished =
             count - groups.iter().rev().take(2).map(|it| it.pieces.len()).sum::<usize>();
-        let mut gone_changes_at = Vec::new();
+        let (mut gone_changes_at, mut sums) = (Vec::new(), Vec::new());
         for (at, piece) in groups.iter_mut().flat_map(|it| &mut it.pieces).enumerate() {
             piece.sketch.take_if(|_| at < first_sketched);
-            if at < first_sketched.min(first_unfinished) {
+            sums.extend((first_unfinished..first_sketched).contains(&at).then_some(piece.sum));
+            if at < first_sketched || piece.sum_of_samples().is_some() {
                 piece.sum = 0;
             }
             if piece.is_gone != (gone_changes_at.len() % 2 == 1) {
@@ -150,7 +153,7 @@ impl Order {
             }
         }
         let locations = locations.iter().map(|it| hash_of_location(it)).collect();
-        let order = Self { groups, has_short_tags: false, gone_changes_at, locations };
+        let order = Self { groups, has_short_tags: false, gone_changes_at, locations, sums };
         [&HEAD[..], &shoal_wire::encode(&order)].concat()
     }
 
@@ -158,9 +161,15 @@ impl Order {
         match bytes.strip_prefix(&HEAD) {
             Some(message) => {
                 let mut order: Self = shoal_wire::decode(message)?;
-                for (at, piece) in (0..).zip(order.groups.iter_mut().flat_map(|it| &mut it.pieces))
-                {
+                let mut pieces =
+                    Vec::from_iter(order.groups.iter_mut().flat_map(|it| &mut it.pieces));
+                for (at, piece) in (0..).zip(&mut pieces) {
                     piece.is_gone = order.gone_changes_at.partition_point(|&it| it <= at) % 2 == 1;
+                    piece.sum = piece.sum_of_samples().unwrap_or(piece.sum);
+                }
+                pieces.truncate(first_sketched(pieces.len()));
+                for (piece, &sum) in pieces.into_iter().rev().zip(order.sums.iter().rev()) {
+                    piece.sum = sum;
                 }
                 Ok(order)
             }
@@ -192,11 +201,22 @@ impl Order {
     }
 }
 
-fn hash_of_location(location: &str) -> u64 {
-    xxh3_64_with_seed(location.trim_end_matches('/').as_bytes(), 0)
+/// The first of so many pieces that keeps its sketch. It moves seldom, since that changes every later page.
+fn first_sketched(pieces: usize) -> usize {
+    (pieces / SKETCHED_FILES).saturating_sub(1) * SKETCHED_FILES
+}
+
+fn hash_of_location(location: &str) -> u32 {
+    xxh3_64_with_seed(location.trim_end_matches('/').as_bytes(), 0) as u32
 }
 
 impl Piece {
+    /// Its sum, if all of its records are samples. That is then not saved twice.
+    fn sum_of_samples(&self) -> Option<u64> {
+        let sketch = self.sketch.as_ref().filter(|it| it.samples.len() as u64 == self.records)?;
+        sketch.samples.iter().copied().reduce(u64::wrapping_add)
+    }
+
     /// Whether a file that begins with this deleted piece's `contents` is another, and not the old one come back.
     /// Moving a file keeps its time of modification. If that is unknown, only rows get the benefit of the doubt.
     pub fn is_sent_again(&self, file: &File, contents: &Contents) -> bool {
