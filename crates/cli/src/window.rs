@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
         let window = timed.window.map_or("none".into(), |window| format_span(window, unit));
         let (source, name, target) = schema.triple(relation);
         let of = schema.is_typed().then(|| format!(" for {source},{name},{target}"));
-        println!("window    {window}{}", of.unwrap_or_default());
+        println!("window    {window}{}", crate::text::printable(&of.unwrap_or_default()));
     }
     let steps = schema.row_steps();
     let since =
