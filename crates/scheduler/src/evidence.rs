@@ -160,11 +160,16 @@ impl Evidence {
         self.least_lag(now) > 2 * FAR_BEHIND
     }
 
+    /// The newest epoch that any server has offered.
+    pub fn newest(&self) -> Option<Epoch> {
+        self.offers.iter().map(|offer| offer.epoch).max()
+    }
+
     /// The newest epoch that every server that answered holds, so that the read need not wait for any
     /// to catch up. Servers that are far behind the rest are left out, and passed to `behind`.
     pub fn widely_held(&self, now: Instant, mut behind: impl FnMut(ServerId)) -> Option<Epoch> {
         let limit = self.least_lag(now).saturating_add(FAR_BEHIND);
-        let newest = self.offers.iter().map(|offer| offer.epoch).max();
+        let newest = self.newest();
         let keeping_up = self.offers.iter().filter(|offer| {
             let keeps_up = offer.lag.at(now) <= limit || Some(offer.epoch) == newest;
             if !keeps_up {

@@ -27,6 +27,9 @@ use crate::step::Step;
 /// starts again at a newer epoch.
 const REPLACEMENT_WAIT: Duration = Duration::from_millis(500);
 
+/// A read that has waited this long for a majority may have taken its epoch from a replica that was cut off.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+
 /// Which epoch a read is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Wanted {
@@ -77,6 +80,8 @@ enum Phase {
 pub struct Read {
     phase: Phase,
     wants_newest: bool,
+    /// Whether it has started again because of a [missed epoch](Self::missed_epoch).
+    has_caught_up: bool,
     round: Round,
 }
 
@@ -93,6 +98,7 @@ impl Read {
             evidence: Evidence::new(partitions),
             random: fastrand::Rng::with_seed(seed),
             waited: Duration::ZERO,
+            waited_for_majority: Duration::ZERO,
             has_met_silence: false,
             is_batch: false,
             steps: 0,
@@ -101,6 +107,7 @@ impl Read {
         Self {
             phase: Phase::Starting,
             wants_newest: matches!(wanted, Wanted::Newest(_)),
+            has_caught_up: false,
             round: Round::new(terms, now),
         }
     }
@@ -194,6 +201,7 @@ impl Read {
             self.phase = Phase::Fetching;
             return Next::Fetch;
         }
+        self.round.terms.waited_for_majority = Duration::ZERO;
         let evidence = &self.round.terms.evidence;
         let newest = evidence.widely_held(cx.now, |server| cx.health.strike(server, cx.now));
         self.fetch_at(newest.unwrap_or_default(), cx.now)
@@ -209,6 +217,10 @@ impl Read {
     /// restarted since. In that case the replicas that have not answered yet are asked to confirm it,
     /// which is far cheaper than starting again.
     fn conclude(&mut self, answer: Result<(), Error>, cx: &Context) -> Next {
+        if let Some(newer) = self.missed_epoch(cx.now) {
+            self.has_caught_up = true;
+            return self.start_at(newer);
+        }
         let evidence = &self.round.terms.evidence;
         if !self.wants_newest || evidence.start_epoch_above(cx.map, self.epoch()).is_none() {
             return Next::Finish(answer);
@@ -220,6 +232,19 @@ impl Read {
         let left = self.round.time_left(cx.now);
         self.round.end_by(cx.now + REPLACEMENT_WAIT.min(left / 4));
         next
+    }
+
+    /// A newer epoch that a long-awaited majority has offered, if it may have writes from before the read began, and
+    /// there is time to read it.
+    fn missed_epoch(&self, now: Instant) -> Option<Epoch> {
+        let Terms { began, waited_for_majority, evidence, epoch, .. } = &self.round.terms;
+        let work = (now - *began).saturating_sub(*waited_for_majority);
+        let is_due = self.wants_newest
+            && !self.has_caught_up
+            && *waited_for_majority > LONG_WAIT
+            && evidence.lag.at(now) > now - *began
+            && self.round.time_left(now) > 2 * work + REPLACEMENT_WAIT;
+        evidence.newest().filter(|newest| is_due && newest > epoch)
     }
 
     fn ask(&mut self, phase: Phase, goal: Goal, now: Instant) -> Next {

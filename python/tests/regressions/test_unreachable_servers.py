@@ -3,6 +3,7 @@
 import json
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -73,3 +74,19 @@ def test_a_write_finds_a_gateway_though_the_first_five_are_in_a_silent_zone(serv
             return shoal.connect(cluster.address).write(src=[1], dst=[2], key="one")
 
     eventually(write)
+
+
+@pytest.mark.isolated
+def test_a_read_that_waits_for_a_majority_has_the_writes_from_before_it_began(servers):
+    cluster = servers(3)
+    links = Links(cluster)
+    reader = cluster.up().load(30, 30, 1, "--partitions", 1).connect(same_host=False)
+    links.cut([0], [1, 2])
+    shoal.connect(cluster.addresses[1], 60).write(ids=[1], x=[[-1.0]])
+    cluster.pause(1, 2)
+    with ThreadPoolExecutor() as pool:
+        rows = pool.submit(reader.features, [1])
+        time.sleep(7)
+        cluster.resume(1, 2)
+        links.heal()
+        assert rows.result().x.item() == -1

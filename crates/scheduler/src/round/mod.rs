@@ -141,6 +141,8 @@ pub struct Terms {
     /// The read's *idle clock*, which counts only the time that it has spent waiting. Servers are
     /// judged by this, so that they are not blamed for the client's own slowness.
     pub waited: Duration,
+    /// The part of that time in which it had every answer, and lacked only a majority.
+    pub waited_for_majority: Duration,
     /// Whether a call has been late without sending a byte, so that more servers may have gone silent.
     pub has_met_silence: bool,
     /// Whether the read is large enough to wait for a [roll call](roll_call).
@@ -353,6 +355,9 @@ impl Round {
     /// Advances the idle clock by the time for which the driver has had nothing to do.
     pub fn waited(&mut self, idle: Duration) {
         self.terms.waited += idle;
+        if self.pieces_left == 0 {
+            self.terms.waited_for_majority += idle;
+        }
     }
 
     /// Ends the round with an error that no other replica could avoid.
