@@ -19,7 +19,7 @@ from ..graph import Graph, Snapshot, live_graph
 from ..loader import Loader
 from ..results import Loaded
 from . import _arguments, _balance, _batches, _gpu, _lightning, _presence, _ranks, _same_graph
-from ._stores import Local, gathered
+from ._stores import Local, gathered, store
 
 
 class BaseLoader:
@@ -231,6 +231,14 @@ class BaseLoader:
             balance = _balance.Balance(comparison.name, *job, loader.batch_size, loader.prefetch)
         return Job(*job, hosts=list(hosts) if loader.plan.locality else None, balance=balance)
 
+    def _leave_out_unfetched(self, data: Local) -> None:
+        """Removes the `Data`'s own copy of `x`, which is not of the fetched groups' epoch."""
+        fetched = self._loader.fetcher.groups
+        for of in self.graph._schema.node_types.values() if fetched else ():
+            x = of.groups_at(self.graph._epoch).get("x")
+            if x and x.dim and (of.name, "x") not in fetched:
+                del store(data, of.name)["x"]
+
     def _finish(self, batch: Loaded) -> Any:
         data = _batches.to_data(batch, self._local, self._subgraph_type == "induced")
         if self._local is not None:
@@ -239,6 +247,7 @@ class BaseLoader:
         merged = _batches.make_bidirectional(data) if self._subgraph_type == "bidirectional" else []
         if self._local is not None:
             _batches.add_local_attributes(data, self._local, merged)
+            self._leave_out_unfetched(data)
         self._complete(data, batch)
         self._delivery.deliver(data, batch)
         return data if self.transform is None else self.transform(data)

@@ -133,7 +133,12 @@ def _hand_over(loader: Any, samplers: list[Any], made: Made) -> Any:
         (_, reads, batch), live = made, _live_reads(samplers, made)
         for graph, read in live:
             graph._client.advance_to(read.epoch)
-        batch = batch if loader.filter_per_worker else loader.filter_fn(batch)
+        try:
+            batch = batch if loader.filter_per_worker else loader.filter_fn(batch)
+        except EpochExpired:
+            if is_newest:
+                raise
+            continue
         if not any(_lag.is_over_limit(graph, read) for graph, read in live):
             if live:
                 _lag.warn(*max(live, key=lambda it: it[1].lag))

@@ -19,43 +19,58 @@ from torch_geometric.nn.models.basic_gnn import BasicGNN
 from .. import _seeds
 from .._checks import Ids
 from ..errors import InvalidArgument
-from ..graph import Snapshot
+from ..graph import Graph, Snapshot
 from ._tensors import rows_tensor
 from .loader import NeighborLoader
 
 
 class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
-    """Batches of all nodes in the order of their ids, however the loader orders or shares them.
+    """Batches of the nodes `ids`, in that order, wherever the user's `loader` stands.
 
     `x` has their features in that order, and each batch's `n_id` has positions in it.
     """
 
-    def __init__(self, loader: NeighborLoader, x: torch.Tensor) -> None:
-        self._loader, self._plan, self.data = loader, loader._loader.plan, Data(x=x)
-        self.dataset = loader.dataset
-        self.node_sampler = SimpleNamespace(num_neighbors=loader._loader.fanouts)
-        self._firsts = self.dataset[:: loader.batch_size]
+    def __init__(
+        self, loader: NeighborLoader, reader: Graph | Snapshot, ids: Ids, x: torch.Tensor
+    ) -> None:
+        inner, has_transform = loader._loader, loader.transform is not None
+        # Only a transform can use the other attributes of the user's `Data`.
+        has_data = isinstance(loader.data, Data) and (has_transform or x is loader.data.x)
+        self._batches = NeighborLoader(
+            loader.data if has_data else reader,
+            inner.fanouts,
+            ids,
+            graph=reader if has_data else None,
+            batch_size=loader.batch_size,
+            subgraph_type=loader._subgraph_type,
+            transform=loader.transform,
+            features=has_transform and inner.fetcher._features,
+            seed=inner.plan.seed,
+            retry_for=inner.fetcher.retry_for,
+            rank=0,
+            world_size=1,
+            **_reading(loader),
+        )
+        self._ids, self.data, self.dataset = ids, Data(x=x), self._batches.dataset
+        self.node_sampler = SimpleNamespace(num_neighbors=inner.fanouts)
 
     def __len__(self) -> int:
-        return len(self._firsts)
+        return len(self._batches)
 
     def __iter__(self) -> Iterator[Data]:
-        loader, plan = self._loader, self._plan
-        is_as_given = plan.sampler is None and not (
-            plan.shuffle or plan.locality or plan.drop_last or plan.time_slice
-        )
-        in_order = (loader(self.dataset[first : first + plan.batch_size]) for first in self._firsts)
-        for data in loader if loader.world_size == 1 and is_as_given else in_order:
-            if not isinstance(loader.data, Data):
-                data.n_id = torch.from_numpy(
-                    np.searchsorted(plan.inputs.seeds, data.n_id.cpu().numpy())
-                )
+        for data in self._batches:
+            data.n_id = torch.from_numpy(np.searchsorted(self._ids, data.n_id.cpu().numpy()))
             yield data
 
 
+def _reading(loader: NeighborLoader) -> dict[str, Any]:
+    fetcher = loader._loader.fetcher
+    return {"dtype": fetcher._dtype, "timeout": fetcher._sampling["timeout"]}
+
+
 def _of_data(loader: NeighborLoader, data: Data) -> _AllNodes:
-    _require_all(loader, np.arange(data.num_nodes))
-    return _AllNodes(loader, data.x)
+    _require_all(loader, ids := np.arange(data.num_nodes))
+    return _AllNodes(loader, loader.graph, ids, data.x)
 
 
 def _of_graph(loader: NeighborLoader) -> tuple[_AllNodes, Ids]:
@@ -63,38 +78,15 @@ def _of_graph(loader: NeighborLoader) -> tuple[_AllNodes, Ids]:
 
     Also returns where the loader's seeds are among those, of which there may be more by now.
     """
-    graph, inner = loader.graph, loader._loader
+    graph, inputs = loader.graph, loader._loader.plan.inputs
     snapshot = graph if isinstance(graph, Snapshot) else graph.snapshot()
-    ids, seeds = _seeds.all_ids(_seeds.Population(snapshot, "")), inner.plan.inputs.seeds
+    ids, seeds = _seeds.all_ids(_seeds.Population(snapshot, "")), inputs.seeds
     if isinstance(loader.data, Data):
         _require_all(loader, np.arange(loader.data.num_nodes))
     else:
-        _require_all(loader, ids[np.isin(ids, seeds)] if inner.plan.inputs.are_listed else ids)
-    if inner.plan.inputs.times is not None:
-        raise InvalidArgument("inference has one output for each node: leave input_time out")
-    dtype, timeout = inner.fetcher._dtype, inner.fetcher._sampling["timeout"]
-    x = np.concatenate(
-        [snapshot.features(page, dtype=dtype, timeout=timeout).x for page in _seeds.pages(ids)]
-    )
-    # Only a transform can use the other attributes of the user's `Data`.
-    has_data = isinstance(loader.data, Data) and loader.transform is not None
-    alone = NeighborLoader(
-        loader.data if has_data else snapshot,
-        inner.fanouts,
-        ids,
-        batch_size=loader.batch_size,
-        subgraph_type=loader._subgraph_type,
-        transform=loader.transform,
-        features=loader.transform is not None,
-        graph=snapshot if has_data else None,
-        dtype=dtype,
-        timeout=timeout,
-        seed=inner.plan.seed,
-        retry_for=inner.fetcher.retry_for,
-        rank=0,
-        world_size=1,
-    )
-    return _AllNodes(alone, rows_tensor(x)), np.searchsorted(ids, seeds)
+        _require_all(loader, ids[np.isin(ids, seeds)] if inputs.are_listed else ids)
+    x = np.concatenate([snapshot.features(it, **_reading(loader)).x for it in _seeds.pages(ids)])
+    return _AllNodes(loader, snapshot, ids, rows_tensor(x)), np.searchsorted(ids, seeds)
 
 
 def _require_all(loader: NeighborLoader, ids: Ids) -> None:
@@ -113,8 +105,10 @@ def _inference(self: Any, loader: Any, *args: Any, **kwargs: Any) -> Any:
         raise InvalidArgument("PyG's inference knows no types: call the model on each batch")
     if len(loader._loader.fanouts) != 1:
         raise InvalidArgument("inference goes layer by layer: pass one fanout, such as [-1]")
-    fetches_x = any(it.name == "x" and it.dim for it in loader._loader.fetcher.groups.values())
-    if isinstance(loader.data, Data) and "x" in loader.data and not fetches_x:
+    if loader._loader.plan.inputs.times is not None:
+        raise InvalidArgument("inference has one output for each node: leave input_time out")
+    has_rows = loader._loader.fetcher.groups and loader.graph.dim
+    if isinstance(loader.data, Data) and "x" in loader.data and not has_rows:
         return _plain_inference(self, _of_data(loader, loader.data), *args, **kwargs)
     batches, places = _of_graph(loader)
     out = _plain_inference(self, batches, *args, **kwargs)

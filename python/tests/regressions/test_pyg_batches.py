@@ -93,3 +93,39 @@ def test_a_link_loader_refuses_the_state_of_pairs_with_other_ends(upload):
     LinkNeighborLoader(graph, [1], RING).load_state_dict(state)
     with pytest.raises(shoal.InvalidArgument, match="other inputs"):
         LinkNeighborLoader(graph, [1], torch.stack([NODES, NODES.roll(2)])).load_state_dict(state)
+
+
+@pytest.mark.parametrize("features", [True, False])
+def test_inference_repeats_on_a_pin_wherever_its_loader_stands(upload, features):
+    data = Data(x=torch.rand(12, 3), edge_index=torch.randint(12, (2, 99)))
+    pin, model = upload(data).snapshot(), GraphSAGE(3, 4, 2).eval()
+    loaders = [
+        NeighborLoader(data, [1], graph=pin, shuffle=it, features=features) for it in (True, False)
+    ]
+    next(iter(loaders[1]))
+    loaders[1].load_state_dict(loaders[1].state_dict())
+    assert torch.equal(*map(model.inference, loaders))
+
+
+def test_a_batch_with_another_group_does_not_get_the_x_of_its_data(upload):
+    graph = upload(data := Data(x=torch.rand(12, 3), edge_index=RING))
+    graph.add_features("risk", 1)
+    batch = NeighborLoader(data, [1], graph=graph, features=["risk"])([0])
+    assert "risk" in batch
+    assert "x" not in batch
+
+
+def test_a_workers_sample_whose_epoch_has_expired_is_made_again(upload, monkeypatch):
+    graph = upload(Data(x=torch.zeros(12, 1), edge_index=RING))
+    stores, options = (
+        (FeatureStore(graph), GraphStore(graph)),
+        {"num_workers": 1, "filter_per_worker": False},
+    )
+    batches = iter(NodeLoader(stores, NeighborSampler(graph, [1]), NODES, **options))
+
+    def expire_once(_):
+        monkeypatch.undo()
+        raise shoal.EpochExpired("it has expired")
+
+    monkeypatch.setattr(graph, "snapshot", expire_once)
+    assert len(list(batches)) == len(NODES)
