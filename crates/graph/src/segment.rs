@@ -53,7 +53,8 @@ struct NodesStream {
     ids: FileWriter,
     created: CreatedWriter,
     count: u32,
-    activity: Arc<Vec<Time>>,
+    /// In order of handle.
+    activity: Vec<(Handle, Time)>,
     /// No node of the type has a greater handle.
     largest: Handle,
 }
@@ -92,6 +93,8 @@ struct ListsStream {
     rule: Option<Rule>,
     spool: Spool,
     shelves: Vec<ShelfLayout>,
+    /// Whether the writer is in the middle of a list and, if repeats are merged, its neighbors so far.
+    is_open: bool,
     sorted: Vec<Handle>,
 }
 
@@ -118,19 +121,29 @@ impl Importer for ListsStream {
         (self.writer.slot(), self.schema.owners().handle(self.partition, self.writer.slot().into()))
     }
 
-    fn push_unsealed(&mut self, neighbors: &[Handle], edges: &EdgeData) -> io::Result<()> {
-        let Self { schema, set, writer, sorted, .. } = self;
-        writer.begin_list(|| {
-            set.serial += 1;
-            set.clone()
-        })?;
+    fn push_unsealed(
+        &mut self,
+        neighbors: &[Handle],
+        edges: &EdgeData,
+        is_last: bool,
+    ) -> io::Result<()> {
+        let Self { schema, set, writer, is_open, sorted, .. } = self;
+        if !std::mem::replace(is_open, !is_last) {
+            writer.begin_list(|| {
+                set.serial += 1;
+                set.clone()
+            })?;
+        }
         writer.push(neighbors.iter().copied(), edges)?;
         edges.known().first().into_iter().for_each(|&time| writer.note_oldest(time));
         if schema.repeats() == Repeats::Merge {
-            neighbors.clone_into(sorted);
-            sorted.sort_unstable();
-            writer.push_members(sorted.iter().copied())?;
+            sorted.extend(neighbors);
         }
+        if !is_last {
+            return Ok(());
+        }
+        sorted.sort_unstable();
+        writer.push_members(sorted.drain(..))?;
         Ok(writer.end_list(&[], &[])?)
     }
 }
@@ -179,7 +192,7 @@ impl SegmentWriter {
                 ids: set.create(ids),
                 created: CreatedWriter::new(set.create(created)),
                 count: 0,
-                activity: Arc::default(),
+                activity: Vec::new(),
                 largest: Handle::imported(Handle::MAX_INDEX),
             });
         let rows = schema.groups().map(|(_, group)| {
@@ -211,6 +224,7 @@ impl SegmentWriter {
                 rule,
                 spool,
                 shelves,
+                is_open: false,
                 sorted,
             })
         });
@@ -245,10 +259,15 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// For a graph that drops idle nodes: the time of the latest row or edge of every node of a type,
-    /// by handle. Call it first. A node that it leaves out counts as active at the import's clock. An end of
-    /// an edge without a time is never idle, and has [`Time::MAX`].
-    pub fn set_activity_of(&mut self, nodes: TableId, times: Arc<Vec<Time>>) -> io::Result<()> {
+    /// For a graph that drops idle nodes: the time of the latest row or edge of those nodes of a type that are added
+    /// next, to the partition or to its directory. A node that it leaves out counts as active at the import's clock.
+    /// An end of an edge without a time is never idle, and has [`Time::MAX`].
+    pub fn set_activity_of(
+        &mut self,
+        nodes: TableId,
+        mut times: Vec<(Handle, Time)>,
+    ) -> io::Result<()> {
+        times.sort_unstable();
         self.type_index(nodes).map(|at| self.nodes[at].activity = times)
     }
 
@@ -298,6 +317,17 @@ impl SegmentWriter {
         neighbors: &[Handle],
         edges: &EdgeData,
     ) -> io::Result<()> {
+        self.push_part_of_list(relation, neighbors, edges, true)
+    }
+
+    /// As [`SegmentWriter::push_list_of`], for a list that comes in parts. It ends with the one that `is_last`.
+    pub fn push_part_of_list(
+        &mut self,
+        relation: TableId,
+        neighbors: &[Handle],
+        edges: &EdgeData,
+        is_last: bool,
+    ) -> io::Result<()> {
         let clock = self.clock();
         let lists = self.lists.iter_mut().find(|it| it.schema.relation().table == relation);
         let lists = lists.ok_or_else(no_table)?;
@@ -314,10 +344,10 @@ impl SegmentWriter {
         let due = lists.ahead.take_later(clock, (slot, neighbors, edges), schema);
         let (neighbors, edges) = due.as_ref().map_or((neighbors, edges), |it| (it.0, &it.1));
         if lists.rule.is_none() {
-            return lists.push_unsealed(neighbors, edges);
+            return lists.push_unsealed(neighbors, edges, is_last);
         }
-        lists.spool.push(&self.set.folder.dir, (neighbors, edges), (schema, clock))?;
-        if shelf_of(slot + 1) == shelf_of(slot) {
+        lists.spool.push(&self.set.folder.dir, (neighbors, edges), (schema, clock), is_last)?;
+        if !is_last || shelf_of(slot + 1) == shelf_of(slot) {
             Ok(())
         } else {
             lists.end_shelf(clock, &mut self.files)
@@ -357,9 +387,9 @@ impl SegmentWriter {
         self.set_largest_handle_of(self.schema.node_type().table, largest)
     }
 
-    /// See [`SegmentWriter::set_activity_of`].
+    /// As [`SegmentWriter::set_activity_of`], with a time for every handle.
     pub fn set_activity(&mut self, times: Arc<Vec<Time>>) {
-        self.nodes[0].activity = times;
+        self.nodes[0].activity = (0..).map(Handle).zip(times.iter().copied()).collect();
     }
 
     /// Adds the next node, with a row that is older than every edge.
@@ -465,7 +495,8 @@ impl SegmentWriter {
     }
 
     fn life(&self, of_type: usize, id: NodeId, handle: Handle) -> Life {
-        let active = self.nodes[of_type].activity.get(handle.0 as usize).copied();
+        let all = &self.nodes[of_type].activity;
+        let active = all.binary_search_by_key(&handle, |it| it.0).map(|at| all[at].1);
         Life { id, handle, born: Epoch::IMPORT, active: active.unwrap_or(self.clock()) }
     }
 }

@@ -18,6 +18,8 @@ pub(crate) struct Budget {
 impl Budget {
     /// The most bytes for each node that the tables of any step take.
     const NODE_BYTES: u64 = 32;
+    /// What each takes besides, once ranks and handles may not fit in 32 bits.
+    const WIDE_NODE_BYTES: u64 = 2;
     /// The memory for the program itself, and for whatever does not grow with the graph.
     const FIXED_BYTES: u64 = 96 << 20;
     /// The least memory that a thread needs: its buffer, and as much again for decoding and
@@ -26,7 +28,7 @@ impl Budget {
     /// The usual limit on a thread's buffer. Larger buffers are no faster.
     const MAX_BUFFER_BYTES: u64 = 64 << 20;
     /// The bytes for each id while a directory is built: its id and handle, and its slot in the
-    /// hash table.
+    /// hash table or its last activity.
     const DIRECTORY_ID_BYTES: u64 = 33;
 
     /// Divides `memory_bytes` for a graph of this many nodes and partitions. `assigning_bytes` is what
@@ -38,7 +40,10 @@ impl Budget {
         partitions: u32,
         assigning_bytes: u64,
     ) -> Result<Self> {
-        let tables = nodes * Self::NODE_BYTES + lists * size_of::<u32>() as u64 + Self::FIXED_BYTES;
+        let wide_bytes = if nodes >= 1 << 31 { Self::WIDE_NODE_BYTES } else { 0 };
+        let tables = nodes * (Self::NODE_BYTES + wide_bytes)
+            + lists * size_of::<u32>() as u64
+            + Self::FIXED_BYTES;
         let builder = Self::THREAD_BYTES + nodes / u64::from(partitions) * Self::DIRECTORY_ID_BYTES;
         let needed_bytes = tables + builder.max(assigning_bytes);
         if memory_bytes < needed_bytes {

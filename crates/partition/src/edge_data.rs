@@ -1,4 +1,4 @@
-//! Checks the times, attributes and ids of edges, and sorts the neighbor lists that have them.
+//! Checks the times, attributes and ids of edges, and encodes the entries that have them.
 
 use shoal_graph::EdgeData;
 use shoal_types::{Time, Timed, format_time, mix};
@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::nodes::Nodes;
+use crate::numbers::{Rank, Width};
 use crate::source::{EdgeColumns, EdgeRun, Input};
 use crate::{Error, Result};
 
@@ -29,7 +30,7 @@ impl Summary {
     pub fn add(
         &mut self,
         run: &EdgeRun<'_>,
-        ends: &[Vec<u32>; 2],
+        ends: &[Vec<Rank>; 2],
         (columns, salt): (EdgeColumns, u64),
         nodes: &Nodes,
         input: &Input<'_>,
@@ -52,7 +53,7 @@ impl Summary {
             // An export, which has `known_at`, may hold an edge that a slow feed wrote before its node's first row.
             let mut ranks = ends.iter().map(|ranks| ranks[at]).filter(|_| !columns.known_at);
             if let Some(rank) = ranks.find(|&rank| known[at] < nodes.first_time(rank)) {
-                let node = input.format_node(nodes.type_of(rank), nodes.ids[rank as usize]);
+                let node = input.format_node(nodes.type_of(rank), nodes.ids[rank]);
                 let [time, first] =
                     [time, nodes.first_time(rank)].map(|it| format_time(it, columns.time_unit));
                 let problem =
@@ -89,16 +90,18 @@ impl Summary {
 pub(crate) struct EntryFormat {
     known_bytes: usize,
     time_bytes: usize,
+    neighbor: Width,
     id_bytes: usize,
     attr_bytes: usize,
 }
 
 /// An entry, with its fields in the order that decides its place in a list.
-type Entry<'a> = (Option<[Time; 2]>, u32, Option<i64>, &'a [u8]);
+pub(crate) type Entry<'a> = (Option<[Time; 2]>, Rank, Option<i64>, &'a [u8]);
 
 impl EntryFormat {
-    pub fn of(columns: EdgeColumns) -> Self {
+    pub fn of(columns: EdgeColumns, nodes: usize) -> Self {
         Self {
+            neighbor: Width::of(nodes),
             known_bytes: if columns.known_at { size_of::<Time>() } else { 0 },
             time_bytes: if columns.time { size_of::<Time>() } else { 0 },
             id_bytes: if columns.ids { size_of::<i64>() } else { 0 },
@@ -107,42 +110,35 @@ impl EntryFormat {
     }
 
     pub fn bytes(self) -> usize {
-        self.known_bytes + self.time_bytes + size_of::<u32>() + self.id_bytes + self.attr_bytes
+        self.known_bytes + self.time_bytes + self.neighbor.bytes() + self.id_bytes + self.attr_bytes
     }
 
     /// Appends the entry for one of the edges of `data`.
     #[inline]
-    pub fn put(self, out: &mut Vec<u8>, data: &EdgeData, edge: usize, neighbor: u32) {
+    pub fn put(self, out: &mut Vec<u8>, data: &EdgeData, edge: usize, neighbor: Rank) {
         if self.known_bytes > 0 {
             out.extend_from_slice(data.known()[edge].as_bytes());
         }
         out.extend_from_slice(data.times.get(edge).map_or(&[], IntoBytes::as_bytes));
-        out.extend_from_slice(neighbor.as_bytes());
+        self.neighbor.put(neighbor, out);
         out.extend_from_slice(data.ids.get(edge).map_or(&[], IntoBytes::as_bytes));
         out.extend_from_slice(&data.attrs[edge * self.attr_bytes..][..self.attr_bytes]);
     }
 
-    /// Sorts the encoded `entries` of one list, and decodes them into `neighbors` and `data`, which are
-    /// cleared first.
-    pub fn sort(self, entries: &[u8], neighbors: &mut Vec<u32>, data: &mut EdgeData) {
-        let mut sorted: Vec<Entry> =
-            entries.chunks_exact(self.bytes()).map(|it| self.take(it)).collect();
-        sorted.sort_unstable();
-        neighbors.clear();
-        data.clear();
-        for (times, neighbor, id, attrs) in sorted {
-            times.into_iter().for_each(|[known_at, time]| data.push_time(time, known_at));
-            neighbors.push(neighbor);
-            data.ids.extend(id);
-            data.attrs.extend_from_slice(attrs);
-        }
+    /// Appends the data of an entry to `data`, and returns its neighbor.
+    pub fn decode(self, entry: &[u8], data: &mut EdgeData) -> Rank {
+        let (times, neighbor, id, attrs) = self.take(entry);
+        times.into_iter().for_each(|[known_at, time]| data.push_time(time, known_at));
+        data.ids.extend(id);
+        data.attrs.extend_from_slice(attrs);
+        neighbor
     }
 
-    fn take(self, entry: &[u8]) -> Entry<'_> {
+    pub fn take(self, entry: &[u8]) -> Entry<'_> {
         let (times, rest) = entry.split_at(self.known_bytes + self.time_bytes);
         let times = times.first_chunk().zip(times.last_chunk());
         let times = times.map(|(known_at, time)| [*known_at, *time].map(Time::from_le_bytes));
-        let (neighbor, rest) = u32::read_from_prefix(rest).expect("an entry has a neighbor");
+        let (neighbor, rest) = (self.neighbor.take(rest), &rest[self.neighbor.bytes()..]);
         let (id, attrs) = rest.split_at(self.id_bytes);
         (times, neighbor, i64::read_from_bytes(id).ok(), attrs)
     }

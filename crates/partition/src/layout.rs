@@ -13,11 +13,12 @@
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
-use shoal_types::{Owners, PartitionId, Schema, mix};
+use shoal_types::{Handle, Owners, PartitionId, Schema, mix};
 
 use crate::adjacency::Adjacency;
 use crate::assign::Assignment;
 use crate::nodes::Nodes;
+use crate::numbers::{Numbers, Rank, Width};
 use crate::{Error, Result};
 
 /// A community has at least about this many nodes, which is enough for the seeds of a few batches.
@@ -26,9 +27,9 @@ const MIN_COMMUNITY_NODES: usize = 4096;
 /// Where every node is.
 pub(crate) struct Layout {
     /// For each type and partition, the ranks of its nodes in order of row number.
-    pub members: Vec<Vec<Vec<u32>>>,
+    pub members: Vec<Vec<Numbers>>,
     /// Each rank's handle.
-    pub handles: Vec<u32>,
+    pub handles: Numbers,
     /// How many communities each partition has.
     pub communities: u32,
 }
@@ -41,12 +42,16 @@ impl Layout {
         partitions: u32,
     ) -> Result<Self> {
         let Assignment { labels, closeness } = assignment;
+        let width = Width::of(labels.len());
         let mut members = Vec::from_iter(nodes.types().map(|ranks| {
-            let label = |rank: u32| usize::from(labels[rank as usize]);
+            let label = |rank: Rank| usize::from(labels[rank]);
             let mut counts = vec![0; partitions as usize];
             ranks.clone().for_each(|rank| counts[label(rank)] += 1);
-            let mut members = Vec::from_iter(counts.into_iter().map(Vec::with_capacity));
-            ranks.for_each(|rank| members[label(rank)].push(rank));
+            let mut members = Vec::from_iter(counts.iter().map(|&it| Numbers::zeros(it, width)));
+            for rank in ranks.rev() {
+                counts[label(rank)] -= 1;
+                members[label(rank)].set(counts[label(rank)], rank);
+            }
             members
         }));
 
@@ -54,44 +59,52 @@ impl Layout {
         let most =
             (closeness.len().min(largest_type) / partitions as usize / MIN_COMMUNITY_NODES).max(1);
         let communities = (1 << most.ilog2()).min(Schema::MAX_COMMUNITIES);
-        members.par_iter_mut().flatten().for_each(|ranks| {
+        for rows in members.iter_mut().flatten() {
+            let mut line = Vec::from_iter(rows.iter());
             if communities > 1 {
-                ranks
-                    .par_sort_unstable_by_key(|&rank| (closeness[rank as usize], mix(rank.into())));
+                line.par_sort_unstable_by_key(|&rank| (closeness[rank], mix(rank as u64)));
             }
-            *ranks = interleave(graph, ranks, communities as usize);
-        });
+            interleave(graph, &mut line, communities as usize, rows);
+        }
 
-        let (owners, mut handles) = (Owners::new(partitions), vec![0; labels.len()]);
-        for (partition, ranks) in
-            members.iter().flat_map(|of_type| (0..).map(PartitionId).zip(of_type))
-        {
-            for (row, &rank) in (0..).zip(ranks) {
-                handles[rank as usize] = owners.index_of(partition, row).ok_or_else(|| {
-                    let problem = format!(
-                        "its {} nodes are more than one of {partitions} can hold",
-                        ranks.len()
-                    );
-                    let remedy = "Spread the nodes more evenly, or use fewer partitions";
-                    Error::input(format!("partition {partition}"), problem, remedy)
-                })?;
+        let all = || members.iter().flat_map(|of_type| (0..).map(PartitionId).zip(of_type));
+        let owners = Owners::new(partitions);
+        let after_last =
+            |(partition, ranks): (_, &Numbers)| owners.handle(partition, ranks.len() as u64);
+        let is_full = |it: &(_, &Numbers)| {
+            after_last(*it) > Handle::MAX || it.1.len() > Schema::MAX_PARTITION_NODES as usize
+        };
+        if let Some((partition, ranks)) = all().find(is_full) {
+            let problem =
+                format!("its {} nodes are more than one of {partitions} can hold", ranks.len());
+            let remedy = "Spread the nodes more evenly, or choose another number of partitions";
+            return Err(Error::input(format!("partition {partition}"), problem, remedy));
+        }
+        let most = all().map(after_last).max().map_or(0, |it| it.0 as usize);
+        let mut handles = Numbers::zeros(labels.len(), Width::of(most));
+        for (partition, ranks) in all() {
+            for (row, rank) in (0..).zip(ranks.iter()) {
+                handles.set(rank, owners.handle(partition, row).0 as usize);
             }
         }
         Ok(Self { members, handles, communities })
     }
+
+    #[inline]
+    pub fn handle(&self, rank: Rank) -> Handle {
+        Handle(self.handles.get(rank) as u64)
+    }
 }
 
-/// Returns the ranks of a partition's nodes in order of row number. `line` has them in an order that
+/// Fills `rows` with the ranks of a partition's nodes in order of row number. `line` has them in an order that
 /// keeps neighbors close. This cuts it into communities, and takes one node from each in turn, the
 /// highest degrees first.
-fn interleave(graph: &Adjacency, mut line: &mut [u32], communities: usize) -> Vec<u32> {
-    let mut rows = vec![0; line.len()];
+fn interleave(graph: &Adjacency, mut line: &mut [Rank], communities: usize, rows: &mut Numbers) {
     for community in 0..communities.min(rows.len()) {
-        let places = rows[community..].iter_mut().step_by(communities);
+        let places = (community..rows.len()).step_by(communities);
         let ranks;
         (ranks, line) = line.split_at_mut(places.len());
         ranks.par_sort_unstable_by_key(|&rank| (Reverse(graph.degree(rank)), rank));
-        places.zip(ranks).for_each(|(place, rank)| *place = *rank);
+        places.zip(ranks).for_each(|(place, rank)| rows.set(place, *rank));
     }
-    rows
 }

@@ -20,6 +20,7 @@
 //! limits on memory and disk change no byte of it. That is why an import can be resumed, or split
 //! over machines. The files that a killed import leaves behind only save time.
 
+mod activity;
 mod adjacency;
 mod assign;
 mod buckets;
@@ -29,6 +30,7 @@ mod error;
 mod layout;
 mod more_rows;
 mod nodes;
+mod numbers;
 mod options;
 mod outline;
 mod plan;
@@ -38,16 +40,17 @@ mod scratch;
 mod segments;
 pub mod source;
 mod spill;
+mod tally;
 mod time_options;
 mod wave;
 mod workers;
 
 pub use error::{Error, Result};
-pub use nodes::check_rows;
 pub use options::{Balanced, Options, Partitioner};
 pub use plan::Plan;
 pub use progress::{Progress, Silent, Step};
 pub use report::{Count, Hub, PartitionReport, Report};
 pub use segments::Built;
 pub use source::Span;
+pub use tally::check_rows;
 pub use time_options::TimeOptions;

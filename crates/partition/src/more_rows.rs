@@ -1,30 +1,32 @@
 //! Checks the further tables of a type's features, which have rows for only some of its nodes, and times of
 //! their own.
 
-use shoal_types::Time;
-
 use crate::budget::Budget;
 use crate::nodes::{Nodes, Ranks};
+use crate::scratch::Scratch;
 use crate::source::{Input, Source};
-use crate::{Error, Result, workers};
+use crate::tally::{RowSummary, Tally};
+use crate::{Error, Result, Silent, workers};
 
 /// What an import keeps in memory of one such table.
 pub(crate) struct MoreRows {
     /// How many rows each node of the type has in it.
     pub versions: Vec<u32>,
-    pub has_times: bool,
-    /// The sum of [`digest`](crate::nodes::digest) over it.
-    pub digest: u64,
-    pub latest_time: Time,
+    pub rows: RowSummary,
 }
 
 impl MoreRows {
     /// For each type, its further tables.
-    pub fn read(input: &Input<'_>, nodes: &Nodes, budget: Budget) -> Result<Vec<Vec<Self>>> {
+    pub fn read(
+        input: &Input<'_>,
+        nodes: &Nodes,
+        budget: Budget,
+        scratch: &Scratch,
+    ) -> Result<Vec<Vec<Self>>> {
         let has_any = input.node_types.iter().any(|it| !it.more.is_empty());
         let ranks = if has_any { nodes.ranks() } else { Vec::new() };
         let of_types = input.node_types.iter().enumerate().map(|(at, of_type)| {
-            let read = |&source| Self::of(source, input, at, (nodes, &ranks[at]), budget);
+            let read = |&source| Self::of(source, input, at, (nodes, &ranks[at]), budget, scratch);
             of_type
                 .more
                 .iter()
@@ -41,6 +43,7 @@ impl MoreRows {
         node_type: usize,
         (nodes, known): (&Nodes, &Ranks<'_>),
         budget: Budget,
+        scratch: &Scratch,
     ) -> Result<Self> {
         let shape = source.shape();
         workers::run(budget.threads, shape.node_chunks, Vec::new, |ranks, chunk| {
@@ -56,18 +59,18 @@ impl MoreRows {
                 })
             })
         })?;
-        let (own, all, mut ranks) =
-            (Nodes::of_source(source, budget.threads)?, nodes.of_type(node_type), Vec::new());
-        known.find(&own.ids, &mut ranks).map_err(|_| Error::changed())?;
-        let mut versions = vec![0; all.len()];
-        for (at, rank) in (0..).zip(ranks) {
-            versions[(rank - all.start) as usize] = own.versions(at) as u32;
-        }
-        Ok(Self {
-            versions,
-            has_times: own.have_times(0),
-            digest: own.digests[0],
-            latest_time: own.latest_time,
-        })
+        let (tally, all) =
+            (Tally::of(source, budget, (scratch, "more"), &Silent)?, nodes.of_type(node_type));
+        let (mut versions, mut ranks) = (vec![0; all.len()], Vec::new());
+        tally.read(|some| {
+            let ids = Vec::from_iter(some.iter().map(|it| it.id));
+            known.find(&ids, &mut ranks).map_err(|_| Error::changed())?;
+            ranks
+                .iter()
+                .zip(some)
+                .for_each(|(rank, it)| versions[rank - all.start] = it.versions as u32);
+            Ok(())
+        })?;
+        Ok(Self { versions, rows: tally.summary })
     }
 }

@@ -1,211 +1,145 @@
 //! Checks the nodes and numbers them.
 //!
-//! A node's *rank* is its position among all nodes, by type and then by id. Ranks fit in 32 bits and index
+//! A node's *rank* is its position among all nodes, by type and then by id. Ranks index
 //! every table of an import. They keep the ids' order, so a neighbor list that is sorted by rank is also sorted by
 //! id, as an imported list must be.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use shoal_types::{Time, mix};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::budget::Budget;
+use crate::numbers::Rank;
 use crate::scratch::Scratch;
-use crate::source::{Input, NodeRun, Source};
-use crate::{Error, Progress, Result, Silent, Step, workers};
+use crate::source::{Input, NodeRun};
+use crate::tally::{RowSummary, Tally};
+use crate::{Error, Progress, Result, Step};
 
 /// Every node's id, and a digest of every row.
 pub(crate) struct Nodes {
     /// Each node's id, by rank, and therefore in ascending order within each type.
     pub ids: Vec<i64>,
     /// For each type, the rank after its last node.
-    ends: Vec<u32>,
-    /// For each type, whether its rows have times.
-    timed: Vec<u8>,
-    /// For each type, the sum of [`digest`] over the input.
-    pub digests: Vec<u64>,
+    ends: Vec<Rank>,
+    /// For each type, a summary of its rows.
+    pub rows: Vec<RowSummary>,
     /// By rank, the time of each node's first row and how many rows it has. They end with the last type
-    /// whose rows have times.
+    /// whose rows have times. Each is in memory only while it is needed.
     first_times: Vec<Time>,
     versions: Vec<u32>,
-    /// The latest time of any row.
-    pub latest_time: Time,
 }
 
 impl Nodes {
-    pub fn read(input: &Input<'_>, budget: Budget, progress: &dyn Progress) -> Result<Self> {
-        progress.begin(Step::ReadNodes, input.size()[0]);
-        let mut nodes = Self::empty();
-        for of_type in &input.node_types {
-            nodes
-                .add_type(of_type.nodes, budget.threads, progress)
-                .map_err(|error| of_type.blame(error))?;
-        }
-        Ok(nodes)
-    }
-
-    /// The nodes that have rows in one source, as a type of their own.
-    pub fn of_source(source: &dyn Source, threads: usize) -> Result<Self> {
-        let mut nodes = Self::empty();
-        nodes.add_type(source, threads, &Silent).map(|()| nodes)
-    }
-
-    fn empty() -> Self {
-        let (ids, ends, timed, digests, first_times, versions) = Default::default();
-        Self { ids, ends, timed, digests, first_times, versions, latest_time: Time::MIN }
-    }
-
-    fn add_type(
-        &mut self,
-        source: &dyn Source,
-        threads: usize,
+    /// Reads and saves them. `fits` is told how many each type has, before any takes memory.
+    pub fn read(
+        input: &Input<'_>,
+        (budget, fits): (Budget, impl Fn(&[usize]) -> Result<Budget>),
+        scratch: &Scratch,
         progress: &dyn Progress,
-    ) -> Result<()> {
-        let (shape, row_bytes, first) = (source.shape(), source.row_bytes(), self.ids.len());
-        self.ids.reserve_exact(shape.nodes as usize);
-        let read = Mutex::new((&mut self.ids, Vec::new()));
-        let read_chunk = |sum: &mut u64, chunk| {
-            source.read_nodes(chunk, &mut |run| {
-                if let Some(at) = run.ids.iter().position(|&id| id < 0) {
-                    let problem = format!("the id {} is negative", run.ids[at]);
-                    return Err(Error::input(run.place.after(at), problem, "Use ids from 0 up"));
-                }
-                *sum = sum.wrapping_add(digest(&run, row_bytes));
-                let (ids, timed_ids) = &mut *read.lock();
-                match run.time {
-                    [] => ids.extend_from_slice(run.ids),
-                    _ => timed_ids.extend((0..run.ids.len()).map(|at| RowKey::of(&run, at))),
-                }
-                progress.advance(run.ids.len() as u64);
-                Ok(())
-            })
-        };
-        let sums = workers::run(threads, shape.node_chunks, || 0, read_chunk)?;
-        let (ids, mut timed_ids) = read.into_inner();
-        ids[first..].par_sort_unstable();
-        timed_ids.par_sort_unstable();
-        if let Some(pair) = ids[first..].par_windows(2).find_first(|pair| pair[0] == pair[1]) {
-            return Err(listed_twice(source, RowKey::new(pair[0], Time::MIN, 1)));
+    ) -> Result<Self> {
+        progress.begin(Step::ReadNodes, input.size()[0]);
+        let tallies = input.node_types.iter().enumerate().map(|(at, of_type)| {
+            let tally = Tally::of(of_type.nodes, budget, (scratch, &at.to_string()), progress);
+            tally.map_err(|error| of_type.blame(error))
+        });
+        let tallies = tallies.collect::<Result<Vec<_>>>()?;
+        let counts = Vec::from_iter(tallies.iter().map(|it| it.nodes));
+        fits(&counts)?;
+        let (ends, rows, first_times, versions) = Default::default();
+        let ids = Vec::with_capacity(counts.iter().sum());
+        let mut nodes = Self { ids, ends, rows, first_times, versions };
+        tallies.into_iter().try_for_each(|tally| nodes.add_type(&tally))?;
+        scratch.save("first-times", &nodes.first_times)?;
+        scratch.save("versions", &std::mem::take(&mut nodes.versions))?;
+        scratch.save("ids", &nodes.ids)?;
+        scratch.save("type-ends", &nodes.ends)?;
+        scratch.save("rows", &nodes.rows).map(|()| nodes)
+    }
+
+    fn add_type(&mut self, tally: &Tally) -> Result<()> {
+        let first = self.ids.len();
+        tally.read(|some| {
+            self.ids.extend(some.iter().map(|it| it.id));
+            Ok(())
+        })?;
+        self.ids[first..].par_sort_unstable();
+        self.ends.push(self.ids.len());
+        self.rows.push(tally.summary);
+        if !tally.summary.has_times() {
+            return Ok(());
         }
-        if let Some(pair) = timed_ids.par_windows(2).find_first(|pair| pair[0] == pair[1]) {
-            return Err(listed_twice(source, pair[0]));
-        }
-        if !timed_ids.is_empty() {
-            self.first_times.resize(first, Time::MIN);
-            self.versions.resize(first, 1);
-        }
-        for rows in timed_ids.chunk_by(|a, b| a.id() == b.id()) {
-            ids.push(rows[0].id());
-            self.first_times.push(rows[0].time());
-            self.versions.push(rows.len() as u32);
-        }
-        ids.shrink_to_fit();
-        self.ends.push(ids.len() as u32);
-        self.timed.push((!timed_ids.is_empty()).into());
-        self.latest_time = timed_ids.iter().map(|row| row.time()).fold(self.latest_time, Time::max);
-        self.digests.push(sums.into_iter().fold(0, u64::wrapping_add));
-        Ok(())
+        self.first_times.reserve_exact(self.ids.len() - self.first_times.len());
+        self.first_times.resize(self.ids.len(), Time::MIN);
+        self.versions.reserve_exact(self.ids.len() - self.versions.len());
+        self.versions.resize(self.ids.len(), 1);
+        let (known, mut ranks): (Ranks<'_>, _) =
+            (Ranks { first, ..Ranks::new(&self.ids[first..]) }, Vec::new());
+        tally.read(|some| {
+            let ids = Vec::from_iter(some.iter().map(|it| it.id));
+            known.find(&ids, &mut ranks).map_err(|_| Error::changed())?;
+            for (&rank, node) in ranks.iter().zip(some) {
+                (self.first_times[rank], self.versions[rank]) =
+                    (node.first_time, node.versions as u32);
+            }
+            Ok(())
+        })
     }
 
     /// The ranks of each type's nodes.
-    pub fn types(&self) -> impl Iterator<Item = Range<u32>> {
+    pub fn types(&self) -> impl Iterator<Item = Range<Rank>> {
         (0..self.ends.len()).map(|at| self.of_type(at))
     }
 
     /// The ranks of one type's nodes.
-    pub fn of_type(&self, at: usize) -> Range<u32> {
+    pub fn of_type(&self, at: usize) -> Range<Rank> {
         at.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[at]
     }
 
     /// Which type a node has.
-    pub fn type_of(&self, rank: u32) -> usize {
+    pub fn type_of(&self, rank: Rank) -> usize {
         self.ends.partition_point(|&end| end <= rank)
     }
 
     /// For each type, a table from its ids to their ranks.
     pub fn ranks(&self) -> Vec<Ranks<'_>> {
-        let ids = |ranks: &Range<u32>| &self.ids[ranks.start as usize..ranks.end as usize];
+        let ids = |ranks: &Range<Rank>| &self.ids[ranks.clone()];
         self.types().map(|ranks| Ranks { first: ranks.start, ..Ranks::new(ids(&ranks)) }).collect()
     }
 
-    /// Whether a type's rows have times, so that a node may have several.
-    pub fn have_times(&self, node_type: usize) -> bool {
-        self.timed[node_type] != 0
+    /// How many rows a node has, once [those are loaded](Self::load_versions).
+    pub fn versions(&self, rank: Rank) -> usize {
+        self.versions.get(rank).map_or(1, |&versions| versions as usize)
     }
 
-    /// How many rows a node has.
-    pub fn versions(&self, rank: u32) -> usize {
-        self.versions.get(rank as usize).map_or(1, |&versions| versions as usize)
+    /// The time of a node's first row, until [those are forgotten](Self::forget_first_times).
+    pub fn first_time(&self, rank: Rank) -> Time {
+        self.first_times.get(rank).copied().unwrap_or(Time::MIN)
     }
 
-    /// The time of a node's first row.
-    pub fn first_time(&self, rank: u32) -> Time {
-        self.first_times.get(rank as usize).copied().unwrap_or(Time::MIN)
+    /// Frees the times of the nodes' first rows. Returns the earliest, or `Time::MAX` if none has one.
+    pub fn forget_first_times(&mut self) -> Time {
+        let times = std::mem::take(&mut self.first_times).into_iter();
+        times.filter(|&time| time != Time::MIN).fold(Time::MAX, Time::min)
     }
 
-    /// The earliest time of a node's first row, or `Time::MAX` if none has one.
-    pub fn earliest_time(&self) -> Time {
-        self.first_times
-            .iter()
-            .copied()
-            .filter(|&time| time != Time::MIN)
-            .fold(Time::MAX, Time::min)
+    pub fn load_versions(&mut self, scratch: &Scratch) -> Result<()> {
+        let damaged = || Error::damaged(&scratch.lasting("versions"));
+        scratch.load("versions").map(|it| self.versions = it).ok_or_else(damaged)
     }
 
-    pub fn save(&self, scratch: &Scratch) -> Result<()> {
-        scratch.save("ids", &self.ids)?;
-        scratch.save("first-times", &self.first_times)?;
-        scratch.save("versions", &self.versions)?;
-        scratch.save("latest-row", &[self.latest_time])?;
-        scratch.save("type-ends", &self.ends)?;
-        scratch.save("timed-types", &self.timed)?;
-        scratch.save("digest", &self.digests)
-    }
-
+    /// What an earlier run has saved.
     pub fn load(scratch: &Scratch) -> Option<Self> {
+        scratch.load::<u32>("versions")?;
         Some(Self {
-            digests: scratch.load("digest")?,
+            rows: scratch.load("rows")?,
             ends: scratch.load("type-ends")?,
-            timed: scratch.load("timed-types")?,
             ids: scratch.load("ids")?,
             first_times: scratch.load("first-times")?,
-            versions: scratch.load("versions")?,
-            latest_time: *scratch.load("latest-row")?.first()?,
+            versions: Vec::new(),
         })
-    }
-}
-
-/// Reads all of a source's nodes, and fails if a row is wrong or is there twice. It takes 16 bytes for each.
-pub fn check_rows(source: &dyn Source) -> Result<()> {
-    Nodes::of_source(source, rayon::current_num_threads()).map(drop)
-}
-
-/// The key that identifies a row of the input and sorts it: its node's id, its time and its
-/// [tie-break](NodeRun::tie_break). The three are packed into one number because an import holds a key
-/// for every row.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct RowKey(u128);
-
-impl RowKey {
-    /// The id must not be negative.
-    fn new(id: i64, time: Time, tie_break: u8) -> Self {
-        let since_min = time.abs_diff(Time::MIN);
-        Self((id as u128) << 65 | u128::from(since_min) << 1 | u128::from(tie_break))
-    }
-
-    fn of(run: &NodeRun<'_>, at: usize) -> Self {
-        Self::new(run.ids[at], run.time_of(at), run.tie_break(at))
-    }
-
-    fn id(self) -> i64 {
-        (self.0 >> 65) as i64
-    }
-
-    fn time(self) -> Time {
-        Time::MIN.wrapping_add_unsigned((self.0 >> 1) as u64)
     }
 }
 
@@ -215,43 +149,24 @@ pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
     let row = |at: usize| &run.x[at * row_bytes..][..row_bytes];
     let name = |at: usize| run.ids[at] as u64 ^ mix(run.time_of(at) as u64);
     let name = |at: usize| name(at) ^ u64::from(run.tie_break(at) == 0) << 63;
+    let beyond = |at: usize, time: Time| time.wrapping_sub(run.time_of(at)) as u64;
+    let last_writes =
+        |at| mix(beyond(at, run.row_time_of(at))) ^ beyond(at, run.last_active_of(at));
+    let name = |at: usize| name(at) ^ mix(last_writes(at));
     let digests = (0..run.ids.len()).map(|at| xxh3_64_with_seed(row(at), name(at)));
     digests.fold(0, u64::wrapping_add)
 }
 
-/// The error for a duplicate id. It reads the input again to find the rows, which the table of ids
-/// does not record.
-fn listed_twice(source: &dyn Source, key: RowKey) -> Error {
-    let mut first = None;
-    let mut look = |run: NodeRun<'_>| {
-        for at in (0..run.ids.len()).filter(|&at| RowKey::of(&run, at) == key) {
-            let place = run.place.after(at);
-            if let Some(first) = first.replace(place.to_string()) {
-                let node = source.format_id(key.id());
-                let problem = format!("node {node} is listed twice, first at {first}");
-                let remedy = match run.time {
-                    [] => "Keep one row for each node",
-                    _ => "Keep one row for each node and time",
-                };
-                return Err(Error::input(place, problem, remedy));
-            }
-        }
-        Ok(())
-    };
-    let found = (0..source.shape().node_chunks).try_for_each(|at| source.read_nodes(at, &mut look));
-    found.err().unwrap_or_else(Error::changed)
-}
-
 /// A hash table from one type's ids to their ranks, with open addressing. Its slots hold only
-/// positions in `ids`.
-pub(crate) struct Ranks<'a> {
+/// positions in `ids`, and of those only the remainder after dividing by `WRAP`.
+pub(crate) struct Ranks<'a, const WRAP: usize = { u32::MAX as usize }> {
     ids: &'a [i64],
     slots: Vec<AtomicU32>,
     /// The rank of the first id.
-    first: u32,
+    first: Rank,
 }
 
-impl<'a> Ranks<'a> {
+impl<'a, const WRAP: usize> Ranks<'a, WRAP> {
     const EMPTY: u32 = u32::MAX;
 
     pub fn new(ids: &'a [i64]) -> Self {
@@ -261,7 +176,7 @@ impl<'a> Ranks<'a> {
             let mut slot = table.home(id);
             let order = Ordering::Relaxed;
             while table.slots[slot]
-                .compare_exchange(Self::EMPTY, rank as u32, order, order)
+                .compare_exchange(Self::EMPTY, (rank % WRAP) as u32, order, order)
                 .is_err()
             {
                 slot = table.after(slot);
@@ -272,19 +187,19 @@ impl<'a> Ranks<'a> {
 
     /// Replaces the contents of `ranks` with the ranks of `ids`. If an id is not a node's, the error is
     /// the index in `ids` of the first such id.
-    pub fn find(&self, ids: &[i64], ranks: &mut Vec<u32>) -> Result<(), usize> {
+    pub fn find(&self, ids: &[i64], ranks: &mut Vec<Rank>) -> Result<(), usize> {
         // The look-up is split into three loops: read each id's first slot, find the ids that are not
         // in it, and probe for those. Within a loop the reads are independent, so the processor
         // overlaps their cache misses.
         const GROUP: usize = 256;
         ranks.clear();
-        ranks.extend(ids.iter().map(|&id| self.at(self.home(id))));
+        ranks.extend(ids.iter().map(|&id| self.at(self.home(id)) as Rank));
         let mut displaced = [0; GROUP];
         for start in (0..ids.len()).step_by(GROUP) {
             let mut count = 0;
             for at in start..ids.len().min(start + GROUP) {
                 displaced[count] = at;
-                count += usize::from(self.ids.get(ranks[at] as usize) != Some(&ids[at]));
+                count += usize::from(self.ids.get(ranks[at]) != Some(&ids[at]));
             }
             for &at in &displaced[..count] {
                 ranks[at] = self.probe(ids[at]).ok_or(at)?;
@@ -296,12 +211,11 @@ impl<'a> Ranks<'a> {
 
     /// Searches for an id until it is found or an empty slot is reached. The loop always ends, because
     /// more than half of the slots are empty.
-    fn probe(&self, id: i64) -> Option<u32> {
-        let mut slot = self.home(id);
-        while *self.ids.get(self.at(slot) as usize)? != id {
-            slot = self.after(slot);
-        }
-        Some(self.at(slot))
+    fn probe(&self, id: i64) -> Option<Rank> {
+        let slots = std::iter::successors(Some(self.home(id)), |&slot| Some(self.after(slot)));
+        let held = slots.map(|slot| self.at(slot)).take_while(|&it| it != Self::EMPTY);
+        let mut positions = held.flat_map(|it| (it as usize..self.ids.len()).step_by(WRAP));
+        positions.find(|&at| self.ids[at] == id)
     }
 
     fn home(&self, id: i64) -> usize {
@@ -314,5 +228,19 @@ impl<'a> Ranks<'a> {
 
     fn at(&self, slot: usize) -> u32 {
         self.slots[slot].load(Ordering::Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranks_go_on_past_what_a_slot_can_hold() {
+        let (ids, first) = (Vec::from_iter((0..1000).map(|it| 3 * it)), (1 << 32) - 500);
+        let (table, mut ranks) = (Ranks::<255> { first, ..Ranks::new(&ids) }, Vec::new());
+        assert_eq!(table.find(&ids, &mut ranks), Ok(()));
+        assert!(ranks.iter().copied().eq(first..first + 1000));
+        assert_eq!(table.find(&[3, 4], &mut ranks), Err(1));
     }
 }

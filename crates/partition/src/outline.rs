@@ -2,6 +2,7 @@
 
 use shoal_types::{GraphId, Group, Relation, Repeats, Schema, Timed};
 
+use crate::numbers::Rank;
 use crate::source::{EdgeColumns, Features, Input, RelationInput, Source};
 use crate::{Error, Options, Result};
 
@@ -31,7 +32,7 @@ impl Route {
     /// The entries that an edge between these ranks makes. Each is a relation of the schema, the node
     /// whose list it is in, and the neighbor.
     #[inline]
-    pub fn entries(self, src: u32, dst: u32) -> impl Iterator<Item = (usize, u32, u32)> {
+    pub fn entries(self, src: Rank, dst: Rank) -> impl Iterator<Item = (usize, Rank, Rank)> {
         let backward = self.backward.filter(|&it| it != self.forward || src != dst);
         std::iter::once((self.forward, dst, src)).chain(backward.map(|it| (it, src, dst)))
     }
@@ -92,6 +93,12 @@ impl<'a> Outline<'a> {
     /// Each relation of the input, with its route.
     pub fn relations(&self) -> impl Iterator<Item = (&RelationInput<'a>, Route)> {
         self.input.relations.iter().zip(self.routes.iter().copied())
+    }
+
+    /// Whether the lists that the partitioner reads are the graph's own. They hold no times, attributes, ids or
+    /// relations.
+    pub fn lists_are_whole(&self) -> bool {
+        !self.schema.is_typed() && !self.schema.has_edge_data()
     }
 
     /// Which type of node has the lists of one of the schema's relations.

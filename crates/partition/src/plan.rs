@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema, Time};
+use shoal_types::{GraphId, NodeId, PartitionId, Schema, Time};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::IntoBytes;
 
+use crate::activity::Activity;
 use crate::adjacency::{self, Adjacency};
 use crate::assign::{self, Assignment, Weights};
 use crate::budget::Budget;
@@ -25,6 +26,8 @@ pub struct Plan<'a> {
     pub(crate) nodes: Nodes,
     /// For each type, its further tables of features.
     pub(crate) more_rows: Vec<Vec<MoreRows>>,
+    /// Set if idle nodes are to be dropped.
+    pub(crate) activity: Option<Activity>,
     pub(crate) graph: Adjacency,
     pub(crate) layout: Layout,
     pub(crate) scratch: Scratch,
@@ -45,16 +48,23 @@ impl<'a> Plan<'a> {
         check_size(&input, partitions, options)?;
         let mut outline = Outline::new(input, partitions, options)?;
         let Outline { input, schema, .. } = &outline;
-        let [nodes, edges] = input.size();
+        let [_, edges] = input.size();
         let assigning_bytes = assign::memory_bytes(&options.partitioner, edges);
-        let targets =
-            (0..schema.relations.len()).map(|at| &input.node_types[outline.target_of(at)]);
-        let lists = targets.map(|it| it.nodes.shape().nodes).chain([nodes]);
-        // A further table has a count for each node, and is sorted by itself first.
-        let more = input.node_types.iter().flat_map(|it| &it.more).map(|it| it.shape().nodes * 9);
-        let lists = lists.filter(|_| input.is_typed()).chain(more).sum();
-        let budget =
-            Budget::new(options.memory_bytes, [nodes, lists], partitions, assigning_bytes)?;
+        let budget_for = |counts: &[usize]| {
+            let nodes = counts.iter().sum();
+            let lists = (0..schema.relations.len()).map(|at| counts[outline.target_of(at)]);
+            let lists = lists.chain([nodes]).filter(|_| input.is_typed());
+            // A further table has a count for each node.
+            let more = input.node_types.iter().zip(counts).map(|(it, count)| it.more.len() * count);
+            let sizes = [nodes, lists.chain(more).sum()].map(|it| it as u64);
+            Budget::new(options.memory_bytes, sizes, partitions, assigning_bytes)
+        };
+        // With times, only reading the rows tells how many nodes they are of.
+        let least = input.node_types.iter().map(|it| match schema.timed {
+            None => it.nodes.shape().nodes as usize,
+            Some(_) => 0,
+        });
+        let first_budget = budget_for(&Vec::from_iter(least))?;
         if let Partitioner::Given(name) = &options.partitioner {
             // Open it now, so that a mistyped name is reported before the edges are sorted.
             assign::open_given(name, input)?;
@@ -63,8 +73,15 @@ impl<'a> Plan<'a> {
             xxh3_64(format!("{identity} {} {:?}", options.directed, options.repeats).as_bytes())
         });
         let scratch = Scratch::open(&options.scratch, key)?;
-        let (nodes, graph) = sort(&outline, budget, &scratch, progress)?;
-        let more_rows = MoreRows::read(input, &nodes, budget)?;
+        let read = || Nodes::read(input, (first_budget, budget_for), &scratch, progress);
+        let mut nodes = Nodes::load(&scratch).map_or_else(read, Ok)?;
+        let budget = budget_for(&Vec::from_iter(nodes.types().map(|ranks| ranks.len())))?;
+        let mut graph = sort(&outline, &nodes, budget, &scratch, progress)?;
+        let earliest = [graph.edge_data.earliest_time, nodes.forget_first_times()];
+        let more_rows = MoreRows::read(input, &nodes, budget, &scratch)?;
+        let activity =
+            schema.drops_idle().then(|| Activity::read(&outline, &nodes, budget, &scratch));
+        let activity = activity.transpose()?;
         let weights = Weights::new(&graph, options, partitions);
         let assignment = match &options.partitioner {
             _ if nodes.ids.is_empty() => Vec::new().into(),
@@ -79,10 +96,14 @@ impl<'a> Plan<'a> {
         let report =
             Report::new(&graph, (input, &nodes), &assignment.labels, &weights, partitions)?;
         let layout = Layout::new(&graph, &nodes, &assignment, partitions)?;
+        drop(assignment);
+        graph.keep_only_lists_if(!outline.lists_are_whole());
+        nodes.load_versions(&scratch)?;
 
-        let earliest = [graph.edge_data.earliest_time, nodes.earliest_time()];
-        let latest_row =
-            more_rows.iter().flatten().map(|it| it.latest_time).fold(nodes.latest_time, Time::max);
+        let rows = || nodes.rows.iter().chain(more_rows.iter().flatten().map(|it| &it.rows));
+        let latest_row = rows().map(|it| it.latest_time).fold(Time::MIN, Time::max);
+        let mut digest = Xxh3::new();
+        rows().for_each(|it| digest.update(it.as_bytes()));
         let latest = [graph.edge_data.latest_time, latest_row];
         let timed = schema
             .timed
@@ -100,6 +121,7 @@ impl<'a> Plan<'a> {
             budget,
             nodes,
             more_rows,
+            activity,
             graph,
             layout,
             scratch,
@@ -107,14 +129,12 @@ impl<'a> Plan<'a> {
             fingerprint: 0,
             seals_lists,
         };
-        let mut digest = Xxh3::with_seed(xxh3_64(plan.nodes.digests.as_bytes()));
         // The fingerprint includes the release, because another release may build different files from
         // the same graph.
         digest.update(env!("CARGO_PKG_VERSION").as_bytes());
         digest.update(format!("{:?}", plan.schema(GraphId::default())).as_bytes());
         digest.update(plan.nodes.ids.as_bytes());
-        digest.update(plan.layout.handles.as_bytes());
-        plan.more_rows.iter().flatten().for_each(|it| digest.update(it.digest.as_bytes()));
+        digest.update(&plan.layout.handles.bytes);
         plan.graph.digest(&mut digest);
         // A graph that has been loaded with one export must not pass for the empty graph of another.
         let awaited = plan.outline.input.awaited_export();
@@ -147,8 +167,9 @@ impl<'a> Plan<'a> {
 
     /// A partition's nodes, by type and then in order of row number.
     pub fn members(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
-        let ranks = self.layout.members.iter().flat_map(move |of_type| &of_type[partition.index()]);
-        ranks.map(|&rank| NodeId(self.nodes.ids[rank as usize]))
+        let ranks =
+            self.layout.members.iter().flat_map(move |of_type| of_type[partition.index()].iter());
+        ranks.map(|rank| NodeId(self.nodes.ids[rank]))
     }
 
     /// Keeps the sorted and partitioned graph on disk so that the same import can resume, and
@@ -165,10 +186,6 @@ fn check_size(input: &Input<'_>, partitions: u32, options: &Options) -> Result<(
         return Err(Error::input("--partitions", problem, "Choose a number in that range"));
     }
     let [nodes, _] = input.size();
-    if nodes > u64::from(Handle::MAX_INDEX) {
-        let problem = format!("there are {nodes}, and an import holds {}", Handle::MAX_INDEX);
-        return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
-    }
     if nodes == 0 && !options.may_be_empty {
         let remedy = "Give at least one node or edge, or ask for an empty graph with --empty";
         return Err(Error::input("the nodes", "there are no rows", remedy));
@@ -178,25 +195,17 @@ fn check_size(input: &Input<'_>, partitions: u32, options: &Options) -> Result<(
 
 fn sort(
     outline: &Outline<'_>,
+    nodes: &Nodes,
     budget: Budget,
     scratch: &Scratch,
     progress: &dyn Progress,
-) -> Result<(Nodes, Adjacency)> {
-    let nodes = match Nodes::load(scratch) {
-        Some(nodes) => nodes,
-        None => {
-            let nodes = Nodes::read(&outline.input, budget, progress)?;
-            nodes.save(scratch)?;
-            nodes
-        }
-    };
+) -> Result<Adjacency> {
     if let Some(graph) = Adjacency::load(scratch, &outline.schema) {
         progress.note("going on from the edges that an earlier run sorted");
-        return Ok((nodes, graph));
+        return Ok(graph);
     }
-    let graph = adjacency::build(outline, &nodes, budget, scratch, progress)?;
-    graph.save(scratch)?;
-    Ok((nodes, graph))
+    let graph = adjacency::build(outline, nodes, budget, scratch, progress)?;
+    graph.save(scratch).map(|()| graph)
 }
 
 /// Runs the partitioner, unless an earlier run of the same import has left its result.

@@ -83,7 +83,7 @@ impl Report {
             load.entries += u64::from(entries);
             load.expected_reads += weights.reads(rank);
             if hubs.get(HUBS - 1).is_none_or(|last| entries > last.entries) {
-                let (id, node_type) = (NodeId(nodes.ids[rank as usize]), nodes.type_of(rank));
+                let (id, node_type) = (NodeId(nodes.ids[rank]), nodes.type_of(rank));
                 hubs.push(Hub { id, node_type, entries });
                 hubs.sort_by_key(|hub| Reverse(hub.entries));
                 hubs.truncate(HUBS);
@@ -124,13 +124,13 @@ impl Report {
 /// Counts the endpoints of all edges, and of the cut edges. A self-loop is listed once but has two
 /// endpoints.
 fn count_ends(graph: &Adjacency, labels: &[Label]) -> Result<[u64; 2]> {
-    let count_block = |buffer: &mut Vec<u32>, block| {
+    let count_block = |buffer: &mut Vec<_>, block| {
         let (mut ends, mut cut) = (0, 0);
         for node in graph.read(block, buffer)? {
-            let home = labels[node.rank as usize];
+            let home = labels[node.rank];
             for &other in node.neighbors {
                 ends += 1 + u64::from(other == node.rank);
-                cut += u64::from(labels[other as usize] != home);
+                cut += u64::from(labels[other] != home);
             }
         }
         Ok([ends, cut])

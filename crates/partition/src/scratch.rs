@@ -16,7 +16,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::{Error, Result};
 
 /// Seeds the checksums. Change it with the format or the meaning of any checkpoint.
-const VERSION: u64 = 2;
+const VERSION: u64 = 3;
 /// How many imports of the same input may run at once on one machine.
 const MAX_TWINS: usize = 256;
 /// The subfolder for files that are of no use to a later run.

@@ -30,7 +30,7 @@ impl Plan<'_> {
     /// About how large a partition's files are, and so how much memory a replica of it needs.
     pub fn bytes(&self, partition: PartitionId) -> u64 {
         let (Self { outline, nodes, graph, layout, .. }, schema) = (self, &self.outline.schema);
-        let members = |of_type: usize| layout.members[of_type][partition.index()].iter().copied();
+        let members = |of_type: usize| layout.members[of_type][partition.index()].iter();
         let expected = |table, nodes, entries| {
             schema.only(table).map_or(0, |it| SegmentWriter::expected_bytes(&it, nodes, entries))
         };
@@ -39,8 +39,8 @@ impl Plan<'_> {
             let rows = of_type.groups.iter().map(|it| it.row_bytes() + size_of::<Time>());
             let further = outline.input.node_types[at].more.iter().zip(&self.more_rows[at]).map(
                 |(source, more)| {
-                    let versions = members(at)
-                        .map(|rank| more.versions[(rank - nodes.of_type(at).start) as usize]);
+                    let versions =
+                        members(at).map(|rank| more.versions[rank - nodes.of_type(at).start]);
                     versions.map(|it| it as usize).sum::<usize>()
                         * (source.row_bytes() + size_of::<Time>())
                 },

@@ -6,8 +6,9 @@
 //! a frame is written, so the limit on open files does not limit the number of buckets.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Write};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -46,25 +47,16 @@ impl Spill {
 
     /// Hands over a bucket's records, some at a time.
     pub fn read(&self, bucket: usize, mut each: impl FnMut(&[u8])) -> Result<()> {
-        let (path, mut left) = (self.path(bucket), self.bytes(bucket));
-        if left == 0 {
-            return Ok(());
-        }
-        let failed = Error::scratch(&path);
-        let mut file = BufReader::new(File::open(&path).map_err(&failed)?);
-        let mut records = Vec::new();
-        while left > 0 {
-            let (length, checksum) = read_header(&mut file).map_err(&failed)?;
-            let frame_bytes = length.saturating_add(HEADER_BYTES as u64);
-            left = left.checked_sub(frame_bytes).ok_or_else(|| Error::damaged(&path))?;
-            records.resize(length as usize, 0);
-            file.read_exact(&mut records).map_err(&failed)?;
-            if xxh3_64(&records) != checksum {
-                return Err(Error::damaged(&path));
-            }
-            each(&records);
+        let mut frames = self.frames(bucket);
+        while let Some(records) = frames.next()? {
+            each(records);
         }
         Ok(())
+    }
+
+    /// Reads a bucket's frames in the order in which they were written.
+    pub fn frames(&self, bucket: usize) -> Frames {
+        Frames { path: self.path(bucket), left: 0..self.bytes(bucket), records: Vec::new() }
     }
 
     /// Frees a bucket's disk space now. If that fails, dropping the spill tries again.
@@ -100,10 +92,33 @@ fn append_to(path: &Path, bytes: &[u8]) -> io::Result<()> {
     File::options().create(true).append(true).open(path)?.write_all(bytes)
 }
 
-fn read_header(file: &mut impl BufRead) -> io::Result<(u64, u64)> {
-    let mut words = [[0; 8]; 2];
-    file.read_exact(words.as_flattened_mut())?;
-    Ok((u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1])))
+/// A reader of one bucket.
+pub(crate) struct Frames {
+    path: PathBuf,
+    /// The bytes of the file that have yet to be read.
+    left: Range<u64>,
+    /// The records of the frame that was read last.
+    pub records: Vec<u8>,
+}
+
+impl Frames {
+    /// The records of the next frame, unless the bucket has ended.
+    pub fn next(&mut self) -> Result<Option<&[u8]>> {
+        let Self { path, left, records } = self;
+        if left.is_empty() {
+            return Ok(None);
+        }
+        let (failed, mut header) = (Error::scratch(path), [[0; 8]; 2]);
+        let file = File::open(&*path).map_err(&failed)?;
+        file.read_exact_at(header.as_flattened_mut(), left.start).map_err(&failed)?;
+        let ([length, checksum], start) =
+            (header.map(u64::from_le_bytes), left.start + HEADER_BYTES as u64);
+        let end = start.checked_add(length).filter(|&end| end <= left.end);
+        left.start = end.ok_or_else(|| Error::damaged(path))?;
+        records.resize(length as usize, 0);
+        file.read_exact_at(records, start).map_err(&failed)?;
+        if xxh3_64(records) == checksum { Ok(Some(records)) } else { Err(Error::damaged(path)) }
+    }
 }
 
 /// One thread's buffers of records that have not been written to the buckets yet.

@@ -180,3 +180,31 @@ fn the_size_of_a_partition_is_known_beforehand() {
         }
     }
 }
+
+#[test]
+fn handles_go_on_past_32_bits() {
+    // All nodes are in the last of 4,096 partitions, so the 2^20th has the handle 2^32 - 1.
+    let (nodes, partition, home) =
+        ((1 << 20) + 10, PartitionId(4095), tempfile::tempdir().unwrap());
+    let source = graph(nodes, (1..nodes).map(|node| (node, 0)));
+    let lines = String::from_iter(source.ids.iter().map(|id| format!("{id},{partition}\n")));
+    let given = home.path().join("given.csv");
+    std::fs::write(&given, format!("id,partition\n{lines}")).unwrap();
+    let partitioner = Partitioner::Given(given.display().to_string());
+    let options = Options { partitioner, ..Options::default() };
+    let plan = Plan::new(&source, 4096, &options, &Silent).unwrap();
+    let mut expected = Vec::from_iter(source.src.iter().copied().map(NodeId));
+    expected.sort_unstable();
+    let found = parking_lot::Mutex::new(Vec::new());
+    plan.build(GraphId(1), &[partition], &Silent, |built| {
+        built.manifest.install(built.dir).unwrap();
+        let (view, mut list) =
+            (Replica::open(built.dir).unwrap().view(Epoch::IMPORT).unwrap(), vec![]);
+        view.list(Handle(4095), 0, usize::MAX, &mut list).unwrap();
+        assert_eq!(list.iter().filter(|it| it.0 >> 32 > 0).count(), 10);
+        view.ids(&list, &mut found.lock()).unwrap();
+        Ok::<_, Error>(())
+    })
+    .unwrap();
+    assert!(found.into_inner() == expected);
+}

@@ -24,6 +24,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::edge_data::Summary;
+use crate::numbers::{Rank, Width};
 use crate::scratch::Scratch;
 use crate::{Error, Result};
 
@@ -33,8 +34,8 @@ pub(crate) use sort::{build, find_ends};
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Block {
-    first: u32,
-    end: u32,
+    first: Rank,
+    end: Rank,
     file: u64,
     offset_bytes: u64,
     neighbors: u64,
@@ -42,24 +43,24 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    pub fn ranks(&self) -> Range<u32> {
+    pub fn ranks(&self) -> Range<Rank> {
         self.first..self.end
     }
 
     /// An estimate of the time that one pass over the graph spends on this block: its neighbors plus
     /// its nodes.
     pub fn work(&self) -> u64 {
-        self.neighbors + u64::from(self.end - self.first)
+        self.neighbors + self.ranks().len() as u64
     }
 }
 
 /// One node of a block.
 pub(crate) struct Node<'a> {
-    pub rank: u32,
+    pub rank: Rank,
     /// The other end of each of its edges.
-    pub neighbors: &'a [u32],
+    pub neighbors: &'a [Rank],
     /// The neighbors that the node samples from. In a directed graph these are only some of them.
-    pub list: &'a [u32],
+    pub list: &'a [Rank],
 }
 
 /// The whole graph's neighbors.
@@ -95,28 +96,28 @@ impl Adjacency {
     }
 
     #[inline]
-    pub fn degree(&self, rank: u32) -> u32 {
-        self.degrees[rank as usize]
+    pub fn degree(&self, rank: Rank) -> u32 {
+        self.degrees[rank]
     }
 
     /// The length of a node's list.
     #[inline]
-    pub fn entries(&self, rank: u32) -> u32 {
-        *self.lengths.get(rank as usize).unwrap_or(&self.degrees[rank as usize])
+    pub fn entries(&self, rank: Rank) -> u32 {
+        *self.lengths.get(rank).unwrap_or(&self.degrees[rank])
     }
 
     /// The length of a node's list in one of the schema's relations. `first` is the first rank of its type.
     #[inline]
-    pub fn entries_in(&self, relation: usize, first: u32, rank: u32) -> u32 {
+    pub fn entries_in(&self, relation: usize, first: Rank, rank: Rank) -> u32 {
         let lengths = self.listed.get(relation);
-        lengths.map_or_else(|| self.entries(rank), |lengths| lengths[(rank - first) as usize])
+        lengths.map_or_else(|| self.entries(rank), |lengths| lengths[rank - first])
     }
 
     /// How many times a node appears in other nodes' neighbor lists.
     #[inline]
-    pub fn mentions(&self, rank: u32) -> u32 {
+    pub fn mentions(&self, rank: Rank) -> u32 {
         // An edge that has a reverse is in the node's list, and is a mention of the node too.
-        let one_way = self.one_way.get(rank as usize).or(self.lengths.get(rank as usize));
+        let one_way = self.one_way.get(rank).or(self.lengths.get(rank));
         self.degree(rank) - one_way.unwrap_or(&0)
     }
 
@@ -124,22 +125,32 @@ impl Adjacency {
     pub fn read<'a>(
         &'a self,
         block: &Block,
-        buffer: &'a mut Vec<u32>,
+        buffer: &'a mut Vec<Rank>,
     ) -> Result<impl Iterator<Item = Node<'a>> + use<'a>> {
         let path = self.dir.join(block.file.to_string());
-        buffer.resize(block.neighbors as usize, 0);
+        let width = Width::of(self.nodes());
+        let mut bytes = vec![0; block.neighbors as usize * width.bytes()];
         File::open(&path)
-            .and_then(|file| file.read_exact_at(buffer.as_mut_bytes(), block.offset_bytes))
+            .and_then(|file| file.read_exact_at(&mut bytes, block.offset_bytes))
             .map_err(Error::scratch(&path))?;
-        if xxh3_64(buffer.as_bytes()) != block.checksum {
+        if xxh3_64(&bytes) != block.checksum {
             return Err(Error::damaged(&path));
         }
+        buffer.clear();
+        buffer.extend(width.all(&bytes));
         let mut rest = buffer.as_slice();
         Ok(block.ranks().map(move |rank| {
             let neighbors;
             (neighbors, rest) = rest.split_at(self.degree(rank) as usize);
             Node { rank, neighbors, list: &neighbors[..self.entries(rank) as usize] }
         }))
+    }
+
+    /// If `is_done`, frees what only the partitioner needs. After that it tells only the lengths of lists.
+    pub fn keep_only_lists_if(&mut self, is_done: bool) {
+        if is_done && !self.lengths.is_empty() {
+            (self.degrees, self.one_way) = (std::mem::take(&mut self.lengths), Vec::new());
+        }
     }
 
     /// Adds every neighbor of every node to a digest.
@@ -175,7 +186,7 @@ impl Adjacency {
                 .collect::<Option<_>>()?,
             edge_data: *scratch.load("edge-data")?.first()?,
         };
-        let check = |buffer: &mut Vec<u32>, block| saved.read(block, buffer).map(drop);
+        let check = |buffer: &mut Vec<Rank>, block| saved.read(block, buffer).map(drop);
         saved.blocks.par_iter().try_for_each_init(Vec::new, check).ok()?;
         Some(saved)
     }

@@ -14,13 +14,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use shoal_types::Repeats;
 use xxhash_rust::xxh3::xxh3_64;
-use zerocopy::IntoBytes;
 
 use super::mirroring::Mirroring;
 use super::{Adjacency, Block};
 use crate::budget::Budget;
 use crate::edge_data::Summary;
 use crate::nodes::{Nodes, Ranks};
+use crate::numbers::{Rank, Width};
 use crate::outline::{Outline, Route};
 use crate::scratch::Scratch;
 use crate::source::{EdgeRun, Input, NodeInput};
@@ -107,7 +107,7 @@ pub(crate) fn find_ends(
     ranks: &[Ranks<'_>],
     Route { ends, .. }: Route,
     run: &EdgeRun<'_>,
-    [src, dst]: &mut [Vec<u32>; 2],
+    [src, dst]: &mut [Vec<Rank>; 2],
 ) -> Result<()> {
     let both = [("src", run.src, src), ("dst", run.dst, dst)].into_iter().zip(ends);
     let missing = both.filter_map(|((end, ids, found), of_type)| {
@@ -123,7 +123,7 @@ pub(crate) fn find_ends(
 
 /// Counts the entries of each list of each relation, in a graph with types. It has the first rank of the
 /// relation's target, and a count for each node of that type.
-struct Lengths(Vec<(u32, Vec<AtomicU32>)>);
+struct Lengths(Vec<(Rank, Vec<AtomicU32>)>);
 
 impl Lengths {
     fn new(outline: &Outline<'_>, nodes: &Nodes) -> Self {
@@ -132,14 +132,14 @@ impl Lengths {
         Self(targets.map(|ranks| (ranks.start, ranks.map(|_| 0.into()).collect())).collect())
     }
 
-    fn add(&self, route: Route, [src, dst]: &[Vec<u32>; 2]) {
+    fn add(&self, route: Route, [src, dst]: &[Vec<Rank>; 2]) {
         if self.0.is_empty() {
             return;
         }
         let entries = src.iter().zip(dst).flat_map(|(&src, &dst)| route.entries(src, dst));
         for (relation, node, _) in entries {
             let (first, counts) = &self.0[relation];
-            counts[(node - first) as usize].fetch_add(1, Relaxed);
+            counts[node - first].fetch_add(1, Relaxed);
         }
     }
 
@@ -150,7 +150,7 @@ impl Lengths {
             for route in routes.iter().filter(|route| route.backward.is_none()) {
                 one_way.resize(nodes, 0u32);
                 let (first, counts) = &self.0[route.forward];
-                let sums = one_way[*first as usize..].iter_mut().zip(counts);
+                let sums = one_way[*first..].iter_mut().zip(counts);
                 sums.for_each(|(sum, count)| *sum = sum.saturating_add(count.load(Relaxed)));
             }
         }
@@ -170,7 +170,7 @@ struct Format {
     nodes: usize,
     rank_bits: u32,
     bucket_bits: u32,
-    record_bytes: usize,
+    record: Width,
     /// A block also ends at every rank that is a multiple of this.
     block_nodes: usize,
 }
@@ -178,10 +178,10 @@ struct Format {
 impl Format {
     fn new(nodes: usize) -> Self {
         let rank_bits = nodes.next_power_of_two().ilog2();
-        let bucket_bits = rank_bits.saturating_sub(8).max(12);
-        let record_bytes = (rank_bits + bucket_bits + 1).div_ceil(8) as usize;
+        let bucket_bits = rank_bits.saturating_sub(8).max(12).min(63 - rank_bits);
+        let record = Width::of(1 << (rank_bits + bucket_bits));
         let block_nodes = 1 << rank_bits.saturating_sub(12).min(14);
-        Self { nodes, rank_bits, bucket_bits, record_bytes, block_nodes }
+        Self { nodes, rank_bits, bucket_bits, record, block_nodes }
     }
 
     fn buckets(self) -> usize {
@@ -194,16 +194,16 @@ impl Format {
 
     fn spill(
         self,
-        [src, dst]: &[Vec<u32>; 2],
+        [src, dst]: &[Vec<Rank>; 2],
         directed: bool,
         to: &mut SpillWriter<'_>,
     ) -> Result<()> {
-        let mut push = |node: u32, unlisted: bool, neighbor: u32| {
-            let slot = u64::from(node & ((1 << self.bucket_bits) - 1)) * 2 + u64::from(unlisted);
-            let record = slot << self.rank_bits | u64::from(neighbor);
-            let frame = to.room((node >> self.bucket_bits) as usize, 8)?;
+        let mut push = |node: Rank, unlisted: bool, neighbor: Rank| {
+            let slot = (node & ((1 << self.bucket_bits) - 1)) * 2 + usize::from(unlisted);
+            let record = slot << self.rank_bits | neighbor;
+            let frame = to.room(node >> self.bucket_bits, 8)?;
             frame.extend_from_slice(&record.to_le_bytes());
-            frame.truncate(frame.len() - (8 - self.record_bytes));
+            frame.truncate(frame.len() - (8 - self.record.bytes()));
             Ok(())
         };
         for (&src, &dst) in src.iter().zip(dst) {
@@ -216,15 +216,9 @@ impl Format {
     }
 
     #[inline]
-    fn unpack(self, records: &[u8], mut each: impl FnMut(usize, u32)) {
-        let mask = u64::MAX >> (64 - 8 * self.record_bytes);
-        for at in (0..records.len()).step_by(self.record_bytes) {
-            let word = match records[at..].first_chunk() {
-                Some(word) => u64::from_le_bytes(*word),
-                None => records[at..].iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
-            } & mask;
-            each((word >> self.rank_bits) as usize, (word & ((1 << self.rank_bits) - 1)) as u32);
-        }
+    fn unpack(self, records: &[u8], mut each: impl FnMut(usize, Rank)) {
+        let mask = (1 << self.rank_bits) - 1;
+        self.record.all(records).for_each(|record| each(record >> self.rank_bits, record & mask));
     }
 }
 
@@ -247,7 +241,7 @@ impl Bucket<'_> {
         &self,
         ids: &[i64],
         buffer_bytes: usize,
-        buffer: &mut Vec<u32>,
+        buffer: &mut Vec<Rank>,
         write: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<Sorted> {
         let ranks = self.format.ranks(self.number);
@@ -260,29 +254,30 @@ impl Bucket<'_> {
             return Err(Error::input(place, problem, "Drop some of them"));
         }
 
+        let width = Width::of(self.format.nodes);
         let (mut blocks, mut block) = (Vec::new(), Vec::new());
         let (mut first, mut offset_bytes) = (ranks.start, 0);
-        for slots in stretches(counts.iter().copied(), buffer_bytes as u64 / 4) {
+        for slots in stretches(counts.iter().copied(), (buffer_bytes / size_of::<Rank>()) as u64) {
             self.lay_out(&counts, slots.clone(), buffer)?;
             let mut rest = buffer.as_mut_slice();
             for slot in slots {
                 let neighbors;
                 (neighbors, rest) = rest.split_at_mut(counts[slot] as usize);
-                counts[slot] = self.append(neighbors, &mut block);
+                counts[slot] = self.append(neighbors, width, &mut block);
                 let end = ranks.start + slot / 2 + 1;
-                let full =
-                    end.is_multiple_of(self.format.block_nodes) || block.len() >= BLOCK_NEIGHBORS;
+                let full = end.is_multiple_of(self.format.block_nodes)
+                    || block.len() >= BLOCK_NEIGHBORS * width.bytes();
                 if slot % 2 == 1 && (full || end == ranks.end) {
-                    write(block.as_bytes())?;
+                    write(&block)?;
                     blocks.push(Block {
-                        first: first as u32,
-                        end: end as u32,
+                        first,
+                        end,
                         file: self.number as u64,
                         offset_bytes,
-                        neighbors: block.len() as u64,
-                        checksum: xxh3_64(block.as_bytes()),
+                        neighbors: (block.len() / width.bytes()) as u64,
+                        checksum: xxh3_64(&block),
                     });
-                    (first, offset_bytes) = (end, offset_bytes + 4 * block.len() as u64);
+                    (first, offset_bytes) = (end, offset_bytes + block.len() as u64);
                     block.clear();
                 }
             }
@@ -290,12 +285,12 @@ impl Bucket<'_> {
         Ok(Sorted { blocks, counts })
     }
 
-    fn read(&self, mut each: impl FnMut(usize, u32)) -> Result<()> {
+    fn read(&self, mut each: impl FnMut(usize, Rank)) -> Result<()> {
         self.spill.read(self.number, |records| self.format.unpack(records, &mut each))
     }
 
     /// Fills `buffer` with the neighbors of these slots, slot after slot.
-    fn lay_out(&self, counts: &[u64], slots: Range<usize>, buffer: &mut Vec<u32>) -> Result<()> {
+    fn lay_out(&self, counts: &[u64], slots: Range<usize>, buffer: &mut Vec<Rank>) -> Result<()> {
         let mut total = 0;
         let start = |count: &u64| {
             total += *count as usize;
@@ -314,14 +309,13 @@ impl Bucket<'_> {
 
     /// Sorts one slot's neighbors and appends them to a block, without repeats if those are to be
     /// merged. Returns how many it appended.
-    fn append(&self, neighbors: &mut [u32], block: &mut Vec<u32>) -> u64 {
+    fn append(&self, neighbors: &mut [Rank], width: Width, block: &mut Vec<u8>) -> u64 {
         let before = block.len();
         neighbors.sort_unstable();
-        match self.repeats {
-            Repeats::Keep => block.extend_from_slice(neighbors),
-            Repeats::Merge => block.extend(neighbors.chunk_by(u32::eq).map(|same| same[0])),
-        }
-        (block.len() - before) as u64
+        let is_repeat = |a: &Rank, b: &Rank| self.repeats == Repeats::Merge && a == b;
+        block.reserve(neighbors.len() * width.bytes());
+        neighbors.chunk_by(is_repeat).for_each(|same| width.put(same[0], block));
+        ((block.len() - before) / width.bytes()) as u64
     }
 }
 
@@ -333,6 +327,29 @@ impl Sorted {
             if let Some(length) = graph.lengths.get_mut(rank) {
                 *length = slots[0] as u32;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn edges_between_ranks_of_over_32_bits_come_back() {
+        for nodes in [(1 << 32) + 2, 1 << 38] {
+            let (format, dir) = (Format::new(nodes), tempfile::tempdir().unwrap());
+            let spill = Spill::create(dir.path().join("edges"), format.buckets()).unwrap();
+            let (mut writer, src, dst) = (spill.writer(0), (1 << 32) - 1, nodes - 1);
+            format.spill(&[vec![src], vec![dst]], true, &mut writer).unwrap();
+            writer.finish().unwrap();
+            let mut found = Vec::new();
+            for bucket in 0..format.buckets() {
+                let first = format.ranks(bucket).start;
+                let mut note = |slot, other| found.push((first + slot / 2, slot % 2, other));
+                spill.read(bucket, |records| format.unpack(records, &mut note)).unwrap();
+            }
+            assert_eq!(found, [(src, 1, dst), (dst, 0, src)]);
         }
     }
 }

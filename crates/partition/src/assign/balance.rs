@@ -7,6 +7,7 @@
 //! gain least from being there.
 
 use crate::adjacency::Adjacency;
+use crate::numbers::Rank;
 use crate::{Balanced, Options};
 
 /// Three loads: nodes, list entries and expected reads. Each is scaled so that the mean over the
@@ -33,7 +34,7 @@ pub(crate) struct Weights<'a> {
 
 impl<'a> Weights<'a> {
     pub fn new(graph: &'a Adjacency, options: &Options, partitions: u32) -> Self {
-        let ranks = || 0..graph.nodes() as u32;
+        let ranks = || 0..graph.nodes();
         let entries: u64 = ranks().map(|rank| u64::from(graph.entries(rank))).sum();
         // `batch_edges` describes a batch of a large graph. On a small graph, that many draws would
         // reach every node and make all seem equally popular, so assume at most one draw for each node.
@@ -53,13 +54,13 @@ impl<'a> Weights<'a> {
     /// Roughly the chance that a batch holds this node. It grows with the number of list entries that
     /// point to the node, and levels off, because a batch reads a node once however often it was drawn.
     #[inline]
-    pub fn reads(&self, rank: u32) -> f64 {
+    pub fn reads(&self, rank: Rank) -> f64 {
         let draws = f64::from(self.graph.mentions(rank)) * self.draw_chance;
         draws / (1.0 + draws)
     }
 
     #[inline]
-    pub(super) fn of(&self, rank: u32) -> Load {
+    pub(super) fn of(&self, rank: Rank) -> Load {
         if self.balanced == Balanced::Nodes {
             return [self.scale[0]; 3];
         }

@@ -9,6 +9,7 @@ use shoal_types::mix;
 
 use super::sweep::{self, Labels, Mover};
 use crate::adjacency::{Adjacency, Node};
+use crate::numbers::Rank;
 use crate::{Progress, Result};
 
 const MAX_PASSES: usize = 6;
@@ -22,7 +23,8 @@ const RESOLUTION: f64 = 4.0;
 /// For a node with more neighbors than this, only an evenly spaced sample of them is counted.
 const MAX_NEIGHBORS: usize = 1024;
 
-/// The clustering. Each cluster is identified by the rank of some node.
+/// The clustering. Each cluster is identified by the rank of some node. In a graph whose ranks do not fit in
+/// 32 bits, those that differ only in their last bits begin in one cluster.
 pub(super) struct Clusters {
     /// Each node's cluster.
     pub of: Vec<u32>,
@@ -38,14 +40,19 @@ pub(super) fn find(
     let node_size = graph.work() / graph.nodes() as u64;
     let total = graph.work() + (node_size - 1) * graph.nodes() as u64;
     let max_size = total / (u64::from(partitions) * CLUSTERS_PER_PARTITION);
+    let shift = graph.nodes().ilog2().saturating_sub(u32::BITS - 1);
+    let of = (0..graph.nodes()).map(|rank| (rank >> shift) as u32).collect();
     let mut gatherer = Gatherer {
         graph,
-        clusters: Clusters { of: (0..graph.nodes() as u32).collect(), sizes: Vec::new() },
+        clusters: Clusters { of, sizes: vec![0; graph.nodes().div_ceil(1 << shift)] },
         node_size,
         max_size,
+        max_node_size: u32::MAX >> shift,
         chance: RESOLUTION / total as f64,
     };
-    gatherer.clusters.sizes = (0..graph.nodes() as u32).map(|rank| gatherer.size(rank)).collect();
+    for rank in 0..graph.nodes() {
+        gatherer.clusters.sizes[rank >> shift] += gatherer.size(rank);
+    }
     for _ in 0..MAX_PASSES {
         let moved = sweep::pass(graph, &mut gatherer, progress)?;
         if moved <= SETTLED * graph.nodes() as f64 {
@@ -61,13 +68,15 @@ struct Gatherer<'a> {
     /// Each node adds its degree plus this to its cluster's size. It is about the mean degree.
     node_size: u64,
     max_size: u64,
+    /// No node counts for more, so that the size of its first cluster fits in 32 bits.
+    max_node_size: u32,
     /// The probability that a random edge ends in a cluster, per unit of the cluster's size.
     chance: f64,
 }
 
 impl Gatherer<'_> {
-    fn size(&self, rank: u32) -> u32 {
-        u32::try_from(u64::from(self.graph.degree(rank)) + self.node_size).unwrap_or(u32::MAX)
+    fn size(&self, rank: Rank) -> u32 {
+        (u64::from(self.graph.degree(rank)) + self.node_size).min(self.max_node_size.into()) as u32
     }
 
     fn has_room(&self, cluster_size: u32, size: u32) -> bool {
@@ -81,7 +90,7 @@ impl Mover for Gatherer<'_> {
     /// cluster.
     type Tally = (Vec<u32>, Vec<u32>);
     /// A node, and the cluster that it would join.
-    type Proposal = (u32, u32);
+    type Proposal = (Rank, u32);
 
     fn labels(&self) -> &[u32] {
         &self.clusters.of
@@ -96,7 +105,7 @@ impl Mover for Gatherer<'_> {
         node: &Node<'_>,
         labels: &Labels<'_, u32>,
         (seen, sizes): &mut Self::Tally,
-    ) -> Option<(u32, (u32, u32))> {
+    ) -> Option<(u32, (Rank, u32))> {
         let sample = node.neighbors.iter().step_by(node.neighbors.len() / MAX_NEIGHBORS + 1);
         seen.clear();
         seen.extend(sample.filter(|&&other| other != node.rank).map(|&other| labels.of(other)));
@@ -115,7 +124,7 @@ impl Mover for Gatherer<'_> {
             at += same.len();
             let worth = same.len() as f64 - by_chance(cluster_size);
             if worth >= best.0 && cluster != home && self.has_room(cluster_size, size) {
-                let lot = mix(u64::from(cluster) << 32 | u64::from(node.rank));
+                let lot = mix(u64::from(cluster) << 32 ^ node.rank as u64);
                 if (worth, lot) > (best.0, best.1) {
                     best = (worth, lot, cluster);
                 }
@@ -124,14 +133,14 @@ impl Mover for Gatherer<'_> {
         (best.2 != home).then_some((best.2, (node.rank, best.2)))
     }
 
-    fn decide(&mut self, (rank, cluster): (u32, u32)) -> Option<f64> {
+    fn decide(&mut self, (rank, cluster): (Rank, u32)) -> Option<f64> {
         let (size, cluster_size) = (self.size(rank), self.clusters.sizes[cluster as usize]);
         // The cluster may have changed since the move was proposed. If it is empty, its last node has
         // just left, perhaps to join this node's cluster, and moving would only swap the two.
         if cluster_size == 0 || !self.has_room(cluster_size, size) {
             return None;
         }
-        let home = std::mem::replace(&mut self.clusters.of[rank as usize], cluster);
+        let home = std::mem::replace(&mut self.clusters.of[rank], cluster);
         self.clusters.sizes[home as usize] -= size;
         self.clusters.sizes[cluster as usize] += size;
         Some(1.0)

@@ -94,10 +94,10 @@ fn sample_edges(
     graph.blocks().par_iter().try_for_each_init(Vec::new, |buffer, block| {
         let mut found = Vec::new();
         for node in graph.read(block, buffer)? {
-            let first = (mix(node.rank.into()) % stride) as usize;
-            let from = vertex_of[node.rank as usize];
+            let first = (mix(node.rank as u64) % stride) as usize;
+            let from = vertex_of[node.rank];
             for &other in node.neighbors.iter().skip(first).step_by(stride as usize) {
-                let to = vertex_of[other as usize];
+                let to = vertex_of[other];
                 found.extend([(from, to), (to, from)]);
             }
         }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use super::Label;
 use crate::nodes::Nodes;
+use crate::numbers::Rank;
 use crate::source::{Input, Table};
 use crate::{Error, Result, workers};
 
@@ -30,7 +31,7 @@ pub(crate) fn read(
 ) -> Result<Vec<Label>> {
     let table = open(name, input)?;
     let known = nodes.ranks();
-    let node = |rank: u32| input.format_node(nodes.type_of(rank), nodes.ids[rank as usize]);
+    let node = |rank: Rank| input.format_node(nodes.type_of(rank), nodes.ids[rank]);
     let labels: Vec<_> = nodes.ids.iter().map(|_| AtomicU16::new(UNASSIGNED)).collect();
     workers::run(threads, table.chunks(), Vec::new, |ranks, chunk| {
         table.read_integers(chunk, |place, [ids, given], of| {
@@ -52,7 +53,7 @@ pub(crate) fn read(
                     let remedy = "Count partitions from 0, and say how many with --partitions";
                     return Err(Error::input(place.after(at), problem, remedy));
                 }
-                if labels[rank as usize].swap(partition as Label, Ordering::Relaxed) != UNASSIGNED {
+                if labels[rank].swap(partition as Label, Ordering::Relaxed) != UNASSIGNED {
                     let problem = format!("{} is assigned twice", node(rank));
                     return Err(Error::input(
                         place.after(at),
@@ -68,7 +69,7 @@ pub(crate) fn read(
     match labels.iter().position(|&label| label == UNASSIGNED) {
         None => Ok(labels),
         Some(rank) => {
-            let problem = format!("{} is not assigned", node(rank as u32));
+            let problem = format!("{} is not assigned", node(rank));
             Err(Error::input(name, problem, "Give every node a partition"))
         }
     }

@@ -4,6 +4,7 @@ use super::balance::{self, Balance, Load};
 use super::sweep::{self, Labels, Mover};
 use super::{Label, Weights};
 use crate::adjacency::{Adjacency, Node};
+use crate::numbers::Rank;
 use crate::{Progress, Result};
 
 const MAX_PASSES: usize = 24;
@@ -60,7 +61,7 @@ struct Choice {
 }
 
 struct Proposal {
-    rank: u32,
+    rank: Rank,
     edges_at_home: u32,
     /// The two best partitions for the node. There are two because the first may have filled up by the
     /// time that the move is decided.
@@ -128,7 +129,7 @@ impl Mover for Refiner<'_> {
     }
 
     fn decide(&mut self, Proposal { rank, edges_at_home, choices }: Proposal) -> Option<f64> {
-        let (home, weight) = (self.labels[rank as usize], self.weights.of(rank));
+        let (home, weight) = (self.labels[rank], self.weights.of(rank));
         let staying = self.worth(Choice { partition: home, edges: edges_at_home }, &weight, true);
         // Both choices may have filled up meanwhile. If the node's own partition is overloaded, it may
         // still be worth moving to the partition that now has the fewest nodes, so that one is tried
@@ -137,7 +138,7 @@ impl Mover for Refiner<'_> {
         let elsewhere = choices.into_iter().chain([roomiest]).filter(|to| to.partition != home);
         let mut gains = elsewhere.map(|to| (to, self.worth(to, &weight, false) - staying));
         let (choice, gain) = gains.find(|&(_, gain)| gain > MIN_GAIN)?;
-        self.labels[rank as usize] = choice.partition;
+        self.labels[rank] = choice.partition;
         self.balance.shift(&weight, home.into(), choice.partition.into());
         self.moves += 1;
         if self.moves.is_multiple_of(self.partitions.div_ceil(8)) {

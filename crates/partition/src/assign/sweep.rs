@@ -12,6 +12,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use crate::adjacency::{Adjacency, Node};
+use crate::numbers::Rank;
 use crate::{Progress, Result};
 
 const ROUND_BLOCKS: usize = 64;
@@ -43,20 +44,20 @@ pub(super) trait Mover: Sync {
 /// labels proposed for them so far, and all other nodes have those from the start of the round.
 pub(super) struct Labels<'a, L> {
     all: &'a [L],
-    first: u32,
+    first: Rank,
     own: Vec<L>,
 }
 
 impl<'a, L: Copy> Labels<'a, L> {
-    fn new(all: &'a [L], own: Range<u32>) -> Self {
-        Self { all, first: own.start, own: all[own.start as usize..own.end as usize].to_vec() }
+    fn new(all: &'a [L], own: Range<Rank>) -> Self {
+        Self { all, first: own.start, own: all[own].to_vec() }
     }
 
     #[inline]
-    pub fn of(&self, rank: u32) -> L {
-        match self.own.get(rank.wrapping_sub(self.first) as usize) {
+    pub fn of(&self, rank: Rank) -> L {
+        match self.own.get(rank.wrapping_sub(self.first)) {
             Some(&label) => label,
-            None => self.all[rank as usize],
+            None => self.all[rank],
         }
     }
 }
@@ -72,12 +73,12 @@ pub(super) fn pass<M: Mover>(
     let mut worth = 0.0;
     for round in 0..rounds {
         let frozen = &*mover;
-        let propose = |(buffer, tally): &mut (Vec<u32>, M::Tally), block| {
+        let propose = |(buffer, tally): &mut (Vec<Rank>, M::Tally), block| {
             let nodes = graph.read(block, buffer)?;
             let mut labels = Labels::new(frozen.labels(), block.ranks());
             let proposals = nodes.filter_map(|node| {
                 let (label, proposal) = frozen.propose(&node, &labels, tally)?;
-                labels.own[(node.rank - labels.first) as usize] = label;
+                labels.own[node.rank - labels.first] = label;
                 Some(proposal)
             });
             Ok(proposals.collect())

@@ -3,10 +3,9 @@
 use std::io;
 
 use shoal_graph::{EdgeData, SegmentWriter};
-use shoal_types::{Handle, PartitionId, Repeats, Time};
-use zerocopy::IntoBytes;
+use shoal_types::{Handle, PartitionId, Repeats};
 
-use super::activity::Activity;
+use super::list_sorter::ListSorter;
 use crate::adjacency::find_ends;
 use crate::buckets::{Buckets, Records};
 use crate::edge_data::{EntryFormat, Summary};
@@ -15,10 +14,13 @@ use crate::outline::Route;
 use crate::source::Source;
 use crate::{Error, Plan, Progress, Result, workers};
 
+/// A list is written in parts of at most about this size.
+const PART_BYTES: usize = 1 << 20;
+
 pub(super) struct ListFiles<'a> {
     plan: &'a Plan<'a>,
-    /// Whether the lists that the partitioner read are the graph's own, and so each is one record. They hold
-    /// no times, attributes, ids or relations. Otherwise the edges are read again, and each entry is a record.
+    /// Whether the partitioner's lists are [whole](crate::outline::Outline::lists_are_whole), and so each is one
+    /// record. Otherwise the edges are read again, and each entry is a record.
     are_whole: bool,
     /// For each of the schema's relations.
     relations: Vec<(EntryFormat, Buckets<'a>)>,
@@ -27,16 +29,16 @@ pub(super) struct ListFiles<'a> {
 impl<'a> ListFiles<'a> {
     pub fn new(plan: &'a Plan<'a>, partitions: &[PartitionId]) -> Result<Self> {
         let Plan { outline, nodes, graph, layout, budget, scratch, .. } = plan;
-        let are_whole = !outline.schema.is_typed() && !outline.schema.has_edge_data();
+        let are_whole = outline.lists_are_whole();
         let mut relations = Vec::new();
         for (relation, route) in outline.relations() {
-            let format = EntryFormat::of(relation.edges.shape().edge_data);
+            let format = EntryFormat::of(relation.edges.shape().edge_data, nodes.ids.len());
             for at in route.forward..=route.backward.unwrap_or(route.forward) {
                 let target = outline.target_of(at);
                 let first = nodes.of_type(target).start;
                 let records = move |rank| match graph.entries_in(at, first, rank) as usize {
                     count if are_whole => {
-                        Records { count: 1, bytes_each: count * size_of::<u32>() }
+                        Records { count: 1, bytes_each: count * layout.handles.width.bytes() }
                     }
                     count => Records { count, bytes_each: format.bytes() },
                 };
@@ -57,41 +59,31 @@ impl<'a> ListFiles<'a> {
         if self.are_whole { 4 * self.plan.graph.work() } else { of_edges.sum() }
     }
 
-    pub fn scatter(
-        &self,
-        known: &[Ranks<'_>],
-        activity: &Activity,
-        progress: &dyn Progress,
-    ) -> Result<()> {
+    pub fn scatter(&self, known: &[Ranks<'_>], progress: &dyn Progress) -> Result<()> {
         if self.are_whole {
             return self.scatter_lists(progress);
         }
         let mut all = Summary::EMPTY;
         for (relation, route) in self.plan.outline.relations() {
-            all = all.and(self.scatter_edges(relation.edges, route, known, activity, progress)?);
+            all = all.and(self.scatter_edges(relation.edges, route, known, progress)?);
         }
         if all == self.plan.graph.edge_data { Ok(()) } else { Err(Error::changed()) }
     }
 
     fn scatter_lists(&self, progress: &dyn Progress) -> Result<()> {
         let (Plan { graph, layout, budget, .. }, (_, lists)) = (self.plan, &self.relations[0]);
-        let state = || (lists.writer(budget.buffer_bytes), Vec::new(), Vec::new());
-        let blocks = graph.blocks();
-        let states =
-            workers::run(budget.threads, blocks.len(), state, |(writer, buffer, list), at| {
-                for node in graph.read(&blocks[at], buffer)? {
-                    let handle = layout.handles[node.rank as usize];
-                    if let Some(record) =
-                        lists.begin_record(writer, handle, size_of_val(node.list))?
-                    {
-                        list.clear();
-                        list.extend(node.list.iter().map(|&other| layout.handles[other as usize]));
-                        record.extend_from_slice(list.as_bytes());
-                    }
+        let state = || (lists.writer(budget.buffer_bytes), Vec::new());
+        let (blocks, width) = (graph.blocks(), layout.handles.width);
+        let states = workers::run(budget.threads, blocks.len(), state, |(writer, buffer), at| {
+            for node in graph.read(&blocks[at], buffer)? {
+                let (handle, bytes) = (layout.handle(node.rank), node.list.len() * width.bytes());
+                if let Some(record) = lists.begin_record(writer, handle, bytes)? {
+                    node.list.iter().for_each(|&it| width.put(layout.handles.get(it), record));
                 }
-                progress.advance(4 * blocks[at].work());
-                Ok(())
-            })?;
+            }
+            progress.advance(4 * blocks[at].work());
+            Ok(())
+        })?;
         states.into_iter().try_for_each(|(writer, ..)| writer.finish())
     }
 
@@ -101,7 +93,6 @@ impl<'a> ListFiles<'a> {
         source: &dyn Source,
         route: Route,
         known: &[Ranks<'_>],
-        activity: &Activity,
         progress: &dyn Progress,
     ) -> Result<Summary> {
         let Plan { outline, nodes, layout, budget, .. } = self.plan;
@@ -125,13 +116,8 @@ impl<'a> ListFiles<'a> {
                     &outline.input,
                 )?;
                 for (edge, (&src, &dst)) in ends[0].iter().zip(&ends[1]).enumerate() {
-                    // An edge without a time never leaves, and so keeps its ends for ever.
-                    let time = run.data.known().get(edge).copied().unwrap_or(Time::MAX);
-                    activity.note(route.ends[0], layout.handles[src as usize], time);
-                    activity.note(route.ends[1], layout.handles[dst as usize], time);
                     for (relation, node, neighbor) in route.entries(src, dst) {
-                        let (at, handle) =
-                            (relation - route.forward, layout.handles[node as usize]);
+                        let (at, handle) = (relation - route.forward, layout.handle(node));
                         if let Some(record) =
                             own[at].1.begin_record(&mut writers[at], handle, format.bytes())?
                         {
@@ -154,29 +140,48 @@ impl<'a> ListFiles<'a> {
     pub fn write(
         &self,
         partition: PartitionId,
-        buffer: &mut Vec<u32>,
+        buffer: &mut Vec<u8>,
         segment: &mut SegmentWriter,
         failed: &impl Fn(io::Error) -> Error,
     ) -> Result<()> {
-        let Plan { outline, layout, .. } = self.plan;
-        let (mut ranks, mut neighbors, mut data) = (Vec::new(), Vec::new(), EdgeData::default());
+        let Plan { outline, layout, scratch, .. } = self.plan;
+        let (mut neighbors, mut data) = (Vec::new(), EdgeData::default());
         for ((format, lists), relation) in
             self.relations.iter().zip(outline.schema.relations.iter())
         {
-            lists.drain(partition, buffer, |_, records| {
-                neighbors.clear();
-                if self.are_whole {
-                    let handles = records.as_chunks().0.iter().copied().map(u32::from_le_bytes);
-                    neighbors.extend(handles.map(Handle::imported));
-                } else {
-                    format.sort(records, &mut ranks, &mut data);
-                    if relation.repeats == Repeats::Merge {
-                        ranks.dedup();
-                    }
-                    let handles = ranks.iter().map(|&rank| layout.handles[rank as usize]);
-                    neighbors.extend(handles.map(Handle::imported));
+            let mut sorter = ListSorter::new(*format, scratch.passing(&format!("run-{partition}")));
+            let most = PART_BYTES.div_ceil(format.bytes() + size_of::<Handle>());
+            let mut write = |neighbors: &mut Vec<_>, data: &mut EdgeData, is_last| {
+                if is_last || neighbors.len() >= most {
+                    segment
+                        .push_part_of_list(relation.table, neighbors, data, is_last)
+                        .map_err(failed)?;
+                    neighbors.clear();
+                    data.clear();
                 }
-                segment.push_list_of(relation.table, &neighbors, &data).map_err(failed)
+                Ok(())
+            };
+            lists.drain(partition, buffer, |_, records, is_last| {
+                if self.are_whole {
+                    for handle in layout.handles.width.all(records) {
+                        neighbors.push(Handle(handle as u64));
+                        write(&mut neighbors, &mut data, false)?;
+                    }
+                } else {
+                    sorter.add(records)?;
+                }
+                if !is_last {
+                    return Ok(());
+                }
+                let mut last = None;
+                sorter.finish(|entry| {
+                    let rank = format.take(entry).1;
+                    if last.replace(rank) != Some(rank) || relation.repeats == Repeats::Keep {
+                        neighbors.push(layout.handle(format.decode(entry, &mut data)));
+                    }
+                    write(&mut neighbors, &mut data, false)
+                })?;
+                write(&mut neighbors, &mut data, true)
             })?;
         }
         Ok(())

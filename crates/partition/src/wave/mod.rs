@@ -1,18 +1,18 @@
 //! The partitions that are built together. Their rows, lists and directory entries are sorted into temporary
 //! files, a set for each table, and each partition is then written from those.
 
-mod activity;
+mod directories;
+mod list_sorter;
 mod lists;
 mod nodes;
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
 
 use shoal_graph::{Manifest, SegmentWriter};
-use shoal_types::{Handle, PartitionId, Schema, Time};
+use shoal_types::{Handle, PartitionId, Schema};
 
-use self::activity::Activity;
+use self::directories::Directories;
 use self::lists::ListFiles;
 use self::nodes::NodeFiles;
 use crate::{Error, Plan, Progress, Result, Step};
@@ -23,8 +23,7 @@ pub(crate) struct Wave<'a> {
     /// For each table of nodes.
     nodes: Vec<NodeFiles<'a>>,
     lists: ListFiles<'a>,
-    /// If idle nodes are to be dropped, the time of each node's latest row or edge, by type and handle.
-    activity: Vec<Arc<Vec<Time>>>,
+    directories: Directories<'a>,
 }
 
 impl<'a> Wave<'a> {
@@ -42,21 +41,27 @@ impl<'a> Wave<'a> {
         let nodes = tables.map(|(at, number)| NodeFiles::new(plan, at, number, partitions));
         let (nodes, lists) =
             (nodes.collect::<Result<Vec<_>>>()?, ListFiles::new(plan, partitions)?);
-        let (known, activity) = (plan.nodes.ranks(), Activity::new(plan));
+        let known = plan.nodes.ranks();
         progress
             .begin(Step::Scatter, lists.work() + nodes.iter().map(NodeFiles::work).sum::<u64>());
-        lists.scatter(&known, &activity, progress)?;
+        lists.scatter(&known, progress)?;
         for files in &nodes {
-            files.scatter(&known, &activity, progress)?;
+            files.scatter(&known, progress)?;
         }
-        Ok(Self { plan, schema, nodes, lists, activity: activity.finish() })
+        Ok(Self {
+            plan,
+            schema,
+            nodes,
+            lists,
+            directories: Directories::scatter(plan, partitions)?,
+        })
     }
 
     pub fn write(
         &self,
         partition: PartitionId,
         dir: &Path,
-        buffer: &mut Vec<u32>,
+        buffer: &mut Vec<u8>,
     ) -> Result<Manifest> {
         let failed = Error::scratch(dir);
         fs::create_dir_all(dir).map_err(&failed)?;
@@ -68,20 +73,23 @@ impl<'a> Wave<'a> {
             segment.seal_lists();
         }
         for (at, of_type) in self.schema.node_types.iter().enumerate() {
-            let activity = Arc::clone(&self.activity[at]);
-            segment.set_activity_of(of_type.table, activity).map_err(&failed)?;
-            let most_rows = self.plan.layout.members[at].iter().map(Vec::len).max().unwrap_or(0);
+            let most_rows =
+                self.plan.layout.members[at].iter().map(|it| it.len()).max().unwrap_or(0);
             let handles = most_rows as u64 * u64::from(self.schema.partitions);
             let largest = Handle(handles.saturating_sub(1));
             segment.set_largest_handle_of(of_type.table, largest).map_err(&failed)?;
         }
-        for files in &self.nodes {
-            files.write_rows(partition, buffer, &mut segment, &failed)?;
+        for tables in self.nodes.chunk_by(|a, b| a.at == b.at) {
+            self.directories.set_activity((partition, tables[0].at), &mut segment, &failed)?;
+            let mut creations = Vec::new();
+            for files in tables {
+                files.write_rows(partition, (buffer, &mut creations), &mut segment, &failed)?;
+            }
         }
         self.lists.write(partition, buffer, &mut segment, &failed)?;
         *buffer = Vec::new();
-        for files in &self.nodes {
-            files.write_directory(partition, &mut segment, &failed)?;
+        for of_type in 0..self.schema.node_types.len() {
+            self.directories.write((partition, of_type), &mut segment, &failed)?;
         }
         segment.finish().map_err(&failed)
     }

@@ -1,21 +1,18 @@
-//! Sorts the rows and the directory entries of one table of nodes by partition.
+//! Sorts the rows of one table of nodes by partition.
 
 use std::io;
 
 use shoal_graph::SegmentWriter;
-use shoal_types::{Group, Handle, NodeId, NodeType, PartitionId, Time};
+use shoal_types::{Group, NodeId, NodeType, PartitionId, Time};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::activity::Activity;
 use crate::buckets::{Buckets, Records};
 use crate::more_rows::MoreRows;
 use crate::nodes::{self, Ranks};
+use crate::numbers::Rank;
 use crate::source::Source;
-use crate::spill::Spill;
 use crate::{Error, Plan, Progress, Result, workers};
 
-/// The size of a directory entry in a temporary file: an id and a 32-bit handle.
-const DIRECTORY_RECORD_BYTES: usize = 12;
 /// If rows have times, each row in a temporary file is preceded by this many bytes: its time, a
 /// byte that orders rows with equal times, and its node's latest `row_time`.
 const VERSION_BYTES: usize = 2 * size_of::<Time>() + 1;
@@ -23,7 +20,7 @@ const VERSION_BYTES: usize = 2 * size_of::<Time>() + 1;
 pub(super) struct NodeFiles<'a> {
     plan: &'a Plan<'a>,
     /// Which type it is.
-    at: usize,
+    pub at: usize,
     source: &'a dyn Source,
     /// Set unless it is the type's first table, which says which nodes there are.
     more: Option<&'a MoreRows>,
@@ -33,8 +30,6 @@ pub(super) struct NodeFiles<'a> {
     /// The width of the rows of all its groups, which a record has side by side.
     row_bytes: usize,
     rows: Buckets<'a>,
-    /// The directory's entries, with a bucket for each partition.
-    directories: Spill,
 }
 
 impl<'a> NodeFiles<'a> {
@@ -51,7 +46,7 @@ impl<'a> NodeFiles<'a> {
         let (more, members) =
             (number.checked_sub(1).map(|it| &plan.more_rows[at][it]), &layout.members[at]);
         let (row_bytes, has_times) =
-            (source.row_bytes(), more.map_or(nodes.have_times(at), |it| it.has_times));
+            (source.row_bytes(), more.map_or(nodes.rows[at], |it| it.rows).has_times());
         let (own, all) = (source.groups(), outline.schema.node_types[at].groups.iter());
         let is_own = |group: &&Group| match group.row_bytes() {
             0 => more.is_none(),
@@ -59,15 +54,14 @@ impl<'a> NodeFiles<'a> {
         };
         let (bytes_each, first) =
             (row_bytes + if has_times { VERSION_BYTES } else { 0 }, nodes.of_type(at).start);
-        let count = move |rank: u32| {
-            more.map_or(nodes.versions(rank), |it| it.versions[(rank - first) as usize] as usize)
+        let count = move |rank: Rank| {
+            more.map_or(nodes.versions(rank), |it| it.versions[rank - first] as usize)
         };
         let records = move |rank| Records { count: count(rank), bytes_each };
-        let dir = |name| scratch.passing(&format!("{name}-{at}-{number}"));
-        let rows = Buckets::new(dir("rows"), members, partitions, budget.buffer_bytes, records)?;
-        let (directories, groups) =
-            (Spill::create(dir("directories"), members.len())?, all.filter(is_own).collect());
-        Ok(Self { plan, at, source, more, has_times, groups, row_bytes, rows, directories })
+        let dir = scratch.passing(&format!("rows-{at}-{number}"));
+        let rows = Buckets::new(dir, members, partitions, budget.buffer_bytes, records)?;
+        let groups = all.filter(is_own).collect();
+        Ok(Self { plan, at, source, more, has_times, groups, row_bytes, rows })
     }
 
     /// How far [`scatter`](Self::scatter) advances the progress.
@@ -79,28 +73,18 @@ impl<'a> NodeFiles<'a> {
         &self.plan.outline.schema.node_types[self.at]
     }
 
-    pub fn scatter(
-        &self,
-        known: &[Ranks<'_>],
-        activity: &Activity,
-        progress: &dyn Progress,
-    ) -> Result<()> {
-        let Plan { outline, nodes, layout, budget, .. } = self.plan;
-        let (owners, row_bytes) = (outline.schema.owners(), self.row_bytes);
-        let state = || {
-            let rows = self.rows.writer(budget.buffer_bytes / 4 * 3);
-            (rows, self.directories.writer(budget.buffer_bytes / 4), Vec::new(), Vec::new(), 0u64)
-        };
+    pub fn scatter(&self, known: &[Ranks<'_>], progress: &dyn Progress) -> Result<()> {
+        let (Plan { nodes, layout, budget, .. }, row_bytes) = (self.plan, self.row_bytes);
+        let state = || (self.rows.writer(budget.buffer_bytes), Vec::new(), Vec::new(), 0u64);
         let chunks = self.source.shape().node_chunks;
         let states = workers::run(budget.threads, chunks, state, |state, chunk| {
-            let (rows, directories, ranks, handles, digest) = state;
+            let (rows, ranks, handles, digest) = state;
             self.source.read_nodes(chunk, &mut |run| {
                 *digest = digest.wrapping_add(nodes::digest(&run, row_bytes));
                 known[self.at].find(run.ids, ranks).map_err(|_| Error::changed())?;
                 handles.clear();
-                handles.extend(ranks.iter().map(|&rank| layout.handles[rank as usize]));
-                for (at, (&id, &handle)) in run.ids.iter().zip(&*handles).enumerate() {
-                    activity.note(self.at, handle, run.last_active_of(at));
+                handles.extend(ranks.iter().map(|&rank| layout.handle(rank)));
+                for (at, &handle) in handles.iter().enumerate() {
                     let version_bytes = if run.time.is_empty() { 0 } else { VERSION_BYTES };
                     if let Some(record) =
                         self.rows.begin_record(rows, handle, version_bytes + row_bytes)?
@@ -112,52 +96,55 @@ impl<'a> NodeFiles<'a> {
                         }
                         record.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
                     }
-                    let shard = owners.shard_of(NodeId(id));
-                    if self.more.is_none()
-                        && self.rows.has(shard)
-                        && run.time_of(at) == nodes.first_time(ranks[at])
-                    {
-                        let record = directories.room(shard.index(), DIRECTORY_RECORD_BYTES)?;
-                        record.extend_from_slice(id.as_bytes());
-                        record.extend_from_slice(handle.as_bytes());
-                    }
                 }
                 progress.advance(run.x.len() as u64);
                 Ok(())
             })
         })?;
         let mut digest = 0u64;
-        for (rows, directories, .., sum) in states {
+        for (rows, .., sum) in states {
             rows.finish()?;
-            directories.finish()?;
             digest = digest.wrapping_add(sum);
         }
-        if digest == self.more.map_or(nodes.digests[self.at], |it| it.digest) {
+        if digest == self.more.map_or(nodes.rows[self.at], |it| it.rows).digest {
             Ok(())
         } else {
             Err(Error::changed())
         }
     }
 
+    /// `creations` says when each of the partition's nodes was created. A type's first table fills it for the others.
     pub fn write_rows(
         &self,
         partition: PartitionId,
-        buffer: &mut Vec<u32>,
+        (buffer, creations): (&mut Vec<u8>, &mut Vec<Time>),
         segment: &mut SegmentWriter,
         failed: &impl Fn(io::Error) -> Error,
     ) -> Result<()> {
         let (nodes, of_type) = (&self.plan.nodes, self.node_type());
         let zeros = vec![0; self.row_bytes];
         let step = self.plan.outline.schema.timed.map_or(1, |it| it.row_step);
-        self.rows.drain(partition, buffer, |rank, records| {
-            let (id, created) = (NodeId(nodes.ids[rank as usize]), nodes.first_time(rank));
-            let (only, mut sorted) =
-                ([(created, if records.is_empty() { &zeros } else { records })], Vec::new());
+        let (has_more, mut row, mut pieces) =
+            (!self.plan.more_rows[self.at].is_empty(), 0, Vec::new());
+        self.rows.drain(partition, buffer, |rank, records, is_last| {
+            if !is_last {
+                pieces.extend_from_slice(records);
+                return Ok(());
+            }
+            let pieces = std::mem::take(&mut pieces);
+            let records = if pieces.is_empty() { records } else { &pieces };
+            let timed =
+                records.chunks_exact(VERSION_BYTES + self.row_bytes).filter(|_| self.has_times);
+            let mut sorted = Vec::from_iter(timed.flat_map(Time::read_from_prefix));
+            sorted.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
+            let first_time = sorted.first().map_or(Time::MIN, |first| first.0);
+            let created = if self.more.is_some() { creations[row] } else { first_time };
+            creations.extend((has_more && self.more.is_none()).then_some(created));
+            row += 1;
+            let id = NodeId(nodes.ids[rank]);
+            let only = [(created, if records.is_empty() { &zeros } else { records })];
             let mut row_time = None;
             if self.has_times {
-                let records = records.chunks_exact(VERSION_BYTES + self.row_bytes);
-                sorted.extend(records.flat_map(Time::read_from_prefix));
-                sorted.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
                 let given = sorted.iter().flat_map(|(_, rest)| Time::read_from_prefix(&rest[1..]));
                 row_time = given.map(|it| it.0).max();
                 // Of the rows from before the node's first step, a read can see only the last.
@@ -189,31 +176,5 @@ impl<'a> NodeFiles<'a> {
             }
             Ok(())
         })
-    }
-
-    pub fn write_directory(
-        &self,
-        partition: PartitionId,
-        segment: &mut SegmentWriter,
-        failed: &impl Fn(io::Error) -> Error,
-    ) -> Result<()> {
-        if self.more.is_some() {
-            return Ok(());
-        }
-        let mut directory = Vec::new();
-        self.directories.read(partition.index(), |mut records| {
-            while let Ok((id, rest)) = NodeId::read_from_prefix(records)
-                && let Ok((handle, rest)) = u32::read_from_prefix(rest)
-            {
-                directory.push((id, Handle::imported(handle)));
-                records = rest;
-            }
-        })?;
-        self.directories.remove(partition.index());
-        directory.sort_unstable();
-        // A node's entry was written for each row that has the node's earliest time. Two rows may have
-        // that time, so an entry may be repeated.
-        directory.dedup();
-        segment.write_directory_of(self.node_type().table, &directory).map_err(failed)
     }
 }

@@ -21,6 +21,8 @@ const PIECE_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(crate) struct Spool {
     lengths: Vec<usize>,
+    /// How many entries the list that has not ended yet has so far, and when the last became known.
+    open: (usize, Time),
     /// Of the entries that are before the import's clock. Only those can be sealed.
     survey: Survey,
     file: Option<File>,
@@ -35,8 +37,13 @@ pub(crate) trait Importer {
     fn next_files(&mut self) -> FileSet;
     /// The slot and the handle of the node whose list is next.
     fn next_node(&self) -> (u32, Handle);
-    /// Takes what is not sealed of the next list.
-    fn push_unsealed(&mut self, neighbors: &[Handle], edges: &EdgeData) -> io::Result<()>;
+    /// Takes what is not sealed of the next list, in one or more parts.
+    fn push_unsealed(
+        &mut self,
+        neighbors: &[Handle],
+        edges: &EdgeData,
+        is_last: bool,
+    ) -> io::Result<()>;
 }
 
 impl Spool {
@@ -49,9 +56,9 @@ impl Spool {
         dir: &Path,
         (neighbors, edges): (&[Handle], &EdgeData),
         (schema, clock): (&Schema, Time),
+        is_last: bool,
     ) -> io::Result<()> {
-        let (mut data, mut last) = (Vec::new(), 0);
-        self.lengths.push(neighbors.len());
+        let (mut data, (before, mut last)) = (Vec::new(), std::mem::take(&mut self.open));
         for (index, &neighbor) in neighbors.iter().enumerate() {
             let edge = Edge::of(neighbor, (edges, index), schema, &mut data);
             if edge.known_at < clock {
@@ -65,6 +72,10 @@ impl Spool {
             if self.piece.len() >= PIECE_BYTES {
                 self.spill(dir)?;
             }
+        }
+        match is_last {
+            true => self.lengths.push(before + neighbors.len()),
+            false => self.open = (before + neighbors.len(), last),
         }
         Ok(())
     }
@@ -140,9 +151,14 @@ impl Spool {
                         edge.append_to(&mut edges, schema);
                     }
                 }
+                if neighbors.len() * (size_of::<Edge>() + rule.data_bytes) >= PIECE_BYTES {
+                    import.push_unsealed(&neighbors, &edges, false)?;
+                    neighbors.clear();
+                    edges.clear();
+                }
             }
             writer.iter_mut().try_for_each(ShelfWriter::end_list)?;
-            import.push_unsealed(&neighbors, &edges)?;
+            import.push_unsealed(&neighbors, &edges, true)?;
             neighbors.clear();
             edges.clear();
         }
