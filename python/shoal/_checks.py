@@ -20,6 +20,7 @@ import numpy.ma
 import numpy.random
 from numpy.typing import NDArray
 
+from . import _native
 from .errors import InvalidArgument
 
 Ids = NDArray[np.int64]
@@ -129,19 +130,22 @@ def floats(name: str, value: Any, dtype: Any) -> NDArray[Any]:
 
 
 def exactly(name: str, given: NDArray[Any], dtype: str) -> NDArray[Any]:
-    """The same numbers as `dtype`, which must hold each of them exactly."""
-    if given.size and (given.dtype.kind not in "biuf" or dtype in TORCH_BITS):
+    """The same numbers as `dtype`, which must hold each exactly. An import has the same rule."""
+    kind, wanted = given.dtype.kind.replace("b", "i"), NUMPY_DTYPES[dtype]
+    if given.size and (kind not in "iufOUT" or dtype in TORCH_BITS):
         raise _wrong_type(name, str(given.dtype), dtype)
-    with np.errstate(over="ignore", invalid="ignore"):
-        stored: NDArray[Any] = given.astype(NUMPY_DTYPES[dtype], copy=False)
-    if stored is given or not given.size:
-        return stored
-    # NumPy would round a large integer to compare it with a float, and Python does not.
-    is_large = bool((np.abs(given.astype(np.float64)) >= 2**53).any())
-    differs = stored.astype(object) != given.astype(object) if is_large else stored != given
-    if len(changed := given[differs & ~np.isnan(stored)]):
-        raise InvalidArgument(f"{name} holds {changed[0]}, which {dtype} cannot hold exactly")
-    return stored
+    if given.dtype == wanted:
+        return given
+    try:
+        if kind in "iuf" and given.itemsize <= 8:
+            stored = _native.convert_numbers(given.astype(f"{kind}8").tobytes(), kind, dtype)
+        else:
+            # NumPy would print a float32 with too few digits.
+            values = (it.item() if isinstance(it, np.generic) else it for it in given.flat)
+            stored = _native.convert_texts(list(map(str, values)), dtype)
+    except ValueError as error:
+        raise InvalidArgument(f"{name} holds {error}: convert it to {dtype} first") from None
+    return np.frombuffer(stored, wanted).reshape(given.shape)
 
 
 def _wrong_type(name: str, given: str, dtype: str) -> InvalidArgument:

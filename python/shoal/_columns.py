@@ -91,7 +91,7 @@ def _side_by_side(name: str, columns: list[tuple[Any, Any]], dtype: str) -> NDAr
         if part.dtype == object and part.ndim == 1 and len(part):  # It may hold a list in each row.
             if _checks.has_nulls(column):
                 raise InvalidArgument(f"{who} has nulls: replace them")
-            part = _checks.array(who, list(part))
+            part = _checks.array(who, list(part)) if np.ndim(part[0]) else part
         if part.ndim not in (1, 2) or len(part) != len(parts[0] if parts else part):
             raise InvalidArgument(f"{who} must have one number or one list for each row")
         parts.append(_checks.exactly(who, part, dtype))

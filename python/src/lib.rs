@@ -8,6 +8,7 @@ mod assembly;
 mod balance;
 mod call;
 mod client;
+mod columns;
 mod fields;
 mod loader;
 mod names;
@@ -19,13 +20,13 @@ mod write;
 #[pyo3::pymodule(name = "_native")]
 mod native {
     use pyo3::prelude::*;
-    use shoal_types::ColumnMatch;
 
     #[pymodule_export]
     use crate::{
         assembly::Loan,
         balance::{Balancer, pieces},
         client::{Client, Snapshot, Source},
+        columns::{convert_numbers, convert_texts, find_columns},
         loader::Loader,
         names::Names,
         results::{Buffer, Region, digest},
@@ -46,16 +47,6 @@ mod native {
     #[pyfunction]
     fn likely_ids(strings: Vec<String>) -> Vec<i64> {
         strings.iter().map(|string| shoal_types::names::candidate(string, 0)).collect()
-    }
-
-    /// For each of `names`, the position of the one among `columns` that it means, if there is just one.
-    #[pyfunction]
-    fn find_columns(names: Vec<String>, columns: Vec<String>) -> Vec<Option<usize>> {
-        let find = |name: &String| match ColumnMatch::of(name, columns.iter().map(String::as_str)) {
-            ColumnMatch::One(at) => Some(at),
-            ColumnMatch::Missing | ColumnMatch::Several(_) => None,
-        };
-        names.iter().map(find).collect()
     }
 
     /// The cores that this process may use, within its affinity and its control groups.

@@ -3,6 +3,7 @@
 //! This crate does no I/O and depends on no other part of Shoal. Because these types live here, the
 //! client does not have to depend on the storage engine.
 
+mod casts;
 mod column_names;
 mod dtype;
 mod ids;
@@ -17,6 +18,7 @@ pub mod sizing;
 mod tables;
 mod time;
 
+pub use casts::{Casts, Given, Unfit, integer_in};
 pub use column_names::{ColumnMatch, is_same_name};
 pub use dtype::{Dtype, float8_bits, float8_value};
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};

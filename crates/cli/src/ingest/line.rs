@@ -9,8 +9,8 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use shoal_client::{Dtype, Time};
-use shoal_import::source::{Casts, Columns, Given, KNOWN_AT, Role, Unfit};
-use shoal_types::{ColumnMatch, ColumnSet, Group};
+use shoal_import::source::{Casts, Columns, KNOWN_AT, Role};
+use shoal_types::{ColumnMatch, ColumnSet, Given, Group, Unfit};
 
 use super::input::{NO_HINT, Record};
 use super::target::Target;

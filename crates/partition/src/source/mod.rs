@@ -25,9 +25,8 @@ pub use place::Place;
 pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, Given, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin,
-    ROW_TIME, Role, TableSpec, Tables, TypedTables, Unfit, folder_value, parse_timestamp,
-    read_small_file,
+    Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, ROW_TIME,
+    Role, TableSpec, Tables, TypedTables, folder_value, parse_timestamp, read_small_file,
 };
 
 /// Nodes and edges to import.

@@ -1,8 +1,6 @@
 //! Which columns of the input mean what.
 
-use shoal_types::{ColumnSet, Dtype, Group, TimeUnit, is_same_name};
-
-use super::casts::Casts;
+use shoal_types::{Casts, ColumnSet, Dtype, Group, TimeUnit, is_same_name};
 
 /// The name of a column of booleans that marks each node's first row. An export writes it because a
 /// node's second row may have the same time as its first. An import ignores the order of its input, so

@@ -7,8 +7,8 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use arrow_array::{Array, ArrayRef, Int64Array, StringArray};
 use arrow_schema::DataType;
+use shoal_types::integer_in;
 
-use super::casts::integer_in;
 use crate::source::Place;
 use crate::{Error, Result};
 

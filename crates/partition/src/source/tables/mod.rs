@@ -6,7 +6,6 @@
 //! `typed` opens a table for each type, `whole` settles what all tables share, and `description` reads what
 //! an export has left beside them.
 
-mod casts;
 mod columns;
 mod csv;
 mod description;
@@ -38,11 +37,11 @@ use self::whole::Whole;
 use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
-pub use casts::{Casts, Given, Unfit};
 pub use columns::{Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME};
 pub use description::{DESCRIPTION, Origin};
 pub use files::read_if_there as read_small_file;
 pub use matching::Role;
+pub use shoal_types::Casts;
 pub(crate) use table::Table;
 pub use table::folder_value;
 pub use times::parse_timestamp;

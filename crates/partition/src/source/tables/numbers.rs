@@ -12,9 +12,8 @@ use arrow_array::{Array, ArrayRef};
 use arrow_schema::DataType;
 use bytes::Bytes;
 use half::bf16;
-use shoal_types::{Column, ColumnSet, Dtype};
+use shoal_types::{Casts, Column, ColumnSet, Dtype, Given, Unfit};
 
-use super::casts::{Casts, Given, Unfit};
 use super::columns::{expand, is_index};
 use super::ids::first_null;
 use super::table::Table;

@@ -5,7 +5,8 @@
 use std::fmt;
 
 use half::{bf16, f16};
-use shoal_types::{Dtype, float8_bits, float8_value};
+
+use crate::{Dtype, float8_bits, float8_value};
 
 /// A float64 of this magnitude or more may be a rounded integer.
 const INEXACT_INTEGERS: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
@@ -120,7 +121,7 @@ impl Casts {
 
     /// Appends the value of `dtype` that is nearest to `value`, and returns it. For a value that is too
     /// large for a type of float, it returns an infinity, even if the type has none.
-    pub fn push_rounded(self, value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
+    fn push_rounded(self, value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
         let odd = || (!self.rounds_twice).then(|| round_to_odd(value));
         match dtype {
             Dtype::Float32 => {
@@ -156,7 +157,7 @@ impl Casts {
 }
 
 /// The integer that text such as `12` or `12.00` stands for.
-pub(super) fn integer_in(text: &str) -> Option<i128> {
+pub fn integer_in(text: &str) -> Option<i128> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     fraction.bytes().all(|digit| digit == b'0').then(|| whole.parse().ok())?
 }
