@@ -250,6 +250,22 @@ def test_a_file_that_returns_after_it_is_forgotten_is_refused(feed, kind):
     assert "first.csv has records" in feed.run()
 
 
+class WrittenTwice(AssertionError):
+    """An ingest has succeeded, and has written old edges again."""
+
+
+@pytest.mark.xfail(raises=WrittenTwice, strict=True, reason="nothing tells them from new edges")
+def test_bare_edges_that_return_among_new_ones_are_refused(feed):
+    feed = feed(KINDS[0])
+    feed.put("1.csv", range(0, 20, 2))
+    assert not feed.run()
+    feed.delete("1.csv")
+    feed.put("mixed.csv", range(20))
+    if not feed.run() and feed.written() == Counter([*range(0, 20, 2), *range(20)]):
+        raise WrittenTwice
+    assert feed.written() == Counter(range(0, 20, 2))
+
+
 def ingest(server, name, *options):
     server.must("ingest", "--graph", name, "--name", "feed", *options)
 
@@ -284,7 +300,8 @@ def test_rows_without_times_are_dated_as_in_one_write(server, tmp_path, node):
 
 def test_each_day_may_bring_the_whole_list_of_nodes_again(server, tmp_path):
     name, nodes = next(NAMES), {"id": [1], "x": [0]}
-    graph = shoal.import_graph(server.address, nodes, {"src": [1], "dst": [1]}, name=name)
+    edge = {"src": [1], "dst": [1], "time": [0]}
+    graph = shoal.import_graph(server.address, nodes, edge, time="time", name=name)
     for day, rows in enumerate(["1,5\n", "1,6\n", "1,5\n2,7\n"]):
         (file := tmp_path / f"{day}.csv").write_text(f"id,x\n{rows}")
         ingest(server, name, "--nodes", tmp_path)

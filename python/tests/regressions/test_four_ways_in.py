@@ -104,5 +104,5 @@ def test_each_way_stores_the_exact_values_or_names_the_column(server, tmp_path, 
         stored = (result if first == 0 else graph).features([first, first + 1]).x
         assert stored.dtype == dtype
         assert [list(map(Fraction, row)) for row in stored.tolist()] == rows
-    for used in [name, f"{name}-imported"][: 1 + fits]:
+    for used in [name, f"{name}-imported"][: 1 + (fits and not may_be_bits)]:
         server.must("drop", used, "--force")
