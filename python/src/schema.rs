@@ -40,7 +40,9 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
 
 type GroupFields<'a> = (u32, &'a str, u32, String, Vec<&'a str>, Option<u64>, Option<u64>);
 
-fn group(Group { table, name, columns, dtype, added, dropped, shown }: &Group) -> GroupFields<'_> {
+fn group(
+    Group { table, name, columns, dtype, added, dropped, shown, .. }: &Group,
+) -> GroupFields<'_> {
     let [added, dropped] = [shown.or(*added), *dropped].map(|epoch| epoch.map(|it| it.0));
     (table.0, name, columns.dim(), dtype.to_string(), columns.names().collect(), added, dropped)
 }

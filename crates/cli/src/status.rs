@@ -136,7 +136,15 @@ fn describe_graph(status: &ClusterStatus) -> String {
         .edge_types
         .iter()
         .map(|it| format!("{}: {} edges", it.name.join(" "), count(it.edges)));
-    let tables = String::from_iter(types.chain(relations).map(|line| labelled("", &line)));
+    let hidden = status.node_types.iter().flat_map(|nodes| {
+        let of = if nodes.name.is_empty() { String::new() } else { format!(" of {}", nodes.name) };
+        let line = move |name| {
+            format!("the features {name}{of} are hidden: their import has not finished")
+        };
+        nodes.hidden_features.iter().map(line)
+    });
+    let tables =
+        String::from_iter(types.chain(relations).chain(hidden).map(|line| labelled("", &line)));
     let lag = status.worst_lag().map_or("unknown".into(), |lag| format!("{lag:.1} s"));
     let epochs = format!("{} (lag {lag}); the oldest retained is {}", status.epoch, status.horizon);
     labelled("graph", &size) + &tables + &labelled("epoch", &epochs)

@@ -157,16 +157,26 @@ impl FeatureImport {
 
     /// Drops what this import has written. It leaves alone any other group that has taken the name.
     pub fn abandon(&self, call: &Call) -> Result<Epoch, Error> {
-        self.client.drop_group((&self.node_type, &self.name), Some(self.table), call)
+        // Servers of earlier releases know only this call, which needs the admin's right.
+        match self.client.drop_group((&self.node_type, &self.name), Some(self.table), call) {
+            Err(Error::Unauthorized(_)) => self.end(false, call),
+            dropped => dropped,
+        }
     }
 
     /// Shows the group, with all that has been written. Returns the first epoch that has it.
     pub fn finish(&self, call: &Call) -> Result<Epoch, Error> {
+        self.end(true, call)
+    }
+
+    fn end(&self, is_shown: bool, call: &Call) -> Result<Epoch, Error> {
         let (node_type, name, table) = (self.node_type.clone(), self.name.clone(), self.table);
         let request =
             proto::ShowFeaturesRequest { node_type, name, table, nonce: getrandom::u64().ok() };
-        let send =
-            async |mut graph: GraphClient<Channel>, request| graph.show_features(request).await;
+        let send = async |mut graph: GraphClient<Channel>, request| match is_shown {
+            true => graph.show_features(request).await,
+            false => graph.abandon_features(request).await,
+        };
         let reply =
             self.client.cluster.change(self.client.deadline(call), request, REMEDY, send)?;
         Ok(self.client.note_change(&reply))

@@ -107,6 +107,9 @@ pub struct TypeStatus {
     pub nodes: Option<u64>,
     /// The name, the width and the type of each of its groups of features.
     pub features: Vec<(String, u32, Dtype)>,
+    /// The names of the groups whose import is under way, or was left unfinished.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden_features: Vec<String>,
 }
 
 /// One of a graph's relations.

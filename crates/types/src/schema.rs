@@ -52,7 +52,7 @@ impl Schema {
     pub const MAX_IMPORTED_BYTES: usize = Self::MAX_BYTES + (48 << 10);
     /// The most bytes of a row, and of an edge's attributes.
     pub const MAX_ROW_BYTES: usize = 64 << 20;
-    /// The most types, groups and relations that a graph may have together, with the dropped groups.
+    /// The most types, groups and relations that a graph may have together, without the dropped groups.
     pub const MAX_TABLES: usize = 1024;
 
     /// The most nodes that a partition may hold at once. It is a little below `u32::MAX`, so that a
@@ -104,6 +104,7 @@ static NO_GROUP: LazyLock<Group> = LazyLock::new(|| Group {
     added: None,
     dropped: None,
     shown: None,
+    columns_digest: None,
 });
 static NO_RELATION: LazyLock<Relation> = LazyLock::new(|| Relation {
     table: TableId(u32::MAX),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::schema_tables::reverse;
-use crate::{ColumnSet, Relation, Repeats, Schema, TableId};
+use crate::{ColumnSet, Group, Relation, Repeats, Schema, TableId};
 
 /// The most bytes in the name of a type, a relation or a group.
 const MAX_TABLE_NAME_BYTES: usize = 256;
@@ -14,24 +14,33 @@ impl Schema {
         if !(1..=Self::MAX_PARTITIONS).contains(&self.partitions) {
             return Err(format!("a graph has from 1 to {} partitions", Self::MAX_PARTITIONS));
         }
-        if self.tables().count() > Self::MAX_TABLES {
-            return Err(format!(
-                "a graph has at most {} types, relations and groups of features, with those that were dropped",
-                Self::MAX_TABLES
-            ));
-        }
+        self.check_counts(|group| group.dropped.is_none())?;
         require(repeated(self.tables()).is_none(), "two tables have one number")?;
         if self.is_typed() { self.check_types() } else { self.check_plain() }?;
         self.check_groups()?;
         let features = self.groups().map(|(_, group)| &group.columns);
-        let sets = features.chain(self.relations.iter().map(|relation| &relation.attributes));
-        require(sets.clone().all(ColumnSet::is_sound), "the widths of the columns do not add up")?;
+        let mut sets = features.chain(self.relations.iter().map(|relation| &relation.attributes));
+        require(sets.all(ColumnSet::is_sound), "the widths of the columns do not add up")?;
+        require(self.are_former_rules_sound(), "the changes to its rules make no sense")?;
+        self.check_times()
+    }
+
+    /// Refuses a schema with too many tables or names of columns, of which only some groups `count`.
+    pub fn check_counts(&self, counts: fn(&&Group) -> bool) -> Result<(), String> {
+        let groups = self.groups().map(|(_, group)| group).filter(counts);
+        if self.node_types.len() + self.relations.len() + groups.clone().count() > Self::MAX_TABLES
+        {
+            let most = Self::MAX_TABLES;
+            return Err(format!(
+                "a graph has at most {most} types, relations and groups of features"
+            ));
+        }
+        let sets =
+            groups.map(|it| &it.columns).chain(self.relations.iter().map(|it| &it.attributes));
         require(
             sets.flat_map(ColumnSet::names).map(str::len).sum::<usize>() <= Self::MAX_NAME_BYTES,
             "the names of the columns take over 1 MiB; put the numbers in one column of lists",
-        )?;
-        require(self.are_former_rules_sound(), "the changes to its rules make no sense")?;
-        self.check_times()
+        )
     }
 
     /// Refuses a schema that takes over `most_bytes` in a message.

@@ -39,7 +39,8 @@ impl Schema {
         dtype: Dtype,
     ) -> TableId {
         let (table, name) = (self.next_table(), name.into());
-        let group = Group { table, name, columns, dtype, added: None, dropped: None, shown: None };
+        let (added, dropped, shown, columns_digest) = Default::default();
+        let group = Group { table, name, columns, dtype, added, dropped, shown, columns_digest };
         self.type_mut(nodes).groups.push(group);
         table
     }
@@ -66,6 +67,11 @@ impl Schema {
     /// Every group of features, dropped or not, with the type of node that has it.
     pub fn groups(&self) -> impl Iterator<Item = (&NodeType, &Group)> + Clone {
         self.node_types.iter().flat_map(|nodes| nodes.groups.iter().map(move |it| (nodes, it)))
+    }
+
+    /// Every group of features, to change it.
+    pub fn groups_mut(&mut self) -> impl Iterator<Item = &mut Group> {
+        Arc::make_mut(&mut self.node_types).iter_mut().flat_map(|nodes| &mut nodes.groups)
     }
 
     /// The group of features whose rows are in a table.

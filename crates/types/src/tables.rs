@@ -96,7 +96,11 @@ pub(crate) fn salt(names: &[&str]) -> u64 {
     if names.iter().all(|name| name.is_empty()) {
         return 0;
     }
-    let bytes = names.iter().flat_map(|name| name.bytes().chain([0]));
+    fnv(names.iter().flat_map(|name| name.bytes().chain([0])))
+}
+
+/// The 64-bit FNV-1a hash.
+fn fnv(bytes: impl Iterator<Item = u8>) -> u64 {
     bytes.fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
         (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
     })
@@ -123,6 +127,10 @@ pub struct Group {
     /// the first epoch that shows it, or [`Group::NOT_YET`].
     #[serde(default)]
     pub shown: Option<Epoch>,
+    /// A digest of its columns, if it was added in format 13 or later. Only such a group may
+    /// [forget their names](Group::forget_names).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub columns_digest: Option<u64>,
 }
 
 impl Group {
@@ -142,6 +150,18 @@ impl Group {
     /// Whether it is being backfilled.
     pub fn is_hidden(&self) -> bool {
         self.shown == Some(Self::NOT_YET) && self.dropped.is_none()
+    }
+
+    /// The same for two groups if they have, or once had, the same columns.
+    pub fn digest_of_columns(&self) -> u64 {
+        self.columns_digest.unwrap_or_else(|| fnv(shoal_wire::encode(&self.columns).into_iter()))
+    }
+
+    /// Keeps only the width of a row, if the group has a digest to stand for its columns.
+    pub fn forget_names(&mut self) {
+        if self.columns_digest.is_some() {
+            self.columns = ColumnSet::unnamed(self.columns.dim());
+        }
     }
 
     /// The group that a read or a write means if it names none.
@@ -278,7 +298,7 @@ shoal_wire::newtype! { TableId(u32) }
 shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
 shoal_wire::message! {
     NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups }
-    Group { 1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped, 7: shown }
+    Group { 1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped, 7: shown, 8: columns_digest }
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
         9: window, 10: reverse_of, 11: is_untimed,

@@ -58,6 +58,10 @@ def test_an_overtaken_import_leaves_the_other_group_alone(cluster, tmp_path):
             assert first.poll() is None
         first.send_signal(signal.SIGSTOP)
         try:
+            status = subprocess.run(
+                command(cluster, name, "status"), capture_output=True, text=True
+            )
+            assert "the features v are hidden" in status.stdout
             backfill(cluster, name, id=[1], ts=[1], v=[5])
             graph.write(ids=[2], features={"v": [[9.0]]})
         finally:

@@ -489,6 +489,7 @@ ROUTES = {
     **dict.fromkeys(["Graph/NoteRefusal", "Graph/Backlog"], ("write", SMALL)),
     **dict.fromkeys(["Graph/SetFeeds", "Graph/AddFeatures"], ("write", 64 << 10)),
     "Graph/ShowFeatures": ("write", SMALL),
+    "Graph/AbandonFeatures": ("write", SMALL),
     "Graph/DropFeatures": ("admin", SMALL),
     "Graph/ChangeRules": ("admin", 64 << 10),
     "Graph/Write": ("write", 256 * MIB),

@@ -1,14 +1,24 @@
 //! Adds and drops groups of features. Each change is an epoch, which the schema records.
 
-use shoal_types::{Dtype, Epoch, Group, Schema};
+use shoal_types::{Dtype, Epoch, Group, Schema, TableId};
 
 use super::{Catalog, invalid};
 use crate::{GroupChange, Outcome, Refusal, Verdict};
+
+/// Every server and client gets the schema. Once it is larger than this, the groups that can no longer be read
+/// forget the names of their columns.
+const ROOMY_BYTES: usize = 64 << 10;
 
 impl Catalog {
     /// Refuses a schema that is unsound, or that the format version in use cannot store.
     pub(super) fn check_schema(&self, schema: &Schema) -> Result<(), Refusal> {
         schema.check().map_err(Refusal::Invalid)?;
+        if !self.state.layout.uses(13) {
+            let remedy = "Dropped groups count until `shoal upgrade` has run";
+            schema
+                .check_counts(|_| true)
+                .map_err(|why| Refusal::Invalid(format!("{why}. {remedy}")))?;
+        }
         if schema.groups().any(|(_, it)| it.dtype == Dtype::Float8) && !self.state.layout.uses(12) {
             let problem = "storing rows in 8 bits needs format version 12: run `shoal upgrade`";
             return Err(Refusal::Invalid(problem.into()));
@@ -21,6 +31,19 @@ impl Catalog {
         match self.state.layout.uses(13) {
             true => schema.check_size(Schema::MAX_BYTES).map_err(Refusal::Invalid),
             false => Ok(()),
+        }
+    }
+
+    /// Makes room for the group that has just been `added`, and lets that one make room in its turn.
+    fn forget_names(&self, schema: &mut Schema, added: TableId) {
+        let (is_large, pins) = (schema.check_size(ROOMY_BYTES).is_err(), self.state.pinned());
+        for group in schema.groups_mut() {
+            let has_expired = group.dropped.is_some_and(|epoch| epoch <= self.state.horizon);
+            if group.table == added {
+                group.columns_digest = Some(group.digest_of_columns());
+            } else if is_large && has_expired && !pins.iter().any(|&pin| group.is_stored_in(pin)) {
+                group.forget_names();
+            }
         }
     }
 
@@ -60,7 +83,11 @@ impl Catalog {
                 return invalid("a group needs at least one feature");
             }
             GroupChange::Add(columns, dtype) | GroupChange::Hide(columns, dtype) => {
-                schema.add_group(nodes, name, columns.clone(), *dtype)
+                let table = schema.add_group(nodes, name, columns.clone(), *dtype);
+                if self.state.layout.uses(13) {
+                    self.forget_names(&mut schema, table);
+                }
+                table
             }
         };
         for group in &mut schema.type_mut(nodes).groups {

@@ -17,7 +17,7 @@ use crate::disk::folder::{FileSet, Kind};
 use crate::nodes::life::Readable;
 use crate::record::Record;
 use crate::retention::Retention;
-use crate::{Epoch, FileEntry, Manifest, StoreError};
+use crate::{Epoch, FileEntry, Group, Manifest, StoreError};
 
 /// A file below this size is merged into the next checkpoint's file.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
@@ -47,6 +47,8 @@ impl Replica {
         (manifest.epoch, manifest.save) = (epoch, mark);
         let (state, layout) = (self.state.load_full(), &mut manifest.layout);
         manifest.schema = state.schema.at(epoch);
+        // Peers may or may not have heard yet that the catalog has forgotten these.
+        manifest.schema.groups_mut().for_each(Group::forget_names);
         (layout.logged, layout.kept) = (order.logged, kept.clone());
         order.nodes.iter().for_each(|nodes| layout.nodes[nodes.of_type].slots = nodes.slot_count);
         for (lists, &entries) in state.lists.iter().zip(&order.entries) {

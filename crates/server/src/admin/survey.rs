@@ -376,6 +376,12 @@ impl Survey {
                 .live_groups()
                 .map(|it| (it.name.clone(), it.columns.dim(), it.dtype))
                 .collect(),
+            hidden_features: it
+                .groups
+                .iter()
+                .filter(|it| it.is_hidden())
+                .map(|it| it.name.clone())
+                .collect(),
         });
         let relations =
             schema.relations.iter().filter(|it| schema.is_typed() && it.reverse_of.is_none());

@@ -189,12 +189,13 @@ fn ambiguous(
         let (nodes, new) = (schema.type_of(table)?, schema.group_of(table)?);
         let namesakes = || nodes.groups.iter().filter(|it| it.name == new.name);
         let is_mistakable = |old: &Group| {
-            old.shown != Some(Group::NOT_YET)
+            old.table != new.table
+ && old.shown != Some(Group::NOT_YET)
                 && old.row_bytes() == new.row_bytes()
-                && (old.dtype, &old.columns) != (new.dtype, &new.columns)
+                && (old.dtype, old.digest_of_columns()) != (new.dtype, new.digest_of_columns())
         };
         let is_said = || namesakes().any(|it| encoded_for.contains(&it.table.0));
-        (namesakes().any(is_mistakable) && !is_said()).then(|| {
+        (!is_said() && namesakes().any(is_mistakable)).then(|| {
             among(nodes, format!(
                 "the features named {:?} once had another type or other columns: give rows of {} {}, and say so \
                  with the table {} in encoded_for", new.name, new.columns.dim(), new.dtype, table.0

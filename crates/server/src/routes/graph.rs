@@ -218,6 +218,16 @@ impl Graph for Server {
         self.change_features(graph, (node_type, name, change, nonce), None, deadline).await
     }
 
+    async fn abandon_features(
+        &self,
+        request: Request<ShowFeaturesRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        let ShowFeaturesRequest { node_type, name, table, nonce } = request.into_inner();
+        let change = GroupChange::Abandon(TableId(table));
+        self.change_features(graph, (node_type, name, change, nonce), None, deadline).await
+    }
+
     async fn drop_features(
         &self,
         request: Request<DropFeaturesRequest>,

@@ -60,6 +60,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Graph/SetFeeds", Write, List),
     route("/shoal.v1.Graph/AddFeatures", Write, List),
     route("/shoal.v1.Graph/ShowFeatures", Write, Small),
+    route("/shoal.v1.Graph/AbandonFeatures", Write, Small),
     route("/shoal.v1.Graph/DropFeatures", Admin, Small),
     route("/shoal.v1.Graph/ChangeRules", Admin, List),
     route("/shoal.v1.Graph/MoveClock", Admin, Small),
