@@ -110,7 +110,7 @@ impl Replica {
     /// once.
     pub fn warm(&self, bytes: u64) -> Result<(), Damage> {
         self.warm_lists(bytes)?;
-        self.stores().try_for_each(|store| store.warm(bytes))
+        self.stores().try_fold(bytes, |left, store| store.warm(left)).map(drop)
     }
 
     /// Drops from memory the row versions that had expired by the last checkpoint.

@@ -187,8 +187,8 @@ impl RowStore {
     }
 
     /// Loads rows from disk, a block at a time, until [`RowStore::is_cold`] is false or it has read
-    /// `bytes`. Several threads may do this at once.
-    pub fn warm(self: &Arc<Self>, mut bytes: u64) -> Result<(), Damage> {
+    /// `bytes`. Returns how many of those are left. Several threads may do this at once.
+    pub fn warm(self: &Arc<Self>, mut bytes: u64) -> Result<u64, Damage> {
         let mut buffer = Vec::new();
         while bytes > 0 && !self.arena.is_nearly_full(1) {
             let Some(block) = self.cold.take_next() else { break };
@@ -223,7 +223,7 @@ impl RowStore {
         {
             bytes = bytes.saturating_sub(read);
         }
-        Ok(())
+        Ok(bytes)
     }
 
     /// Frees the memory of versions that had been replaced by the epoch `in_use`, which is the oldest

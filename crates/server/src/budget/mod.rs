@@ -91,6 +91,8 @@ pub struct Budget {
     /// The most bytes of applied writes that one replica may hold in memory without having saved them.
     /// Beyond that it must write a checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
+    /// See [`Budget::loadable_bytes`].
+    loadable_bytes: AtomicU64,
     pub(crate) headroom: Arc<Headroom>,
     /// The estimated memory of the logs of all graphs.
     pub(crate) log_bytes: AtomicU64,
@@ -115,6 +117,7 @@ impl Default for Budget {
         Self {
             replicas,
             unsaved_bytes,
+            loadable_bytes: u64::MAX.into(),
             headroom,
             log_bytes,
             turns,
@@ -157,6 +160,34 @@ impl Budget {
 
     pub(crate) fn unsaved_bytes(&self) -> u64 {
         self.unsaved_bytes.load(Relaxed)
+    }
+
+    /// How much may be loaded from disk before memory is measured again. A replica's share may still be held by
+    /// another that has yet to give it up, so a share alone does not show that the memory is free.
+    pub(crate) fn loadable_bytes(&self) -> u64 {
+        self.loadable_bytes.load(Relaxed)
+    }
+
+    /// Fails if a server without replicas would refuse every write once it has those that are being uploaded, and one
+    /// more that takes this much memory.
+    pub(crate) fn check_writable(&self, disk: &dyn Disk, bytes: u64) -> Result<(), Shortage> {
+        let fixed_bytes = self.headroom.claimed_memory() + bytes;
+        if fixed_bytes <= GRANTED_BYTES {
+            return Ok(());
+        }
+        let reserve = disk.memory().write_reserve_bytes(fixed_bytes);
+        let (free, for_writes) =
+            (self.headroom.free_memory().saturating_add(PROCESS_BYTES), reserve + reserve / 4);
+        if free >= fixed_bytes + for_writes {
+            return Ok(());
+        }
+        let [needed, for_writes] =
+            [fixed_bytes + for_writes, for_writes].map(|it| it.div_ceil(1 << 20));
+        let figures = format!(
+            "{} MiB are free, and {needed} MiB must be, with {for_writes} for writes",
+            free >> 20
+        );
+        Err(Shortage::Full(Resource::Memory, figures))
     }
 
     /// The bytes of the rows that reads of recent epochs may need, and that are not in memory.
@@ -271,7 +302,9 @@ impl Budget {
         // From this measurement on, requests and rows leave the room alone.
         self.merges.add(room);
         let replicas = self.divide(disk);
-        if self.headroom.is_out_of_memory_at_hand() || require(0, 0).is_err() {
+        // The rows' reserve is for what has no promise, so a merge does not take it while there are rows to evict.
+        let is_tight = self.loadable_bytes() == 0 || self.headroom.is_out_of_memory_at_hand();
+        if is_tight || require(0, 0).is_err() {
             replicas.iter().for_each(|replica| replica.evict(Epoch(0)));
             self.divide(disk);
         }
@@ -305,6 +338,8 @@ impl Budget {
         if available_bytes < 2 * reserve {
             allocator::release_freed();
         }
+        let loadable = available_bytes.saturating_sub(reserve - reserve / 8 + merging.pending);
+        self.loadable_bytes.store(loadable, Relaxed);
         let unsaved = reserve / 4 / replicas.len().max(1) as u64;
         self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);
 

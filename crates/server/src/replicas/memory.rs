@@ -24,6 +24,8 @@ const WARMING_THREADS: u64 = 8;
 const WARMING_BYTES: u64 = 128 << 20;
 /// A thread looks at the time after reading this much, since the disk may be slow.
 const WARMING_STEP_BYTES: u64 = 1 << 20;
+/// Rows are read in whole blocks, so such a step loads up to about this much.
+const LOADED_STEP_BYTES: u64 = 2 << 20;
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
@@ -32,11 +34,12 @@ impl Replicas {
     pub(super) async fn manage_memory(self: Arc<Self>) {
         loop {
             self.tick(TICK).await;
-            let replicas = self.clone();
-            let job = move || replicas.evict();
-            self.ports.disk.run(job).await;
+            let mut evicted = self.evict_now().await;
             self.recount().await;
             for slot in self.slots() {
+                if evicted.elapsed() >= TICK {
+                    evicted = self.evict_now().await;
+                }
                 if let Some(replica) = slot.replica()
                     && let Err(damage) =
                         self.warm(&replica, Instant::now() + TICK, Replica::is_cold).await
@@ -45,6 +48,13 @@ impl Replicas {
                 }
             }
         }
+    }
+
+    /// Returns the time at which it has finished.
+    async fn evict_now(self: &Arc<Self>) -> Instant {
+        let replicas = self.clone();
+        self.ports.disk.run(move || replicas.evict()).await;
+        Instant::now()
     }
 
     /// Brings the replicas' counts of edges up to date.
@@ -86,11 +96,12 @@ impl Replicas {
             let rows = replica.row_memory();
             let bytes =
                 rows.wanted_bytes + rows.wanted_past_bytes + replica.list_memory().all_bytes;
-            let threads = (bytes / WARMING_BYTES).clamp(1, WARMING_THREADS);
+            let all_steps @ 1.. = self.budget.loadable_bytes() / LOADED_STEP_BYTES else { break };
+            let threads = (bytes / WARMING_BYTES).clamp(1, WARMING_THREADS.min(all_steps));
             let load = |_| {
                 let replica = replica.clone();
                 self.ports.disk.run(move || {
-                    let steps = 0..WARMING_BYTES / WARMING_STEP_BYTES;
+                    let steps = 0..(WARMING_BYTES / WARMING_STEP_BYTES).min(all_steps / threads);
                     let mut steps = steps.take_while(|_| Instant::now() < until);
                     steps.try_for_each(|_| replica.warm(WARMING_STEP_BYTES))
                 })

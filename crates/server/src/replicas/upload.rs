@@ -200,13 +200,15 @@ impl Replicas {
             let need = Need { disk: missing, memory: footprint };
             if margin == Margin::Wide {
                 self.headroom.check_merge(footprint, manifest.largest_merge_bytes())?;
+            } else {
+                self.budget.check_writable(&*self.ports.disk, footprint)?;
             }
             claims.insert(manifest.partition, self.headroom.claim(need, margin)?);
         }
         Ok(())
     }
 
-    /// An import may fill a server that holds nothing else, but must leave other graphs room to grow.
+    /// An import must leave room for writes to it, and for any other graphs to grow.
     fn upload_margin(&self) -> Margin {
         if self.budget.has_replicas() { Margin::Wide } else { Margin::Narrow }
     }

@@ -202,3 +202,28 @@ fn an_aborted_import_leaves_no_files() {
         world.until("they are deleted", || files().is_empty()).await;
     });
 }
+
+#[test]
+fn an_import_that_would_leave_no_memory_for_writes_is_refused() {
+    simulate(0, 1, schema(1), async |world| {
+        let row = vec![0; world.schema.row_bytes()];
+        let built = world.build_with(FIRST, |_, writer| {
+            for id in 0..700_000 {
+                writer.push_node(NodeId(id), &row).unwrap();
+                writer.push_list(&[]).unwrap();
+            }
+        });
+        world.begin_import().await;
+        let replicas = world.started(0).unwrap().replicas;
+        for (available, fits) in [(70 << 20, false), (100 << 20, true)] {
+            let memory =
+                shoal_graph::Memory { total_bytes: 200 << 20, available_bytes: Some(available) };
+            world.machines[0].drive.lock().memory = Some(memory);
+            sleep(TIMEOUT).await;
+            match replicas.accept_offer(built.manifest.clone()).await {
+                Ok(_) => assert!(fits),
+                Err(error) => assert!(!fits && error.to_string().contains("for writes"), "{error}"),
+            }
+        }
+    });
+}
