@@ -240,6 +240,11 @@ impl SegmentWriter {
         })
     }
 
+    /// Seals the old rows even if their steps are short, so that they need not be indexed in memory.
+    pub fn seal_spans(&mut self) {
+        self.rows.iter_mut().for_each(|it| it.writer.has_spans = true);
+    }
+
     /// Seals the lists that have times, so that they need not be in memory. Call it before the first list, if all
     /// servers can read such files.
     pub fn seal_lists(&mut self) {

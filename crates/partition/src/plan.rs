@@ -34,6 +34,7 @@ pub struct Plan<'a> {
     report: Report,
     fingerprint: u64,
     pub(crate) seals_lists: bool,
+    pub(crate) seals_spans: bool,
 }
 
 impl<'a> Plan<'a> {
@@ -128,6 +129,7 @@ impl<'a> Plan<'a> {
             report,
             fingerprint: 0,
             seals_lists,
+            seals_spans: seals_lists && options.format >= 13,
         };
         // The fingerprint includes the release, because another release may build different files from
         // the same graph.
@@ -151,13 +153,14 @@ impl<'a> Plan<'a> {
     /// A digest of every id, row and edge, and of each node's partition. Two plans with the same
     /// fingerprint build the same files.
     pub fn fingerprint(&self) -> u64 {
-        self.fingerprint ^ u64::from(self.seals_lists)
+        self.fingerprint ^ u64::from(self.seals_lists) ^ u64::from(self.seals_spans) << 1
     }
 
-    /// If the import with this fingerprint is the same, but was begun before the cluster could seal lists, builds
+    /// If the import with this fingerprint is the same, but was begun before the cluster could seal lists or spans, builds
     /// the files that it did.
     pub fn go_on_with(&mut self, begun: u64) {
         self.seals_lists &= begun != self.fingerprint;
+        self.seals_spans &= self.seals_lists && begun != self.fingerprint ^ 1;
     }
 
     /// The fraction of edges that are cut, each partition's load, and the nodes with the longest lists.

@@ -4,7 +4,8 @@
 //! of `versions`. None of them is large, so any one can be written again within the disk's reserve.
 //!
 //! Only at the end is it known whether the steps are worth [sealing](super::sealed). If they are, the files of
-//! `versions` are read again and divided among the steps, a few dozen steps at a time.
+//! `versions` are read again and divided among the steps, a few dozen steps at a time. Steps that are too short
+//! for that are sealed in spans.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,7 +13,7 @@ use std::ops::RangeInclusive;
 
 use super::file::{Cell, Key, RowFile, RowFileWriter, Shape};
 use super::output::Output;
-use super::sealed::{Backlog, Listing, StepWriter};
+use super::sealed::{Backlog, Listing, StepWriter, least_span};
 use super::store::imported_shape;
 use super::version::{Stamp, Step, Version};
 use crate::disk::folder::{FileEntry, FileSet, Folder, Kind};
@@ -24,12 +25,18 @@ const FILE_BYTES: u64 = 256 << 20;
 const FILE_VERSIONS: u64 = 1 << 21;
 /// One pass writes this many steps, each with two open files and their buffers.
 const STEPS_A_PASS: usize = 64;
+/// A span has twice as many files.
+const SPANS_A_PASS: usize = STEPS_A_PASS / 2;
+/// Short steps are divided among about this many spans.
+const SPANS: u64 = 64;
 
 pub(crate) struct RowsWriter {
     row_bytes: usize,
     step: Option<Step>,
     clock: Time,
     backlog: Backlog,
+    /// Whether it may write spans.
+    pub has_spans: bool,
     slot: u32,
     newest: RowFileWriter,
     older: RowFileWriter,
@@ -51,6 +58,7 @@ impl RowsWriter {
             step: Step::of(schema),
             clock: schema.timed.map_or(Time::MIN, |timed| timed.first_clock),
             backlog: Backlog::default(),
+            has_spans: false,
             slot: 0,
             newest: RowFileWriter::new(set.create(Kind::Rows), imported_shape(schema)),
             older: RowFileWriter::new(set.create(Kind::Versions), Shape::new(row_bytes, true)),
@@ -103,10 +111,19 @@ impl RowsWriter {
         let shape = self.older.shape;
         self.files.extend(self.newest.finish()?.into_iter().chain(self.older.finish()?));
         let due = self.backlog.due(self.clock, self.slot, shape.version_bytes(), 0);
-        if let Some(step) = self.step.filter(|_| !due.is_empty()) {
+        let are_spans = due.is_empty() && self.has_spans;
+        let least = least_span(self.slot.into(), shape.version_bytes(), 0);
+        let ends = match are_spans {
+            true => self.backlog.spans(self.clock, least, SPANS),
+            false => due.iter().map(|step| step.0).collect(),
+        };
+        if let Some(step) = self.step.filter(|_| !ends.is_empty()) {
             let (older, newest) = self.files.drain(..).partition(|it| it.is(Kind::Versions));
-            let ends = Vec::from_iter(due.iter().map(|step| step.0));
-            Division { step, shape, older, newest }.seal(&ends, &mut self.set, &mut self.files)?;
+            Division { step, shape, are_spans, older, newest }.seal(
+                &ends,
+                &mut self.set,
+                &mut self.files,
+            )?;
         }
         files.append(&mut self.files);
         Ok(self.set.serial)
@@ -131,6 +148,8 @@ impl RowsWriter {
 struct Division {
     step: Step,
     shape: Shape,
+    /// Whether each of the ends is that of a span, which has all the steps since the end before.
+    are_spans: bool,
     older: Vec<FileEntry>,
     newest: Vec<FileEntry>,
 }
@@ -149,15 +168,19 @@ impl Division {
             set.clone()
         };
         let mut listing = Listing { through, ..Listing::default() };
-        for ends in ends.chunks(STEPS_A_PASS) {
+        let mut passed = Time::MIN;
+        for ends in ends.chunks(if self.are_spans { SPANS_A_PASS } else { STEPS_A_PASS }) {
             let mut writers = BTreeMap::new();
-            self.for_each(&folder, ends[0]..=ends[ends.len() - 1], &mut |end, key, cell| {
-                let begin = || StepWriter::new(end, self.shape, FILE_BYTES, &next_set());
-                writers.entry(end).or_insert_with(begin).push(
-                    (key, cell),
-                    (end, Epoch::IMPORT),
-                    &mut next_set,
-                )
+            let first_after = std::mem::replace(&mut passed, ends[ends.len() - 1]);
+            self.for_each(&folder, first_after + 1..=passed, &mut |end, key, cell| {
+                let at = ends.partition_point(|&it| it < end);
+                let begin = || {
+                    let (set, after) = (next_set(), *ends[..at].last().unwrap_or(&first_after));
+                    let writer = StepWriter::new(ends[at], self.shape, FILE_BYTES, &set);
+                    if self.are_spans { writer.spanning(after, &set) } else { writer }
+                };
+                let writer = writers.entry(at).or_insert_with(begin);
+                writer.push((key, cell), (end, Epoch::IMPORT), &mut next_set)
             })?;
             for writer in writers.into_values() {
                 listing.steps.push(writer.finish(files)?);

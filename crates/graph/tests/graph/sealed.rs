@@ -34,11 +34,21 @@ impl Days {
     }
 
     fn with_step(today: Time, window_days: Option<Time>, row_step: i64) -> Self {
+        Self::imported(today, window_days, row_step, |_| ())
+    }
+
+    fn imported(
+        today: Time,
+        window_days: Option<Time>,
+        row_step: i64,
+        prepare: fn(&mut SegmentWriter),
+    ) -> Self {
         let (window, first_clock) = (window_days.map(|days| days * DAY), today * DAY + 1);
         let timed = Timed { window, row_step, first_clock, ..Timed::default() };
         let schema = Schema { timed: Some(timed), ..schema(ROW_BYTES as u32 / 2, Repeats::Keep) };
         let dir = tempfile::tempdir().unwrap();
         let mut writer = SegmentWriter::create(dir.path(), &schema, PARTITION).unwrap();
+        prepare(&mut writer);
         for slot in 0..NODES {
             let rows =
                 (0..=today + 1).filter_map(|day| Some((written(slot, day)?, row(slot, day))));
@@ -238,4 +248,26 @@ fn short_steps_are_sealed_in_spans_which_are_loaded_ahead_and_leave_the_window()
     settle(65 * DAY);
     assert!(replica.sealed_versions() < all / 4);
     (25..=31).for_each(read);
+}
+
+#[test]
+fn an_import_seals_short_steps_in_spans_and_answers_as_one_that_does_not() {
+    let (plain, sealed) =
+        (Days::with_step(35, None, 1), Days::imported(35, None, 1, SegmentWriter::seal_spans));
+    assert!(sealed.files("sealed-ends").len() > 32 && plain.replica.sealed_versions() == 0);
+    assert!(sealed.replica.row_versions() < u64::from(NODES) * 3 / 2);
+    assert_eq!(
+        sealed.replica.row_versions() + sealed.replica.sealed_versions(),
+        plain.replica.row_versions()
+    );
+    for time in (0..=37 * DAY).step_by(73) {
+        let [expected, found] = [&plain, &sealed].map(|days| {
+            let (view, mut rows) = (days.replica.view(Epoch::IMPORT).unwrap(), Vec::new());
+            view.rows_as_of(&days.nodes, &vec![time; NODES as usize])
+                .append(usize::MAX, &mut rows)
+                .unwrap();
+            rows
+        });
+        assert!(found == expected, "as of {time}");
+    }
 }

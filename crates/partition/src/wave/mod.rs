@@ -69,6 +69,9 @@ impl<'a> Wave<'a> {
         let mut segment =
             SegmentWriter::with_stripes_of(stripe_bytes, dir, &self.schema, partition)
                 .map_err(&failed)?;
+        if self.plan.seals_spans {
+            segment.seal_spans();
+        }
         if self.plan.seals_lists {
             segment.seal_lists();
         }

@@ -102,4 +102,15 @@ impl Backlog {
         });
         last.map(|(&end, _)| end)
     }
+
+    /// The ends of about `count` like spans for the steps that the `clock` has passed, each with at `least` so many
+    /// versions. Fewer than one span's worth are left over.
+    pub fn spans(&self, clock: Time, least: u64, count: u64) -> Vec<Time> {
+        let (full, mut taken) = (least.max(self.versions_through(clock) / count).min(FULL_SPAN), 0);
+        let ends = self.counts.range(..clock).filter(|&(_, &versions)| {
+            taken = if taken + versions >= full { 0 } else { taken + versions };
+            taken == 0
+        });
+        ends.map(|(&end, _)| end).collect()
+    }
 }
