@@ -68,6 +68,12 @@ struct Local {
     /// Make fewer partitions than servers, so that the servers also hold replicas that only serve reads.
     #[arg(long)]
     readers: bool,
+    // This also checks compaction with many tables, and has no measured gain. It is off because it makes each
+    // seed about half a minute longer. Turn it on after a change to storage. See journal/many-tables.md.
+    /// First write a dozen groups of features to another cluster, while its servers are restarted in turn. Its
+    /// replicas must keep few files, and the same ones.
+    #[arg(long)]
+    many_groups: bool,
     /// The folder for the clusters' data, which is kept if a promise is broken [default: a
     /// temporary folder].
     #[arg(long)]
@@ -102,6 +108,7 @@ impl Args {
             timed: self.time || self.long_history,
             typed: self.typed,
             long: self.long_history,
+            many_groups: self.local.many_groups,
         }
     }
 }

@@ -15,6 +15,7 @@ pub mod command;
 mod faults;
 mod judge;
 mod load;
+mod many_groups;
 pub mod record;
 mod report;
 mod timed;

@@ -22,7 +22,7 @@ use crate::faults::{self, PendingRestore, PlannedFault, Rig};
 use crate::load::{self, Earlier, Recorder};
 use crate::record::{Contents, Failure, Import, Kind, Service};
 use crate::timed::{FEEDS, TIMELINE, TimeRules};
-use crate::{Fault, Record, typed};
+use crate::{Fault, Record, many_groups, typed};
 
 /// The servers' retention time. It is short, so that epochs expire and logs are truncated many times in
 /// a run.
@@ -46,6 +46,8 @@ pub struct Variant {
     pub typed: bool,
     /// Rules for times that change, and without types more old rows than the servers' memory holds.
     pub long: bool,
+    /// Whether the files of a graph with many groups are checked first.
+    pub many_groups: bool,
 }
 
 /// One run on a local cluster.
@@ -81,7 +83,11 @@ impl Trial<'_> {
         plan.settings.extend(["--replace-after".into(), "8h".into()]);
         plan.memory_bytes = self.variant.long.then_some(LONG_MEMORY_BYTES);
 
+        let of_groups = self.variant.many_groups.then(|| many_groups::check(self));
         let recorder = Recorder::new(self.slack);
+        if let Some(Err(error)) = of_groups {
+            recorder.incident(format!("with many groups: {error:#}"));
+        }
         let mut rig = Rig::start(plan, &recorder, random)?;
         let address = rig.address().to_owned();
         let least_partitions = if self.readers { self.servers / 4 + 1 } else { self.servers };
@@ -214,7 +220,7 @@ fn import(
     address: &str,
     seed: u64,
     least_partitions: usize,
-    Variant { timed, typed, long }: Variant,
+    Variant { timed, typed, long, .. }: Variant,
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let (nodes, edges, dim) = if long && !typed { LONG } else { (3000, 20_000, dim) };

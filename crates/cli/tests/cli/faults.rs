@@ -79,3 +79,8 @@ fn servers_with_readers_fail() {
     let kinds = ["kill", "pause", "wipe", "rollback", "replace", "two-replicas-gone", "trap"];
     check_with(&["--readers", "--servers", "6"], "3", &kinds);
 }
+
+#[test]
+fn replicas_with_many_groups_keep_the_same_files() {
+    check_with(&["--many-groups", "--servers", "3"], "1", &["kill"]);
+}
