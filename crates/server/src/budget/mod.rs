@@ -175,9 +175,9 @@ impl Budget {
         if fixed_bytes <= GRANTED_BYTES {
             return Ok(());
         }
-        let reserve = disk.memory().write_reserve_bytes(fixed_bytes);
-        let (free, for_writes) =
-            (self.headroom.free_memory().saturating_add(PROCESS_BYTES), reserve + reserve / 4);
+        let for_writes = disk.memory().write_reserve_bytes(fixed_bytes);
+        // The gauge of a server without replicas keeps this much back, in place of a reserve.
+        let free = self.headroom.free_memory().saturating_add(PROCESS_BYTES);
         if free >= fixed_bytes + for_writes {
             return Ok(());
         }
