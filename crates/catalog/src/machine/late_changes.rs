@@ -64,10 +64,10 @@ impl Catalog {
             if known_version.is_some_and(|known| known < this.last_changes.of(&subject)) {
                 return invalid(OUTDATED_CHANGE);
             }
-            let before = this.state.layout.version;
             let outcome = change(this)?;
-            // Setting the present rules or feeds again must also hold off a change that is on its way.
-            if this.state.layout.version > before || !matches!(subject, Subject::Pin(_)) {
+            // Setting the same again must also hold off a change that is on its way. Only an absent pin has nothing to lose.
+            if !matches!(&subject, Subject::Pin(name) if !this.state.layout.pins.contains_key(name))
+            {
                 let version = this.edit().version;
                 this.last_changes.note(subject, version);
             }

@@ -57,3 +57,12 @@ fn a_graph_without_a_limit_on_jumps_gets_one_with_its_window() {
     rig.must(window(1000, None));
     assert_eq!(rig.state().schema().unwrap().timed.unwrap().max_jump, Some(500));
 }
+
+#[test]
+fn pinning_the_same_epoch_again_holds_off_an_unpin() {
+    let (mut rig, name) = (timed(None, None), || "latest".to_owned());
+    rig.must(Command::Pin { name: name(), epoch: Epoch::IMPORT, nonce: 1 });
+    let known_version = Some(rig.state().layout.version);
+    rig.must(Command::Pin { name: name(), epoch: Epoch::IMPORT, nonce: 2 });
+    assert!(rig.send(Command::Unpin { name: name(), nonce: 3, known_version }).is_err());
+}
