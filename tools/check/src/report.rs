@@ -160,6 +160,13 @@ impl fmt::Display for Report {
                 figures.old_calls_refused
             )?;
         }
+        if figures.calls_excused > 0 {
+            writeln!(
+                f,
+                "{} calls timed out, and only the slack excused them.",
+                figures.calls_excused
+            )?;
+        }
         writeln!(f, "This machine held the checker up for at most {:.2} s.", figures.own_delay_s)?;
         write!(
             f,

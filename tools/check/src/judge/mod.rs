@@ -91,6 +91,8 @@ pub struct Figures {
     pub calls_rightly_refused: u64,
     /// Calls of clients that had seen epochs which a restore lost, and that were refused.
     pub old_calls_refused: u64,
+    /// Calls that were owed an answer and timed out, which only the slack excused.
+    pub calls_excused: u64,
     /// Writes that were acknowledged.
     pub writes_acknowledged: u64,
     /// Writes that were sent more than once.
@@ -167,6 +169,7 @@ impl Figures {
         self.rows_from_cache += other.rows_from_cache;
         self.reads_unavailable += other.reads_unavailable;
         self.calls_rightly_refused += other.calls_rightly_refused;
+        self.calls_excused += other.calls_excused;
         self.old_calls_refused += other.old_calls_refused;
         self.writes_acknowledged += other.writes_acknowledged;
         self.writes_sent_again += other.writes_sent_again;

@@ -104,7 +104,9 @@ fn failed(case: &mut Case, phase: &Phase, read: &Read, failure: &Failure) {
         Service::Without { lost, .. } if !is_owed => refused(case, read.call, named, lost, failure),
         _ => {}
     }
-    if is_owed && !case.leaves_to_next_try(read) {
+    if is_owed && case.leaves_to_next_try(read) {
+        case.verdict.figures.calls_excused += 1;
+    } else if is_owed {
         let what = format!("{} at {:?} failed: {}", name(read), read.at, failure.message);
         case.report(Promise::Availability, read.call.ended, what);
     }
@@ -161,6 +163,7 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
             let mut nodes = contents.src.iter().chain(&contents.dst).chain(&contents.ids);
             if nodes.all(|&id| import.spares(id, lost)) {
                 if is_only_slow(write, attempt.call, case.slack) {
+                    case.verdict.figures.calls_excused += 1;
                     return;
                 }
                 let what = format!("write {key} touched none of {lost:?}: {}", failure.message);
