@@ -93,9 +93,9 @@ faults: build ## Inflict 952 faults on 68 real clusters, JOBS at a time, and che
 	$(BIN)/shoal check --time --seeds 12 --faults 14 --servers 5,3,5,7 --jobs $(JOBS)
 	$(BIN)/shoal check --long-history --seeds 6 --faults 14 --servers 5,3 --jobs $(JOBS)
 
-faults-quick: build ## Inflict ten faults, with no slack on any limit on time. It needs eight idle cores
+faults-quick: build ## Inflict eight faults with no slack, and repeat the tests of faults with no timeout excused. It needs eight idle cores
 	$(BIN)/shoal check --seed 1 --faults 8 --only kill,stop,pause,cut,cut-inbound,power-loss,wipe,full-disk
-	$(BIN)/shoal check --seed 2 --faults 2 --only crowd,two-replicas-gone
+	SHOAL_QUIET_MACHINE=1 cargo test --test cli -- faults:: --test-threads $$((($(CORES) + 7) / 8))
 
 audit: build .venv/.test ## Run the independent audit, which needs root for its network namespaces
 	$(BIN)/python tools/audit/run.py --seed 1
