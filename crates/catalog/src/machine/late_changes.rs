@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use shoal_protocol::OUTDATED_CHANGE;
 
 use super::{Catalog, invalid};
-use crate::Verdict;
+use crate::{Digest, Verdict};
 
 const SUBJECTS_REMEMBERED: usize = 1_024;
 
@@ -20,10 +20,18 @@ pub(super) enum Subject {
     Pin(String),
     /// A group of features, by its type of node and its name.
     Group(String, String),
-    Rules,
-    Feeds,
+    /// These two have a digest of what was asked for.
+    Rules(Digest),
+    Feeds(Digest),
 }
-shoal_wire::oneof! { Subject { 1: Pin(1: name), 2: Group(1: node_type, 2: name), 3: Rules, 4: Feeds } }
+shoal_wire::oneof! { Subject { 1: Pin(1: name), 2: Group(1: node_type, 2: name), 3: Rules(1: asked), 4: Feeds(1: asked) } }
+
+impl Subject {
+    fn is_the_same_thing(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Rules(_), Self::Rules(_)) | (Self::Feeds(_), Self::Feeds(_)))
+            || self == other
+    }
+}
 
 /// The version of the layout in which each subject was last changed.
 #[derive(Clone, Default)]
@@ -35,12 +43,17 @@ pub(super) struct LastChanges {
 shoal_wire::message! { LastChanges { 1: oldest_first, 2: forgotten } }
 
 impl LastChanges {
-    fn of(&self, subject: &Subject) -> u64 {
-        self.oldest_first.iter().find(|it| it.0 == *subject).map_or(self.forgotten, |it| it.1)
+    /// Whether a change could undo one that came after the version that its caller knew. Asking for the same rules or
+    /// feeds as the last one did undoes nothing, and every writer may do that as it starts.
+    fn outdates(&self, subject: &Subject, known: u64) -> bool {
+        match self.oldest_first.iter().find(|it| it.0.is_the_same_thing(subject)) {
+            Some((last @ (Subject::Rules(_) | Subject::Feeds(_)), _)) if last == subject => false,
+            last => known < last.map_or(self.forgotten, |it| it.1),
+        }
     }
 
     fn note(&mut self, subject: Subject, version: u64) {
-        self.oldest_first.retain(|it| it.0 != subject);
+        self.oldest_first.retain(|it| !it.0.is_the_same_thing(&subject));
         self.oldest_first.push_back((subject, version));
         if self.oldest_first.len() > SUBJECTS_REMEMBERED {
             self.forgotten = self.oldest_first.pop_front().map_or(0, |it| it.1);
@@ -61,7 +74,7 @@ impl Catalog {
             if !this.state.layout.uses(13) {
                 return change(this);
             }
-            if known_version.is_some_and(|known| known < this.last_changes.of(&subject)) {
+            if known_version.is_some_and(|known| this.last_changes.outdates(&subject, known)) {
                 return invalid(OUTDATED_CHANGE);
             }
             let outcome = change(this)?;

@@ -136,9 +136,12 @@ impl Catalog {
         record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
         for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
             if let Command::ChangeRules { change, nonce, known_version } = command {
-                *verdict = self.in_turn(Subject::Rules, *nonce, *known_version, |this| {
-                    this.change_rules(change, record.epoch)
-                });
+                *verdict = self.in_turn(
+                    Subject::Rules(Digest::of(&shoal_wire::encode(change))),
+                    *nonce,
+                    *known_version,
+                    |this| this.change_rules(change, record.epoch),
+                );
             }
         }
         let has_changed =
@@ -216,11 +219,12 @@ impl Catalog {
                 .withdrawals
                 .admit(*key, *call, *write, self.state.fence)
                 .map(|()| Outcome::Done),
-            Command::SetFeeds { names, idle_after, nonce, known_version } => {
-                self.in_turn(Subject::Feeds, *nonce, *known_version, |this| {
-                    this.set_feeds(names, *idle_after)
-                })
-            }
+            Command::SetFeeds { names, idle_after, nonce, known_version } => self.in_turn(
+                Subject::Feeds(Digest::of(&shoal_wire::encode(&(names.clone(), *idle_after)))),
+                *nonce,
+                *known_version,
+                |this| this.set_feeds(names, *idle_after),
+            ),
             Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
             Command::NoteBackfill(latest) => self.note_backfill(*latest),
             Command::ReadClock => self.read_clock(),

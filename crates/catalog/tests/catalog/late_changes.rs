@@ -66,3 +66,13 @@ fn pinning_the_same_epoch_again_holds_off_an_unpin() {
     rig.must(Command::Pin { name: name(), epoch: Epoch::IMPORT, nonce: 2 });
     assert!(rig.send(Command::Unpin { name: name(), nonce: 3, known_version }).is_err());
 }
+
+#[test]
+fn writers_may_all_ask_for_the_same_feeds_and_rules_at_once() {
+    let mut rig = timed(None, None);
+    let first = Some(rig.state().layout.version);
+    for _ in 0..3 {
+        rig.must(feed("payments", first));
+        rig.must(window(1000, first));
+    }
+}
