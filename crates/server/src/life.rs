@@ -141,12 +141,10 @@ async fn open_folder(
     let is_converted =
         async |other: &String| peers.greet(other).await.is_some_and(|it| it.charter.is_some());
     while !futures::future::join_all(others.iter().map(&is_converted)).await.contains(&true) {
-        tracing::error!(
-            "{damage}. This server waits until another has converted its folder. If none can, start the old release, which repairs it"
-        );
+        tracing::error!("{damage}. This server waits for the others");
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    tracing::warn!("{damage}; it is set aside, and the other servers' catalog is used");
+    tracing::warn!("another server has converted its folder, so the damaged catalog is set aside");
     shoal_convert::set_catalog_aside(path).map_err(failed)?;
     drop(folder);
     retry_folder(path, open).await

@@ -109,7 +109,7 @@ class BaseLoader:
     @property
     def batch_sampler(self) -> Any:
         """Lightning calls `batch_sampler.sampler.set_epoch` before each of its epochs."""
-        return SimpleNamespace(sampler=SimpleNamespace(set_epoch=self._set_managed_epoch))
+        return SimpleNamespace(sampler=self)
 
     @property
     def dataset(self) -> range:
@@ -155,7 +155,10 @@ class BaseLoader:
 
     def set_epoch(self, number: int) -> None:
         """Sets the number of the next pass, as `DistributedSampler.set_epoch` does."""
-        self._loader.set_epoch(number)
+        if (goes_on := _lightning.is_in_mid_epoch()) is None:
+            self._loader.set_epoch(number)
+        else:
+            self._ready().plan.set_managed_epoch(number, goes_on)
 
     def state_dict(self) -> dict[str, Any]:
         """The loader's position, in plain values. One rank's state can be loaded on every rank."""
@@ -164,9 +167,6 @@ class BaseLoader:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next loop resume at the first batch that had not been returned."""
         self._ready().load_state_dict(state)
-
-    def _set_managed_epoch(self, number: int) -> None:
-        self._ready().plan.set_managed_epoch(number, _lightning.is_in_mid_epoch())
 
     def _mark(self, data: Local, batch: Loaded) -> None:
         """Adds the fields that say which inputs a batch is of."""

@@ -56,6 +56,8 @@ class CheckedSampler(BaseSampler):  # type: ignore[misc]
 
 # Every sampler that this process has made.
 SAMPLERS: weakref.WeakSet[CheckedSampler] = weakref.WeakSet()
+# Set in a worker process whose batches are checked. A transform may then sample there too.
+IS_CHECKED_WORKER = threading.Event()
 
 
 def _parts(held: Any) -> Iterable[Any]:
@@ -97,6 +99,7 @@ def _make(collate: Collate, samplers: list[Any], index: Any) -> Made:
 
 
 def _make_in_worker(collate: Collate, samplers: list[Any], index: Any) -> Made:
+    IS_CHECKED_WORKER.set()
     try:
         return _make(collate, samplers, index)
     except UnknownNode:

@@ -8,8 +8,8 @@ the trainer knows which it is, and it passes itself to no loader, so it is read 
 import inspect
 
 
-def is_in_mid_epoch() -> bool:
-    """Whether the `Trainer` that is calling has made some, but not all, of its epoch's steps."""
+def is_in_mid_epoch() -> bool | None:
+    """Whether the calling `Trainer`, if any, has made only some of its epoch's steps."""
     frame = inspect.currentframe()
     while frame is not None:
         loop = frame.f_locals.get("self")
@@ -17,4 +17,4 @@ def is_in_mid_epoch() -> bool:
             steps = loop.epoch_loop.batch_progress.current.ready
             return bool(0 < steps < loop.trainer.num_training_batches)
         frame = frame.f_back
-    return False
+    return None

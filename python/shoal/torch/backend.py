@@ -33,7 +33,7 @@ from .._schema import PLAIN_EDGES
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
 from ..reader import Fanouts, Features
-from ._hand_over import SAMPLERS, CheckedSampler, Reading
+from ._hand_over import IS_CHECKED_WORKER, SAMPLERS, CheckedSampler, Reading
 from ._tensors import rows_tensor
 from ._workers import Choices
 
@@ -245,7 +245,7 @@ class NeighborSampler(CheckedSampler):
         if torch.utils.data.get_worker_info() is None:
             floor = self._reading.floor
             return self.graph if floor is None else self.graph.snapshot(floor)
-        if self._reading.reads is None:
+        if not IS_CHECKED_WORKER.is_set():
             raise InvalidArgument(
                 "this worker's batch could be older than what the trainer has written, and nothing"
                 " would notice: iterate over a NodeLoader or LinkLoader that holds this sampler, or"

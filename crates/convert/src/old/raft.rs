@@ -175,7 +175,11 @@ pub struct Damaged(PathBuf);
 
 impl fmt::Display for Damaged {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: it is damaged, so the data folder was not converted", self.0.display())
+        write!(
+            f,
+            "{}: it is damaged, so the data folder was not converted. If no other server can convert its own, start the old release, which repairs it",
+            self.0.display()
+        )
     }
 }
 
