@@ -12,4 +12,4 @@
 
 **Test.** `regressions/test_changing_folders.py`: `test_rows_without_times_are_dated_as_in_one_write`.
 
-**Cost.** Three more sorts on disk, and such a row is sent twice if its node has an edge. A null in a column of times still sorts first, as in an import.
+**Cost.** Three more sorts on disk, and such a row is sent twice if its node has an edge. A null beside rows with times still sorts first, as in an import.

@@ -31,6 +31,9 @@ A feed with times whose new edges are all later than its old ones makes no such 
 The order is a chain of pages, so a change to an early file rewrites all later ones. The marks of deleted files were therefore put at the end from the start, but the sums were not. Dropping them rewrote two groups at each run,
 and the test with 5,500 files took 245 s on a busy machine. They are at the end too now. An existing test also showed that three files of one record no longer fitted a page, so a sum is not saved if the samples give it.
 
+Seeds 875 and 1565 of the new test were refused for good. Each took the bad last record out of a file, and deleted the file before any run had seen that. The cluster then knows only that a file with an unwritten record is gone,
+which it must refuse. The test had counted such a file as finished, and no longer does.
+
 Earlier releases went on after a rename if the whole input still matched from its first record. That was dropped: the first records can match while a copy of them follows.
 
 ## Cost

@@ -101,6 +101,8 @@ class Story:
     def __init__(self, feed, seed):
         self.feed, self.dice, self.numbers = feed, random.Random(seed), itertools.count()
         self.finished = set()
+        # Until a run has seen that a record was taken out of a file, it awaits that record.
+        self.shortened = set()
 
     def free_name(self):
         """A name that no file has now, though an earlier one may have had it."""
@@ -120,7 +122,8 @@ class Story:
     def delete_finished(self):
         written = self.feed.written()
         for name, payments in list(self.feed.files.items()):
-            if all(it in written for it in payments) and self.dice.random() < 0.6:
+            is_finished = all(it in written and it not in self.shortened for it in payments)
+            if is_finished and self.dice.random() < 0.6:
                 self.finished |= set(payments)
                 self.feed.delete(name)
 
@@ -133,6 +136,7 @@ class Story:
             keeps = self.dice.random() < 0.7
             kept = [it for it in self.feed.files[name] if keeps or not isinstance(it, tuple)]
             corrected = [it[0] if isinstance(it, tuple) else it for it in kept]
+            self.shortened.update(() if keeps else corrected)
             self.feed.put(name, corrected, in_place=self.dice.random() < 0.5)
 
     def rearrange(self):
@@ -185,6 +189,8 @@ def test_each_record_is_written_once_or_the_run_is_refused(feed, seed):
                 assert story.bad_files(), error
                 assert str(UNKNOWN) in error or "src is null" in error
                 assert "has changed" not in error
+            else:
+                story.shortened.clear()
         assert set(feed.written().values()) <= {1}
     story.correct()
     assert not feed.run()
@@ -270,13 +276,13 @@ def ingest(server, name, *options):
     server.must("ingest", "--graph", name, "--name", "feed", *options)
 
 
-@pytest.mark.parametrize("node", [int, "n{}".format])
-def test_rows_without_times_are_dated_as_in_one_write(server, tmp_path, node):
+@pytest.mark.parametrize(("node", "empty"), [(int, "memo"), (int, "time"), ("n{}".format, "memo")])
+def test_rows_without_times_are_dated_as_in_one_write(server, tmp_path, node, empty):
     old, other, new, alone = nodes = list(map(node, range(4)))
     tables = {"id": [old, other], "x": [0, 0]}, {"src": [old], "dst": [other], "time": [100]}
     names = next(NAMES), next(NAMES)
     graphs = [shoal.import_graph(server.address, *tables, time="time", name=it) for it in names]
-    (tmp_path / "n.csv").write_text(f"id,x\n{old},2\n{new},3\n{alone},4\n")
+    (tmp_path / "n.csv").write_text(f"id,x,{empty}\n{old},2,\n{new},3,\n{alone},4,\n")
     feed = ["--nodes", tmp_path / "n.csv", "--edges", tmp_path / "e.csv"]
     edges = f"src,dst,time\n{old},{other},110\n{new},{old},115\n{old},{new},120\n"
     (tmp_path / "e.csv").write_text(edges.replace("120", "oops"))

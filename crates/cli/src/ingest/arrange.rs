@@ -27,7 +27,7 @@ impl Arranger<'_> {
         &self,
         order: &Order,
         files: &[File],
-        rows_come_last: bool,
+        rows_may_come_last: bool,
     ) -> Result<Vec<Placed>> {
         let (written, has_times) = (self.written.records, self.schema.timed.is_some());
         let mut places = HashMap::<_, Vec<usize>>::new();
@@ -75,7 +75,6 @@ impl Arranger<'_> {
         let group = Group {
             is_sorted: has_times,
             first_rows_lead: has_times,
-            rows_come_last,
             digest_before,
             ..Group::default()
         };
@@ -88,6 +87,10 @@ impl Arranger<'_> {
                 Piece::default(),
             );
         }
+        let mut of_nodes = new.sources.iter().filter(|it| it.is_of(Table::Nodes)).peekable();
+        new.group.rows_come_last = rows_may_come_last
+            && of_nodes.peek().is_some()
+            && of_nodes.all(|it| !it.contents.has_times);
         groups.push(new);
         groups.retain(|it| !it.sources.is_empty());
         Ok(groups)

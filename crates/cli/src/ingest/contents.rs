@@ -45,6 +45,8 @@ pub struct Contents {
     pub sum: u64,
     /// How many of them differ from the one before.
     pub changes: u64,
+    /// Whether any of them has a time.
+    pub has_times: bool,
     /// The first record and the two with the least hashes, each with its hash.
     picked: Vec<(u64, Record)>,
     last: Option<(u64, Record)>,
@@ -70,6 +72,7 @@ impl Contents {
 
     pub fn add(&mut self, hash: u64, record: Record, salt: u64) {
         self.records += 1;
+        self.has_times |= record.time().is_some();
         self.digest = record.chain(self.digest ^ salt);
         self.sum = self.sum.wrapping_add(hash);
         self.changes += u64::from(!self.ends_with(hash));
@@ -106,9 +109,8 @@ impl Contents {
 
     /// Whether a healthy feed may send these very records again. It may send any rows again, and a few bare edges.
     pub fn may_recur(&self) -> bool {
-        let has_times = self.last.as_ref().is_some_and(|it| it.1.time().is_some());
         let are_few = self.changes <= FEW_EDGES && self.records <= FEW_RECORDS;
-        !self.is_of_edges() || (are_few && !has_times && !self.has_ids())
+        !self.is_of_edges() || (are_few && !self.has_times && !self.has_ids())
     }
 
     pub fn sketch(&self, birth: Option<u32>) -> Option<Sketch> {

@@ -65,9 +65,9 @@ impl Files {
             );
         }
         let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
-        let rows_come_last = has_a_past && source.shape().nodes > 0 && !source.rows_have_times();
+        let rows_may_come_last = has_a_past && !source.is_timed_export();
         let arranger = Arranger { source: &source, schema: &schema, written };
-        let mut groups = arranger.arrange(saved, &files, rows_come_last)?;
+        let mut groups = arranger.arrange(saved, &files, rows_may_come_last)?;
         let fault = arranger.stop_at_fault(&mut groups)?;
         repeats::check(&source, &schema, &groups)?;
         lookup.check(&schema, &groups)?;
