@@ -1,7 +1,6 @@
 """Changing the window and the row step of a live graph."""
 
 import datetime
-import re
 import resource
 import subprocess
 from pathlib import Path
@@ -79,7 +78,11 @@ def test_a_new_row_step_changes_no_earlier_time(cluster, same_host, tmp_path) ->
         assert rows[:, 0].tolist() == starts[np.searchsorted(starts, times, "right") - 1].tolist()
     assert reader.row_step == 50
     export = ["export", "--cluster", cluster.address, "--graph", name, "--out", tmp_path / "out"]
-    assert re.findall(r"--row-step.(\d+)", run(BIN / "shoal", *export)) in ([], ["1"])
+    printed, copy = run(BIN / "shoal", *export).split("ADDRS")[1].split(), f"{name}-copy"
+    run(BIN / "shoal", "import", "--cluster", cluster.address, "--graph", copy, *printed)
+    times = np.arange(100, 160)
+    rows = cluster.connect(graph=copy).features(np.ones_like(times), input_time=times).x
+    assert rows[:, 0].tolist() == starts[np.searchsorted(starts, times, "right") - 1].tolist()
 
 
 def test_each_relation_has_its_own_window_and_wrong_ones_are_refused(cluster) -> None:
@@ -123,8 +126,12 @@ def test_sealed_files_are_closed_when_the_limit_on_open_files_falls(tmp_path) ->
         assert rows[:, 0].tolist() == list(range(300))
 
 
-def test_a_swap_does_not_undo_a_change_in_silence(cluster) -> None:
-    graphs = [shoal.import_graph(cluster.address, NODES, EDGES, time="t", name=it) for it in "ab"]
+def test_a_swap_does_not_undo_a_change_in_silence(cluster, tmp_path) -> None:
+    graphs = [shoal.import_graph(cluster.address, NODES, EDGES, time="t", name="a")]
+    run(BIN / "shoal", "export", "--cluster", cluster.address, "--graph", "a", "--out", tmp_path)
+    graphs += [
+        shoal.import_graph(cluster.address, tmp_path / "nodes", tmp_path / "edges", name="b")
+    ]
     graphs[0].set_row_step(5)
     for graph in graphs:
         graph.write(src=[1], dst=[1000], time=110, bookmark=("feed", "", "1"))

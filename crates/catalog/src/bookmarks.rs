@@ -12,7 +12,9 @@ use std::ops::Bound;
 
 use shoal_wire::Wire;
 
-use shoal_protocol::bookmarks::{FILES_PREFIX, WRITES_PREFIX, ingested_records, writes_of};
+use shoal_protocol::bookmarks::{
+    FILES_PREFIX, KINSHIP_PREFIX, WRITES_PREFIX, ingested_records, passed, writes_of,
+};
 use shoal_protocol::history::Mark;
 
 use crate::{Digest, Refusal, State};
@@ -49,6 +51,11 @@ impl Bookmarks {
         all
     }
 
+    /// Sets one of those that the catalog itself keeps.
+    pub fn set(&mut self, name: &str, value: impl Into<Vec<u8>>) {
+        self.0.insert(name.into(), value.into());
+    }
+
     /// Takes the value from `before` of each bookmark that is not here, and deletes those that are empty.
     pub fn inherit(&mut self, before: Self) {
         let changed = std::mem::replace(&mut self.0, before.0);
@@ -80,18 +87,28 @@ impl Bookmarks {
     }
 
     /// The name of one of the `other` bookmarks that these, of the graph `state`, are not proved to have reached.
-    pub fn lacks<'a>(&self, state: &State, other: &'a Self) -> Option<&'a str> {
+    /// Before format version 13, the proof is not `by_identity`.
+    pub fn lacks<'a>(&self, state: &State, other: &'a Self, by_identity: bool) -> Option<&'a str> {
         let mut names = other.0.keys().map(String::as_str);
-        names.find(|name| !self.has_reached(state, name, other.get(name)))
+        names.find(|name| !self.has_reached(state, name, other.get(name), by_identity))
     }
 
-    fn has_reached(&self, state: &State, name: &str, value: &[u8]) -> bool {
+    fn has_reached(&self, state: &State, name: &str, value: &[u8], by_identity: bool) -> bool {
         let own = self.get(name);
         if own == value || name == IMPORTED || name.starts_with(FILES_PREFIX) {
             return true;
         }
         if !name.starts_with(WRITES_PREFIX) {
-            return ingested_records(value).is_some_and(|it| Some(it) < ingested_records(own));
+            let Some(wanted) = ingested_records(value) else { return false };
+            return match by_identity {
+                true => {
+                    [own, self.get(&passed(name))].map(ingested_records).contains(&Some(wanted))
+                }
+                false => ingested_records(own).is_some_and(|own| wanted.0 < own.0),
+            };
+        }
+        if by_identity && name.starts_with(KINSHIP_PREFIX) {
+            return true;
         }
         let parse = |value| std::str::from_utf8(value).ok()?.parse::<Mark>().ok();
         let Some((wanted, own)) = parse(value).zip(parse(own)) else { return false };

@@ -29,6 +29,9 @@ const WAITING: Duration = Duration::from_secs(2);
 /// The worst lateness is remembered for between one and two such periods.
 const LATELY: Duration = Duration::from_secs(60);
 
+/// When a feed of a copy counts as active, until that copy has its first write.
+const PAUSED: crate::Time = crate::Time(u64::MAX - 1);
+
 /// What the catalog needs to know of a write's times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteTimes {
@@ -73,18 +76,41 @@ pub(crate) struct Clock {
     backfilled: Option<Time>,
     /// That covers the groups which were hidden from this epoch on. Version 11 kept no such record.
     pub backfills_from: Option<shoal_types::Epoch>,
+    /// Whether the graph is a copy that has had no write yet. Until then none of its feeds goes idle.
+    is_paused: bool,
 }
 shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
-        21: backfills_from
+        21: backfills_from, 45: is_paused
     }
 }
 
 impl Clock {
     pub fn at(now: Time) -> Self {
         Self { now, latest: now, ..Self::default() }
+    }
+
+    /// Goes on with the feeds of the graph that was exported. Their times count only if this has its clock.
+    pub fn resume(&mut self, exported: &ClockStatus) {
+        let is_same = exported.time.unwrap_or(Time::MIN) == self.now;
+        let feed = |it: &FeedStatus| {
+            let active = if it.state == FeedState::Idle { crate::Time(0) } else { PAUSED };
+            (it.name.clone(), Feed { reached: it.reached.filter(|_| is_same), active })
+        };
+        self.feeds = exported.feeds.iter().map(feed).collect();
+        self.idle_after = Duration::from_millis(exported.idle_after_ms);
+        (self.has_had_feeds, self.is_paused) = (!self.feeds.is_empty(), !self.feeds.is_empty());
+        if let Some(latest) = exported.latest.filter(|&it| is_same && it > self.now) {
+            (self.latest, self.ahead_edges) = (latest, exported.ahead_edges);
+            self.ahead.insert(latest, exported.ahead_edges);
+        }
+    }
+
+    /// The latest time that has been written, or that the clock was moved to.
+    pub fn latest_given(&self) -> Time {
+        self.latest
     }
 
     pub fn now(&self) -> Time {
@@ -137,6 +163,9 @@ impl Clock {
         partitions: u32,
         at: crate::Time,
     ) -> Result<(), Refusal> {
+        if std::mem::take(&mut self.is_paused) {
+            self.feeds.values_mut().filter(|it| it.active == PAUSED).for_each(|it| it.active = at);
+        }
         let most_edges = LEAST_AHEAD_EDGES.max(AHEAD_EDGES_PER_PARTITION * u64::from(partitions));
         let has_room = self.ahead_edges < most_edges && self.ahead.len() < MOST_AHEAD_WRITES;
         let own = name.and_then(|name| self.feeds.get(name));

@@ -278,6 +278,8 @@ pub enum Command {
     /// Gives bookmarks these values in a graph whose import is not committed yet, so that they appear
     /// together with the graph.
     ImportBookmarks(Vec<(String, Vec<u8>)>),
+    /// Likewise gives it the clock and the feeds of the graph that was exported. It needs format version 13.
+    ImportClock(ClockStatus),
     /// Declares the writers whose times the graph's clock follows, in place of any earlier ones.
     SetFeeds {
         /// The bookmark under which each writes.
@@ -345,7 +347,7 @@ shoal_wire::oneof! {
         23: List { 1: write, 2: piece, 3: nodes }, 24: Claim { 1: key, 2: homes, 3: looked },
         25: ListBookmarks, 26: Withdraw { 1: key, 2: call },
         27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
-        30: ImportBookmarks(1: it),
+        30: ImportBookmarks(1: it), 31: ImportClock(1: it),
         50: SetFeeds { 1: names, 2: idle_after, 3: nonce, 4: known_version }, 51: Retry { 1: bookmark, 2: latest },
         52: ReadClock, 53: PauseFeeds,
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce, 5: known_version },

@@ -4,6 +4,7 @@
 //! therefore be pointed at the new graph, and resumes with the first record that the export lacks.
 //!
 //! Some of them are the *proof* that the new graph has the exported graph's other writes, which a swap asks for.
+//! A graph gets those only if it has the export's [contents](Contents).
 //!
 //! The import sets them before the graph appears. They are set afterwards only if it could not, or if the
 //! graph is imported empty and the export is then ingested.
@@ -13,10 +14,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use shoal_client::{Bookmark, Call, Client, Options, Write};
+use shoal_import::partition::Contents;
 use shoal_import::source::{DESCRIPTION, Origin};
-use shoal_protocol::bookmarks::writes_of;
+use shoal_protocol::bookmarks::{ORIGIN, PARENT, writes_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::export;
 use crate::patience::patiently;
 
 const AGAIN: &str = "the graph lacks some of its bookmarks: run this again before you write to it";
@@ -32,7 +35,7 @@ pub struct Export {
     pub origin: Origin,
     /// Whether the user has named its description, and so says that the input is that export.
     is_named: bool,
-    /// Whether the input is both of its own tables.
+    /// Whether the input is all of its own tables.
     is_whole: bool,
 }
 
@@ -96,14 +99,26 @@ impl Export {
         }
     }
 
-    /// The bookmarks that its import begins with. A graph that `is_empty` although the export is not has
-    /// none yet, and at most notes that it awaits them.
-    pub fn first_bookmarks(&self, is_empty: bool) -> Result<Bookmarks> {
-        if !is_empty || self.origin.nodes == Some(0) {
-            return self.bookmarks(self.is_whole || self.is_named);
+    /// Adds what it carries besides its tables to the `options` of its import. A graph that `is_empty` although the
+    /// export is not has no bookmarks yet, and at most notes that it awaits them.
+    pub fn hand_over(&self, options: &mut shoal_import::Options, is_empty: bool) -> Result<()> {
+        let past = self.origin.past_rules.clone();
+        options.past_rules = past.map(|it| if self.is_whole { it } else { it.without_horizons() });
+        if is_empty && self.origin.nodes != Some(0) {
+            options
+                .bookmarks
+                .extend(self.is_awaited().then(|| (AWAITED.to_owned(), self.digest())));
+            return Ok(());
         }
-        let awaits = self.is_named && self.origin.bookmarks.iter().any(|all| !all.is_empty());
-        Ok(Bookmarks(BTreeMap::from_iter(awaits.then(|| (AWAITED.to_owned(), self.digest())))))
+        let feeds = self.origin.feeds.clone().map(serde_json::from_value).transpose();
+        options.feeds = feeds.context("the export's feeds are damaged")?;
+        (options.bookmarks, options.proof) = (self.bookmarks()?.0, self.proof()?);
+        Ok(())
+    }
+
+    /// Whether an empty graph that is made for it takes no other ingest until it has been loaded.
+    pub fn is_awaited(&self) -> bool {
+        self.is_named && self.origin.bookmarks.iter().any(|all| !all.is_empty())
     }
 
     /// Gives its bookmarks to a graph that was imported empty, now that it has been ingested there. Those
@@ -121,12 +136,14 @@ impl Export {
         if client.schema().imported_nodes() > 0 || awaited.is_some_and(|it| *it != self.digest()) {
             return Ok(());
         }
-        let mut bookmarks = self.bookmarks(self.is_whole || awaited.is_some())?;
+        let mut bookmarks = self.bookmarks()?;
         // Unless the graph awaits them, feeds may have moved on since an earlier run set them.
         let is_free = |name: &String| awaited.is_some() || !held.contains_key(name);
-        let own = writes_of(client.schema().graph);
-        bookmarks.0.retain(|name, _| is_free(name) && !uses_itself(name) && *name != own);
+        bookmarks.0.retain(|name, _| is_free(name) && !uses_itself(name) && name != PARENT);
         bookmarks.set_with(client, &call)?;
+        if let Some(proof) = self.proof()?.filter(|_| self.is_whole || awaited.is_some()) {
+            prove(client, proof, &call).context(AGAIN)?;
+        }
         if let Some(from) = awaited {
             let done = Bookmark { name: AWAITED, from, to: &[] };
             client.write_and_move(&Write::default(), &done, &call).context(AGAIN)?;
@@ -134,18 +151,53 @@ impl Export {
         Ok(())
     }
 
-    fn bookmarks(&self, with_proof: bool) -> Result<Bookmarks> {
-        let Origin { bookmarks, writes, .. } = &self.origin;
-        let all = bookmarks.iter().chain(writes.iter().filter(|_| with_proof)).flatten();
-        let decode = |(name, value): (&String, _)| Ok((name.clone(), hex::decode(value)?));
-        let all = all.filter(|it| it.0 != AWAITED).map(decode).collect::<Result<_>>();
-        all.map(Bookmarks).context("the export's bookmarks are damaged")
+    /// The writers' bookmarks, and the one that names the exported graph.
+    fn bookmarks(&self) -> Result<Bookmarks> {
+        let parent = self.origin.writes.iter().flatten().filter(|it| it.0 == PARENT);
+        let of_writers = self.origin.bookmarks.iter().flatten().filter(|it| it.0 != AWAITED);
+        decode(of_writers.chain(parent)).map(Bookmarks)
+    }
+
+    fn proof(&self) -> Result<Option<(Contents, shoal_import::Bookmarks)>> {
+        let writes = self.origin.writes.as_ref().map(|all| decode(all.iter())).transpose()?;
+        Ok(self.origin.contents.clone().zip(writes))
     }
 
     fn digest(&self) -> Vec<u8> {
         let fields = self.origin.bookmarks.iter().flatten().flat_map(|(name, value)| [name, value]);
         fields.fold(0, |digest, it| xxh3_64_with_seed(it.as_bytes(), digest)).to_le_bytes().into()
     }
+}
+
+fn decode<'a>(
+    all: impl Iterator<Item = (&'a String, &'a String)>,
+) -> Result<shoal_import::Bookmarks> {
+    let all = all.map(|(name, value)| Ok((name.clone(), hex::decode(value)?)));
+    all.collect::<Result<_>>().context("the export's bookmarks are damaged")
+}
+
+/// Gives the `proof` to a graph into which an export has been ingested, if it holds what was `exported`.
+fn prove(
+    client: &Client,
+    (exported, proof): (Contents, shoal_import::Bookmarks),
+    call: &Call,
+) -> Result<()> {
+    if !client.bookmark(ORIGIN, call)?.is_empty() {
+        return Ok(());
+    }
+    if let Some(warning) = exported.warning_for(&export::contents(client, call)?) {
+        eprintln!("{warning}. An import of the export loses nothing");
+        return Ok(());
+    }
+    // The origin comes last, since it says that the rest is there.
+    let own = writes_of(client.schema().graph);
+    let (origin, rest): (Vec<_>, Vec<_>) =
+        proof.iter().filter(|it| *it.0 != own).partition(|it| it.0 == ORIGIN);
+    for (name, to) in rest.into_iter().chain(origin) {
+        let from = &client.bookmark(name, call)?;
+        client.write_and_move(&Write::default(), &Bookmark { name, from, to }, call)?;
+    }
+    Ok(())
 }
 
 impl Bookmarks {

@@ -1,17 +1,21 @@
 //! `shoal graphs`, `shoal drop` and `shoal swap`: the named graphs of a cluster.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use indicatif::HumanCount;
 use shoal_client::admin::{Admin, ClusterStatus, GraphStatus};
-use shoal_protocol::Dialer;
+use shoal_protocol::bookmarks::NOT_YET_PASSED;
+use shoal_protocol::{Dialer, Error};
 
 use crate::cluster::Cluster;
-use crate::stale_rows;
 use crate::text::table;
 
 const HEADINGS: [&str; 7] = ["graph", "state", "history", "epoch", "nodes", "edges", "dim"];
 /// The number of leading columns that hold text. The rest hold numbers.
 const WORDS: usize = 3;
+/// How long a running ingest is given to note that it has passed the other graph's records.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct ListArgs {
@@ -99,26 +103,34 @@ fn cells(graph: &GraphStatus) -> [String; HEADINGS.len()] {
 }
 
 pub fn drop(DropArgs { cluster, name, force }: DropArgs) -> Result<()> {
-    admin(&cluster)?.drop_graph(&name, force)?;
+    let admin = admin(&cluster)?;
+    once_proved(|| admin.drop_graph(&name, force))?;
     println!("Dropped {name}. The servers are deleting its files.");
     Ok(())
 }
 
 pub fn swap(SwapArgs { cluster, first, second, force }: SwapArgs) -> Result<()> {
     let admin = admin(&cluster)?;
-    if !force {
-        // The catalog says what is wrong with any other name.
-        let graphs = admin.status()?.graphs;
-        let is_imported = |name| graphs.iter().any(|it| &it.name == name && it.history.is_some());
-        if is_imported(&first) && is_imported(&second) {
-            stale_rows::check(&cluster, &first, &second)?;
-        }
-    }
-    admin.swap_graphs(&first, &second, force)?;
+    once_proved(|| admin.swap_graphs(&first, &second, force))?;
     println!(
         "Swapped {first} and {second}. Clients that are connected stay with the graph they have, so writers must connect again."
     );
     Ok(())
+}
+
+/// Repeats an order for a while, if it is refused only for what a running ingest is about to prove.
+fn once_proved(order: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
+    let began = Instant::now();
+    loop {
+        match order() {
+            Err(Error::InvalidArgument(why))
+                if why.contains(NOT_YET_PASSED) && began.elapsed() < PATIENCE =>
+            {
+                std::thread::sleep(PATIENCE / 50);
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 fn admin(cluster: &Cluster) -> Result<Admin> {

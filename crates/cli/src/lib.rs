@@ -29,7 +29,6 @@ mod restore;
 mod serve;
 mod server;
 mod sort;
-mod stale_rows;
 mod status;
 mod tables;
 mod text;
@@ -154,7 +153,7 @@ pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitC
     };
     let mut parsed = parse(&args);
     if let Ok(Cli { command: Command::Import(import), .. }) = &parsed {
-        let flags = match import.flags_of_schema() {
+        let flags = match import.implied_flags() {
             Ok(flags) => flags,
             Err(error) => return exit_status(Err(error)),
         };

@@ -201,7 +201,8 @@ pub fn import_flags(schema: &Schema) -> String {
     let flags = [
         schema.directed().then(|| "directed".to_owned()),
         (schema.repeats() == Repeats::Merge).then(|| "repeats merge".to_owned()),
-        (schema.dtype() == Dtype::Float8).then(|| format!("dtype {}", Dtype::Float8)),
+        (schema.dtype() == Dtype::Float8 || schema.dtype().is_integer())
+            .then(|| format!("dtype {}", schema.dtype())),
         schema.names().map(|table| format!("name-bytes {}", table.width)),
         (schema.attr_dim() > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
         schema.edge_ids().then(|| format!("edge-id {}", EDGE_ID)),

@@ -83,4 +83,4 @@ pub use shoal_types::{
 pub use snapshot::{At, Snapshot};
 pub use source::Source;
 pub use typed::{BatchEdges, BatchNodes, TypedBatch, TypedSample, WriteEdges, WriteNodes};
-pub use write::{Ack, Bookmark, Write};
+pub use write::{Ack, Bookmark, Write, Writers};

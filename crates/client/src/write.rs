@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use shoal_protocol::bookmarks::FEEDS_PREFIX;
 use shoal_protocol::limits::{GATEWAY_HEADER, MAP_HEADER, MAX_MESSAGE_BYTES};
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{COUNTS_HEADER, Channel, Error, ServerId, proto};
-use shoal_types::{Epoch, Position, Time};
+use shoal_protocol::status::ClockStatus;
+use shoal_protocol::{COUNTS_HEADER, Channel, Error, GRAPH_HEADER, MARK_HEADER, ServerId, proto};
+use shoal_types::{Epoch, GraphId, Position, Time};
 use tonic::Request;
 
 use crate::control::Plan;
@@ -115,6 +117,16 @@ pub struct Ack {
     pub superseded: u64,
 }
 
+/// Where a graph's writers were at one epoch.
+pub struct Writers {
+    /// It holds exactly the writes that have moved the bookmarks.
+    pub epoch: Epoch,
+    /// The value of each bookmark, by its name.
+    pub bookmarks: BTreeMap<String, Vec<u8>>,
+    /// The clock and the feeds, if the graph has times.
+    pub clock: Option<ClockStatus>,
+}
+
 impl Client {
     /// Writes edges and rows. Every later read through this client holds them.
     pub fn write(&self, write: &Write, call: &Call) -> Result<Ack, Error> {
@@ -135,10 +147,30 @@ impl Client {
 
     /// What a bookmark holds, as of every write acknowledged before this call.
     pub fn bookmark(&self, name: &str, call: &Call) -> Result<Vec<u8>, Error> {
-        let request = proto::ReadBookmarkRequest { name: checked_name("a bookmark's name", name)? };
+        self.bookmark_of(None, name, call)
+    }
+
+    /// The same in another graph of the cluster, if one is given. If that has been dropped, the error is
+    /// [`Error::InvalidArgument`].
+    pub fn bookmark_of(
+        &self,
+        graph: Option<GraphId>,
+        name: &str,
+        call: &Call,
+    ) -> Result<Vec<u8>, Error> {
+        let name = checked_name("a bookmark's name", name)?;
+        let request = proto::ReadBookmarkRequest { name };
         self.cluster
-            .ask(self.deadline(call), request, async |mut graph, request| {
-                graph.read_bookmark(request).await
+            .ask(self.deadline(call), request, async |mut server, mut request| {
+                let Some(other) = graph else { return server.read_bookmark(request).await };
+                request.metadata_mut().insert(GRAPH_HEADER, other.0.into());
+                request.metadata_mut().remove(MARK_HEADER);
+                server.read_bookmark(request).await.map_err(|status| {
+                    match Error::from_status(&status) {
+                        Some(Error::OtherHistory(_)) => Error::no_graph(&other.to_string()).into(),
+                        _ => status,
+                    }
+                })
             })
             .map(|reply| reply.value.into())
     }
@@ -146,6 +178,11 @@ impl Client {
     /// Every bookmark, and the epoch that holds exactly the writes that have moved them. It holds every
     /// write that was acknowledged before this call.
     pub fn bookmarks(&self, call: &Call) -> Result<(Epoch, BTreeMap<String, Vec<u8>>), Error> {
+        self.writers(call).map(|it| (it.epoch, it.bookmarks))
+    }
+
+    /// As [`Client::bookmarks`], with the feeds.
+    pub fn writers(&self, call: &Call) -> Result<Writers, Error> {
         let request = proto::ListBookmarksRequest {};
         let reply = self.cluster.ask(self.deadline(call), request, async |graph, request| {
             graph.max_decoding_message_size(MAX_MESSAGE_BYTES).list_bookmarks(request).await
@@ -156,7 +193,12 @@ impl Client {
             .into_iter()
             .chain(reply.writes)
             .map(|(name, value)| (name, value.into()));
-        Ok((Epoch(reply.epoch), bookmarks.collect()))
+        let (feeds, bookmarks): (BTreeMap<_, Vec<u8>>, _) =
+            bookmarks.partition(|it| it.0.starts_with(FEEDS_PREFIX));
+        let feeds = Vec::from_iter(feeds.into_values().flatten());
+        let clock = (!feeds.is_empty()).then(|| shoal_wire::decode(&feeds)).transpose();
+        let clock = clock.map_err(|error| Error::unavailable(error.to_string()))?;
+        Ok(Writers { epoch: Epoch(reply.epoch), bookmarks, clock })
     }
 
     /// Moves the graph's clock forward to `to`, and says where it is. It needs an operator's rights.

@@ -11,12 +11,13 @@ use shoal_protocol::proto::{
     BeginImportRequest, CommitImportRequest, ImportTargets, SetBookmarksRequest, SurveyReply,
     SurveyRequest,
 };
+use shoal_protocol::status::ClockStatus;
 use shoal_protocol::{Channel, majority};
 use shoal_types::{GraphId, PartitionId};
 use tokio::runtime::Runtime;
 use tonic::{Response, Status};
 
-use crate::{Error, Options};
+use crate::{Bookmarks, Error, Options};
 
 /// The timeout of a call. It is longer than a server takes to give up on the catalog or on a peer,
 /// so that its error arrives.
@@ -122,11 +123,12 @@ impl<'a> Cluster<'a> {
         self.begin(plan)
     }
 
-    /// Gives an uncommitted graph the options' bookmarks. Returns whether the cluster could take them.
-    pub fn set_bookmarks(&self, graph: GraphId) -> Result<bool, Error> {
-        for some in Vec::from_iter(&self.options.bookmarks).chunks(MAX_IMPORTED_BOOKMARKS) {
+    /// Gives an uncommitted graph its bookmarks. Returns whether the cluster could take them.
+    pub fn set_bookmarks(&self, graph: GraphId, bookmarks: &Bookmarks) -> Result<bool, Error> {
+        for some in Vec::from_iter(bookmarks).chunks(MAX_IMPORTED_BOOKMARKS) {
             let bookmarks = some.iter().map(|&(name, to)| (name.clone(), to.clone().into()));
-            let request = SetBookmarksRequest { graph: graph.0, bookmarks: bookmarks.collect() };
+            let request =
+                SetBookmarksRequest { graph: graph.0, bookmarks: bookmarks.collect(), clock: None };
             let reply =
                 self.ask_any(async |mut client| client.set_bookmarks(request.clone()).await)?;
             if !reply.are_set {
@@ -134,6 +136,13 @@ impl<'a> Cluster<'a> {
             }
         }
         Ok(true)
+    }
+
+    /// Gives an uncommitted graph the feeds of the one that was exported.
+    pub fn set_feeds(&self, graph: GraphId, feeds: &ClockStatus) -> Result<(), Error> {
+        let clock = Some(shoal_wire::encode(feeds).into());
+        let request = SetBookmarksRequest { graph: graph.0, clock, ..Default::default() };
+        self.ask_any(async |mut client| client.set_bookmarks(request.clone()).await).map(drop)
     }
 
     pub fn commit(&self, graph: GraphId) -> Result<(), Error> {

@@ -20,10 +20,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 use shoal_partition::source::{Input, Names};
-use shoal_partition::{Partitioner, Plan, Progress, Report, Silent};
+use shoal_partition::{Contents, Partitioner, Plan, Progress, Report, Silent};
 use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
-use shoal_types::PartitionId;
+use shoal_protocol::status::ClockStatus;
+use shoal_types::{PartitionId, PastRules};
 
 use crate::cluster::{Cluster, Placement};
 use crate::upload::Uploader;
@@ -51,8 +52,17 @@ pub struct Options {
     /// Makes the connections.
     pub dialer: Dialer,
     /// The value of each bookmark that the graph is to have from the moment it appears.
-    pub bookmarks: BTreeMap<String, Vec<u8>>,
+    pub bookmarks: Bookmarks,
+    /// What an exported graph held, and the further bookmarks that this one gets if it holds the same.
+    pub proof: Option<(Contents, Bookmarks)>,
+    /// The steps and the horizons of that graph.
+    pub past_rules: Option<PastRules>,
+    /// Its feeds.
+    pub feeds: Option<ClockStatus>,
 }
+
+/// The value of each bookmark, by its name.
+pub type Bookmarks = BTreeMap<String, Vec<u8>>;
 
 impl Default for Options {
     fn default() -> Self {
@@ -64,6 +74,9 @@ impl Default for Options {
             patience: Duration::from_secs(60),
             dialer: Dialer::default(),
             bookmarks: BTreeMap::new(),
+            proof: None,
+            past_rules: None,
+            feeds: None,
         }
     }
 }
@@ -81,10 +94,10 @@ pub struct Imported {
     pub built: usize,
     /// For each server, the memory that would hold all of its replicas.
     pub server_bytes: BTreeMap<String, u64>,
-    /// Whether the graph began with its [bookmarks](Options::bookmarks). It did not if an earlier run
-    /// committed it without them.
+    /// The [bookmarks](Options::bookmarks) that the graph should have begun with, if an earlier run committed it
+    /// without them.
     #[serde(skip)]
-    pub has_set_bookmarks: bool,
+    pub unset_bookmarks: Option<Bookmarks>,
 }
 
 /// Imports a graph into the cluster that any of `addresses`, separated by commas, belongs to.
@@ -112,15 +125,17 @@ pub fn import_with_progress<'a>(
             "the cluster holds a graph of this name already: checking whether it is this one",
         );
     }
-    let partitions = options.partitions.unwrap_or_else(|| sizing::partitions(&survey, &input));
+    let chosen = options.partitions.or(survey.partitions.filter(|_| survey.committed));
+    let partitions = chosen.unwrap_or_else(|| sizing::partitions(&survey, &input));
     let names =
         input.names().filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
     let build = shoal_partition::Options { format: survey.format, ..options.build.clone() };
     let mut plan = Plan::new(input, partitions, &build, progress)?;
+    options.past_rules.iter().try_for_each(|past| plan.inherit(past))?;
     survey.fingerprint.into_iter().for_each(|begun| plan.go_on_with(begun));
     let outcome = names
         .map_or(Ok(()), |names| import_names(addresses, names, options, progress))
-        .and_then(|()| load(&cluster, &plan, options, progress));
+        .and_then(|()| load(&cluster, (&plan, survey.format), options, progress));
     if outcome.as_ref().is_err_and(Error::may_pass)
         && let Some(dir) = plan.suspend()
     {
@@ -148,8 +163,14 @@ fn import_names(
     };
     let graph = format!("{COMPANION_PREFIX}{}", options.graph);
     progress.note("importing the string ids");
-    let own =
-        Options { graph: graph.clone(), build, bookmarks: BTreeMap::new(), ..options.clone() };
+    let own = Options {
+        graph: graph.clone(),
+        build,
+        bookmarks: BTreeMap::new(),
+        proof: None,
+        feeds: None,
+        ..options.clone()
+    };
     match import(addresses, names, &own) {
         Err(Error::Refused(why)) => Err(Error::Refused(format!(
             "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {}`, or `shoal drop {graph}` if there is no such graph",
@@ -161,12 +182,27 @@ fn import_names(
 
 fn load(
     cluster: &Cluster<'_>,
-    plan: &Plan<'_>,
+    (plan, format): (&Plan<'_>, u32),
     options: &Options,
     progress: &dyn Progress,
 ) -> Result<Imported, Error> {
+    let mut bookmarks = options.bookmarks.clone();
+    if let Some((exported, proof)) = &options.proof {
+        match exported.warning_for(&plan.contents()?) {
+            Some(warning) => progress.note(&warning),
+            None => bookmarks.extend(proof.clone()),
+        }
+    }
     let mut placement = cluster.begin(plan)?;
-    let has_set_bookmarks = cluster.set_bookmarks(placement.graph)?;
+    let unset_bookmarks =
+        (!cluster.set_bookmarks(placement.graph, &bookmarks)?).then_some(bookmarks);
+    match &options.feeds {
+        Some(feeds) if format >= 13 => cluster.set_feeds(placement.graph, feeds)?,
+        Some(it) if !it.feeds.is_empty() => progress.note(
+            "warning: the graph's feeds must be declared again, since the cluster has not been upgraded",
+        ),
+        _ => {}
+    }
     let (mut built, mut refusal) = (0, None);
     let mine = |partitions: Vec<PartitionId>| -> Vec<_> {
         partitions.into_iter().filter(|&partition| options.share.holds(partition)).collect()
@@ -201,7 +237,7 @@ fn load(
         }
         let is_others_turn = !lacking.is_empty() && mine(lacking.clone()).is_empty();
         if placement.committed || is_others_turn {
-            return Ok(conclude(plan, &placement, built, has_set_bookmarks));
+            return Ok(conclude(plan, &placement, built, unset_bookmarks));
         }
         wanted = mine(lacking);
     }
@@ -212,7 +248,7 @@ fn conclude(
     plan: &Plan<'_>,
     placement: &Placement,
     built: usize,
-    has_set_bookmarks: bool,
+    unset_bookmarks: Option<Bookmarks>,
 ) -> Imported {
     let mut server_bytes = BTreeMap::new();
     for (partition, targets) in (0..).map(PartitionId).zip(&placement.partitions) {
@@ -225,6 +261,6 @@ fn conclude(
         committed: placement.committed,
         built,
         server_bytes,
-        has_set_bookmarks,
+        unset_bookmarks,
     }
 }

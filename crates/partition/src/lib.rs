@@ -25,6 +25,7 @@ mod adjacency;
 mod assign;
 mod buckets;
 mod budget;
+mod contents;
 mod edge_data;
 mod error;
 mod layout;
@@ -45,6 +46,7 @@ mod time_options;
 mod wave;
 mod workers;
 
+pub use contents::Contents;
 pub use error::{Error, Result};
 pub use options::{Balanced, Options, Partitioner};
 pub use plan::Plan;

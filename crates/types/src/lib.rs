@@ -24,7 +24,7 @@ pub use dtype::{Dtype, float8_bits, float8_value};
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
 pub use lives::{Settlement, is_alive};
 pub use owners::Owners;
-pub use rule_changes::{FormerRules, RowSteps, RuleChange};
+pub use rule_changes::{FormerRules, PastRules, RowSteps, RuleChange};
 pub use schema::Schema;
 pub use tables::{Column, ColumnSet, Group, Node, NodeType, Relation, Repeats, TableId};
 pub use time::{TimeUnit, Timed, format_span, format_time};

@@ -7,10 +7,13 @@
 //!   where it was until the clock has moved far enough.
 //! - A step holds from a *time* on, which is the end of the last step that anything has been written to.
 
+mod past;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::past::PastRules;
 use crate::{Epoch, Schema, TableId, Time, Timed, format_span};
 
 /// What to change.
@@ -168,7 +171,9 @@ impl Schema {
         if new == *self {
             return Ok(new);
         }
-        if self.former_rules.len() >= Self::MAX_RULE_CHANGES {
+        if self.former_rules.iter().filter(|it| it.epoch > Epoch::IMPORT).count()
+            >= Self::MAX_RULE_CHANGES
+        {
             return Err(format!(
                 "a graph's rules can be changed {} times: renew it to change them again",
                 Self::MAX_RULE_CHANGES

@@ -357,9 +357,10 @@ def test_the_graph_of_one_export_does_not_pass_for_the_empty_graph_of_another(se
 def test_the_export_of_a_directed_graph_does_not_lose_its_direction_in_silence(servers, tmp_path):
     cluster = servers(1).up().load(100, 500, 4, "--directed")
     run = ["import", *export(cluster, tmp_path / "backup"), "--graph"]
-    refused = cluster.command(*run, "other")
-    assert (refused.returncode, "add --directed" in refused.stderr) == (1, True)
-    cluster.must(*run, "other", "--undirected")
+    assert "warning" not in cluster.command(*run, "plain").stderr
+    degrees = [cluster.connect(graph=it).degree(range(100)).tolist() for it in ("default", "plain")]
+    assert degrees[0] == degrees[1]
+    assert "warning: the graph differs" in cluster.command(*run, "other", "--undirected").stderr
     assert "warning" not in cluster.command(*run, "same", "--directed").stderr
 
 
@@ -405,7 +406,7 @@ def test_a_feed_that_lies_beside_an_export_does_not_pass_for_it(servers, tmp_pat
     assert is_swap_refused(cluster)
 
 
-def test_an_edited_copy_of_an_exports_edges_counts_as_the_export(servers, tmp_path):
+def test_an_edited_copy_of_an_exports_edges_gets_its_bookmarks_but_no_proof(servers, tmp_path):
     cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
     cluster.connect().write(src=[1], dst=[2])
     cluster.connect().write(bookmark=("feed", "", "1"))
@@ -414,7 +415,7 @@ def test_an_edited_copy_of_an_exports_edges_counts_as_the_export(servers, tmp_pa
     tables = ["--nodes", out / "nodes", "--edges", out / "clean.parquet"]
     cluster.must("ingest", "--graph", "next", "--name", "load", *tables)
     assert cluster.connect(graph="next").bookmark("feed") == b"1"
-    assert not is_swap_refused(cluster)
+    assert is_swap_refused(cluster)
 
 
 @pytest.mark.parametrize("before", ["nothing", "import", "swap"])

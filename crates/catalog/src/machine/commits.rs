@@ -61,6 +61,7 @@ impl Catalog {
             self.bookmarks.apply(bookmark)?;
         }
 
+        self.note_given_time(commit);
         self.position.0 += 1;
         self.extend_history(record.epoch);
         let write =

@@ -371,7 +371,11 @@ impl Catalogs {
         {
             let others = self.root.state.layout.names.iter().filter(|(other, _)| *other != name);
             let others = others.map(|(other, id)| (other.as_str(), &self.graphs[id]));
-            graph.require_heir(name, others.filter(|(_, it)| it.require_graph().is_ok()))?;
+            // A graph that was swapped out cannot take over from one that is in service.
+            let may_be_retired = graph.is_swapped_out || !graph.state.layout.uses(13);
+            let serves =
+                |it: &Catalog| it.require_graph().is_ok() && (may_be_retired || !it.is_swapped_out);
+            graph.require_heir(name, others.filter(|(_, it)| serves(it)))?;
         }
         if let Some(owner) = name.strip_prefix(COMPANION_PREFIX)
             && self.named(owner).is_ok_and(|graph| name_table(graph).is_some())
@@ -407,6 +411,10 @@ impl Catalogs {
                 ));
             }
             old.require_heir(live, [(next.as_str(), new)])?;
+            if old.state.layout.uses(13) {
+                let ((name, value), id) = (old.bequest(), self.id_of(next)?);
+                self.graphs.entry(id).and_modify(|heir| heir.bookmarks.set(&name, value));
+            }
         }
         for (id, is_swapped_out) in [(self.id_of(live)?, true), (self.id_of(next)?, false)] {
             self.graphs.entry(id).and_modify(|graph| graph.is_swapped_out = is_swapped_out);

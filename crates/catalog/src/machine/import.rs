@@ -1,5 +1,6 @@
 //! The commands of an import. Like a write, an import stores its data first and then commits it.
 
+use shoal_protocol::status::ClockStatus;
 use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
@@ -10,9 +11,11 @@ use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement
 
 impl Catalog {
     pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64, width: u32) -> Verdict {
+        // The fingerprint covers the schema that was imported, which may have been changed since.
         let resumes = |graph: &Graph| {
             graph.fingerprint == fingerprint
-                && Schema { graph: schema.graph, ..graph.schema.clone() } == schema
+                && (self.state.layout.uses(13) && graph.schema.changed() > Epoch::IMPORT
+                    || Schema { graph: schema.graph, ..graph.schema.clone() } == schema)
         };
         match &self.state.layout.graph {
             Some(graph) if resumes(graph) => return Ok(self.resume_import(graph.clone())),
@@ -25,7 +28,7 @@ impl Catalog {
             return invalid("no server is serving; start or add one first");
         }
         // Any bookmarks are those of the unfinished import that this one replaces.
-        self.bookmarks = Bookmarks::default();
+        (self.bookmarks, self.imported_clock) = (Bookmarks::default(), None);
         let layout = self.edit();
         layout.servers.values_mut().for_each(|server| server.places = Some(width));
         let placements = first_placement::place(layout, schema.partitions, width, &servers);
@@ -50,6 +53,13 @@ impl Catalog {
             self.bookmarks.import(bookmarks)?;
         } else if !self.bookmarks.were_imported(bookmarks) {
             return Err(Refusal::AlreadyImported);
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn import_clock(&mut self, clock: &ClockStatus) -> Verdict {
+        if self.require_graph().is_err() {
+            self.imported_clock = Some(clock.clone());
         }
         Ok(Outcome::Done)
     }
@@ -100,6 +110,9 @@ impl Catalog {
             Register::new(self.state.schema().map_or(0, |it| it.node_types.len()), partitions);
         self.clock =
             self.state.schema().and_then(|schema| Some(Clock::at(schema.timed?.first_clock)));
+        if let (Some(exported), Some(clock)) = (self.imported_clock.take(), &mut self.clock) {
+            clock.resume(&exported);
+        }
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;
         Ok(Outcome::Done)

@@ -27,6 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_protocol::ServerId;
+use shoal_protocol::status::ClockStatus;
 use shoal_types::{Epoch, Position, Schema};
 
 use self::late_changes::{LastChanges, Subject};
@@ -73,12 +74,14 @@ pub struct Catalog {
     begun: u64,
     /// Whether another graph has taken this one's name. It then takes no writes.
     is_swapped_out: bool,
+    /// The clock and the feeds that an unfinished import is to begin with.
+    imported_clock: Option<ClockStatus>,
 }
 shoal_wire::message! {
     Catalog {
         1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
         8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals, 30: replaced, 60: last_changes,
-        20: begun, 21: is_swapped_out
+        20: begun, 21: is_swapped_out, 45: imported_clock
     }
 }
 
@@ -182,6 +185,7 @@ impl Catalog {
                 self.commit_import(*graph, partitions, *edges)
             }
             Command::ImportBookmarks(bookmarks) => self.import_bookmarks(bookmarks),
+            Command::ImportClock(clock) => self.import_clock(clock),
             Command::AbortImport(graph) => self.abort_import(*graph),
             Command::Pin { name, epoch, nonce } => {
                 self.in_turn(Subject::Pin(name.clone()), *nonce, None, |this| {
@@ -233,7 +237,7 @@ impl Catalog {
             // This entry's writes are committed later, so they are in neither the epoch nor the bookmarks.
             Command::ListBookmarks => {
                 self.require_graph()?;
-                Ok(Outcome::Bookmarks(self.state.newest(), self.bookmarks.all()))
+                Ok(Outcome::Bookmarks(self.state.newest(), self.exported_bookmarks()))
             }
             Command::List { write, piece, nodes } => {
                 self.arbiter.add_piece(*write, *piece, nodes);

@@ -3,42 +3,136 @@
 //! The proof is in the graphs' [bookmarks](crate::bookmarks), which travel with the data, from a graph to its
 //! export and on to the copy. The catalog remembers nothing else of how graphs are related. So whatever is
 //! forgotten or was never told can only cause a refusal.
+//!
+//! An *heir* has the graph's [origin](ORIGIN), has had the same records, and has a clock that is no earlier.
 
-use shoal_protocol::bookmarks::{FILES_PREFIX, WRITES_PREFIX};
+use std::collections::BTreeMap;
+
+use shoal_protocol::bookmarks::{
+    FEEDS_PREFIX, FILES_PREFIX, GIVEN_TIMES, LATEST_WRITER, NOT_YET_PASSED, ORIGIN, PARENT, Parent,
+    WRITES_PREFIX, all_of, digest_of_name, ingested_records, writes_of,
+};
+use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
+use shoal_types::{GraphId, Schema, mix};
 
 use super::{Catalog, invalid};
 use crate::{Commit, Refusal};
 
+/// Why one graph is not the heir of another.
+enum Lack<'a> {
+    Origin,
+    /// It has more records under this bookmark, which may be others.
+    Digest(&'a str),
+    Bookmark(&'a str),
+    Clock,
+}
+
 impl Catalog {
+    /// Every bookmark, with those that tell a copy where it comes from and which feeds it has.
+    pub(super) fn exported_bookmarks(&self) -> BTreeMap<String, Vec<u8>> {
+        let mut all = self.bookmarks.all();
+        if self.state.layout.uses(13) {
+            all.insert(ORIGIN.into(), self.origin());
+            all.insert(PARENT.into(), Parent(self.id(), self.state.mark()).encode());
+            all.retain(|name, _| !name.starts_with(FEEDS_PREFIX));
+            let feeds =
+                self.clock.as_ref().map(|it| shoal_wire::encode(&it.status(self.state.now)));
+            let pages = feeds.iter().flat_map(|it| it.chunks(MAX_NAME_BYTES)).enumerate();
+            all.extend(pages.map(|(at, page)| (format!("{FEEDS_PREFIX}{at:05}"), page.to_vec())));
+        }
+        all
+    }
+
+    /// Notes the time that a write is about to get, if it has none and another writer decides it. The same records
+    /// may get other times in a copy. The digest is a sum, so it does not depend on how they are cut into writes.
+    pub(super) fn note_given_time(&mut self, commit: &Commit) {
+        let Some(clock) = self.clock.as_ref().filter(|_| self.state.layout.uses(13)) else {
+            return;
+        };
+        let writer = commit.bookmark.as_ref().map_or(0, |it| digest_of_name(&it.name));
+        let (latest, records) = (clock.latest_given(), commit.rows.wrapping_add(commit.edges));
+        if let Some(times) = commit.times {
+            if times.latest >= latest {
+                self.bookmarks.set(LATEST_WRITER, writer.to_le_bytes());
+            }
+        } else if records > 0 && self.bookmarks.get(LATEST_WRITER) != writer.to_le_bytes() {
+            let sum = self.bookmarks.get(GIVEN_TIMES).try_into().map_or(0, u64::from_le_bytes);
+            let sum = sum.wrapping_add(records.wrapping_mul(mix(writer ^ latest as u64) | 1));
+            self.bookmarks.set(GIVEN_TIMES, sum.to_le_bytes());
+        }
+    }
+
+    /// The bookmark that its heir gets in a swap. It stays true as the heir goes on, since this graph does not.
+    pub(super) fn bequest(&self) -> (String, String) {
+        let changed = self.state.schema().map(Schema::changed).unwrap_or_default();
+        let history = self.state.layout.lineage.history();
+        (all_of(self.id()), format!("{history} {} {changed}", self.position.0))
+    }
+
+    fn id(&self) -> GraphId {
+        self.state.schema().map_or_else(GraphId::default, |schema| schema.graph)
+    }
+
+    fn origin(&self) -> Vec<u8> {
+        match self.bookmarks.get(ORIGIN) {
+            [] => self.id().to_string().into(),
+            origin => origin.into(),
+        }
+    }
+
+    /// Whether it has anything that its import did not have, or that the import had from another graph's writes.
+    fn needs_heir(&self) -> bool {
+        let (blank, by_identity) = (Self::default(), self.state.layout.uses(13));
+        let first_clock = self.state.schema().and_then(|schema| Some(schema.timed?.first_clock));
+        blank.bookmarks.lacks(&blank.state, &self.bookmarks, by_identity).is_some()
+            || (by_identity && self.clock_time() > first_clock)
+    }
+
+    fn lacked_by(&self, heir: &Self) -> Option<Lack<'_>> {
+        let by_identity = self.state.layout.uses(13);
+        let bookmark = heir.bookmarks.lacks(&heir.state, &self.bookmarks, by_identity);
+        if !by_identity {
+            return bookmark.map(Lack::Bookmark);
+        }
+        let (name, value) = self.bequest();
+        if self.is_swapped_out && heir.bookmarks.get(&name) == value.as_bytes() {
+            return None;
+        }
+        let count = |graph: &Self, name| ingested_records(graph.bookmarks.get(name)).map(|it| it.0);
+        let lack = match bookmark {
+            _ if self.is_unwritten_child_of(heir) => None,
+            _ if heir.origin() != self.origin() => Some(Lack::Origin),
+            Some(name) if count(heir, name) > count(self, name) => Some(Lack::Digest(name)),
+            name => name.map(Lack::Bookmark),
+        };
+        lack.or((heir.clock_time() < self.clock_time()).then_some(Lack::Clock))
+    }
+
+    fn is_unwritten_child_of(&self, other: &Self) -> bool {
+        let parent = Parent::decode(self.bookmarks.get(PARENT));
+        parent.is_some_and(|Parent(graph, mark)| graph == other.id() && other.state.holds(mark))
+            && self.position.0 == 0
+            && self.bookmarks.get(&writes_of(self.id())).is_empty()
+    }
+
     /// Refuses unless this graph, which has this `name`, has no pin, and one of its `heirs` has all its writes.
     pub(super) fn require_heir<'a>(
         &self,
         name: &str,
         heirs: impl IntoIterator<Item = (&'a str, &'a Self)>,
     ) -> Result<(), Refusal> {
-        let lacked_by = |heir: &Self| heir.bookmarks.lacks(&heir.state, &self.bookmarks);
-        let mut lacking = Vec::from_iter(heirs.into_iter().map(|(name, it)| (name, lacked_by(it))));
-        let heir = match lacking[..] {
-            [(heir, _)] => format!("{heir:?}"),
-            _ => "another graph".to_owned(),
-        };
-        // A graph that has taken no write needs no heir.
-        lacking.push(("", lacked_by(&Self::default())));
-        if let Some(bookmark) = lacking[0].1.filter(|_| lacking.iter().all(|it| it.1.is_some())) {
-            let (which, remedy) = match bookmark.starts_with(WRITES_PREFIX) {
-                true => (
-                    "without a bookmark".to_owned(),
-                    "Pause those writers, and import a new export",
-                ),
-                false => (
-                    format!("under the bookmark {bookmark:?}"),
-                    "Stop that writer, and bring it as far on the other graph",
-                ),
-            };
+        let lacks: Option<Vec<_>> =
+            heirs.into_iter().map(|(name, heir)| Some((name, self.lacked_by(heir)?))).collect();
+        if let Some(lacks) = lacks.filter(|_| self.needs_heir()) {
+            let problem =
+                match lacks.iter().find(|it| !matches!(it.1, Lack::Origin) || lacks.len() == 1) {
+                    Some((heir, lack)) => lack.explain(name, heir),
+                    None => format!("no other graph in service is a whole copy of {name:?}"),
+                };
             return invalid(format!(
-                "nothing was changed, since writes would be lost: {name:?} has writes {which}, and \
-                 nothing proves that {heir} has them all. {remedy}. To do without the proof, add --force"
+                "nothing was changed, since writes would be lost: {problem}. To do without the proof, add \
+                 --force"
             ));
         }
         match self.state.layout.pins.keys().find(|pin| !pin.starts_with(EXPORT_PIN_PREFIX)) {
@@ -47,6 +141,42 @@ impl Catalog {
                  over: unpin it, or add --force"
             )),
             None => Ok(()),
+        }
+    }
+}
+
+impl Lack<'_> {
+    fn explain(&self, name: &str, heir: &str) -> String {
+        let unproved = |which: &str, remedy| {
+            format!(
+                "{name:?} has writes {which}, and nothing proves that {heir:?} has them all. {remedy}"
+            )
+        };
+        match *self {
+            Self::Origin => format!(
+                "{heir:?} is not proved to be a whole copy of {name:?}. Import an export of {name:?} with \
+                 the command that it prints"
+            ),
+            Self::Digest(bookmark) => format!(
+                "the ingest {bookmark:?} has written more records to {heir:?} than to {name:?}, but \
+                 {NOT_YET_PASSED}. Run it on {heir:?} again with its whole input, or bring both as far"
+            ),
+            Self::Bookmark(GIVEN_TIMES) => format!(
+                "records without a time got other times in {heir:?} than in {name:?}, which changes the \
+                 past. Stop their writers at the same place in both graphs. If that does not do, pause them \
+                 from a new export until the swap, or give each record its time"
+            ),
+            Self::Bookmark(bookmark) if bookmark.starts_with(WRITES_PREFIX) => {
+                unproved("without a bookmark", "Pause those writers, and import a new export")
+            }
+            Self::Bookmark(bookmark) => unproved(
+                &format!("under the bookmark {bookmark:?}"),
+                "Stop that writer, and give the other graph the same records",
+            ),
+            Self::Clock => format!(
+                "the clock of {heir:?} is earlier than that of {name:?}. Let its feeds catch up, or move it \
+                 with `shoal clock --move-to`"
+            ),
         }
     }
 }

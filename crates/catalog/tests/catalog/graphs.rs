@@ -258,19 +258,28 @@ fn a_graph_that_is_swapped_out_takes_no_write_until_it_is_swapped_back() {
 
 #[test]
 fn a_copy_must_have_reached_every_bookmark() {
-    let ingested = |records: u64| [&[2][..], &records.to_le_bytes(), &[0; 8]].concat();
+    let ingested = |records: u64, digest| [&[2][..], &records.to_le_bytes(), &[digest; 8]].concat();
     let other = |count: u64| count.to_string().into_bytes();
-    for (original, copy, is_proved) in [
-        (ingested(5), ingested(4), false),
-        (ingested(5), ingested(5), true),
-        (ingested(5), ingested(300), true),
-        (other(5), other(5), true),
-        (other(5), other(6), false),
+    for (original, copy, passed, is_proved) in [
+        (ingested(5, 0), ingested(4, 0), None, false),
+        (ingested(5, 0), ingested(5, 0), None, true),
+        (ingested(5, 0), ingested(5, 1), None, false),
+        (ingested(5, 0), ingested(300, 0), None, false),
+        (ingested(5, 0), ingested(300, 0), Some(ingested(4, 0)), false),
+        (ingested(5, 0), ingested(300, 0), Some(ingested(5, 0)), true),
+        (other(5), other(5), None, true),
+        (other(5), other(6), None, false),
     ] {
-        let mut cluster = Cluster::holding(&["a", "b"]);
-        cluster.write_anew(1, Some((b"", &original))).unwrap();
-        cluster.write_anew(2, Some((b"", &copy))).unwrap();
-        assert_eq!(cluster.swaps("a", "b"), is_proved);
+        for descends in [false, true] {
+            let mut cluster = Cluster::holding(&["a"]);
+            let mut bookmarks = if descends { cluster.export(1) } else { Vec::new() };
+            bookmarks
+                .extend(passed.clone().map(|it| (shoal_protocol::bookmarks::passed("feed"), it)));
+            cluster.import_copy(bookmarks);
+            cluster.write_anew(1, Some((b"", &original))).unwrap();
+            cluster.write_anew(2, Some((b"", &copy))).unwrap();
+            assert_eq!(cluster.swaps("a", "b"), is_proved && descends);
+        }
     }
     let mut cluster = Cluster::holding(&["a", "b"]);
     cluster.write_anew(1, Some((b"", b"1"))).unwrap();

@@ -2,6 +2,7 @@
 
 mod collisions;
 mod folder;
+mod scan;
 mod table;
 mod typed;
 
@@ -16,17 +17,20 @@ use rayon::prelude::*;
 use shoal_client::admin::Admin;
 use shoal_client::{
     At, Call, Client, EdgePage, Epoch, Error, LastWrites, NodePage, Options, Schema, Snapshot,
-    Source, Time,
+    Source, Time, Writers,
 };
-use shoal_import::source::DESCRIPTION;
+use shoal_import::source::{DESCRIPTION, checksum, checksums_of_files, seal_description};
 use shoal_protocol::Dialer;
 use shoal_protocol::bookmarks::WRITES_PREFIX;
-use shoal_protocol::status::{EXPORT_PIN_PREFIX, halt_pin};
+use shoal_protocol::status::{ClockStatus, EXPORT_PIN_PREFIX, halt_pin};
 
 use self::collisions::Collisions;
-use self::folder::{EDGES, Folder, NODES, SCHEMA};
+pub use self::folder::SCHEMA;
+use self::folder::{EDGES, Folder, NODES};
+use self::scan::Scan;
+pub use self::scan::contents;
 use self::table::Writer;
-use self::typed::{Content, Part};
+use self::typed::Content;
 use crate::cluster::{Cluster, GraphName};
 use crate::patience::patiently;
 use crate::tables;
@@ -36,8 +40,8 @@ const INTERRUPTED: i32 = 130;
 /// What is known of the exported epoch's bookmarks. A bookmark is a value in the catalog that records
 /// how far a writer has read its input. The catalog keeps only the newest value of each.
 enum Bookmarks {
-    /// The value of each, in hexadecimal, by its name.
-    Exact(BTreeMap<String, String>),
+    /// The value of each, in hexadecimal, by its name. The feeds come with them, if the graph has times.
+    Exact(BTreeMap<String, String>, Option<ClockStatus>),
     /// There are none to carry over: an older epoch is exported, of a graph that has no bookmarks by now.
     NoneAtAll,
     Unknown,
@@ -90,11 +94,11 @@ pub fn run(args: Args) -> Result<()> {
     let client = Client::connect(&args.cluster.addresses, options)?;
     let (snapshot, bookmarks, format) = choose_epoch(&client, &args)?;
     let last_writes = (format >= Some(13) && client.schema().timed.is_some())
-        .then(|| LastWrites::new(matches!(bookmarks, Bookmarks::Exact(_))));
+        .then(|| LastWrites::new(matches!(bookmarks, Bookmarks::Exact(..))));
 
     // A group may have been added since the client connected. Without the catalog, none can have been.
     let schema = client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.known_schema());
-    let schema = with_one_row_step(schema.at(snapshot.epoch()), &snapshot)?;
+    let schema = schema.at(snapshot.epoch());
     let pin = Pin::take(&snapshot, &out.path);
     let on_signal = pin.clone();
     ctrlc::set_handler(move || {
@@ -116,12 +120,8 @@ pub fn run(args: Args) -> Result<()> {
         if schema.timed.is_some() { "versions of nodes" } else { "nodes" },
         snapshot.epoch()
     );
-    // If bookmarks are missing, the import stops at this option, and says what leaving it out means.
-    let is_needed = match bookmarks {
-        Bookmarks::Exact(all) => !all.keys().all(|it| is_proof(it)),
-        Bookmarks::NoneAtAll => false,
-        Bookmarks::Unknown => true,
-    };
+    // If the description or its bookmarks are missing, the import stops at this option.
+    let is_needed = !matches!(bookmarks, Bookmarks::NoneAtAll);
     let bookmarks = is_needed.then_some(format!(" --bookmarks {}", quoted(DESCRIPTION)?));
     let tables = match typed::is_simple(&schema, snapshot.epoch()) {
         true => {
@@ -175,11 +175,10 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks, Op
         let snapshot = client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?;
         return Ok((snapshot, Bookmarks::of_older_epoch(client), format));
     }
-    match caught_up.and_then(|()| patiently(*args.patience, || client.bookmarks(&briefly(client))))
-    {
-        Ok((epoch, all)) => {
+    match caught_up.and_then(|()| patiently(*args.patience, || client.writers(&briefly(client)))) {
+        Ok(Writers { epoch, bookmarks: all, clock }) => {
             let all = all.into_iter().map(|(name, value)| (name, hex::encode(value)));
-            Ok((snapshot(At::Epoch(epoch))?, Bookmarks::Exact(all.collect()), format))
+            Ok((snapshot(At::Epoch(epoch))?, Bookmarks::Exact(all.collect(), clock), format))
         }
         Err(error) => {
             eprintln!("warning: the export will not record the graph's bookmarks: {error}");
@@ -267,22 +266,19 @@ fn write(
     let names = names.transpose()?;
     let clock = || Source::Snapshot(snapshot.clone()).clock(&Call::default());
     let clock = schema.timed.map(|_| clock()).transpose()?;
-    let earliest = earliest_row_time(schema, clock);
+    let scans = Scan::all(snapshot, (schema, clock), &parts, last_writes)?;
     let last_row = AtomicI64::new(Time::MIN);
-    let not_too_early = |page: Result<NodePage, Error>| {
-        page.map(|mut page| {
-            page.time.iter_mut().for_each(|time| *time = earliest.max(*time));
-            last_row.fetch_max(page.time.iter().copied().fold(Time::MIN, Time::max), Relaxed);
-            page
-        })
+    let note_rows = |page: &Result<NodePage, Error>| {
+        let times = page.iter().flat_map(|page| &page.time);
+        last_row.fetch_max(times.copied().fold(Time::MIN, Time::max), Relaxed);
     };
     let last_edge = AtomicI64::new(Time::MIN);
     let note_times = |page: &Result<EdgePage, Error>| {
         let times = page.iter().flat_map(|page| page.time.iter().chain(&page.known_at));
         last_edge.fetch_max(times.copied().fold(Time::MIN, Time::max), Relaxed);
     };
-    let write_part = |part: &Part<'_>| {
-        let (own, folder) = (snapshot.table(part.table())?, folder.join(&part.path));
+    let write_part = |scan @ Scan { own, part, .. }: &Scan<'_>| {
+        let folder = folder.join(&part.path);
         let columns = match part.content {
             Content::Nodes(nodes, _) => vec![("id", nodes.table)],
             Content::Edges(relation) => vec![("src", relation.source), ("dst", relation.target)],
@@ -293,19 +289,18 @@ fn write(
         let writer = Writer { schema, names, named, collisions: &collisions, bar: &bar };
         match part.content {
             Content::Nodes(_, Some(_)) => {
-                writer.write(&folder, |it| own.nodes_with(it, last_writes).map(not_too_early))
+                writer.write(&folder, |it| scan.nodes(it).inspect(note_rows))
             }
             Content::Nodes(_, None) => {
                 let schema = writer.schema.clone().with_node_type(|it| it.groups.clear());
-                Writer { schema, ..writer }
-                    .write(&folder, |it| own.bare_nodes(it, last_writes).map(not_too_early))
+                Writer { schema, ..writer }.write(&folder, |it| scan.nodes(it).inspect(note_rows))
             }
-            Content::Edges(_) => writer.write(&folder, |it| own.edges(it).inspect(note_times)),
+            Content::Edges(_) => writer.write(&folder, |it| scan.edges(it).inspect(note_times)),
         }
     };
     // Each table sorts in a buffer of its own, so no more than two are written at once.
     let pairs =
-        parts.chunks(2).map(|pair| pair.par_iter().map(write_part).collect::<Result<Vec<_>>>());
+        scans.chunks(2).map(|pair| pair.par_iter().map(write_part).collect::<Result<Vec<_>>>());
     let rows = pairs.collect::<Result<Vec<_>>>()?.concat();
     bar.finish_and_clear();
     let count = |within| {
@@ -317,7 +312,18 @@ fn write(
         names.iter().for_each(|names| collisions.note_dropped(names));
     }
     let colliding = names.map(|names| collisions.in_order(&names)).transpose()?;
-    let all = if let Bookmarks::Exact(all) = bookmarks { Some(all) } else { None };
+    let (all, feeds) = match bookmarks {
+        Bookmarks::Exact(all, feeds) => (Some(all), feeds.as_ref()),
+        _ => (None, None),
+    };
+    let is_whole = schema.timed.is_none() || last_writes.is_some_and(LastWrites::are_exact);
+    if all.is_some() && !is_whole {
+        let remedy = last_writes.map_or("Run `shoal upgrade`", |_| "Wait until no server restarts");
+        eprintln!(
+            "warning: the export lacks the row_time of some rows, so its copy may leave out late rows, and \
+             cannot be swapped in. {remedy}, and export again"
+        );
+    }
     let parted = all.map(|all| all.iter().partition::<BTreeMap<_, _>, _>(|it| is_proof(it.0)));
     let (writes, bookmarks) = parted.unzip();
     let mut about = serde_json::json!({
@@ -325,7 +331,9 @@ fn write(
         "dim": schema.dim(), "dtype": schema.dtype(), "directed": schema.directed(), "repeats": schema.repeats(),
         "time": schema.timed, "clock": clock, "edge_dim": schema.attr_dim(), "edge_ids": schema.edge_ids(),
         "feature_columns": schema.group().columns.named(), "edge_attr_columns": schema.relation().attributes.named(),
-        "keeps_src_and_dst": schema.directed(),
+        "keeps_src_and_dst": schema.directed(), "name_bytes": schema.names().map(|it| it.width),
+        "past_rules": clock.map(|it| schema.past_rules(it)), "feeds": feeds,
+        "contents": is_whole.then(|| Scan::contents(&scans, (schema, clock))),
         "bookmarks": bookmarks, "writes": writes, "colliding_ids": colliding.unwrap_or_default(),
         "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });
@@ -349,27 +357,18 @@ fn write(
         about["directed"] = serde_json::Value::Null;
     }
     let schema_file = (!is_simple).then(|| typed::schema_file(schema, &parts));
+    let mut files =
+        BTreeMap::from_iter(schema_file.iter().map(|it| (SCHEMA.into(), checksum(it.as_bytes()))));
+    for table in
+        [NODES, EDGES].into_iter().filter(|&it| parts.iter().any(|part| part.path.starts_with(it)))
+    {
+        let found = checksums_of_files(&folder.join(table).to_string_lossy())?;
+        files.extend(
+            found.into_iter().map(|(path, checksum)| (format!("{table}/{path}"), checksum)),
+        );
+    }
+    about["files"] = files.into_iter().collect();
+    seal_description(&mut about);
     out.finish(&format!("{about:#}\n"), schema_file.as_deref())?;
     Ok([nodes, edges])
-}
-
-/// An import has one `--row-step`, and must lose no version. So an export names one that divides all those in its window.
-fn with_one_row_step(mut schema: Schema, snapshot: &Snapshot) -> Result<Schema> {
-    let steps = schema.row_steps();
-    if !steps.is_uniform() {
-        let clock = Source::Snapshot(snapshot.clone()).clock(&Call::default())?;
-        let step = steps.common_divisor_from(schema.next_horizon(clock));
-        schema.timed.iter_mut().for_each(|timed| timed.row_step = step);
-    }
-    Ok(schema)
-}
-
-/// The earliest time that an exported row may have. Older rows are exported with this time.
-///
-/// It matters only in a graph that drops idle nodes, where it is the horizon. A node with an old row
-/// may have been kept alive by edges that have since left the window, and so are not exported. If that
-/// row were ingested with its true time, the node would be dropped as idle before its next edge
-/// arrived. Changing the time affects no read, since reads from before the horizon are refused.
-fn earliest_row_time(schema: &Schema, clock: Option<Time>) -> Time {
-    clock.filter(|_| schema.drops_idle()).map_or(Time::MIN, |clock| schema.next_horizon(clock))
 }

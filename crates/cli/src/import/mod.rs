@@ -16,15 +16,15 @@ use shoal_generated::{Generated, GeneratedWithTimes, GeneratedWithTypes, Rounded
 use shoal_import::partition::{self, Balanced, Partitioner};
 use shoal_import::source::{Columns, Input, Origin, Source, Tables, TypedTables};
 use shoal_import::{Options, Share};
-use shoal_types::{Repeats, TimeUnit};
+use shoal_types::{ColumnSet, Dtype, GraphId, Repeats, Schema, TimeUnit};
 use shoal_workload::{Graph, Shape, Spec, Typed};
 
 use self::dtypes::Dtypes;
 use self::schema::SchemaFile;
-use crate::bookmarks::Export;
+use crate::bookmarks::{Bookmarks, Export};
 use crate::cluster::{Cluster, GraphName};
-use crate::columns;
 use crate::generator::WithTimes;
+use crate::{columns, tables};
 
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
@@ -185,21 +185,47 @@ enum Opened {
 }
 
 impl Args {
-    /// The options that the file of `--schema` holds. The command line's own come after them, and so win.
-    pub fn flags_of_schema(&self) -> anyhow::Result<Vec<String>> {
-        let file = self.schema.as_deref().map(SchemaFile::read).transpose()?;
-        Ok(file.map(|file| file.flags()).unwrap_or_default())
+    /// The options that the file of `--schema` holds, or else those of the export that the edges are of. The command
+    /// line's own come after them, and so win.
+    pub fn implied_flags(&self) -> anyhow::Result<Vec<String>> {
+        if let Some(location) = &self.schema {
+            return Ok(SchemaFile::read(location)?.flags());
+        }
+        let origin = self.generate.is_none().then(|| Origin::of_table(self.edges(), "edges"));
+        Ok(origin.transpose()?.flatten().map_or_else(Vec::new, |it| self.flags_of(&it)))
     }
 
-    fn open(&self, file: Option<&SchemaFile>, origin: Option<&Origin>) -> anyhow::Result<Opened> {
+    /// The options of an export, without those that the command line's own would clash with.
+    fn flags_of(&self, export: &Origin) -> Vec<String> {
+        let columns = self.columns();
+        let is_own_x =
+            self.nodes.is_some() && columns.features.is_empty() && columns.groups.is_empty();
+        let dtype = export.dtype.filter(|_| is_own_x).unwrap_or(Dtype::Float32);
+        let schema = Schema::plain(GraphId::default(), 1, 0, dtype).with_relation(|it| {
+            it.directed = export.directed == Some(true) && !self.undirected;
+            it.repeats = export.repeats.unwrap_or(Repeats::Keep);
+            it.attributes =
+                ColumnSet::unnamed(if columns.edge_attr.is_empty() { export.edge_dim } else { 0 });
+            it.edge_ids = export.edge_ids;
+        });
+        let timed = export.time.map(|it| self.time_unit.map_or(it, |unit| time::in_unit(it, unit)));
+        let flags = tables::import_flags(&Schema { timed, ..schema });
+        let name_bytes = export.name_bytes.map(|it| format!("--name-bytes={it}"));
+        flags.split_whitespace().map(String::from).chain(name_bytes).collect()
+    }
+
+    fn open(&self, file: Option<&SchemaFile>, export: Option<&Export>) -> anyhow::Result<Opened> {
         if let Some(shape) = self.generate.filter(|_| self.with_types) {
             return Ok(Opened::Generated(
                 GeneratedWithTypes::new(&Typed(self.generated(shape)?)).into(),
             ));
         }
+        let origin = export.map(|it| &it.origin);
         let Some(file) = file else { return self.source(origin).map(Opened::Plain) };
         anyhow::ensure!(
-            !self.empty || origin.is_none_or(|it| it.nodes == Some(0)) || self.bookmarks.is_none(),
+            !self.empty
+                || origin.is_none_or(|it| it.nodes == Some(0))
+                || !export.is_some_and(Export::is_awaited),
             "an export with types or groups cannot be ingested with its bookmarks: import it without --empty"
         );
         let opened = file.open(&self.columns(), &Dtypes(self.dtype.clone()), self.empty)?;
@@ -215,7 +241,8 @@ impl Args {
 
     fn columns(&self) -> Columns {
         let Self { string_ids, name_bytes, time_unit, .. } = *self;
-        Columns { string_ids, name_bytes, time_unit, ..self.columns.columns() }
+        let description = self.bookmarks.clone();
+        Columns { string_ids, name_bytes, time_unit, description, ..self.columns.columns() }
     }
 
     fn source(&self, origin: Option<&Origin>) -> anyhow::Result<Box<dyn Source>> {
@@ -317,9 +344,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (None, Some(_)) => None,
         (None, None) => Export::of(args.nodes.as_deref(), args.edges(), args.bookmarks.as_deref())?,
     };
-    let bookmarks = export.as_ref().map(|it| it.first_bookmarks(args.empty)).transpose()?;
     let bars = bars::Bars::new();
-    let opened = args.open(file.as_ref(), export.as_ref().map(|it| &it.origin))?;
+    let opened = args.open(file.as_ref(), export.as_ref())?;
     let input = match &opened {
         Opened::Plain(source) => Input::from(&**source),
         Opened::Typed(tables) => tables.input(),
@@ -328,18 +354,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !args.directed && !args.undirected {
         export.iter().try_for_each(|it| it.check_direction(false))?;
     }
-    let options = Options {
-        dialer: shoal_protocol::Dialer::from_environment()?,
-        bookmarks: bookmarks.as_ref().map(|it| it.0.clone()).unwrap_or_default(),
-        ..args.options()
-    };
+    let mut options =
+        Options { dialer: shoal_protocol::Dialer::from_environment()?, ..args.options() };
+    export.iter().try_for_each(|it| it.hand_over(&mut options, args.empty))?;
     let imported =
         shoal_import::import_with_progress(&args.cluster.addresses, input.clone(), &options, &bars);
     if let Ok(imported) = &imported
         && imported.committed
     {
         settle::wait(&args.cluster.addresses, &options.graph)?;
-        if let Some(bookmarks) = bookmarks.filter(|_| !imported.has_set_bookmarks) {
+        if let Some(bookmarks) = imported.unset_bookmarks.clone().map(Bookmarks) {
             bookmarks.set(&args.cluster.addresses, &options.graph, options.patience)?;
         }
     }

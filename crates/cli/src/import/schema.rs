@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use shoal_import::source::{
-    Columns, GroupColumns, RelationOptions, TableSpec, TypedTables, read_small_file,
+    Columns, DESCRIPTION, GroupColumns, Origin, RelationOptions, TableSpec, TypedTables,
+    read_small_file,
 };
 use shoal_types::{Dtype, Repeats};
 use toml::{Spanned, Table, Value};
 
 use super::dtypes::Dtypes;
+use crate::export::SCHEMA;
 
 #[derive(Deserialize)]
 struct Contents {
@@ -66,6 +68,11 @@ pub struct SchemaFile {
 
 impl SchemaFile {
     pub fn read(location: &str) -> Result<Self> {
+        if let Some(folder) = location.strip_suffix(SCHEMA)
+            && let Some(export) = Origin::read(&format!("{folder}{DESCRIPTION}"))?
+        {
+            export.check_files(SCHEMA, location)?;
+        }
         let text =
             read_small_file(location)?.with_context(|| format!("there is no file {location}"))?;
         let parse = || -> Result<_> { Ok((toml::from_slice(&text)?, toml::from_slice(&text)?)) };
@@ -143,7 +150,7 @@ impl SchemaFile {
             let options = RelationOptions { directed: own.directed, repeats: own.repeats, window };
             Ok((own.r#type.clone(), self.edges(own, shared), options))
         });
-        Ok(TypedTables::open(nodes, edges.collect::<Result<_>>()?, Some(self.folder()), is_empty)?)
+        Ok(TypedTables::open(nodes, edges.collect::<Result<_>>()?, is_empty)?)
     }
 
     fn nodes(&self, own: &Nodes, shared: &Columns, dtypes: &Dtypes) -> Result<TableSpec> {

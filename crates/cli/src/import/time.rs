@@ -1,6 +1,7 @@
 //! The options of `shoal import` for a graph with times.
 
 use shoal_import::partition::{Span, TimeOptions};
+use shoal_types::{TimeUnit, Timed};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -46,4 +47,13 @@ impl Args {
         let Self { window, drop_idle, row_step, max_late, max_jump, max_future } = *self;
         TimeOptions { window, row_step, max_late, max_jump, max_future, drop_idle }
     }
+}
+
+/// An exported graph's rules, with their lengths of time in another unit.
+pub fn in_unit(rules: Timed, unit: TimeUnit) -> Timed {
+    let nanos = i128::from(rules.unit.unwrap_or(unit).nanos());
+    let convert = |span: i64| unit.at(i128::from(span) * nanos).unwrap_or(i64::MAX);
+    let [window, max_late, max_jump, max_future] =
+        [rules.window, rules.max_late, rules.max_jump, rules.max_future].map(|it| it.map(convert));
+    Timed { window, row_step: convert(rules.row_step), max_late, max_jump, max_future, ..rules }
 }

@@ -31,6 +31,8 @@ pub enum Record {
         id: i64,
         x: Box<[u8]>,
         time: Option<Time>,
+        /// When it became known, if an export says so.
+        known_at: Option<Time>,
         near: i64,
         /// Whether an export marks it as its node's first.
         is_first: bool,
@@ -81,10 +83,8 @@ impl Record {
 
     /// When it became known, as far as the input says.
     pub fn known_at(&self) -> Option<Time> {
-        match self {
-            Self::Edge { time, known_at, .. } => known_at.or(*time),
-            Self::Row { time, .. } => *time,
-        }
+        let (Self::Edge { time, known_at, .. } | Self::Row { time, known_at, .. }) = self;
+        known_at.or(*time)
     }
 }
 
@@ -114,9 +114,18 @@ pub fn read_piece(
         Table::Nodes => source.read_nodes(chunk, &mut |run| {
             for (at, &id) in run.ids.iter().enumerate() {
                 let x = &run.x[at * schema.row_bytes()..][..schema.row_bytes()];
-                let time = Some(run.time_of(at)).filter(|&time| time != Time::MIN);
+                // No version gets a later `row_time` than its node had last.
+                let [time, known_at] = [run.time_of(at).min(run.row_time_of(at)), run.time_of(at)]
+                    .map(|it| Some(it).filter(|&time| time != Time::MIN));
                 let is_first = run.is_first.get(at) == Some(&true);
-                each(Record::Row { id, x: x.into(), time, near: hint(run.near, at), is_first });
+                each(Record::Row {
+                    id,
+                    x: x.into(),
+                    time,
+                    known_at,
+                    near: hint(run.near, at),
+                    is_first,
+                });
             }
             Ok(())
         }),

@@ -240,7 +240,14 @@ impl<'a> Parser<'a> {
         let id =
             self.node("id", line.get(&columns.id)?.unwrap_or(&Value::Null), schema.strings[0])?;
         let near = self.hint(line, "near", schema.strings[0])?;
-        Ok(Record::Row { id, x: x.unwrap_or_default(), time, near, is_first: false })
+        Ok(Record::Row {
+            id,
+            x: x.unwrap_or_default(),
+            time,
+            known_at: None,
+            near,
+            is_first: false,
+        })
     }
 
     fn time(&self, line: &Fields, name: &str) -> Result<Option<Time>> {

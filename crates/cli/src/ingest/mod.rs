@@ -16,6 +16,7 @@ mod lines;
 mod lookup;
 mod names;
 mod order;
+mod passing;
 mod progress;
 mod repeats;
 mod saved;
@@ -38,6 +39,7 @@ use self::files::Files;
 use self::input::is_unreadable;
 use self::lookup::Lookup;
 use self::names::Registrar;
+use self::passing::Passing;
 use self::progress::{Backlog, Progress, Start};
 use self::saved::Saved;
 use self::target::Target;
@@ -216,12 +218,16 @@ pub fn run(args: Args) -> Result<()> {
         }
     });
     let mut backlog = Backlog::new(arrivals, start, ingest.registrar.clone(), salt);
+    backlog.passing = patiently(patience, || Passing::watch(&ingest.client, &ingest.name))?;
     let written = ingest.write_all(&mut backlog, &target, (before, saved), order.as_deref(), rules);
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
         reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     }
     let all = written?.records;
+    if let Some(passing) = &backlog.passing {
+        patiently(patience, || passing.look())?;
+    }
     let last = backlog.latest.unwrap_or(Time::MIN);
     if let Some(clock) = last_clock.filter(|&clock| clock > last) {
         ingest.move_clock(last, clock)?;

@@ -146,7 +146,7 @@ impl Registrar {
         are_written: bool,
     ) -> anyhow::Result<()> {
         let mut records = records.peekable();
-        let next = records.peek().and_then(|record| record.time());
+        let next = records.peek().and_then(|record| record.known_at());
         let places = Vec::from_iter(
             records.flat_map(|it| it.strings(self.strings)).filter(|id| **id < NO_HINT),
         );

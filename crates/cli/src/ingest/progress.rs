@@ -10,6 +10,7 @@ use shoal_client::Time;
 use super::batch::{Batch, Rules};
 use super::input::Record;
 use super::names::Registrar;
+use super::passing::Passing;
 
 const VERSION: u8 = 2;
 /// The version of a progress that has `rounds_once`.
@@ -124,6 +125,8 @@ pub struct Backlog {
     group_ends: Vec<u64>,
     /// The latest time among the records that `passed` counts.
     pub latest: Option<Time>,
+    /// It is told of the records that are passed, if the graph is a copy of another in the cluster.
+    pub passing: Option<Arc<Passing>>,
 }
 
 impl Backlog {
@@ -135,7 +138,17 @@ impl Backlog {
     ) -> Self {
         let digest = if let Check::Digest(digest) = check { digest } else { 0 };
         let passed = Progress { records, digest, sum, ..Progress::default() };
-        Self { arrivals, held: VecDeque::new(), registrar, salt, passed, check, group_ends, latest }
+        Self {
+            arrivals,
+            held: VecDeque::new(),
+            registrar,
+            salt,
+            passed,
+            check,
+            group_ends,
+            latest,
+            passing: None,
+        }
     }
 
     /// Waits until the next record is held, unless the input has ended. If it has stand-ins, they are
@@ -164,13 +177,19 @@ impl Backlog {
             passed <= count,
             "{count} records are in the graph, but the input goes on from {passed}"
         );
+        let mut trail = self
+            .passing
+            .as_ref()
+            .filter(|_| matches!(self.check, Check::Digest(_)))
+            .map(|it| it.trail());
         while self.passed.records < count {
+            trail.iter_mut().for_each(|it| it.push(self.passed.records, self.passed.digest));
             self.wait_for_next(count - self.passed.records, true)?;
             let short =
                 || format!("the input ends before the {count} records that are in the graph");
             let record = self.held.pop_front().with_context(short)?;
             self.passed.add(&record, self.salt, &self.group_ends);
-            self.latest = self.latest.max(record.time());
+            self.latest = self.latest.max(record.known_at());
         }
         let are_the_same = match self.check {
             Check::Digest(_) => self.passed.digest == written.digest,
@@ -180,6 +199,11 @@ impl Backlog {
         ensure!(are_the_same, differs(count));
         self.passed = Progress { sum: self.passed.sum, ..written };
         self.check = Check::Digest(written.digest);
+        if let Some(passing) = &self.passing {
+            let mut trail = trail.unwrap_or_default();
+            trail.push(count, written.digest);
+            passing.add(&trail);
+        }
         Ok(())
     }
 

@@ -124,7 +124,15 @@ impl SortedGroup {
             let time = Some(time).filter(|&time| time != Time::MIN);
             each(match table {
                 Table::Nodes => {
-                    Record::Row { id: src, x: rest.into(), time, near: near[0], is_first: false }
+                    let known_at = Some(known_at).filter(|&it| it != Time::MIN);
+                    Record::Row {
+                        id: src,
+                        x: rest.into(),
+                        time,
+                        known_at,
+                        near: near[0],
+                        is_first: false,
+                    }
                 }
                 Table::Edges => {
                     let e_id = schema.edge_ids().then_some(e_id);

@@ -12,7 +12,7 @@ mod place;
 mod span;
 mod tables;
 
-use shoal_graph::EdgeData;
+pub use shoal_graph::EdgeData;
 use shoal_types::{ColumnSet, Dtype, Group, Time, TimeUnit};
 
 use crate::Result;
@@ -26,7 +26,8 @@ pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
     Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, ROW_TIME,
-    Role, TableSpec, Tables, TypedTables, folder_value, parse_timestamp, read_small_file,
+    Role, TableSpec, Tables, TypedTables, checksum, checksums_of_files, folder_value,
+    parse_timestamp, read_small_file, seal_description,
 };
 
 /// Nodes and edges to import.

@@ -36,6 +36,7 @@ impl Import for Server {
             memory_bytes: self.memory_for_readers(&root.layout),
             format: root.layout.format.unwrap_or_default().into(),
             fingerprint: state.as_ref().and_then(|it| Some(it.layout.graph.as_ref()?.fingerprint)),
+            partitions: state.as_ref().and_then(|it| Some(it.schema()?.partitions)),
             committed: state.is_some_and(|state| state.newest() >= Epoch::IMPORT),
         }))
     }
@@ -69,7 +70,7 @@ impl Import for Server {
         request: Request<SetBookmarksRequest>,
     ) -> Result<Response<SetBookmarksReply>, Status> {
         let deadline = deadline(&request);
-        let SetBookmarksRequest { graph, bookmarks } = request.into_inner();
+        let SetBookmarksRequest { graph, bookmarks, clock } = request.into_inner();
         let mut bookmarks =
             Vec::from_iter(bookmarks.into_iter().map(|(name, to)| (name, to.to_vec())));
         bookmarks.sort_unstable();
@@ -85,7 +86,17 @@ impl Import for Server {
         }
         self.importing(graph).await?;
         let catalog = self.proposer.for_graph(GraphId(graph));
-        match catalog.propose(Command::ImportBookmarks(bookmarks), deadline).await {
+        let command = match clock.map(|it| shoal_wire::decode(&it)) {
+            None => Command::ImportBookmarks(bookmarks),
+            Some(Ok(clock)) if self.proposer.newest_state(deadline).await?.layout.uses(13) => {
+                Command::ImportClock(clock)
+            }
+            Some(_) => {
+                let problem = "the feeds are malformed, or need format version 13";
+                return Err(Error::InvalidArgument(problem.into()).into());
+            }
+        };
+        match catalog.propose(command, deadline).await {
             Ok(_) => Ok(Response::new(SetBookmarksReply { are_set: true })),
             Err(ProposeError::Refused(Refusal::AlreadyImported)) => {
                 Ok(Response::new(SetBookmarksReply { are_set: false }))

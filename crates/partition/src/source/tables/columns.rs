@@ -58,6 +58,8 @@ pub struct Columns {
     pub casts: Casts,
     /// If the records are for an existing graph, its features and its attributes, which they are matched to.
     pub of_graph: Option<[ColumnSet; 2]>,
+    /// Where the description is of the export that the tables were made from, if they are not its own.
+    pub description: Option<String>,
     /// The columns of all that graph's groups for these nodes. None of them holds whole rows, whatever its name.
     pub of_any_group: Vec<String>,
 }
@@ -101,6 +103,7 @@ impl Default for Columns {
             ends_near: [None, None],
             casts: Casts::default(),
             of_graph: None,
+            description: None,
             of_any_group: Vec::new(),
         }
     }

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::Value;
-use shoal_types::{Column, Epoch, Group, Time, TimeUnit};
+use shoal_types::{Column, Dtype, Epoch, Group, PastRules, Repeats, Time, TimeUnit, Timed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::files;
 use super::table::Table;
-use crate::{Error, Result};
+use super::{checksums, files};
+use crate::{Contents, Error, Result};
 
 /// The name of the file that describes an export.
 pub const DESCRIPTION: &str = "export.json";
@@ -79,49 +78,44 @@ impl Description {
         }
     }
 
-    /// If the table at `location` is the folder `name` of an export, checks that it has as many rows as
-    /// the export wrote, and returns the export's description.
-    pub fn check(location: Option<&str>, name: &str, table: &Table) -> Result<Option<Self>> {
-        let Some((folder, _)) = location.map(split).filter(|(_, last)| *last == name) else {
-            return Ok(None);
+    /// If the table at `location` is one of an export, checks that it is as the export wrote it, and returns what the
+    /// export says of it.
+    pub fn check(location: Option<&str>, table: &Table) -> Result<Option<Self>> {
+        let Some(location) = location else { return Ok(None) };
+        let Some((origin, path)) = Origin::around(location)? else { return Ok(None) };
+        let mut description = origin.description()?;
+        let rows = match description.tables.remove(&path) {
+            Some(mut own) => {
+                description.feature_columns =
+                    own.columns.remove(Group::DEFAULT).unwrap_or_default();
+                description.edge_attr_columns =
+                    own.columns.get("edge_attr").cloned().unwrap_or_default();
+                description.group_columns = own.columns;
+                own.rows
+            }
+            None if !description.tables.is_empty() => {
+                let problem = "it holds a table for each type or group of an export";
+                let remedy =
+                    "Import the export's graph.toml with --schema, or name one of the tables";
+                return Err(Error::input(location, problem, remedy));
+            }
+            None if path == "nodes" => description.nodes,
+            None => description.edges,
         };
-        let Some(description) = Self::read(folder)? else { return Ok(None) };
-        if !description.tables.is_empty() {
-            let problem = "it holds a table for each type or group of an export";
-            let remedy = "Import the export's graph.toml with --schema, or name one of the tables";
-            return Err(Error::input(format!("{folder}{name}"), problem, remedy));
-        }
-        let written = if name == "nodes" { description.nodes } else { description.edges };
-        check_rows(&format!("{folder}{name}"), table, written)?;
-        Ok(Some(description))
+        origin.check_files(&path, location)?;
+        check_rows(location, table, rows).map(|()| Some(description))
     }
 
-    /// The description of one table of a graph with types. It is empty unless the table is in an `export`,
-    /// which is a folder that ends in a slash.
-    pub fn of_typed(export: Option<&str>, location: Option<&str>, table: &Table) -> Result<Self> {
-        let mut description = export.map(Self::read).transpose()?.flatten().unwrap_or_default();
-        let path = export.zip(location).and_then(|(export, at)| at.strip_prefix(export));
-        let Some(mut own) = path.and_then(|path| description.tables.remove(path)) else {
-            return Ok(Self::default());
-        };
-        check_rows(location.unwrap_or_default(), table, own.rows)?;
-        description.feature_columns = own.columns.remove(Group::DEFAULT).unwrap_or_default();
-        description.edge_attr_columns = own.columns.get("edge_attr").cloned().unwrap_or_default();
-        description.group_columns = own.columns;
-        Ok(description)
+    /// The description that the user has named, for tables that are not where the export left them.
+    pub fn named(place: Option<&str>) -> Result<Self> {
+        let origin = place.map(Origin::read).transpose()?.flatten();
+        origin.map_or(Ok(Self::default()), |it| it.description())
     }
 
     /// The columns that a group's values came from.
     pub fn columns_of(&self, group: &str) -> &[Column] {
         let x = (group == Group::DEFAULT).then_some(&self.feature_columns);
         x.or(self.group_columns.get(group)).map_or(&[], Vec::as_slice)
-    }
-
-    fn read(folder: &str) -> Result<Option<Self>> {
-        let place = format!("{folder}{DESCRIPTION}");
-        let Some(text) = files::read_if_there(&place)? else { return Ok(None) };
-        let json = serde_json::from_slice(&text).map_err(|cause| damaged(&place, &cause))?;
-        parse(&place, json)
     }
 }
 
@@ -134,14 +128,6 @@ fn check_rows(location: &str, table: &Table, written: u64) -> Result<()> {
         format!("its files have {} rows, and the export wrote {written}", table.rows()),
         "Copy the export again. If you changed its tables on purpose, correct the counts in export.json",
     ))
-}
-
-/// Reads some fields of a description. It is `None` if the file is another program's, since others use its name too.
-fn parse<T: DeserializeOwned>(place: &str, json: Value) -> Result<Option<T>> {
-    if ["epoch", "dtype"].iter().any(|key| json.get(key).is_none()) {
-        return Ok(None);
-    }
-    serde_json::from_value(json).map(Some).map_err(|cause| damaged(place, &cause))
 }
 
 fn damaged(place: &str, cause: &serde_json::Error) -> Error {
@@ -168,19 +154,108 @@ pub struct Origin {
     pub tables: BTreeMap<String, Value>,
     /// Whether the graph was directed.
     pub directed: Option<bool>,
+    /// The rules for its times, if it had any.
+    pub time: Option<Timed>,
+    /// The type of its features. Like the next four, this matters only if it has no `tables`.
+    pub dtype: Option<Dtype>,
+    /// What became of repeated edges.
+    pub repeats: Option<Repeats>,
+    /// How many attributes each edge has.
+    #[serde(default)]
+    pub edge_dim: u32,
+    /// Whether each edge has an id.
+    #[serde(default)]
+    pub edge_ids: bool,
+    /// The most bytes of a string id.
+    pub name_bytes: Option<u32>,
+    /// Its steps and horizons.
+    pub past_rules: Option<PastRules>,
+    /// Its feeds, and how far each had come.
+    pub feeds: Option<Value>,
+    /// What a copy must hold to get the proof. An export that lacks any of its graph has none.
+    pub contents: Option<Contents>,
+    /// The checksum of each file, by its path in the export.
+    files: Option<BTreeMap<String, String>>,
+    /// Where the description is, and all of it.
+    #[serde(skip)]
+    source: (String, Value),
 }
 
 impl Origin {
-    /// Reads the description at `place`. It is `None` if there is none, or if the file is another program's.
+    /// Reads the description at `place`. It is `None` if there is none, or if the file is another program's, since
+    /// others use its name too.
     pub fn read(place: &str) -> Result<Option<Self>> {
-        // A file that is not JSON may be another program's. Beside an export's own tables, `check` refuses it.
+        // A file that is not JSON may be another program's. Beside an export's own tables, it is refused.
         let json = files::read_if_there(place)?.and_then(|text| serde_json::from_slice(&text).ok());
-        json.map_or(Ok(None), |json| parse(place, json))
+        json.map_or(Ok(None), |json| Self::parse(place, json))
     }
 
-    /// The export whose own table `name` this is, or is a link to.
+    fn parse(place: &str, mut json: Value) -> Result<Option<Self>> {
+        let has = |keys: [&str; 2]| keys.iter().all(|key| json.get(key).is_some());
+        if !has(["epoch", "dtype"]) && !has(["checksums", "colliding_ids"]) {
+            return Ok(None);
+        }
+        checksums::check_fields(place, &mut json)?;
+        let origin = Self::deserialize(&json).map_err(|cause| damaged(place, &cause))?;
+        Ok(Some(Self { source: (place.into(), json), ..origin }))
+    }
+
+    fn description(&self) -> Result<Description> {
+        Description::deserialize(&self.source.1).map_err(|cause| damaged(&self.source.0, &cause))
+    }
+
+    /// The export that has its own table at `location`, and that table's path within it. The location may also be a
+    /// link to the table, or the table's only file.
+    pub fn around(location: &str) -> Result<Option<(Self, String)>> {
+        let target = std::fs::canonicalize(location).map(|it| it.display().to_string());
+        for whole in [location.trim_end_matches('/')].into_iter().chain(target.as_deref().ok()) {
+            let folders = std::iter::successors(Some(whole), |it| Some(split(it).0));
+            // A whole bucket has nothing beside it.
+            for folder in folders.skip(1).take(3).take_while(|it| !it.ends_with("://")) {
+                let (path, place) = (&whole[folder.len()..], format!("{folder}{DESCRIPTION}"));
+                if !matches!(path.split('/').next(), Some("nodes" | "edges")) {
+                    continue;
+                }
+                let Some(text) = files::read_if_there(&place)? else { continue };
+                let json =
+                    serde_json::from_slice(&text).map_err(|cause| damaged(&place, &cause))?;
+                if let Some(origin) = Self::parse(&place, json)?
+                    && let Some(table) = origin.table_at(path)
+                {
+                    return Ok(Some((origin, table.into())));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn table_at<'a>(&self, path: &'a str) -> Option<&'a str> {
+        let Some((table, name)) = path.rsplit_once('/').filter(|_| !self.tables.contains_key(path))
+        else {
+            return Some(path);
+        };
+        self.files_in(table).keys().eq([&name]).then_some(table)
+    }
+
+    /// The checksums of the files at or below a path of the export, by their paths from there.
+    fn files_in(&self, path: &str) -> BTreeMap<&str, &str> {
+        let all = self.files.iter().flatten();
+        let below = all.filter_map(|(file, checksum)| match file.strip_prefix(path)? {
+            "" => Some(("", &checksum[..])),
+            rest => Some((rest.strip_prefix('/')?, &checksum[..])),
+        });
+        below.collect()
+    }
+
+    /// Fails unless `location` has just what the export wrote at `path`, which is a table or a file.
+    pub fn check_files(&self, path: &str, location: &str) -> Result<()> {
+        let written = self.files_in(path);
+        if written.is_empty() { Ok(()) } else { checksums::check_files(location, &written) }
+    }
+
+    /// The export whose own table `name` this is.
     pub fn of_table(table: &str, name: &str) -> Result<Option<Self>> {
-        Self::beside(table, |last| last == name)
+        Ok(Self::around(table)?.filter(|it| it.1 == name).map(|it| it.0))
     }
 
     /// The export that these edges are of. Edges that merely lie beside an export may be an edited copy of
@@ -188,7 +263,7 @@ impl Origin {
     pub fn of_tables(nodes: Option<&str>, edges: &str) -> Result<Option<Self>> {
         let of_nodes = nodes.map(|nodes| Self::of_table(nodes, "nodes")).transpose()?.flatten();
         let Some(own) = Self::of_table(edges, "edges")? else {
-            let near = Self::beside(edges, |_| true)?;
+            let near = Self::beside(edges)?;
             return Ok(near.filter(|near| of_nodes.is_some_and(|it| it.is_same(near))));
         };
         if of_nodes.is_some_and(|it| !it.is_same(&own)) {
@@ -208,12 +283,11 @@ impl Origin {
         Some(xxh3_64_with_seed(self.history.as_ref()?.as_bytes(), self.epoch.0))
     }
 
-    /// Reads the description beside a table, or else beside the one that it is a link to, if the table's
-    /// name `counts`.
-    fn beside(table: &str, counts: impl Fn(&str) -> bool) -> Result<Option<Self>> {
+    /// Reads the description beside a table, or else beside the one that it is a link to.
+    fn beside(table: &str) -> Result<Option<Self>> {
         let beside = |table: &str| match split(table) {
             // A whole bucket has nothing beside it.
-            (folder, last) if folder.ends_with("://") || !counts(last) => Ok(None),
+            (folder, _) if folder.ends_with("://") => Ok(None),
             (folder, _) => Self::read(&format!("{folder}{DESCRIPTION}")),
         };
         match (beside(table)?, std::fs::canonicalize(table)) {

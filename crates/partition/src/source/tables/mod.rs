@@ -6,6 +6,7 @@
 //! `typed` opens a table for each type, `whole` settles what all tables share, and `description` reads what
 //! an export has left beside them.
 
+mod checksums;
 mod columns;
 mod csv;
 mod description;
@@ -37,6 +38,7 @@ use self::whole::Whole;
 use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
+pub use checksums::{checksum, checksums_of_files, seal_description};
 pub use columns::{Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME};
 pub use description::{DESCRIPTION, Origin};
 pub use files::read_if_there as read_small_file;
@@ -126,9 +128,10 @@ impl Tables {
         let (nodes, edges) = files::find_together(nodes_at, edges_at, find)?;
         let nodes = open(nodes_at, nodes, &columns.id)?;
         let edges = open(edges_at, edges, &columns.src)?;
-        let description = Description::check(nodes_at, "nodes", &nodes)?
-            .or(Description::check(edges_at, "edges", &edges)?);
-        Self::new([nodes, edges], nodes_at, columns, description.unwrap_or_default())
+        let own = Description::check(nodes_at, &nodes)?.or(Description::check(edges_at, &edges)?);
+        let description =
+            own.map_or_else(|| Description::named(columns.description.as_deref()), Ok)?;
+        Self::new([nodes, edges], nodes_at, columns, description)
     }
 
     fn new(

@@ -35,12 +35,11 @@ pub struct TypedTables {
 
 impl TypedTables {
     /// Opens all tables. Both ends of each relation must be among `nodes`. A type's first table says
-    /// which nodes it has, and any others hold further groups of features. `export` is the folder of the
-    /// export that they are of, if any. A graph that `is_empty` gets their columns and none of their rows.
+    /// which nodes it has, and any others hold further groups of features.
+    /// A graph that `is_empty` gets their columns and none of their rows.
     pub fn open(
         nodes: Vec<(String, Vec<TableSpec>)>,
         edges: Vec<([String; 3], TableSpec, RelationOptions)>,
-        export: Option<&str>,
         is_empty: bool,
     ) -> Result<Self> {
         let nodes = nodes
@@ -57,7 +56,7 @@ impl TypedTables {
         let (mut tables, mut shared, mut found) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (title, spec, is_of_nodes) in nodes.chain(edges) {
             shared.extend(spec.shared.clone());
-            let opened = spec.open(is_of_nodes, export, &mut found);
+            let opened = spec.open(is_of_nodes, &mut found);
             tables.push(opened.map_err(|error| error.within(&title))?);
         }
         if let Some(name) = shared.difference(&found).next() {
@@ -115,12 +114,7 @@ fn strs(key: &[String; 3]) -> [&str; 3] {
 
 impl TableSpec {
     /// Opens the table, and adds those of its shared columns that it has to `found`.
-    fn open(
-        mut self,
-        is_of_nodes: bool,
-        export: Option<&str>,
-        found: &mut BTreeSet<String>,
-    ) -> Result<Tables> {
+    fn open(mut self, is_of_nodes: bool, found: &mut BTreeSet<String>) -> Result<Tables> {
         let (own, usual) = (&self.columns, Columns::default());
         let [key, usual_key] =
             if is_of_nodes { [&own.id, &usual.id] } else { [&own.src, &usual.src] };
@@ -140,7 +134,7 @@ impl TableSpec {
         if is_of_nodes && location.is_none() && has_features {
             return Err(Error::input("--features", "there is no table of nodes", "Give one"));
         }
-        let description = Description::of_typed(export, location.as_deref(), &table)?;
+        let description = Description::check(location.as_deref(), &table)?.unwrap_or_default();
         let [nodes, edges] =
             if is_of_nodes { [table, Table::default()] } else { [Table::default(), table] };
         let tables = Tables::new([nodes, edges], location.as_deref(), columns, description)?;

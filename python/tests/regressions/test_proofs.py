@@ -1,0 +1,173 @@
+"""A swap or a drop passes only for a whole copy that has had the same records."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import shoal
+from copies import copy, export, load, refusal
+from servers import Servers
+
+LOST = "writes would be lost"
+PAYS = ("account", "pays", "merchant")
+
+
+@pytest.fixture
+def one(servers: Any) -> Servers:
+    return servers(1).up()
+
+
+def payments(cluster: Servers) -> shoal.Graph:
+    nodes = {"id": [1, 2], "code": [4111111111111111, 2]}
+    edges = {"src": [1], "dst": [2], "t": [10], "amount": [5.0], "n": [70]}
+    options = {"features": "code", "dtype": "int64", "edge_attr": "amount", "edge_id": "n"}
+    options |= {"time": "t", "window": 100, "directed": True, "partitions": 2}
+    graph = shoal.import_graph(cluster.address, nodes, edges, **options)
+    graph.write(src=[1], dst=[2], time=[50], edge_attr=[9.0], e_id=[71], bookmark=("a", "", "1"))
+    return graph
+
+
+def ingest(cluster: Servers, sources: range, *more: Any) -> None:
+    lines = "".join(json.dumps({"src": it, "dst": 1}) + "\n" for it in sources)
+    cluster.must("ingest", "--name", "feed", *more, input=lines)
+
+
+def test_an_import_takes_its_options_from_the_export(one: Servers) -> None:
+    old = payments(one)
+    new = load(one, *export(one)[1][:4])
+    batch = new.sample([2], [-1])
+    assert (batch.x[1, 0], batch.time.tolist()) == (4111111111111111, [10, 50])
+    assert (batch.edge_attr.ravel().tolist(), batch.e_id.tolist()) == ([5, 9], [70, 71])
+    assert (new.window, new.feature_names) == (old.window, old.feature_names)
+    one.must("swap", "next", "default")
+    assert LOST in refusal(one, "drop", "default")
+    new.write(bookmark=("a", "1", "2"))
+    one.must("drop", "next")
+
+
+@pytest.mark.parametrize(
+    "options", ["--window 30", "--dtype float32 --round", "--src dst --dst src", "--row-step 7"]
+)
+def test_an_option_that_changes_anything_takes_the_proof(one: Servers, options: str) -> None:
+    payments(one)
+    done = one.command("import", "--graph", "next", *export(one)[1], *options.split())
+    assert (done.returncode, "differs from the one that was exported" in done.stderr) == (0, True)
+    for order in ["swap default next", "swap next default", "drop default"]:
+        assert LOST in refusal(one, *order.split())
+    one.must("drop", "next")
+
+
+@pytest.mark.filterwarnings("ignore:the graph differs")
+@pytest.mark.parametrize("left_out", [0, 1])
+def test_moved_tables_get_the_proof_by_their_contents(one: Servers, left_out: int) -> None:
+    payments(one)
+    out, options = export(one)
+    options[1], options[3] = (str(one.folder / name) for name in "ab")
+    pq.write_table(pq.read_table(out / "nodes"), options[1])
+    pq.write_table(pq.read_table(out / "edges").slice(left_out), options[3])
+    load(one, *options)
+    assert one.command("swap", "default", "next").returncode == left_out
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_damaged_or_missing_file_is_refused_by_name(one: Servers, is_linked: bool) -> None:
+    payments(one)
+    out, options = export(one)
+    for at in [1, 3] if is_linked else []:
+        (link := one.folder / f"link-{at}").symlink_to(options[at])
+        options[at] = str(link)
+    code = (4111111111111111).to_bytes(8, "little")
+    rows = next(it for it in (out / "nodes").iterdir() if code in it.read_bytes())
+    harms: list[tuple[Path, Any]] = [
+        (rows, (code, bytes(8))),
+        (out / "export.json", (b'"clock": 50', b'"clock": 51')),
+        (out / "edges/part-00001.parquet", None),
+        (out / "export.json", None),
+    ]
+    for file, harm in harms:
+        sound = file.read_bytes()
+        file.unlink()
+        if harm:
+            file.write_bytes(sound.replace(*harm, 1))
+        assert file.name in refusal(one, "import", "--graph", "next", *options)
+        file.write_bytes(sound)
+    assert load(one, *options).feature_names == {"x": ["code"]}
+
+
+def test_an_unrelated_graph_is_no_heir(one: Servers) -> None:
+    one.load(100, 500).load(50, 100, 8, "--graph", "next")
+    ingest(one, range(3))
+    ingest(one, range(3), "--graph", "next")
+    assert LOST in refusal(one, "drop", "default")
+
+
+@pytest.mark.parametrize("first", [2, 5])
+def test_a_greater_count_is_proof_only_with_the_same_records(one: Servers, first: int) -> None:
+    ingest(one.load(100, 500), range(2))
+    copy(one)
+    ingest(one, range(5))
+    ingest(one, range(first, 10), "--graph", "next", "--after", 2)
+    if first == 2:
+        one.must("swap", "default", "next")
+    else:
+        assert "the same records" in refusal(one, "swap", "default", "next")
+
+
+def test_a_swap_does_not_take_the_clock_back(one: Servers) -> None:
+    shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "t": [20]}, time="t", window=100)
+    copy(one)
+    one.must("clock", "--move-to", 115)
+    assert "clock" in refusal(one, "swap", "default", "next")
+    one.must("clock", "--move-to", 115, "--graph", "next")
+    one.must("swap", "default", "next")
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_label_is_not_dated_earlier_in_the_heir(one: Servers, step: int) -> None:
+    nodes, edges = {"id": [1, 2], "x": [0.0, 0.0]}, {"src": [1], "dst": [2], "t": [4]}
+    old, new = shoal.import_graph(one.address, nodes, edges, time="t"), copy(one)
+    writes: list[dict[str, Any]] = [
+        {"src": [1], "dst": [2], "time": 30, "bookmark": ("payments", "", "1")},
+        {"ids": [1], "x": np.float32([[1]]), "bookmark": ("labels", "", "1")},
+    ]
+    for first, second in zip(writes, writes[::step], strict=True):
+        old.write(**first)
+        new.write(**second)
+    done = one.command("swap", "default", "next")
+    assert (done.returncode, "other times" in done.stderr) == (step < 0, step < 0)
+
+
+def test_a_copy_has_the_feeds_and_how_far_each_had_come(one: Servers) -> None:
+    old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "t": [100]}, time="t")
+    old.set_feeds(["fast", "slow"], "1h")
+    old.write(src=[1], dst=[2], time=125, bookmark=("fast", "", "1"))
+    for graph in old, copy(one):
+        graph.write(src=[1], dst=[2], time=110, bookmark=("slow", "", "1"))
+        assert graph.clock == 110
+        graph.write(src=[1], dst=[2], time=130, bookmark=("slow", "1", "2"))
+        assert graph.clock == 125
+    one.must("swap", "default", "next")
+
+
+def test_a_copy_has_the_former_steps_and_the_horizon(one: Servers) -> None:
+    nodes, edges = {"id": [1], "x": [0.0]}, {"src": [1], "dst": [1], "t": [100]}
+    old = shoal.import_graph(one.address, nodes, edges, time="t", window=30, row_step=10)
+    old.write(ids=[1], x=np.float32([[1]]), row_time=101)
+    one.must("window", "--row-step", 3)
+    old.set_window(90)
+    new = copy(one)
+    assert (new.horizon, new.row_step) == (71, 3)
+    assert [new.features([1], input_time=at).x.item() for at in (109, 110)] == [0, 1]
+    one.must("swap", "default", "next")
+
+
+def test_a_finished_import_succeeds_again_after_a_change(one: Servers) -> None:
+    edges = {PAYS: {"src": [1], "dst": [2]}}
+    shoal.import_graph(one.address, edges=edges, partitions=3).add_features(
+        "e", 2, node_type=PAYS[0]
+    )
+    assert shoal.import_graph(one.address, edges=edges).num_partitions == 3
