@@ -91,17 +91,25 @@ impl Replica {
 
     /// The job that would free a useful amount of a group's disk or memory. It sees a replica of so many `bytes`.
     fn pressing_job(&self, rows: &RowsState, bytes: u64, policy: RowPolicy) -> Option<RowJob> {
-        self.freeing_job(rows, bytes, false).or_else(|| {
-            // A sealed step takes no more rows, and a hidden group's past may still be coming.
-            if policy.is_disk_short || !rows.schema.group().is_in(self.checkpointed()) {
-                return None;
-            }
-            let clock = self.state.load().timeline().last().clock;
-            let steps = rows.store.due_sealing(bytes, clock);
-            let through =
-                steps.or_else(|| rows.store.due_span(clock).filter(|_| policy.has_spans))?;
-            Some(RowJob::Seal { through, is_span: steps.is_none() })
-        })
+        let freeing = self.freeing_job(rows, bytes, false);
+        // Sealing also deletes the needless steps. It takes turns with rewrites, so that neither starves when orders
+        // are slow. The turns are drawn, since other work already alternates with the order's number.
+        let rewrites_first = mix(!self.last_order()).is_multiple_of(2);
+        match freeing {
+            Some(RowJob::Rewrite { .. }) if rewrites_first => freeing,
+            _ => self.sealing_job(rows, bytes, policy).or(freeing),
+        }
+    }
+
+    fn sealing_job(&self, rows: &RowsState, bytes: u64, policy: RowPolicy) -> Option<RowJob> {
+        // A sealed step takes no more rows, and a hidden group's past may still be coming.
+        if policy.is_disk_short || !rows.schema.group().is_in(self.checkpointed()) {
+            return None;
+        }
+        let clock = self.state.load().timeline().last().clock;
+        let steps = rows.store.due_sealing(bytes, clock);
+        let through = steps.or_else(|| rows.store.due_span(clock).filter(|_| policy.has_spans))?;
+        Some(RowJob::Seal { through, is_span: steps.is_none() })
     }
 
     fn freeing_job(&self, rows: &RowsState, bytes: u64, is_thorough: bool) -> Option<RowJob> {

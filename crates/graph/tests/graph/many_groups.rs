@@ -204,3 +204,19 @@ fn an_added_group_wants_memory_only_for_the_rows_that_it_has() {
     let opened = Replica::open(subject.dir.path()).unwrap();
     assert_eq!(opened.row_memory().wanted_bytes, before + 2 * 4000);
 }
+
+#[test]
+fn the_order_that_deletes_an_old_step_also_seals_the_new_ones() {
+    let timed = Timed { window: Some(4), row_step: 1, first_clock: 0, ..Timed::default() };
+    let mut subject = Subject::new(Some(timed));
+    subject.add_groups(1, 4200);
+    let table = subject.schema.node_type().groups[1].table;
+    let write = |steps| (0..steps).for_each(|_| subject.apply(&subject.rows(NODES)));
+    write(3);
+    subject.save(Some(Work::Seal { table, through: Time::MAX }));
+    assert!(subject.replica.sealed_versions() > 0);
+    write(8);
+    subject.save(None);
+    let work = subject.replica.due_rewrite(NEWEST);
+    assert!(matches!(work, Some(Work::Seal { through: 0.., .. })), "{work:?}");
+}
