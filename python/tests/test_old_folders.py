@@ -51,14 +51,21 @@ def answers(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[dict[str
 
 
 @contextmanager
-def serving(folder: Path, first_port: int) -> Iterator[str]:
-    """Runs this release on the folders, and gives the address of the healthy cluster."""
+def started(folder: Path, first_port: int) -> Iterator[str]:
+    """Runs this release on the folders, and gives the cluster's address."""
     cluster = ",".join(record.addresses(first_port))
     with ExitStack() as running:
         for server, address in enumerate(record.addresses(first_port)):
             place = ["--listen", address, "--data", folder / f"data-{server}"]
             serve = [BIN / "shoal", "serve", *place, "--cluster", cluster, "--retention", "1h"]
             running.callback(running.enter_context(subprocess.Popen(serve)).kill)
+        yield cluster
+
+
+@contextmanager
+def serving(folder: Path, first_port: int) -> Iterator[str]:
+    """The same, once the cluster is healthy."""
+    with started(folder, first_port) as cluster:
         status = [BIN / "shoal", "status", "--cluster", cluster]
         eventually(lambda: subprocess.run(status, capture_output=True).returncode == 0)
         yield cluster
@@ -171,3 +178,17 @@ def test_one_damaged_log_is_set_aside(answers: dict[str, Any], tmp_path: Path) -
         for kind in record.KINDS:
             check_graph(cluster, kind, answers["graphs"][kind.name])
     assert (tmp_path / "data-2/catalog.damaged-0/log").read_bytes() == damaged
+
+
+@pytest.mark.parametrize("answers", [10], indirect=True)
+def test_two_damaged_logs_are_left_for_the_old_release(
+    answers: dict[str, Any], tmp_path: Path
+) -> None:
+    logs = [tmp_path / f"data-{server}/catalog/log" for server in (1, 2)]
+    for log in logs:
+        log.write_bytes(log.read_bytes()[:100] + b"\xff" * 512 + log.read_bytes()[612:])
+    with started(tmp_path, answers["first_port"]) as cluster:
+        status = [BIN / "shoal", "status", "--json", "--cluster", cluster]
+        eventually(lambda: subprocess.run(status, capture_output=True).stdout)
+        time.sleep(4)
+        assert not list(tmp_path.glob("data-*/catalog.damaged-*"))

@@ -131,20 +131,25 @@ async fn open_folder(
         Err(StartError::Folder { cause, .. }) if shoal_convert::is_damaged_catalog(&cause) => cause,
         opened => return opened,
     };
-    // The old release can mend the files, but only until some other folder has been converted.
+    // Only the old release can mend the files, so they stay until no other server can need them.
     let folder = DataFolder::open(path)?;
     let mut others = [config.cluster.clone(), folder.roster()].concat();
     others.retain(|other| other != address);
     if others.is_empty() {
         return Err(failed(damage));
     }
-    let is_converted =
-        async |other: &String| peers.greet(other).await.is_some_and(|it| it.charter.is_some());
-    while !futures::future::join_all(others.iter().map(&is_converted)).await.contains(&true) {
-        tracing::error!("{damage}. This server waits for the others");
+    let can_do_without = async || {
+        let greetings = futures::future::join_all(others.iter().map(|it| peers.greet(it))).await;
+        greetings.iter().all(|it| it.as_ref().is_some_and(|it| it.charter.is_some()))
+            || greetings.iter().flatten().any(|it| it.started && !it.is_cut_off)
+    };
+    while !can_do_without().await {
+        tracing::error!(
+            "{damage}. This server waits until the others work or have all converted theirs"
+        );
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    tracing::warn!("another server has converted its folder, so the damaged catalog is set aside");
+    tracing::warn!("the other servers have their logs, so the damaged catalog is set aside");
     shoal_convert::set_catalog_aside(path).map_err(failed)?;
     drop(folder);
     retry_folder(path, open).await
