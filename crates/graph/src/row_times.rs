@@ -70,6 +70,8 @@ fn digest(item: impl Hash) -> u64 {
 impl RowTimes {
     /// The memory that a bar or a count takes, in a tree whose nodes may be half empty.
     pub const ITEM_BYTES: u64 = 36;
+    /// What a written row may take: a bar, and the note of the one before it.
+    pub const ROW_BYTES: u64 = Self::ITEM_BYTES + FormerBars::ITEM_BYTES;
 
     /// Says for each of an epoch's rows whether it is kept, and what that changes. Each comes with the time of
     /// its slot's newest version before the epoch.

@@ -52,7 +52,7 @@ pub(super) fn group_index_bytes(
 pub(crate) fn cost(schema: &Schema, group: &Group, held: Counts, rows: u64, created: u64) -> Cost {
     let (row_bytes, is_timed) = (group.row_bytes() as u64, schema.timed.is_some());
     // A row cannot leave memory until it has been saved, and is in several queues until then.
-    let bar_bytes = if is_timed { RowTimes::ITEM_BYTES } else { 0 };
+    let bar_bytes = if is_timed { RowTimes::ROW_BYTES } else { 0 };
     let judging_bytes = if is_timed { 128 } else { 0 };
     let row = Cost::new(row_bytes + 96 + bar_bytes, 128 + judging_bytes, row_bytes + 56);
     let further = rows.saturating_sub(created);
