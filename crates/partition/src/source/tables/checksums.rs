@@ -47,7 +47,7 @@ pub(super) fn check_files(location: &str, written: &BTreeMap<&str, &str>) -> Res
     for path in written.keys().copied().chain(found.keys().map(String::as_str)) {
         let problem = match (written.get(path), found.get(path)) {
             (Some(written), Some(found)) if written == found => continue,
-            (_, None) => "it is missing",
+            (_, None) => "it is missing, and the export wrote it",
             (None, _) => "the export did not write it",
             _ => "it is damaged, or has been changed since the export wrote it",
         };
