@@ -16,3 +16,22 @@ That is the proposer's choice, so it holds in every format. From format 13 one o
 The expiry of one group's versions also called for a checkpoint, each of which made files that would expire in their turn. It now calls for none while rows are unsaved.
 
 `shoal check --many-groups` compares the replicas' manifests while a dozen groups are written and the servers restart. It is not part of every trial, since a full disk or a restore may rightly make them differ.
+
+## Ten minutes of steady writes
+
+Three servers had two partitions, a window of two minutes and steps of 20 s. Up to seven clusters shared four cores, so compaction, which has the lowest priority, was starved. The figures are for one replica, in the last five minutes.
+
+| written | limit, MiB | files | manifests a minute | the servers held, MiB | writes refused |
+| --- | --- | --- | --- | --- | --- |
+| 1 group | 400 | about 40 | 12 to 26 | 68 to 79 | none |
+| 4 groups | 400 | about 65 | 7 to 9 | 172 to 224 | none |
+| 8 groups | 400 | 144 to 169 | 3 to 10 | 221 to 245 | 2 of 2,290, the first as overloaded |
+| 64 groups | 400 | about 400 | about 5 | about 260 | 193 of 634: the index did not fit |
+| 64 groups | 1,000 | 2,848 to 3,469 | 6 to 33 | 703 to 760 | 13 of 3,067, the first for memory |
+| 25 types, 40 relations | 400 | 529 to 692 | 7 to 43 | 155 to 193 | 29 of 1,569, the first for memory |
+| the same, beside fewer clusters | 400 | 710 to 873 | 101 to 181 | 154 to 222 | 8 of 3,508, the first for memory |
+
+With 4 and 8 groups, sealing fell behind: when orders were slow, a step had always just left the window, and deleting it came first. An order that deletes now seals too, and sealing takes turns with rewrites. The runs were not repeated after that.
+The types' steps were mostly too small to be sealed.
+
+**Still open.** An order merges the stripes of one relation, and the replica's log is cut only once all have been merged. With 80 tables of lists, that takes 81 orders, which is the likely reason for the last two rows' refusals.
