@@ -37,10 +37,9 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
         # Only a transform can use the other attributes of the user's `Data`.
         has_data = isinstance(loader.data, Data) and (has_transform or x is loader.data.x)
         self._batches = NeighborLoader(
-            loader.data if has_data else reader,
+            reader,
             inner.fanouts,
             ids,
-            graph=reader if has_data else None,
             batch_size=loader.batch_size,
             subgraph_type=loader._subgraph_type,
             transform=loader.transform,
@@ -51,6 +50,8 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
             world_size=1,
             **_reading(loader),
         )
+        # The `Data` is not compared with the graph again, which may have been written since.
+        self._batches._local = loader._local if has_data else None
         self._ids, self.data, self.dataset = ids, Data(x=x), self._batches.dataset
         self.node_sampler = SimpleNamespace(num_neighbors=inner.fanouts)
 

@@ -37,9 +37,10 @@ def upload(cluster):
 def test_inference_reads_the_graphs_rows_in_the_loaders_dtype(upload, transform):
     data = Data(x=torch.rand(12, 3).half(), edge_index=RING)
     graph, model = upload(data), GraphSAGE(3, 4, 1).eval()
-    graph.write(ids=[5], x=np.full((1, 3), 9, np.float16))
     options = {"graph": graph, "batch_size": 12, "dtype": "float32", "transform": transform}
-    [batch] = loader = NeighborLoader(data, [-1], **options)
+    loader = NeighborLoader(data, [-1], **options)
+    graph.write(ids=[5], x=np.full((1, 3), 9, np.float16), src=[1], dst=[7], e_id=[12])
+    [batch] = loader
     assert torch.allclose(model.inference(loader), model(batch.x, batch.edge_index), atol=1e-5)
 
 
