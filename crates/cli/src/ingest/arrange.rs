@@ -34,6 +34,10 @@ impl Arranger<'_> {
         for (place, file) in files.iter().enumerate() {
             places.entry(order.tag_of(file)).or_default().push(place);
         }
+        let mut uses = HashMap::<_, usize>::new();
+        for piece in order.groups.iter().flat_map(|it| &it.pieces) {
+            *uses.entry(piece.tag).or_default() += 1;
+        }
         // How many records of each file are in a group, if the file is in any.
         let mut taken = vec![None; files.len()];
         let (mut groups, mut records) = (Vec::new(), 0);
@@ -55,7 +59,9 @@ impl Arranger<'_> {
                         Placed::new(Group::default(), records),
                     ));
                 }
-                let Some(from) = self.find(piece, piece.is_within(written - start), file)? else {
+                let Some(from) =
+                    self.find(piece, piece.is_within(written - start), uses[&piece.tag] > 1, file)?
+                else {
                     placed.lacks_a_file = true;
                     continue;
                 };
@@ -102,6 +108,7 @@ impl Arranger<'_> {
         &self,
         piece: &Piece,
         is_written: bool,
+        is_name_reused: bool,
         file: Option<(&File, u64)>,
     ) -> Result<Option<PieceSource>> {
         let gone = || Ok(is_written.then(|| PieceSource::gone(piece.records)));
@@ -109,7 +116,11 @@ impl Arranger<'_> {
         let found =
             self.read(file, first..file.records.min(first + piece.records), Standing::Same)?;
         if (piece.records, piece.digest) == (found.contents.records, Some(found.contents.digest)) {
-            let is_another = piece.is_gone && piece.is_sent_again(file, &found.contents);
+            // A run that was given only the edges finds all files of rows gone. Where no time of modification
+            // says otherwise, as on an object store, the same rows under a name of their own are the old file.
+            let may_be_another = piece.modified.is_some() || is_name_reused;
+            let is_another =
+                piece.is_gone && may_be_another && piece.is_sent_again(file, &found.contents);
             return if is_another { gone() } else { Ok(Some(found)) };
         }
         if !is_written {
