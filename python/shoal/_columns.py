@@ -23,7 +23,9 @@ def in_order(name: str, value: Any, columns: list[str], dim: int, dtype: str) ->
     if columns and None not in places:
         given = [given[at] for at in places if at is not None]
     elif not any(isinstance(title, str) for title, _ in given):
-        return value
+        # A table's small integers are counts or flags, and never the bits of a float.
+        if dtype not in _checks.TORCH_BITS:
+            return value
     # The values of a single column have no names, so other columns give their order.
     elif len(columns) > 1 or (columns and dim == 1):
         raise InvalidArgument(

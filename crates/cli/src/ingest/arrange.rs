@@ -116,9 +116,9 @@ impl Arranger<'_> {
         let found =
             self.read(file, first..file.records.min(first + piece.records), Standing::Same)?;
         if (piece.records, piece.digest) == (found.contents.records, Some(found.contents.digest)) {
-            // A run that was given only the edges finds all files of rows gone. Where no time of modification
-            // says otherwise, as on an object store, the same rows under a name of their own are the old file.
-            let may_be_another = piece.modified.is_some() || is_name_reused;
+            // A run finds all files of rows gone if it is given only the edges, or their folder is away. So the same
+            // rows under a name of their own are the old file.
+            let may_be_another = found.contents.is_of_edges() || is_name_reused;
             let is_another =
                 piece.is_gone && may_be_another && piece.is_sent_again(file, &found.contents);
             return if is_another { gone() } else { Ok(Some(found)) };

@@ -74,7 +74,7 @@ impl Fields<'_> {
 struct Numbers {
     /// The fields to put side by side.
     names: Vec<String>,
-    /// The fields that may hold a whole row, in a line that lacks any of those.
+    /// The fields that may hold a whole row, in place of those.
     whole: Vec<String>,
     graph: ColumnSet,
     dtype: Dtype,
@@ -101,8 +101,7 @@ impl Numbers {
     }
 
     fn read(&self, line: &Fields, casts: Casts) -> Result<Box<[u8]>> {
-        let has_names = self.names.iter().all(|it| line.has(it));
-        let whole = self.whole.iter().find(|it| !has_names && line.has(it));
+        let whole = self.whole.iter().find(|it| line.has(it));
         let (names, dim) = (whole.map_or(&self.names[..], from_ref), self.graph.dim() as usize);
         let columns = Some(self.graph.named()).filter(|it| it.len() == names.len());
         let mut bytes = Vec::with_capacity(dim * self.dtype.bytes());
@@ -169,7 +168,7 @@ impl<'a> Parser<'a> {
         );
         let features = schema.groups().first().map(|group| {
             let given = columns.groups.first().map_or(&columns.features, |it| &it.columns);
-            let mut whole = vec![group.name.as_str(), Group::DEFAULT];
+            let mut whole = vec![group.name.as_str()];
             whole.retain(|it| columns.may_be_whole(it));
             Numbers::new(Role::group(&group.name), given, &whole, &group.columns, group.dtype)
         });

@@ -64,7 +64,7 @@ pub struct Piece {
     /// How many of its group's records come no later than its own last one.
     pub end: u64,
     /// A hash of when the file was last modified, if it is on this machine, and is small or has rows.
-    pub modified: Option<u32>,
+    modified: Option<u32>,
     /// See [`Contents::sum`]. It is saved while the piece has a sketch, or its group may be unfinished.
     pub sum: u64,
     pub sketch: Option<Sketch>,

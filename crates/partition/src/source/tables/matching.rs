@@ -59,7 +59,7 @@ impl<'a> Role<'a> {
         let own = Vec::from_iter(graph.names().map(str::to_owned));
         let has = |name: &str| available.iter().any(|it| is_same_name(it, name));
         if self.is_whole(given) {
-            let has_own = graph.names().all(has);
+            let has_own = given.is_empty() && graph.names().all(has);
             return Ok(if has(self.whole) && !has_own { vec![self.whole.into()] } else { own });
         }
         // The numbers of a single column have no names, so a list of others gives their order.
