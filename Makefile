@@ -17,7 +17,7 @@ PYTEST = $(BIN)/pytest --numprocesses $(WORKERS) --maxschedchunk 1 $(TEST_OPTION
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-programs old-releases test-old-releases test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit pressure planted soak lint lint-rust lint-python format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-programs known-bugs old-releases test-old-releases test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit pressure planted soak lint lint-rust lint-python format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -30,8 +30,11 @@ demo: build ## Start five servers, stream writes, feed Python trainers, and chec
 	@echo; echo "The servers and their data are gone. To train on a graph of your own: docs/guide.md"
 
 test: build test-programs .venv/.test .venv/.torch ## Run every test, in one pool of WORKERS
-	SHOAL_RUST_TESTS=$(abspath $(TARGET)/test-programs.json) $(PYTEST)
+	SHOAL_RUST_TESTS=$(abspath $(TARGET)/test-programs.json) $(PYTEST) --ignore python/tests/known_bugs
 	cargo test --doc
+
+known-bugs: build .venv/.test .venv/.torch ## Show each open bug as an expected failure. Needs root and a quiet machine
+	SHOAL_OLD_RELEASES=$(wildcard $(OLD)) $(BIN)/pytest --numprocesses $(JOBS) --maxschedchunk 1 python/tests/known_bugs
 
 test-programs:
 	mkdir -p $(TARGET)

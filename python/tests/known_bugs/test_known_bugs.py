@@ -14,8 +14,19 @@ import pytest
 HERE = Path(__file__).parent
 ROOT = HERE.parents[2]
 LIMIT_S = 420
-# These show a late answer, which in some runs comes just in time.
-SOMETIMES_IN_TIME = {"large_write_is_refused_late", "large_write_of_new_nodes_is_refused_late"}
+# These depend on a race or on the time that a call takes, so some runs do not meet their bug.
+SOMETIMES_RIGHT = {
+    "counts_of_a_windowed_graph_mix_epochs",
+    "feeds_that_share_an_epoch_create_a_node_after_its_edge",
+    "large_write_is_refused_late",
+    "large_write_of_new_nodes_is_refused_late",
+    "loader_that_is_paused_in_the_queue_fails",
+    "num_edges_counts_expired_edges_of_sealed_lists",
+    "num_edges_lacks_an_acknowledged_write",
+    "zone_that_nobody_can_call_keeps_the_lead",
+}
+OLD = os.environ.get("SHOAL_OLD_RELEASES")
+RELEASES = {"SHOAL_FORMAT_10": f"{OLD}/0a047371", "SHOAL_FORMAT_11": f"{OLD}/84c61b27"}
 IN_OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
@@ -33,7 +44,7 @@ def play(script):
         child = subprocess.Popen(
             [*IN_OWN_NETWORK, sys.executable, "-B", script],
             cwd=ROOT,
-            env=os.environ | {"TMPDIR": scratch, "PYTHONPATH": str(HERE / "lib")},
+            env=os.environ | RELEASES | {"TMPDIR": scratch, "PYTHONPATH": str(HERE / "lib")},
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
@@ -54,7 +65,7 @@ def can_play():
 
 
 def expected_to_fail(script: Path) -> object:
-    is_strict = script.stem not in SOMETIMES_IN_TIME
+    is_strict = script.stem not in SOMETIMES_RIGHT
     mark = pytest.mark.xfail(raises=StillBrokenError, reason="an open bug", strict=is_strict)
     return pytest.param(script, marks=mark, id=script.stem)
 
@@ -62,6 +73,8 @@ def expected_to_fail(script: Path) -> object:
 @pytest.mark.skipif(not can_play(), reason="needs root, iproute2, nftables and e2fsprogs")
 @pytest.mark.parametrize("script", list(map(expected_to_fail, sorted(HERE.glob("[0-9]*/*.py")))))
 def test_the_bug_is_gone(script):
+    if "SHOAL_FORMAT" in script.read_text() and not OLD:
+        pytest.skip("needs the earlier releases: make old-releases")
     lines = play(script)
     verdicts = [line for line in lines if line.startswith(("BUG: ", "ok: "))]
     assert verdicts, "\n".join([f"{script.stem} reached no verdict:", *lines[-30:]])
