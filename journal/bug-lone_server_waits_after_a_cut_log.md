@@ -1,13 +1,11 @@
 # A lone server whose log lost its end can wait for `shoal restore`
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The test suite.
 
 **How it showed.** Once, it said again and again that it had later writes than its own log, and began no new history.
 
-**Cause.** Not proved. It seems to count its own record of the lost writes as another server's.
+**Cause and fix.** It is [this bug](bug-lone_server_whose_log_lost_a_write_never_starts.md).
 
-**Fix.** None yet.
-
-**Test.** `test_damage_that_looks_like_a_torn_write_begins_a_new_history[cut_off_three_frames]`, unchanged, which is allowed to fail.
+**Test.** `test_damage_that_looks_like_a_torn_write_begins_a_new_history[cut_off_three_frames]`.

@@ -6,8 +6,8 @@
 
 **How it showed.** Two of 42,293 reads asked a pin for nodes that the oracle had there, and were told that the graph has no such node.
 
-**Cause.** Not known. Either the service or the oracle may be wrong.
+**Cause.** Very likely [the checker's mistake](bug-check_blames_a_pin_for_a_node_that_came_later.md), which gives the same message.
 
-**Fix.** None yet.
+**Fix.** That is fixed. This stays open until the command has passed twenty times.
 
 **Test.** None but that command.

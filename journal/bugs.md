@@ -5,12 +5,14 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 ## Open
 
+Others have only their script in [known_bugs](../python/tests/known_bugs) so far.
+
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [import_of_features_with_a_long_past_never_fits](bug-import_of_features_with_a_long_past_never_fits.md) | `import_features` needs memory for every version of its past | no |
+| [ingest_doubles_bare_edges_that_return_mixed](bug-ingest_doubles_bare_edges_that_return_mixed.md) | An ingest writes old edges again if too little shows that they are old | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
-| [lone_server_waits_after_a_cut_log](bug-lone_server_waits_after_a_cut_log.md) | A lone server whose log lost its end can wait for `shoal restore` | no |
 | [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB can outgrow it while it catches up | no |
-| [copy_leaves_out_late_rows](bug-copy_leaves_out_late_rows.md) | The copy of an export leaves out late rows that the original takes | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 
 ## Shown impossible
@@ -24,6 +26,144 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [adding_wide_groups_kills_every_server_for_good](bug-adding_wide_groups_kills_every_server_for_good.md) | Adding five very wide groups got every server killed | no |
+| [arrow_stream_for_two_tables_imports_no_edges](bug-arrow_stream_for_two_tables_imports_no_edges.md) | An Arrow stream that served two relations left the second empty | no |
+| [backup_copied_back_after_a_removal_keeps_later_writes](bug-backup_copied_back_after_a_removal_keeps_later_writes.md) | A backup that was copied back after a removal kept later writes | no |
+| [backup_on_a_noatime_disk_keeps_the_history](bug-backup_on_a_noatime_disk_keeps_the_history.md) | A backup on a `noatime` disk kept the history | no |
+| [backup_turns_integer_features_into_floats](bug-backup_turns_integer_features_into_floats.md) | A backup turned integer features into floats | no |
+| [backup_with_a_group_of_named_features_cannot_be_imported](bug-backup_with_a_group_of_named_features_cannot_be_imported.md) | The backup of a graph with many named features could not be imported | no |
+| [backup_with_no_string_id_cannot_be_imported](bug-backup_with_no_string_id_cannot_be_imported.md) | The backup of a graph whose string ids had all gone could not be imported | no |
+| [backup_with_row_versions_cannot_be_imported](bug-backup_with_row_versions_cannot_be_imported.md) | A backup with many versions of rows could not be imported | no |
+| [batch_with_another_group_gets_the_old_x_of_data](bug-batch_with_another_group_gets_the_old_x_of_data.md) | A batch with another group got the old `x` of its `Data` | no |
+| [call_from_a_signal_handler_panics](bug-call_from_a_signal_handler_panics.md) | A call from a signal handler panicked | no |
+| [check_blames_a_pin_for_a_node_that_came_later](bug-check_blames_a_pin_for_a_node_that_came_later.md) | The checker blamed a pin for lacking a node that came later | no |
+| [check_calls_a_slow_last_read_a_lost_write](bug-check_calls_a_slow_last_read_a_lost_write.md) | The checker called a slow last read a lost write | no |
+| [columns_with_a_comma_are_imported_as_zeros](bug-columns_with_a_comma_are_imported_as_zeros.md) | Columns with a comma in their names were imported as zeros | no |
+| [conversion_gives_up_damaged_logs_that_the_old_release_can_mend](bug-conversion_gives_up_damaged_logs_that_the_old_release_can_mend.md) | The conversion gave up damaged logs that the old release could mend | no |
+| [converted_graph_gets_a_window_without_a_limit_on_jumps](bug-converted_graph_gets_a_window_without_a_limit_on_jumps.md) | A graph from format 10 got a window without a limit on jumps | no |
+| [copy_drops_the_node_of_a_late_edge_and_reads_fail](bug-copy_drops_the_node_of_a_late_edge_and_reads_fail.md) | A copy dropped the node of a late edge, and reads then failed | no |
+| [copy_leaves_out_late_rows](bug-copy_leaves_out_late_rows.md) | The copy of an export left out late rows that the original took | no |
+| [counts_in_a_frame_without_names_are_stored_as_bits](bug-counts_in_a_frame_without_names_are_stored_as_bits.md) | Counts in a frame without names were stored as bits | no |
+| [crowd_evicts_working_clients_whose_reads_then_fail](bug-crowd_evicts_working_clients_whose_reads_then_fail.md) | A crowd made servers close the connections of working clients | no |
+| [damaged_backup_is_restored_with_other_values](bug-damaged_backup_is_restored_with_other_values.md) | A damaged backup was restored with other values | no |
+| [decimal_ids_are_refused](bug-decimal_ids_are_refused.md) | Decimal ids were refused | no |
+| [drain_counts_a_server_that_never_started](bug-drain_counts_a_server_that_never_started.md) | A drain counted on a server that never started | no |
+| [drain_puts_two_replicas_in_one_zone](bug-drain_puts_two_replicas_in_one_zone.md) | A drain put two replicas in one zone | no |
+| [drop_deletes_the_only_copy](bug-drop_deletes_the_only_copy.md) | A drop deleted the only copy of a graph | no |
+| [drop_in_doubt_deletes_the_group_that_replaced_it](bug-drop_in_doubt_deletes_the_group_that_replaced_it.md) | A drop in doubt deleted the group that replaced it | no |
+| [dropped_group_is_reported_as_not_dropped](bug-dropped_group_is_reported_as_not_dropped.md) | A dropped group was reported as not dropped | no |
+| [dtype_of_a_group_named_as_a_type_is_ignored](bug-dtype_of_a_group_named_as_a_type_is_ignored.md) | The dtype of a group that was named as a type was ignored | no |
+| [eight_written_groups_pile_up_files_without_end](bug-eight_written_groups_pile_up_files_without_end.md) | With eight written groups, a replica's files piled up without end | no |
+| [empty_group_evicts_the_rows_of_the_others](bug-empty_group_evicts_the_rows_of_the_others.md) | An empty group pushed the other groups' rows out of memory | no |
+| [example_consumer_cannot_catch_up](bug-example_consumer_cannot_catch_up.md) | The example consumer could not catch up | no |
+| [example_consumer_takes_or_dies_of_a_late_record_by_its_timing](bug-example_consumer_takes_or_dies_of_a_late_record_by_its_timing.md) | The example consumer took a late record or died of it, by its timing | no |
+| [example_stream_doubles_its_payments_after_an_hour](bug-example_stream_doubles_its_payments_after_an_hour.md) | The example stream doubled its payments after an hour | no |
+| [export_of_a_type_with_a_line_break_cannot_be_imported](bug-export_of_a_type_with_a_line_break_cannot_be_imported.md) | The export of a type with a line break could not be imported | no |
+| [export_prints_a_command_with_unquoted_paths](bug-export_prints_a_command_with_unquoted_paths.md) | An export printed a command with unquoted paths | no |
+| [failed_import_of_features_keeps_its_memory_unseen](bug-failed_import_of_features_keeps_its_memory_unseen.md) | A writer's failed import of features kept its memory, unseen | no |
+| [feature_name_is_split_at_its_comma](bug-feature_name_is_split_at_its_comma.md) | A feature's name was split at its comma | no |
+| [feature_store_follows_a_group_with_other_columns](bug-feature_store_follows_a_group_with_other_columns.md) | The feature store followed a group with other columns | no |
+| [feature_store_gives_its_own_lag_for_a_group](bug-feature_store_gives_its_own_lag_for_a_group.md) | The feature store gave its own lag for a group called `lag` | no |
+| [feature_store_mixes_epochs_in_one_call](bug-feature_store_mixes_epochs_in_one_call.md) | The feature store mixed epochs in one call | no |
+| [files_of_failed_spark_tasks_are_read](bug-files_of_failed_spark_tasks_are_read.md) | The files of a Spark stream's failed tasks were read | no |
+| [finished_import_fails_again_once_a_group_was_added](bug-finished_import_fails_again_once_a_group_was_added.md) | A finished import failed when it was run again after a change of schema | no |
+| [finished_import_fails_again_once_servers_were_added](bug-finished_import_fails_again_once_servers_were_added.md) | A finished import failed when it was run again on a larger cluster | no |
+| [first_writes_to_a_long_history_kill_servers](bug-first_writes_to_a_long_history_kill_servers.md) | The first writes to a long history could get servers killed | no |
+| [four_written_groups_are_never_sealed](bug-four_written_groups_are_never_sealed.md) | With four written groups, no step was sealed | no |
+| [frame_in_capitals_swaps_its_columns](bug-frame_in_capitals_swaps_its_columns.md) | A written frame in capitals swapped its columns | no |
+| [frame_in_seconds_sets_the_unit_of_other_relations](bug-frame_in_seconds_sets_the_unit_of_other_relations.md) | A frame in seconds set the unit of other relations | no |
+| [frame_sent_again_after_its_group_changed_is_refused](bug-frame_sent_again_after_its_group_changed_is_refused.md) | A frame that was sent again after its group changed was refused | no |
+| [group_added_to_a_second_type_breaks_old_pins](bug-group_added_to_a_second_type_breaks_old_pins.md) | Adding `x` to a second type broke old pins | no |
+| [group_cannot_be_added_again_after_many_replacements](bug-group_cannot_be_added_again_after_many_replacements.md) | A group could not be added again after about 200 replacements | no |
+| [grpc_writer_cannot_read_the_refusal_of_an_unknown_relation](bug-grpc_writer_cannot_read_the_refusal_of_an_unknown_relation.md) | A gRPC writer could not read a long refusal | no |
+| [import_changes_float32_values_in_an_integer_group](bug-import_changes_float32_values_in_an_integer_group.md) | An import changed float32 values in a group of integers | no |
+| [import_of_features_takes_the_pandas_index_for_a_feature](bug-import_of_features_takes_the_pandas_index_for_a_feature.md) | A star took pandas' index for a feature | no |
+| [inference_after_a_resume_gives_only_the_last_nodes](bug-inference_after_a_resume_gives_only_the_last_nodes.md) | `inference` after a resume gave only the last nodes | no |
+| [inference_ignores_the_loaders_dtype](bug-inference_ignores_the_loaders_dtype.md) | `inference` ignored the loader's `dtype` | no |
+| [inference_on_a_pin_does_not_repeat](bug-inference_on_a_pin_does_not_repeat.md) | `inference` on a pin did not repeat | no |
+| [inference_uses_rows_that_were_replaced](bug-inference_uses_rows_that_were_replaced.md) | `inference` used rows that had been replaced | no |
+| [inference_with_a_transform_fails_after_a_write](bug-inference_with_a_transform_fails_after_a_write.md) | `inference` with a transform failed after a write | no |
+| [ingest_dates_a_days_rows_before_its_payments](bug-ingest_dates_a_days_rows_before_its_payments.md) | An ingest dated a day's rows before that day's payments | no |
+| [ingest_doubles_edges_after_finished_files_are_compacted](bug-ingest_doubles_edges_after_finished_files_are_compacted.md) | An ingest doubled edges after finished files were compacted | no |
+| [ingest_ignores_the_column_that_features_names](bug-ingest_ignores_the_column_that_features_names.md) | An ingest ignored the column that `--features` named | no |
+| [ingest_is_stuck_when_a_bad_record_is_corrected_after_a_deletion](bug-ingest_is_stuck_when_a_bad_record_is_corrected_after_a_deletion.md) | An ingest was stuck when a bad record was corrected after a deletion | no |
+| [ingest_is_stuck_when_a_deleted_files_name_is_used_again](bug-ingest_is_stuck_when_a_deleted_files_name_is_used_again.md) | An ingest was stuck when a deleted file's name was used again | no |
+| [ingest_is_stuck_when_a_new_file_begins_like_a_deleted_one](bug-ingest_is_stuck_when_a_new_file_begins_like_a_deleted_one.md) | An ingest was stuck when a new file began like a deleted one | no |
+| [ingest_of_group_x_reads_another_groups_column](bug-ingest_of_group_x_reads_another_groups_column.md) | An ingest of the group `x` read another group's column | no |
+| [ingest_of_json_ignores_known_at](bug-ingest_of_json_ignores_known_at.md) | An ingest of JSON ignored `known_at` | no |
+| [ingest_of_json_stores_x_in_another_group](bug-ingest_of_json_stores_x_in_another_group.md) | An ingest of JSON stored `x` in another group | no |
+| [ingest_of_one_days_folder_backdates_its_rows](bug-ingest_of_one_days_folder_backdates_its_rows.md) | An ingest of one day's folder backdated its rows | no |
+| [ingest_of_one_table_of_an_export_swaps_its_columns](bug-ingest_of_one_table_of_an_export_swaps_its_columns.md) | An ingest of one table of a typed export swapped its columns | no |
+| [ingest_puts_old_rows_back_after_its_folder_was_away](bug-ingest_puts_old_rows_back_after_its_folder_was_away.md) | An ingest put old rows back after its folder was away | no |
+| [ingest_stops_when_a_folder_is_emptied](bug-ingest_stops_when_a_folder_is_emptied.md) | An ingest stopped when a folder was emptied | no |
+| [ingest_stores_other_first_rows_than_an_import](bug-ingest_stores_other_first_rows_than_an_import.md) | An ingest stored other first rows than an import | no |
+| [ingest_takes_a_changed_file_for_the_one_it_has_read](bug-ingest_takes_a_changed_file_for_the_one_it_has_read.md) | An ingest took a changed file for the one that it had read | no |
+| [leader_that_nobody_can_call_stops_every_write](bug-leader_that_nobody_can_call_stops_every_write.md) | A leader that nobody could call stopped every write | no |
+| [lightning_cannot_resume_with_a_distributed_sampler](bug-lightning_cannot_resume_with_a_distributed_sampler.md) | Lightning could not resume with a `DistributedSampler` | no |
+| [lightning_resumed_after_max_steps_skips_and_repeats_seeds](bug-lightning_resumed_after_max_steps_skips_and_repeats_seeds.md) | Lightning skipped and repeated seeds when it resumed after `max_steps` | no |
+| [lightning_with_two_loaders_cannot_save_on_two_ranks](bug-lightning_with_two_loaders_cannot_save_on_two_ranks.md) | Lightning with two loaders could not save on two ranks | no |
+| [lightning_with_two_loaders_drops_the_rest_of_a_resumed_pass](bug-lightning_with_two_loaders_drops_the_rest_of_a_resumed_pass.md) | Lightning with two loaders dropped the rest of a resumed pass | no |
+| [link_loader_changes_the_batch_attribute_of_data](bug-link_loader_changes_the_batch_attribute_of_data.md) | The link loader changed the attribute `batch` of a `Data` | no |
+| [list_of_feeds_in_doubt_replaces_a_later_one](bug-list_of_feeds_in_doubt_replaces_a_later_one.md) | A list of feeds in doubt replaced a later one | no |
+| [loader_resumes_the_state_of_other_pairs_or_times](bug-loader_resumes_the_state_of_other_pairs_or_times.md) | A loader resumed the state of other pairs or times | no |
+| [lone_server_waits_after_a_cut_log](bug-lone_server_waits_after_a_cut_log.md) | A lone server whose log lost its end can wait for `shoal restore` | no |
+| [lone_server_whose_log_lost_a_write_never_starts](bug-lone_server_whose_log_lost_a_write_never_starts.md) | A lone server whose log lost a write never started | no |
+| [longer_window_for_one_relation_is_ignored](bug-longer_window_for_one_relation_is_ignored.md) | A longer window for one relation was ignored | no |
+| [lost_end_of_a_lone_log_is_silent](bug-lost_end_of_a_lone_log_is_silent.md) | A lone server lost the end of its log in silence | no |
+| [mistyped_clock_expires_a_whole_relation_without_force](bug-mistyped_clock_expires_a_whole_relation_without_force.md) | A mistyped clock expired a whole relation without `--force` | no |
+| [name_of_a_group_rewrites_the_operators_status](bug-name_of_a_group_rewrites_the_operators_status.md) | A group's name could rewrite the operator's status | no |
+| [new_window_changes_a_loader_on_a_pin](bug-new_window_changes_a_loader_on_a_pin.md) | A new window changed a loader's run on a pin | no |
+| [node_times_put_relations_into_time_dict](bug-node_times_put_relations_into_time_dict.md) | Times on nodes put relations into `time_dict` | no |
+| [node_type_called_history_breaks_every_batch](bug-node_type_called_history_breaks_every_batch.md) | A node type called `history` broke every batch | no |
+| [old_backup_copied_back_after_an_upgrade_never_starts](bug-old_backup_copied_back_after_an_upgrade_never_starts.md) | An old backup that was copied over upgraded folders never started | no |
+| [old_connection_gives_the_width_and_type_of_a_dropped_group](bug-old_connection_gives_the_width_and_type_of_a_dropped_group.md) | An old connection gave the width and type of a dropped group | no |
+| [old_connection_leaves_out_a_group](bug-old_connection_leaves_out_a_group.md) | An old connection left out a group | no |
+| [one_damaged_log_stops_the_upgraded_cluster](bug-one_damaged_log_stops_the_upgraded_cluster.md) | One damaged log stopped the whole upgraded cluster | no |
+| [one_quick_disk_gets_writes_refused_with_four_groups](bug-one_quick_disk_gets_writes_refused_with_four_groups.md) | With four written groups, one quick disk got writes refused | no |
+| [one_ranks_own_loader_gives_every_rank_all_seeds](bug-one_ranks_own_loader_gives_every_rank_all_seeds.md) | One rank's own loader gave every rank all the seeds | no |
+| [period_column_becomes_bare_ordinals](bug-period_column_becomes_bare_ordinals.md) | A column of periods became bare ordinals | no |
+| [pyg_loader_fails_after_a_long_pause](bug-pyg_loader_fails_after_a_long_pause.md) | PyG's loader failed after a long pause | no |
+| [pyg_workers_miss_a_write_of_their_parent](bug-pyg_workers_miss_a_write_of_their_parent.md) | PyG's workers missed a write of their parent | no |
+| [rank_that_starts_half_a_minute_late_repeats_seeds](bug-rank_that_starts_half_a_minute_late_repeats_seeds.md) | A rank that started half a minute late repeated seeds | no |
+| [ranks_train_on_different_graphs_after_a_swap](bug-ranks_train_on_different_graphs_after_a_swap.md) | Ranks trained on different graphs after a swap | no |
+| [ranks_with_all_nodes_of_different_types_get_half](bug-ranks_with_all_nodes_of_different_types_get_half.md) | Ranks with all nodes of different types each got half | no |
+| [read_that_waits_for_a_majority_lacks_an_earlier_write](bug-read_that_waits_for_a_majority_lacks_an_earlier_write.md) | A read that waited for a majority lacked an earlier write | no |
+| [rebuild_waits_for_ever_on_a_server_that_cannot_call_out](bug-rebuild_waits_for_ever_on_a_server_that_cannot_call_out.md) | A rebuild waited for ever on a server that could not call out | no |
+| [renewal_dates_labels_before_their_payments](bug-renewal_dates_labels_before_their_payments.md) | A renewal dated labels before their payments | no |
+| [renewal_loses_the_files_that_a_feed_has_deleted](bug-renewal_loses_the_files_that_a_feed_has_deleted.md) | A renewal lost the files that a feed had deleted | no |
+| [renewed_graph_drops_active_nodes_as_idle](bug-renewed_graph_drops_active_nodes_as_idle.md) | A renewed graph dropped active nodes as idle | no |
+| [repeated_header_with_a_byte_order_mark_becomes_an_edge](bug-repeated_header_with_a_byte_order_mark_becomes_an_edge.md) | A repeated header with a byte order mark became an edge | no |
+| [replica_is_copied_for_ever_after_a_group_is_added](bug-replica_is_copied_for_ever_after_a_group_is_added.md) | After a group was added, a restarted replica was copied again and again | no |
+| [replicas_cannot_mend_each_other_after_a_group_is_added](bug-replicas_cannot_mend_each_other_after_a_group_is_added.md) | After a group was added, replicas could not mend each other | no |
+| [restarted_server_stays_behind_with_four_groups](bug-restarted_server_stays_behind_with_four_groups.md) | With four written groups, a restarted server stayed behind | no |
+| [row_of_totals_becomes_a_node](bug-row_of_totals_becomes_a_node.md) | A last row `Total` became a node | no |
+| [running_writer_fills_a_replaced_group](bug-running_writer_fills_a_replaced_group.md) | A running writer filled a replaced group with the old columns | no |
+| [several_groups_make_replicas_save_without_rest](bug-several_groups_make_replicas_save_without_rest.md) | With several written groups, replicas saved as fast as their disks allowed | no |
+| [shorter_window_uses_up_every_servers_descriptors](bug-shorter_window_uses_up_every_servers_descriptors.md) | A shorter window used up every server's file descriptors | no |
+| [small_write_to_added_groups_kills_every_server_for_good](bug-small_write_to_added_groups_kills_every_server_for_good.md) | One small write to added groups got every server killed | no |
+| [spark_csv_with_a_quote_is_refused](bug-spark_csv_with_a_quote_is_refused.md) | Spark's CSV was refused if a field had a quote | no |
+| [status_gives_up_before_it_reaches_a_live_server](bug-status_gives_up_before_it_reaches_a_live_server.md) | `shoal status` gave up before it reached a live server | no |
+| [string_ids_merge_beside_a_table_of_integers](bug-string_ids_merge_beside_a_table_of_integers.md) | String ids merged beside a table of integers | no |
+| [swap_and_drop_pass_for_a_copy_without_times_and_amounts](bug-swap_and_drop_pass_for_a_copy_without_times_and_amounts.md) | A swap and a drop passed for a copy without times and amounts | no |
+| [swap_believes_a_greater_count](bug-swap_believes_a_greater_count.md) | A swap believed a greater count of records | no |
+| [swap_believes_an_import_that_left_out_edges](bug-swap_believes_an_import_that_left_out_edges.md) | A swap believed an import that left out edges | no |
+| [swap_passes_for_a_linked_export_that_lacks_a_file](bug-swap_passes_for_a_linked_export_that_lacks_a_file.md) | A swap passed for a linked export that lacked a file | no |
+| [swap_takes_the_clock_back](bug-swap_takes_the_clock_back.md) | A swap took the clock back | no |
+| [swap_with_the_names_reversed_loses_a_row](bug-swap_with_the_names_reversed_loses_a_row.md) | A swap with the names reversed lost a row | no |
+| [table_with_256_named_features_cannot_be_imported](bug-table_with_256_named_features_cannot_be_imported.md) | A table with 256 named features could not be imported | no |
+| [timed_hub_outgrows_importers_memory](bug-timed_hub_outgrows_importers_memory.md) | A hub with times outgrew the importer's memory | no |
+| [timed_nodes_outgrow_importers_memory](bug-timed_nodes_outgrow_importers_memory.md) | Nodes with times outgrew the importer's memory | no |
+| [triplet_negatives_cannot_be_viewed](bug-triplet_negatives_cannot_be_viewed.md) | Triplet negatives could not be viewed | no |
+| [two_stray_quotes_swallow_the_rows_between_them](bug-two_stray_quotes_swallow_the_rows_between_them.md) | Two stray quotes swallowed the rows between them | no |
+| [uint16_counts_become_other_numbers_in_a_float32_graph](bug-uint16_counts_become_other_numbers_in_a_float32_graph.md) | Counts in uint16 became other numbers in a float32 graph | no |
+| [unpin_in_doubt_removes_a_pin_that_was_set_again](bug-unpin_in_doubt_removes_a_pin_that_was_set_again.md) | An unpin in doubt removed a pin that was set again | no |
+| [unpin_in_doubt_removes_the_next_pin](bug-unpin_in_doubt_removes_the_next_pin.md) | An unpin in doubt removed the next pin of that name | no |
+| [unused_loader_follows_a_group_with_other_columns](bug-unused_loader_follows_a_group_with_other_columns.md) | An unused loader followed a group with other columns | no |
+| [window_change_in_doubt_undoes_a_later_one](bug-window_change_in_doubt_undoes_a_later_one.md) | A change of the window in doubt undid a later one | no |
+| [writers_that_declare_the_same_feeds_at_once_fail](bug-writers_that_declare_the_same_feeds_at_once_fail.md) | Writers that declared the same feeds at once failed | no |
+| [writes_fail_when_the_first_five_gateways_share_the_lost_zone](bug-writes_fail_when_the_first_five_gateways_share_the_lost_zone.md) | Writes failed when the first five gateways were in the lost zone | no |
+| [writes_to_many_groups_leave_every_replica_unreadable](bug-writes_to_many_groups_leave_every_replica_unreadable.md) | Every replica wrote a manifest that it could not read | no |
+| [written_table_swaps_its_columns](bug-written_table_swaps_its_columns.md) | A written Arrow table swapped its columns | no |
 | [acknowledged_write_outgrows_memory](bug-acknowledged_write_outgrows_memory.md) | Replicas acknowledged a write that they could not apply | yes |
 | [frame_written_as_bits](bug-frame_written_as_bits.md) | A frame of small integers was written as bits | no |
 | [device_cache_outgrows_its_size](bug-device_cache_outgrows_its_size.md) | A device's cache outgrew its size | no |

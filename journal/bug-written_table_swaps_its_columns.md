@@ -1,0 +1,15 @@
+# A written Arrow table swapped its columns
+
+**Status:** fixed
+
+**Found by.** An independent review.
+
+**How it showed.** Its values were acknowledged, and stored under each other's names.
+
+**Cause.** `graph.write` had its own matching, which knew only exact names in `.columns`.
+
+**Fix.** `_columns.py` finds the names of any kind of table, and matches them with the import's code.
+
+**Test.** The tests of written tables in `regressions/`.
+
+**Cost.** None.
