@@ -106,7 +106,8 @@ class Pairs(Nodes):
         """Asks the graph about the negatives at these places, and leaves out those that it lacks.
 
         If the pairs have times, the result is in order of creation, so that the nodes which existed
-        at a time come first.
+        at a time come first. Those that are older than every pair keep their order, since a graph
+        forgets when the nodes from before its window were created.
         """
         ids, kept = how.ids[places], np.ones(len(how.ids), np.bool_)
         nodes = Population(self.graph, node_type)
@@ -122,6 +123,8 @@ class Pairs(Nodes):
             except UnknownNode as error:
                 self.explain(error)
                 raise
+        if len(self.times):
+            created = np.maximum(created, self.times.min())
         order = np.argsort(created, kind="stable")
         return how._replace(created=created).select(order[kept[order]])
 
