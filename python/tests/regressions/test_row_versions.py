@@ -23,7 +23,7 @@ def import_history(cluster, name, nodes):
     # Versions that the clock has passed would be sealed, and then take almost no memory.
     versions = {"id": rows % nodes, "t": rows, "x": rows.astype(np.float32)}
     pq.write_table(pa.table(versions), folder / "versions.parquet")
-    pq.write_table(pa.table({"src": [0], "dst": [1], "t": [0]}), folder / "edge.parquet")
+    pq.write_table(pa.table({"src": [0], "dst": [1], "t": [1]}), folder / "edge.parquet")
     files = ["--nodes", folder / "versions.parquet", "--edges", folder / "edge.parquet"]
     options = ["--graph", name, "--time", "t", "--partitions", 1, "--scratch", folder]
     return cluster.command("import", *files, *options)
