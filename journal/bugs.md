@@ -26,6 +26,8 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [freeing_a_large_batch_outlasts_its_deadline](bug-freeing_a_large_batch_outlasts_its_deadline.md) | A large read that ran out of time freed its memory before it raised | no |
+| [loader_that_is_paused_in_the_queue_fails](bug-loader_that_is_paused_in_the_queue_fails.md) | A loader that was paused while its batch waited for a turn failed at once | no |
 | [adding_wide_groups_kills_every_server_for_good](bug-adding_wide_groups_kills_every_server_for_good.md) | Adding five very wide groups got every server killed | no |
 | [arrow_stream_for_two_tables_imports_no_edges](bug-arrow_stream_for_two_tables_imports_no_edges.md) | An Arrow stream that served two relations left the second empty | no |
 | [backup_copied_back_after_a_removal_keeps_later_writes](bug-backup_copied_back_after_a_removal_keeps_later_writes.md) | A backup that was copied back after a removal kept later writes | no |

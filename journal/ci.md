@@ -51,3 +51,9 @@ So we estimate 225 minutes for a machine of two cores, or nearly two hours. That
 - `a_second_graph_whose_nodes_do_not_fit…` imports 3.6 million nodes and not 2.4, since 2.4 million now fit in its 256 MiB.
 - Two tests in `test_row_versions.py` give each version a time of its own. With shared times they are sealed, and fit.
 - `test_the_strings_of_dropped_nodes_take_little_disk` also waits for the save that releases freed slots. Its limit is the same.
+
+## A count of reads that held for half a second
+
+`test_a_server_with_more_data_than_memory` wanted one read of a file for each row, and now and then saw 85 for 741 rows. The guess was that rows stayed in memory until the first eviction.
+Sampling every 0.3 s showed the opposite: 741, 741, 85, 78, 78. After its first look at its memory the server reads neighboring rows in one call, and the test usually ended before that.
+It now counts bytes, and checks the reads both before and after.

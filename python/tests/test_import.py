@@ -86,19 +86,22 @@ def test_a_server_with_more_data_than_memory(start_cluster, files, reference):
     seeds = reference.ids[:100]
     graph = cluster.load(files).connect(cache_bytes=0)
 
-    def file_reads():
+    def bytes_read():
         counts = Path(f"/proc/{cluster.servers[0]['pid']}/io").read_text()
-        calls, direct = (
-            int(re.search(rf"^{key}: (\d+)", counts, re.M)[1]) for key in ("syscr", "read_bytes")
-        )
-        return calls + direct // 512
+        return sum(map(int, re.findall(r"^(?:rchar|read_bytes): (\d+)", counts, re.M)))
 
     # No row fits in memory, so each is read from its file every time.
-    for _ in range(2):
-        before = file_reads()
+    def sample_from_files():
+        before = bytes_read()
         batch = graph.sample(seeds, [5, 5], seed=1)
         reference.check(batch, seeds, [5, 5])
-        assert file_reads() - before >= len(batch.n_id)
+        assert bytes_read() - before >= batch.x.nbytes + batch.n_id.nbytes
+        return batch.stats["disk_reads"]
+
+    # Once the server has noticed its shortage, it reads neighboring rows together.
+    sample_from_files()
+    eventually(sample_from_files)
+    sample_from_files()
 
 
 @pytest.fixture(scope="module")

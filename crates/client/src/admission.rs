@@ -10,7 +10,7 @@
 //! they will ever ask for. A process's first batch therefore goes alone, and fills the cache for the rest.
 //!
 //! A loader's batch is *patient*. While it waits, here or for the cluster's [turn](shoal_protocol::turns),
-//! its time starts afresh at every sign that the cluster works.
+//! its time starts afresh at every sign that the cluster works, and after its process has stood still.
 
 use std::num::NonZero;
 use std::sync::{Condvar, Mutex, PoisonError};
@@ -34,6 +34,8 @@ const GAIN: f32 = 0.125;
 /// long. A patient one waits for as long as the first gets answers.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
 const COMPANY_LASTS: Duration = Duration::from_secs(2);
+/// The process has stood still if no waiting batch has run for a timeout divided by this, and at least this long.
+const STANDSTILL: (u32, Duration) = (4, Deadline::TICK.saturating_mul(4));
 
 /// One process's large batches.
 pub struct Admission {
@@ -56,13 +58,23 @@ struct State {
     /// The shape of the last batch that might have been large, and was not.
     small_shape: Option<u64>,
     pacing: Pacing,
-    /// When the cluster was last seen to work.
+    /// When the cluster was last seen to work, or the process went on after standing still.
     progress: Option<Instant>,
+    /// When a patient batch last looked at its deadline, which it does at every tick while it waits.
+    looked: Option<Instant>,
 }
 
 impl State {
-    fn renewed<'a>(&self, deadline: Deadline<'a>) -> Deadline<'a> {
-        let later = self.progress.filter(|&it| deadline.is_patient && it > deadline.began);
+    fn renewed<'a>(&mut self, deadline: Deadline<'a>) -> Deadline<'a> {
+        if !deadline.is_patient {
+            return deadline;
+        }
+        let now = Instant::now();
+        let looked = self.looked.replace(now).map_or(deadline.began, |it| it.max(deadline.began));
+        if now - looked > (deadline.timeout / STANDSTILL.0).max(STANDSTILL.1) {
+            self.progress = Some(now);
+        }
+        let later = self.progress.filter(|&it| it > deadline.began);
         later.map_or(deadline, |it| deadline.counted_from(it))
     }
 }
@@ -254,6 +266,26 @@ mod tests {
         assert!(matches!(admission.admit(SHAPE, &short), Err(Error::Unavailable { .. })));
         admission.admit(SHAPE, &within(seconds(600)).within(seconds(200)))?;
         admission.admit(SHAPE + 1, &short).map(drop)
+    }
+
+    #[test]
+    fn a_patient_batch_is_not_refused_for_the_time_that_its_process_stood_still()
+    -> Result<(), Error> {
+        let (admission, timeout) = (knowing(100.0, 8), Duration::from_secs(20));
+        let _other = admission.admit(SHAPE, &within(timeout))?;
+        let paused = within(timeout).counted_from(Instant::now().checked_sub(timeout).unwrap());
+        assert!(admission.admit(SHAPE, &paused).is_err());
+        admission.admit(SHAPE, &paused.patient())?;
+        assert!(!admission.renewed(paused.patient()).passed());
+        Ok(())
+    }
+
+    #[test]
+    fn a_patient_batch_that_has_waited_awake_gets_no_more_time() {
+        let (admission, timeout) = (Admission::default(), Duration::from_secs(20));
+        admission.renewed(within(timeout).patient());
+        let late = within(timeout).counted_from(Instant::now().checked_sub(timeout).unwrap());
+        assert!(admission.renewed(late.patient()).passed());
     }
 
     #[test]

@@ -20,7 +20,6 @@ SOMETIMES_RIGHT = {
     "feeds_that_share_an_epoch_create_a_node_after_its_edge",
     "large_write_is_refused_late",
     "large_write_of_new_nodes_is_refused_late",
-    "loader_that_is_paused_in_the_queue_fails",
     "num_edges_counts_expired_edges_of_sealed_lists",
     "num_edges_lacks_an_acknowledged_write",
     "zone_that_nobody_can_call_keeps_the_lead",

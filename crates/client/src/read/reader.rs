@@ -34,7 +34,7 @@ const MAX_KEPT_DRAW_BYTES: usize = 32 << 20;
 /// To estimate the size of a batch before it is drawn, no node is taken to have more neighbors than this.
 const LIKELY_DEGREE: u32 = 25;
 
-/// A read has stalled if it waited for servers for less than its time divided by this.
+/// A read has stalled if it waited for servers for no more than its time divided by this.
 const STALLED: u32 = 4;
 
 /// The working memory of past reads, kept for the next ones.
@@ -221,7 +221,7 @@ impl<'a> Reader<'a> {
         let result = self.attempt(ids, wanted, &fetch, &mut waited);
         // A loader's batch gets a second try if its own process has used up its time. That happens when the process
         // is paused, and when a new virtual machine first touches its memory.
-        let has_stalled = self.deadline.passed() && waited < allowed / STALLED;
+        let has_stalled = self.deadline.passed() && waited <= allowed / STALLED;
         if !(self.deadline.is_patient
             && has_stalled
             && matches!(result, Err(Error::Unavailable { .. })))
@@ -279,13 +279,24 @@ impl<'a> Reader<'a> {
         let mut idle = lock(&workspaces);
         if is_worth_keeping && idle.len() < MAX_IDLE_WORKSPACES {
             idle.push(scratch);
+            drop(idle);
+        } else {
+            drop(idle);
+            free_in_time(scratch, &self.deadline);
         }
-        drop(idle);
         // The name is confirmed last, so that a read which fails anyway says which partitions are down.
         // The other errors, such as an unknown node, are statements about the graph just as a result is.
         if !matches!(result, Err(Error::Unavailable { .. } | Error::Interrupted)) {
             self.cluster.confirm_name(self.deadline)?;
         }
         result
+    }
+}
+
+/// Frees a workspace without missing the deadline. That can take a good part of the time that it took to fill.
+fn free_in_time(scratch: Scratch, deadline: &Deadline) {
+    if deadline.left() < deadline.began.elapsed() {
+        // If no thread starts, the workspace is freed here.
+        drop(std::thread::Builder::new().name("shoal-free".into()).spawn(move || drop(scratch)));
     }
 }
