@@ -26,6 +26,13 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [graph_with_a_type_named_with_an_underscore_cannot_be_exported](bug-graph_with_a_type_named_with_an_underscore_cannot_be_exported.md) | A type whose name began with a sign could not be exported | no |
+| [importer_of_the_last_release_gets_the_proof_for_any_copy](bug-importer_of_the_last_release_gets_the_proof_for_any_copy.md) | An earlier release's importer got the proof for any copy | no |
+| [renewal_makes_a_declared_feed_late_that_was_idle_at_the_export](bug-renewal_makes_a_declared_feed_late_that_was_idle_at_the_export.md) | A feed that was idle at the export was made late in the copy | no |
+| [shorter_window_takes_a_pins_past_from_old_clients](bug-shorter_window_takes_a_pins_past_from_old_clients.md) | A client of format 11 misread a graph whose window had changed | no |
+| [swap_before_shoal_upgrade_loses_late_rows](bug-swap_before_shoal_upgrade_loses_late_rows.md) | Before `shoal upgrade`, a swap had neither the old check of rows nor the new proof | no |
+| [swap_passes_for_a_copy_that_has_since_deleted_data](bug-swap_passes_for_a_copy_that_has_since_deleted_data.md) | A copy kept its proof after it had deleted data | no |
+| [zone_that_nobody_can_call_keeps_the_lead](bug-zone_that_nobody_can_call_keeps_the_lead.md) | Two members of a zone that nobody could call passed the lead to each other | no |
 | [freeing_a_large_batch_outlasts_its_deadline](bug-freeing_a_large_batch_outlasts_its_deadline.md) | A large read that ran out of time freed its memory before it raised | no |
 | [loader_that_is_paused_in_the_queue_fails](bug-loader_that_is_paused_in_the_queue_fails.md) | A loader that was paused while its batch waited for a turn failed at once | no |
 | [adding_wide_groups_kills_every_server_for_good](bug-adding_wide_groups_kills_every_server_for_good.md) | Adding five very wide groups got every server killed | no |

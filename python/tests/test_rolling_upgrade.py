@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -142,3 +143,51 @@ def test_a_backfill_of_unknown_times_prevents_a_new_step(rounds: Rounds) -> None
     with pytest.raises(shoal.InvalidArgument, match="under format version 11"):
         shoal.connect(rounds.upgrade.cluster, graph="typed").set_row_step(7)
     shoal.connect(rounds.upgrade.cluster, graph="sealed").set_row_step(7)
+
+
+@pytest.fixture
+def installed(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]:
+    """A cluster that a release has founded and this one runs, with a timed graph `a` that has had a write."""
+    with old_cluster(RELEASES[request.param], tmp_path) as upgrade:
+        upgrade.kill(*ALL)
+        upgrade.start(NEW, *ALL)
+        upgrade.await_health(NEW)
+        edges = {"src": [1], "dst": [2], "t": [4]}
+        graph = shoal.import_graph(upgrade.cluster, edges=edges, time="t", window=99, graph="a")
+        graph.write(src=[1], dst=[2], time=50, timeout=PATIENCE)
+        yield upgrade
+
+
+@pytest.mark.parametrize("installed", [11], indirect=True)
+def test_a_client_that_would_misread_a_changed_window_is_told_to_upgrade(
+    installed: Upgrade,
+) -> None:
+    cluster = installed.cluster
+    run(NEW, "upgrade", "--cluster", cluster)
+    code = f"import shoal; shoal.connect({cluster!r}, {PATIENCE}, graph='a')"
+    run(sys.executable, "-c", code, env=installed.old_python)
+    shoal.connect(cluster, PATIENCE, graph="a").set_window(20, force=True)
+    assert "upgrade it" in failure(sys.executable, "-c", code, env=installed.old_python)
+
+
+@pytest.mark.parametrize("installed", [12], indirect=True)
+@pytest.mark.parametrize("outdated", ["format", "importer"])
+def test_a_copy_that_nobody_has_checked_is_not_swapped_in(
+    installed: Upgrade, outdated: str
+) -> None:
+    cluster, out = ["--cluster", installed.cluster], installed.folder / "export"
+    if outdated == "importer":
+        run(NEW, "upgrade", *cluster)
+    run(NEW, "export", *cluster, "--graph", "a", "--out", out)
+    tables = ["--nodes", out / "nodes", "--edges", out / "edges", "--time", "time", "--window", 99]
+    importer = installed.old if outdated == "importer" else NEW
+    run(importer, "import", *cluster, "--graph", "b", *tables, "--bookmarks", out / "export.json")
+    for order in ["swap", "a", "b"], ["drop", "a"]:
+        assert "nothing was changed" in failure(NEW, *order, *cluster)
+    run(NEW, "drop", *cluster, "b")
+
+
+def failure(*words: Any, **options: Any) -> str:
+    done = subprocess.run(words, capture_output=True, text=True, **options)
+    assert done.returncode == 1, done.stdout + done.stderr
+    return done.stderr

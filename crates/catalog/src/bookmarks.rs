@@ -56,6 +56,10 @@ impl Bookmarks {
         self.0.insert(name.into(), value.into());
     }
 
+    pub fn remove(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+
     /// Takes the value from `before` of each bookmark that is not here, and deletes those that are empty.
     pub fn inherit(&mut self, before: Self) {
         let changed = std::mem::replace(&mut self.0, before.0);

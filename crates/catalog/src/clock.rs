@@ -96,8 +96,7 @@ impl Clock {
     pub fn resume(&mut self, exported: &ClockStatus) {
         let is_same = exported.time.unwrap_or(Time::MIN) == self.now;
         let feed = |it: &FeedStatus| {
-            let active = if it.state == FeedState::Idle { crate::Time(0) } else { PAUSED };
-            (it.name.clone(), Feed { reached: it.reached.filter(|_| is_same), active })
+            (it.name.clone(), Feed { reached: it.reached.filter(|_| is_same), active: PAUSED })
         };
         self.feeds = exported.feeds.iter().map(feed).collect();
         self.idle_after = Duration::from_millis(exported.idle_after_ms);

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use shoal_client::{Bookmark, Call, Client, Options, Write};
 use shoal_import::partition::Contents;
 use shoal_import::source::{DESCRIPTION, Origin};
-use shoal_protocol::bookmarks::{ORIGIN, PARENT, writes_of};
+use shoal_protocol::bookmarks::{EXPORTED_ORIGIN, ORIGIN, PARENT, writes_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::export;
@@ -159,7 +159,12 @@ impl Export {
     }
 
     fn proof(&self) -> Result<Option<(Contents, shoal_import::Bookmarks)>> {
-        let writes = self.origin.writes.as_ref().map(|all| decode(all.iter())).transpose()?;
+        let mut writes = self.origin.writes.as_ref().map(|all| decode(all.iter())).transpose()?;
+        if let Some(writes) = &mut writes
+            && let Some(origin) = writes.remove(EXPORTED_ORIGIN)
+        {
+            writes.insert(ORIGIN.into(), origin);
+        }
         Ok(self.origin.contents.clone().zip(writes))
     }
 

@@ -125,9 +125,18 @@ impl Admin {
 
     /// Binds a swap or a drop to the graphs that have these names now.
     fn conditions(&self, names: &[&str], force: bool) -> Result<Conditions, Error> {
-        let graphs = self.status()?.graphs.into_iter();
-        let meant = graphs.filter(|graph| names.contains(&graph.name.as_str()));
-        let histories = meant.filter_map(|graph| Some((graph.name, graph.history?))).collect();
+        let ClusterStatus { graphs: mut meant, format_version, .. } = self.status()?;
+        meant.retain(|graph| names.contains(&graph.name.as_str()));
+        let has_writes = meant.iter().any(|graph| graph.epoch > shoal_types::Epoch::IMPORT);
+        if has_writes && !force && format_version.is_some_and(|version| version < 13) {
+            return Err(Error::InvalidArgument(
+                "nothing was changed, since only format version 13 can prove that no write would be lost: \
+                 run `shoal upgrade`, and import a new export. To do without the proof, add --force"
+                    .into(),
+            ));
+        }
+        let histories =
+            meant.into_iter().filter_map(|graph| Some((graph.name, graph.history?))).collect();
         Ok(Conditions { histories, force })
     }
 

@@ -21,6 +21,9 @@ pub const KINSHIP_PREFIX: &str = "writes to graph of kin: ";
 /// Holds the id of the graph that this one descends from, by copies that lost nothing. A graph without it is its
 /// own origin.
 pub const ORIGIN: &str = "writes to graph of kin: origin";
+/// A listing of bookmarks has the graph's origin under this name, which proves nothing. Earlier importers hand on
+/// every bookmark unchecked, so only one that has found its copy whole renames this to [`ORIGIN`].
+pub const EXPORTED_ORIGIN: &str = "writes to graph of kin: exported origin";
 /// Holds the [`Parent`] of a graph that was made from an export, even if it is not a whole copy.
 pub const PARENT: &str = "writes to graph of kin: parent";
 /// A listing of bookmarks has the graph's [clock and feeds](crate::status::ClockStatus) at the same epoch, cut into

@@ -98,7 +98,7 @@ pub async fn watch(member: &Member) {
             && is_short(member, copy_bytes(&member.store))
             && Instant::now() >= next_hand_over
         {
-            handover::give(member).await;
+            handover::give(member, &[]).await;
             next_hand_over =
                 Instant::now() + if leads() { HAND_OVER_RETRY } else { HAND_OVER_EVERY };
         }

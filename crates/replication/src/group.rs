@@ -185,8 +185,9 @@ impl Group {
     }
 
     /// If this server leads, asks another member to take over, and waits at most a second for that.
-    pub async fn hand_over(&self) {
-        handover::give(&self.member).await;
+    /// It asks one of the addresses in `last_resorts` only if no other member keeps up.
+    pub async fn hand_over(&self, last_resorts: &[String]) {
+        handover::give(&self.member, last_resorts).await;
     }
 
     /// Stops applying commands and voting, and gives this reason in the status. The disk is left as it is.

@@ -19,12 +19,13 @@ use crate::types::{MemberId, Metrics, Types};
 use crate::wire::Reply;
 use crate::{Role, report};
 
-/// Returns once another member leads, or at once if this one does not or has no successor.
-pub async fn give(member: &Member) {
+/// Returns once another member leads, or at once if this one does not or has no successor. The members at the
+/// addresses in `last_resorts` are chosen only if there is no other.
+pub async fn give(member: &Member, last_resorts: &[String]) {
     let Ok(raft) = member.raft() else { return };
     let metrics = raft.metrics().borrow_watched().clone();
     let leads = member.status.borrow().role == Role::Leader;
-    let Some(successor) = successor(&metrics).filter(|_| leads) else { return };
+    let Some(successor) = successor(&metrics, last_resorts).filter(|_| leads) else { return };
     let mut statuses = member.status.subscribe();
     let succeeded = statuses.wait_for(|status| {
         status.leader.as_ref().is_some_and(|leader| *leader != member.config.address)
@@ -35,11 +36,17 @@ pub async fn give(member: &Member) {
 }
 
 /// The voter that holds most of the log, and of those the one that answered last.
-fn successor(metrics: &Metrics) -> Option<MemberId> {
+fn successor(metrics: &Metrics, last_resorts: &[String]) -> Option<MemberId> {
     let others = metrics.membership_config.voter_ids().filter(|&id| id != metrics.id);
     others.filter(|&id| report::is_keeping_up(metrics, id)).max_by_key(|id| {
         let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(id)?);
-        (matched, metrics.heartbeat.as_ref().and_then(|heartbeats| *heartbeats.get(id)?))
+        let node = metrics.membership_config.get_node(id);
+        let is_preferred = node.is_some_and(|node| !last_resorts.contains(&node.addr));
+        (
+            is_preferred,
+            matched,
+            metrics.heartbeat.as_ref().and_then(|heartbeats| *heartbeats.get(id)?),
+        )
     })
 }
 

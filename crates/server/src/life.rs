@@ -95,7 +95,7 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     };
     let stop = async {
         stop.await;
-        server.member.group().hand_over().await;
+        server.member.group().hand_over(&[]).await;
     };
     let ending = tokio::select! {
         ending = life => ending,

@@ -22,7 +22,6 @@ SOMETIMES_RIGHT = {
     "large_write_of_new_nodes_is_refused_late",
     "num_edges_counts_expired_edges_of_sealed_lists",
     "num_edges_lacks_an_acknowledged_write",
-    "zone_that_nobody_can_call_keeps_the_lead",
 }
 OLD = os.environ.get("SHOAL_OLD_RELEASES")
 RELEASES = {"SHOAL_FORMAT_10": f"{OLD}/0a047371", "SHOAL_FORMAT_11": f"{OLD}/84c61b27"}

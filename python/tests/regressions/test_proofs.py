@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import shoal
+from cluster import eventually
 from copies import copy, export, load, refusal
 from servers import Servers
 
@@ -171,3 +172,36 @@ def test_a_finished_import_succeeds_again_after_a_change(one: Servers) -> None:
         "e", 2, node_type=PAYS[0]
     )
     assert shoal.import_graph(one.address, edges=edges).num_partitions == 3
+
+
+@pytest.mark.parametrize("change", ["group", "window", "step", "harmless"])
+def test_a_copy_that_deletes_data_is_no_longer_whole(one: Servers, change: str) -> None:
+    payments(one).add_features("risk", 1)
+    new = copy(one)
+    new.add_features("trial", 1)
+    new.drop_features("risk" if change == "group" else "trial")
+    new.set_window(30 if change == "window" else 200, force=True)
+    if change == "step":
+        new.set_row_step(7)
+    done = one.command("swap", "default", "next")
+    assert (done.returncode, LOST in done.stderr) == (change != "harmless",) * 2
+
+
+def test_a_copy_waits_for_a_feed_that_was_idle_at_the_export(one: Servers) -> None:
+    old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "t": [100]}, time="t")
+    old.set_feeds(["cards"], "1s")
+
+    def state(graph: str) -> str:
+        return one.status("--graph", graph)["clock"]["feeds"][0]["state"]
+
+    eventually(lambda: state("default") == "idle")
+    copy(one)
+    assert state("next") == "waiting"
+
+
+def test_a_type_whose_name_begins_with_a_sign_is_copied_and_checked(one: Servers) -> None:
+    shoal.import_graph(one.address, edges={("_user", "has", "#tag"): {"src": [1], "dst": [2]}})
+    out, options = export(one)
+    assert load(one, *options).num_edges == one.connect().num_edges
+    checked = json.loads((out / "export.json").read_text())["files"]
+    assert {str(it.relative_to(out)) for it in out.rglob("*.parquet")} <= set(checked)

@@ -113,6 +113,9 @@ impl Catalog {
         {
             clock.backfills_from.get_or_insert(epoch);
         }
+        if schema.group_of(table).is_some_and(|it| it.added.is_none() && it.dropped.is_some()) {
+            self.lose_origin();
+        }
         self.edit().graph.iter_mut().for_each(|graph| graph.schema = schema.clone());
         Ok(Outcome::Group(table, epoch))
     }

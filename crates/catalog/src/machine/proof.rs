@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 
 use shoal_protocol::bookmarks::{
-    FEEDS_PREFIX, FILES_PREFIX, GIVEN_TIMES, LATEST_WRITER, NOT_YET_PASSED, ORIGIN, PARENT, Parent,
-    WRITES_PREFIX, all_of, digest_of_name, ingested_records, writes_of,
+    EXPORTED_ORIGIN, FEEDS_PREFIX, FILES_PREFIX, GIVEN_TIMES, LATEST_WRITER, NOT_YET_PASSED,
+    ORIGIN, PARENT, Parent, WRITES_PREFIX, all_of, digest_of_name, ingested_records, writes_of,
 };
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
@@ -33,7 +33,8 @@ impl Catalog {
     pub(super) fn exported_bookmarks(&self) -> BTreeMap<String, Vec<u8>> {
         let mut all = self.bookmarks.all();
         if self.state.layout.uses(13) {
-            all.insert(ORIGIN.into(), self.origin());
+            all.remove(ORIGIN);
+            all.insert(EXPORTED_ORIGIN.into(), self.origin());
             all.insert(PARENT.into(), Parent(self.id(), self.state.mark()).encode());
             all.retain(|name, _| !name.starts_with(FEEDS_PREFIX));
             let feeds =
@@ -68,6 +69,13 @@ impl Catalog {
         let changed = self.state.schema().map(Schema::changed).unwrap_or_default();
         let history = self.state.layout.lineage.history();
         (all_of(self.id()), format!("{history} {} {changed}", self.position.0))
+    }
+
+    /// Notes a change that deletes data, after which this graph is no whole copy of another.
+    pub(super) fn lose_origin(&mut self) {
+        if self.state.layout.uses(13) {
+            self.bookmarks.remove(ORIGIN);
+        }
     }
 
     fn id(&self) -> GraphId {

@@ -31,6 +31,10 @@ impl Catalog {
                  rows are: export the graph, and import it with the new --row-step"
             )));
         }
+        let harmless = RuleChange { may_shorten: false, row_step: None, ..change.clone() };
+        if old.with_rule_change(&harmless, epoch, times).as_ref() != Ok(&new) {
+            self.lose_origin();
+        }
         if self.state.layout.uses(13) {
             new.limit_jumps();
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shoal_catalog::*;
 use shoal_protocol::ServerId;
+use shoal_protocol::bookmarks::{EXPORTED_ORIGIN, ORIGIN};
 use shoal_types::names::NameTable;
 use shoal_types::{Epoch, GraphId};
 
@@ -189,7 +190,8 @@ impl Cluster {
         let Ok(Outcome::Bookmarks(_, all)) = self.command(graph, Command::ListBookmarks) else {
             panic!()
         };
-        all.into_iter().collect()
+        let proved = |name: String| if name == EXPORTED_ORIGIN { ORIGIN.into() } else { name };
+        all.into_iter().map(|(name, value)| (proved(name), value)).collect()
     }
 
     /// Imports the graph "b" with these bookmarks.

@@ -359,9 +359,7 @@ fn write(
     let schema_file = (!is_simple).then(|| typed::schema_file(schema, &parts));
     let mut files =
         BTreeMap::from_iter(schema_file.iter().map(|it| (SCHEMA.into(), checksum(it.as_bytes()))));
-    for table in
-        [NODES, EDGES].into_iter().filter(|&it| parts.iter().any(|part| part.path.starts_with(it)))
-    {
+    for table in parts.iter().map(|part| &part.path) {
         let found = checksums_of_files(&folder.join(table).to_string_lossy())?;
         files.extend(
             found.into_iter().map(|(path, checksum)| (format!("{table}/{path}"), checksum)),

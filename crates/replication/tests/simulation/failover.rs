@@ -82,6 +82,29 @@ fn a_leader_that_hands_over_needs_no_election_timeout() {
 }
 
 #[test]
+fn a_leader_hands_over_to_a_last_resort_only_if_there_is_no_other() {
+    for (seed, has_other) in (0..SEEDS).map(|seed| (seed, seed % 3 > 0)) {
+        let mut world = World::serving(seed, 5, 5);
+        let leader = world.leader().unwrap();
+        let before = world.status(leader).unwrap();
+        let others = before.seats.into_iter().map(|seat| seat.address);
+        let mut last_resorts =
+            Vec::from_iter(others.filter(|it| Some(it) != before.leader.as_ref()));
+        let preferred = last_resorts.pop_if(|_| has_other);
+        world.ask(leader, |group| {
+            Box::pin(async move {
+                group.hand_over(&last_resorts).await;
+                Ok(())
+            })
+        });
+        world.run(2000);
+        let successor = world.status(leader).unwrap().leader;
+        assert!(successor.is_some() && successor != before.leader, "seed {seed}");
+        assert!(!has_other || successor == preferred, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_failed_follower_holds_nothing_up() {
     for fault in &FAULTS {
         let gaps = gaps_ms(fault, |leader, members| (leader + 1) % members);

@@ -226,7 +226,7 @@ impl World {
         }
         self.ask(server, |group| {
             Box::pin(async move {
-                group.hand_over().await;
+                group.hand_over(&[]).await;
                 Ok(())
             })
         })

@@ -168,6 +168,7 @@ impl Member {
     async fn keep_confirming(self, peers: Peers) {
         let mut statuses = self.group.watch();
         let (mut unasked, mut next_hand_over) = (0_u32, Instant::now());
+        let mut predecessor = None;
         loop {
             let (began, asked, status) = (Instant::now(), Moment::now(), self.group.status());
             let round = async {
@@ -183,6 +184,9 @@ impl Member {
             };
             // A follower needs no timer, since the leader answers only after its next round.
             let follows = round.is_some() && status.role != Role::Leader;
+            if follows {
+                predecessor.clone_from(&status.leader);
+            }
             // Raft needs only the leader's own calls, so it keeps a leader that no gateway can call.
             let voters = status.seats.iter().filter(|seat| seat.voter).count();
             let is_asked = 1 + self.round.receiver_count() >= shoal_protocol::majority(voters);
@@ -193,11 +197,23 @@ impl Member {
             }
             if unasked >= UNASKED_ROUNDS && Instant::now() >= next_hand_over {
                 tracing::warn!("the other members cannot call this one, so it passes on the lead");
-                self.group.hand_over().await;
+                self.group
+                    .hand_over(&self.likely_cut_off(status.leader, predecessor.clone()))
+                    .await;
                 next_hand_over = Instant::now() + HAND_OVER_RETRY;
             }
             sleep_until(began + if follows { ROUND / 2 } else { ROUND }).await;
         }
+    }
+
+    /// The servers that may be behind the same cut as this one, which is at the address `own`: those of its zone,
+    /// and the last leader, which may have passed on the lead for the same reason.
+    fn likely_cut_off(&self, own: Option<String>, predecessor: Option<String>) -> Vec<String> {
+        let state = self.state();
+        let servers = state.root.layout.servers.values();
+        let zone = own.and_then(|own| servers.clone().rfind(|it| it.address == own)?.zone.as_ref());
+        let beside = servers.filter(|it| zone.is_some() && it.zone.as_ref() == zone);
+        beside.map(|it| it.address.clone()).chain(predecessor).collect()
     }
 
     async fn follow_round(&self, peers: &Peers, leader: &str) -> Option<(Newest, Moment)> {

@@ -20,9 +20,13 @@ use super::stream::Transport;
 use crate::keys::{Keys, Shown};
 use crate::rooms::STRANGER_BYTES;
 
-/// Checks a client's version and token, and returns its connection if it may read. The
+/// Checks a client's version and token, and returns its connection and its versions if it may read. The
 /// `pass` of a Unix socket does as well as a token. The caller limits how long this takes.
-pub async fn greet(keys: &Keys, pass: Option<Pass>, mut socket: Socket) -> io::Result<Transport> {
+pub async fn greet(
+    keys: &Keys,
+    pass: Option<Pass>,
+    mut socket: Socket,
+) -> io::Result<(Transport, Versions)> {
     socket.allow(Some(STRANGER_BYTES));
     let (watched, mut is_private) = (socket.watched()?, socket.is_local());
     let mut stranger = Stranger { watched, transport: Transport::Plain(socket) };
@@ -52,7 +56,7 @@ pub async fn greet(keys: &Keys, pass: Option<Pass>, mut socket: Socket) -> io::R
         return stranger.refuse(&frame).await;
     }
     stranger.transport.socket_mut().allow(None);
-    Ok(stranger.transport)
+    Ok((stranger.transport, theirs))
 }
 
 struct Stranger {
