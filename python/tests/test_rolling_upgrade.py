@@ -147,7 +147,7 @@ def test_a_backfill_of_unknown_times_prevents_a_new_step(rounds: Rounds) -> None
 
 @pytest.fixture
 def installed(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]:
-    """A cluster that a release has founded and this one runs, with a timed graph `a` that has had a write."""
+    """An old cluster on this release, with a timed graph `a` that has had a write."""
     with old_cluster(RELEASES[request.param], tmp_path) as upgrade:
         upgrade.kill(*ALL)
         upgrade.start(NEW, *ALL)
