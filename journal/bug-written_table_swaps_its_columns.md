@@ -10,6 +10,6 @@
 
 **Fix.** `_columns.py` finds the names of any kind of table, and matches them with the import's code.
 
-**Test.** The tests of written tables in `regressions/`.
+**Test.** `regressions/test_ordinary_tables.py`: `test_a_write_matches_any_table_by_name`.
 
 **Cost.** None.

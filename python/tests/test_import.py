@@ -249,3 +249,19 @@ def test_from_s3(start_cluster, tmp_path, s3):
     assert (report["nodes"], report["edges"], report["built"]) == (50_000, 1_200_000, 1)
     # A cluster takes a second import only if every id, row and edge is as in the first.
     assert json.loads(run(*command, "--generate", "payments", *size))["built"] == 0
+
+
+def test_rows_on_s3_are_ingested_once(start_cluster, tmp_path, s3):
+    (store, env), cluster = s3, start_cluster(1)
+    nodes, edges = write(tmp_path) / "nodes.parquet", tmp_path / "edges.parquet"
+    run(BIN / "shoal", "import", "--cluster", cluster.address, "--nodes", nodes, "--edges", edges)
+    store.create_dir("bucket/nodes")
+    pq.write_table(pa.table(NODES), "bucket/nodes/1.parquet", filesystem=store)
+    ingest = [BIN / "shoal", "ingest", "--cluster", cluster.address, "--name", "feed"]
+    run(*ingest, "--nodes", "s3://bucket/nodes", env=env)
+    graph = cluster.connect()
+    graph.write(ids=[10], x=[[7, 8]])
+    run(*ingest, "--edges", edges)
+    run(*ingest, "--nodes", "s3://bucket/nodes", "--edges", edges, env=env)
+    graph.bookmark("feed")
+    assert graph.features([10]).x.tolist() == [[7, 8]]

@@ -103,11 +103,28 @@ class Story:
         self.finished = set()
         # Until a run has seen that a record was taken out of a file, it awaits that record.
         self.shortened = set()
+        # Until a run has seen a name free, it cannot tell a new file there from a corrected one.
+        self.taken, self.reused = set(), set()
+
+    def run(self):
+        """Runs the ingest. A new file that it may take for a corrected one gets another name."""
+        feed, error = self.feed, self.feed.run()
+        for name in self.reused & set(feed.files):
+            if f"/{name} has changed" in error:
+                assert "give it a name that no file has had" in error
+                (feed.folder / name).rename(feed.folder / (new := f"{next(NAMES)}.csv"))
+                feed.files[new] = feed.files.pop(name)
+                return self.run()
+        if not error:
+            self.shortened, self.taken, self.reused = set(), set(feed.files), set()
+        return error
 
     def free_name(self):
         """A name that no file has now, though an earlier one may have had it."""
         names = (f"{it}.csv" for it in itertools.count() if f"{it}.csv" not in self.feed.files)
-        return self.dice.choice(list(itertools.islice(names, 3)))
+        name = self.dice.choice(list(itertools.islice(names, 3)))
+        (self.reused if name in self.taken else self.taken).add(name)
+        return name
 
     def add(self):
         """Adds files whose times are interleaved. Some have a payer that is unknown, or none."""
@@ -185,15 +202,13 @@ def test_each_record_is_written_once_or_the_run_is_refused(feed, seed):
                 change()
             if was_killed := story.dice.random() < 0.4:
                 feed.run_and_kill()
-            elif error := feed.run():
+            elif error := story.run():
                 assert story.bad_files(), error
                 assert str(UNKNOWN) in error or "src is null" in error
                 assert "has changed" not in error
-            else:
-                story.shortened.clear()
         assert set(feed.written().values()) <= {1}
     story.correct()
-    assert not feed.run()
+    assert not story.run()
     written = feed.written()
     assert story.finished.union(*feed.files.values()) <= set(written)
     assert set(written.values()) <= {1}
@@ -234,12 +249,64 @@ def test_a_folder_may_be_emptied_and_a_name_used_again(feed, kind):
         feed.delete("spool.csv")
         if payment == 1:
             feed.folder.rmdir()
-        if payment > 0:
-            assert not feed.run()
+        assert not feed.run()
         feed.folder.mkdir(exist_ok=True)
     assert feed.written() == Counter(range(4))
     feed.command[-1] = feed.folder / "mistyped"
     assert "mistyped" in feed.run()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_no_record_is_skipped_in_place_of_a_missing_files(feed, kind):
+    feed = feed(kind)
+    feed.put("1.csv", range(10))
+    assert not feed.run()
+    feed.delete("1.csv")
+    feed.put("2.csv", [10, (11, UNKNOWN), 12, (13, UNKNOWN), 14])
+    assert str(UNKNOWN) in feed.run()
+    feed.put("2.csv", [10, 11, 12, (13, UNKNOWN), 14])
+    feed.put("3.csv", range(15, 25))
+    assert str(UNKNOWN) in feed.run()
+    feed.delete("2.csv")
+    assert "not wholly written is missing" in feed.run()
+    feed.put("2.csv", range(10, 15))
+    assert not feed.run()
+    assert feed.written() == Counter(range(25))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_finished_file_that_is_corrected_throughout_is_refused(feed, kind):
+    feed = feed(kind)
+    feed.put("1.csv", range(10))
+    assert not feed.run()
+    feed.put("1.csv", [(it, feed.node(it + 100)) for it in range(10)])
+    assert "1.csv has changed" in feed.run()
+    assert feed.written() == Counter(range(10))
+
+
+@pytest.mark.parametrize("kind", KINDS[1:])
+@pytest.mark.parametrize("is_kept", [True, False])
+def test_a_few_old_edges_among_many_new_ones_are_refused(feed, kind, is_kept):
+    feed = feed(kind)
+    for name, payments in ("1.csv", range(300, 600)), ("late.csv", range(300)):
+        feed.put(name, payments)
+        assert not feed.run()
+    if not is_kept:
+        feed.delete(*feed.files)
+    for old in range(400, 406), range(100, 106):
+        feed.put("2.csv", [*range(600, 700), *old, *range(700, 800)])
+        assert "2.csv has records" in feed.run()
+    assert feed.written() == Counter(range(600))
+
+
+@pytest.mark.parametrize("kind", KINDS[:2])
+def test_a_finished_feed_has_a_bookmark_that_earlier_releases_read(feed, kind):
+    feed = feed(kind)
+    feed.put("1.csv", [0, 1, (2, UNKNOWN)])
+    assert str(UNKNOWN) in feed.run()
+    feed.put("1.csv", [0, 1])
+    assert not feed.run()
+    assert len(feed.graph.bookmark(feed.name)) == 1 + 3 * 8
 
 
 @pytest.mark.parametrize("kind", KINDS[1:3])

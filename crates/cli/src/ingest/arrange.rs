@@ -1,14 +1,15 @@
 //! Matches the files that a run finds to the [order](super::order) that earlier runs saved.
 //!
-//! A name only says where to look. A file is the one that was written if it begins with the same records.
+//! A file is the one that was written if it has its name and begins with the same records. If it has other records,
+//! it is new only if a run has found the name free. Nothing else tells a new file from a corrected one.
 
 use std::collections::HashMap;
 use std::ops::Range;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use shoal_import::source::Tables;
 
-use super::contents::{Contents, subject};
+use super::contents::Contents;
 use super::input::read_piece;
 use super::order::{File, Group, Order, Piece, PieceSource, Placed, Standing, Table};
 use super::progress::{Progress, differs};
@@ -34,22 +35,25 @@ impl Arranger<'_> {
         for (place, file) in files.iter().enumerate() {
             places.entry(order.tag_of(file)).or_default().push(place);
         }
-        let mut uses = HashMap::<_, usize>::new();
-        for piece in order.groups.iter().flat_map(|it| &it.pieces) {
-            *uses.entry(piece.tag).or_default() += 1;
+        // For each name, the first piece of the last file that has had it.
+        let mut last_files = HashMap::new();
+        for (group, saved) in order.groups.iter().enumerate() {
+            let firsts = saved.pieces.iter().enumerate().filter(|it| it.1.begins_file);
+            last_files.extend(firsts.map(|(at, piece)| (piece.tag, (group, at))));
         }
         // How many records of each file are in a group, if the file is in any.
         let mut taken = vec![None; files.len()];
         let (mut groups, mut records) = (Vec::new(), 0);
-        for saved in &order.groups {
+        for (group, saved) in order.groups.iter().enumerate() {
             let mut placed = Placed::new(Group { pieces: Vec::new(), ..*saved }, records);
             let start = records;
-            for piece in &saved.pieces {
+            for (at, piece) in saved.pieces.iter().enumerate() {
                 // Sorting makes a group's first records depend on all of its files.
                 if (if has_times { start } else { records }) >= written {
                     break;
                 }
-                let found = places.get(&piece.tag).into_iter().flatten();
+                let has_the_name = last_files.get(&piece.tag).is_none_or(|&it| it <= (group, at));
+                let found = places.get(&piece.tag).filter(|_| has_the_name).into_iter().flatten();
                 let place = found.copied().min_by_key(|&place| taken[place]);
                 let file = place.map(|place| (&files[place], taken[place].unwrap_or(0)));
                 // The earliest releases did not mark where a group ends, but none has nodes after edges.
@@ -59,18 +63,25 @@ impl Arranger<'_> {
                         Placed::new(Group::default(), records),
                     ));
                 }
-                let Some(from) =
-                    self.find(piece, piece.is_within(written - start), uses[&piece.tag] > 1, file)?
-                else {
+                let Some(from) = self.find(piece, piece.is_within(written - start), file)? else {
                     placed.lacks_a_file = true;
                     continue;
                 };
-                if let Some(place) = place.filter(|_| from.file.is_some()) {
-                    taken[place] = Some(from.rows.end);
+                match place {
+                    Some(place) if from.file.is_some() => taken[place] = Some(from.rows.end),
+                    // Another file has the name, so it does not have this one's later pieces either.
+                    Some(_) => drop(places.remove(&piece.tag)),
+                    None => {}
                 }
                 records += from.records();
                 placed.push(from, piece.clone());
             }
+            // The count of written records would otherwise reach into the next group, whose first ones would be skipped.
+            ensure!(
+                !placed.lacks_a_file || records >= written,
+                "a file that was not wholly written is missing: {}",
+                differs(written)
+            );
             groups.push(placed);
         }
         let digest_before = if records == 0 {
@@ -108,7 +119,6 @@ impl Arranger<'_> {
         &self,
         piece: &Piece,
         is_written: bool,
-        is_name_reused: bool,
         file: Option<(&File, u64)>,
     ) -> Result<Option<PieceSource>> {
         let gone = || Ok(is_written.then(|| PieceSource::gone(piece.records)));
@@ -117,35 +127,27 @@ impl Arranger<'_> {
             self.read(file, first..file.records.min(first + piece.records), Standing::Same)?;
         if (piece.records, piece.digest) == (found.contents.records, Some(found.contents.digest)) {
             // A run finds all files of rows gone if it is given only the edges, or their folder is away. So the same
-            // rows under a name of their own are the old file.
-            let may_be_another = found.contents.is_of_edges() || is_name_reused;
-            let is_another =
-                piece.is_gone && may_be_another && piece.is_sent_again(file, &found.contents);
+            // rows under the same name are the old file.
+            let is_another = piece.is_gone
+                && found.contents.is_of_edges()
+                && piece.is_sent_again(file, &found.contents);
             return if is_another { gone() } else { Ok(Some(found)) };
         }
         if !is_written {
             return self.read(file, first..file.records, Standing::Changed).map(Some);
         }
-        if piece.is_gone || (first == 0 && self.has_replaced(file, piece)?) {
+        if piece.is_gone {
             return gone();
         }
-        let problem = format!("{} has changed: {}", file.name, differs(self.written.records));
+        let problem = format!(
+            "{} has changed: {}. If it is a new file in a folder, give it a name that no file has had",
+            file.name,
+            differs(self.written.records)
+        );
         Err(match found.fault {
             Some(fault) => fault.context(problem),
             None => anyhow!(problem),
         })
-    }
-
-    /// Whether a file has taken the name of a deleted piece, although no run has seen that name free. It must not
-    /// be the same file written over, and must have none of the piece's samples, not even in a corrected form.
-    fn has_replaced(&self, file: &File, piece: &Piece) -> Result<bool> {
-        let old = piece.sketch.as_ref().filter(|it| it.birth.is_none() || it.birth != file.birth);
-        let (Some(old), mut is_new) = (old, true) else { return Ok(false) };
-        let whole = PieceSource::unread(file, 0..file.records, Standing::New);
-        read_piece(self.source, &whole, self.schema, |record| {
-            is_new &= subject(&record) != old.subject && !old.samples.contains(&record.hash());
-        })?;
-        Ok(is_new)
     }
 
     fn read(&self, file: &File, rows: Range<u64>, standing: Standing) -> Result<PieceSource> {

@@ -1,8 +1,8 @@
 //! What an ingest remembers of a file's records, so that it knows them again under any name.
 
 use anyhow::Result;
+use shoal_client::Time;
 use shoal_import::source::Tables;
-use shoal_types::mix;
 
 use super::input::{Record, is_unreadable, read_piece};
 use super::order::{FEW_RECORDS, PieceSource};
@@ -16,25 +16,12 @@ pub const FEW_EDGES: u64 = 4;
 pub struct Sketch {
     /// The [hashes](Record::hash) of its [samples](Contents::samples), each once.
     pub samples: Vec<u64>,
-    /// The least [subject] of its records.
-    pub subject: u64,
     pub is_of_edges: bool,
     /// Whether its edges have ids, and not all the same one.
     pub has_ids: bool,
-    /// See [`File::birth`](super::order::File::birth).
-    pub birth: Option<u32>,
 }
 
-shoal_wire::message! { Sketch { 1: samples, 2: subject, 3: is_of_edges, 4: has_ids, 5: birth } }
-
-/// A 42-bit hash of what a record is about. It stays the same if the record's time or values are corrected.
-pub fn subject(record: &Record) -> u64 {
-    let ids = match *record {
-        Record::Edge { src, dst, e_id, .. } => [src, dst, e_id.unwrap_or(0)],
-        Record::Row { id, .. } => [id, 0, 0],
-    };
-    ids.into_iter().fold(1, |hash, id| mix(mix(hash) ^ id as u64)) >> 22
-}
+shoal_wire::message! { Sketch { 1: samples, 3: is_of_edges, 4: has_ids } }
 
 /// A summary of some consecutive records.
 #[derive(Default)]
@@ -47,10 +34,11 @@ pub struct Contents {
     pub changes: u64,
     /// Whether any of them has a time.
     pub has_times: bool,
+    /// The least of their [`Record::known_at`].
+    pub earliest: Option<Time>,
     /// The first record and the two with the least hashes, each with its hash.
     picked: Vec<(u64, Record)>,
     last: Option<(u64, Record)>,
-    subject: Option<u64>,
     ids_differ: bool,
 }
 
@@ -73,10 +61,10 @@ impl Contents {
     pub fn add(&mut self, hash: u64, record: Record, salt: u64) {
         self.records += 1;
         self.has_times |= record.time().is_some();
+        self.earliest = self.earliest.into_iter().chain(record.known_at()).min();
         self.digest = record.chain(self.digest ^ salt);
         self.sum = self.sum.wrapping_add(hash);
         self.changes += u64::from(!self.ends_with(hash));
-        self.subject = Some(subject(&record).min(self.subject.unwrap_or(u64::MAX)));
         self.ids_differ |= self.picked.first().is_some_and(|it| it.1.e_id() != record.e_id());
         if self.picked.get(2).is_none_or(|it| hash < it.0)
             && self.picked.iter().all(|it| it.0 != hash)
@@ -113,13 +101,11 @@ impl Contents {
         !self.is_of_edges() || (are_few && !self.has_times && !self.has_ids())
     }
 
-    pub fn sketch(&self, birth: Option<u32>) -> Option<Sketch> {
-        Some(Sketch {
-            subject: self.subject?,
+    pub fn sketch(&self) -> Option<Sketch> {
+        (self.records > 0).then(|| Sketch {
             samples: self.samples().map(|it| it.0).collect(),
             is_of_edges: self.is_of_edges(),
             has_ids: self.has_ids(),
-            birth,
         })
     }
 }

@@ -70,7 +70,7 @@ impl Files {
         let mut groups = arranger.arrange(saved, &files, rows_may_come_last)?;
         let fault = arranger.stop_at_fault(&mut groups)?;
         repeats::check(&source, &schema, &groups)?;
-        lookup.check(&schema, &groups)?;
+        lookup.check(&source, &schema, &groups, written.records)?;
         if let Some(registrar) = registrar.clone() {
             source.look_up_with(
                 schema.strings,

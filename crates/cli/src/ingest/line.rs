@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
+use serde_json::value::RawValue;
 use shoal_client::{Dtype, Time};
 use shoal_import::source::{Casts, Columns, KNOWN_AT, Role};
 use shoal_types::{ColumnMatch, ColumnSet, Given, Group, Unfit};
@@ -20,7 +21,8 @@ use crate::tables;
 const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"#;
 
 /// The fields of a line. A map would keep only the last of two with the same name.
-struct Fields<'a>(Vec<(Name<'a>, Value)>);
+/// A value is decoded only when it is asked for, so nothing in an unused field can stop a feed.
+struct Fields<'a>(Vec<(Name<'a>, &'a RawValue)>);
 
 #[derive(Deserialize)]
 struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
@@ -39,8 +41,9 @@ impl<'a> Visitor<'a> for Fields<'a> {
     }
 
     fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<Self, A::Error> {
-        while let Some(field) = map.next_entry()? {
-            self.0.push(field);
+        while let Some((name, value)) = map.next_entry::<&RawValue, _>()? {
+            // No option can ask for a name that is not Unicode.
+            self.0.extend(serde_json::from_str(name.get()).map(|name| (name, value)));
         }
         Ok(self)
     }
@@ -56,16 +59,18 @@ impl Fields<'_> {
     }
 
     /// The value of a field, which may be null.
-    fn get(&self, name: &str) -> Result<Option<&Value>> {
+    fn get(&self, name: &str) -> Result<Option<Value>> {
         match self.find(name) {
             ColumnMatch::Missing => Ok(None),
-            ColumnMatch::One(at) => Ok(Some(&self.0[at].1)),
+            ColumnMatch::One(at) => serde_json::from_str(self.0[at].1.get())
+                .map(Some)
+                .with_context(|| format!("cannot read the field {name:?}")),
             ColumnMatch::Several(_) => bail!("several fields are called {name:?}"),
         }
     }
 
     /// The value of a field, unless it is missing or null.
-    fn value(&self, name: &str) -> Result<Option<&Value>> {
+    fn value(&self, name: &str) -> Result<Option<Value>> {
         Ok(self.get(name)?.filter(|it| !it.is_null()))
     }
 }
@@ -107,7 +112,7 @@ impl Numbers {
         let mut bytes = Vec::with_capacity(dim * self.dtype.bytes());
         for (at, name) in names.iter().enumerate().filter(|(_, name)| dim > 0 || line.has(name)) {
             let value = line.get(name)?.with_context(|| format!("it has no {name:?}"))?;
-            let values = value.as_array().map_or(from_ref(value), Vec::as_slice);
+            let values = value.as_array().map_or(from_ref(&value), Vec::as_slice);
             let (given, width) = (values.len(), columns.map(|it| it[at].width as usize));
             if let Some(width) = width.filter(|&it| it != given) {
                 bail!("{name} has {given} values, and in the graph {width}");
@@ -183,13 +188,15 @@ impl<'a> Parser<'a> {
     pub fn record(&mut self, line: &str) -> Result<Record> {
         let line: Fields = serde_json::from_str(line).context(FORMS)?;
         let Columns { id, src, dst, .. } = self.columns;
-        let has_row = || line.0.iter().any(|(name, it)| name.0 == Group::DEFAULT && it.is_array());
+        let has_row = || {
+            line.0.iter().any(|(name, it)| name.0 == Group::DEFAULT && it.get().starts_with('['))
+        };
         let is_attribute = |it: &Numbers| it.names.iter().any(|name| name == Group::DEFAULT);
         let expects_row = self.features.iter().any(|it| !it.whole.is_empty())
             && !self.attributes.iter().any(is_attribute);
         match (line.value(src)?, line.value(dst)?) {
             // An edge may have an `id` too, which is ignored. A row beside it would be lost.
-            (Some(src), Some(dst)) if !(expects_row && has_row()) => self.edge(&line, [src, dst]),
+            (Some(src), Some(dst)) if !(expects_row && has_row()) => self.edge(&line, [&src, &dst]),
             (None, None) if line.has(id) => self.row(&line),
             _ => bail!("it is neither an edge nor a row: {FORMS}"),
         }
@@ -205,7 +212,7 @@ impl<'a> Parser<'a> {
             known_at = self.time(line, KNOWN_AT)?.max(time);
         }
         if let Some(name) = &columns.edge_id {
-            e_id = Some(integer(name, line.value(name)?.with_context(|| missing(name))?)?);
+            e_id = Some(integer(name, &line.value(name)?.with_context(|| missing(name))?)?);
         }
         let attr = self.attributes.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
         let [_, of_src, of_dst] = schema.strings;
@@ -236,8 +243,7 @@ impl<'a> Parser<'a> {
             );
             time = self.time(line, name)?;
         }
-        let id =
-            self.node("id", line.get(&columns.id)?.unwrap_or(&Value::Null), schema.strings[0])?;
+        let id = self.node("id", &line.get(&columns.id)?.unwrap_or_default(), schema.strings[0])?;
         let near = self.hint(line, "near", schema.strings[0])?;
         Ok(Record::Row {
             id,
@@ -251,7 +257,7 @@ impl<'a> Parser<'a> {
 
     fn time(&self, line: &Fields, name: &str) -> Result<Option<Time>> {
         let unit = self.schema.timed.and_then(|timed| timed.unit);
-        let time = line.value(name)?.map(|value| match value {
+        let time = line.value(name)?.map(|value| match &value {
             Value::String(text) => parse_time(text, unit, self.columns.casts.round),
             number => integer(name, number),
         });
@@ -259,7 +265,7 @@ impl<'a> Parser<'a> {
     }
 
     fn hint(&mut self, line: &Fields, name: &str, is_string: bool) -> Result<i64> {
-        line.value(name)?.map_or(Ok(NO_HINT), |value| self.node(name, value, is_string))
+        line.value(name)?.map_or(Ok(NO_HINT), |value| self.node(name, &value, is_string))
     }
 
     fn node(&mut self, field: &str, value: &Value, is_string: bool) -> Result<i64> {

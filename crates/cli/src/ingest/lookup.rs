@@ -1,89 +1,168 @@
 //! Asks the graph whether it already has the edges of new files.
 //!
-//! The saved order has only samples of a deleted file, and in the end forgets it. The graph does not. So once files
-//! have been deleted, a few edges of the new ones are looked up, if their ids or times tell them apart.
+//! The saved order has only samples of a file, and in the end forgets it. The graph has every edge. So the edges of
+//! a new file are looked up, if their ids or times tell them apart. One that is later than all that the feed has
+//! written is new, and needs no look.
 
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use shoal_client::{Call, Client, Error, Source, Subgraphs, TimeRules, TypedSample};
+use shoal_client::{Call, Client, Error, Source, Subgraphs, Time, TimeRules, TypedSample};
+use shoal_import::source::Tables;
 
-use super::input::Record;
-use super::order::{Placed, Standing};
+use super::contents::FEW_EDGES;
+use super::input::{NO_HINT, Record, read_piece};
+use super::order::{PieceSource, Placed, Standing};
 use super::repeats::{latest, repeated};
 use super::target::Target;
 use crate::patience::patiently;
 
-/// About the most files whose samples one run looks up.
+/// About the most files and the most edges that one run looks up. Beyond that it takes a sample.
 const MOST_FILES: usize = 256;
-/// The most neighbors that are read in search of one edge.
-const MOST_NEIGHBORS: i32 = 50_000;
+const MOST_EDGES: usize = 1024;
+/// The most neighbors that are read of one list, and about the most in one run.
+const MOST_NEIGHBORS: usize = 50_000;
+const MOST_IN_ALL: usize = 8 << 20;
 
 pub struct Lookup<'a> {
     pub client: &'a Client,
     pub patience: Duration,
 }
 
+/// Edges, by their [hashes](Record::hash).
+type Edges = BTreeMap<u64, Record>;
+
 impl Lookup<'_> {
-    pub fn check(&self, schema: &Target, groups: &[Placed]) -> Result<()> {
-        let (sources, latest) = (|| groups.iter().flat_map(|it| &it.sources), latest(groups));
-        // An edge that is later than all that the feed has written is new.
-        let is_old = |record: &Record| record.known_at() <= latest;
-        let suspects =
-            sources().filter(|it| it.standing == Standing::New && it.contents.is_of_edges());
-        let suspects = Vec::from_iter(suspects.filter(|it| match it.contents.has_ids() {
-            true => it.contents.samples().any(|it| is_old(&it.1)),
-            false => it.contents.samples().any(|it| it.1.known_at() < latest),
+    /// Fails if a new piece repeats edges of the graph. Of the `groups`, so many records are `written`.
+    pub fn check(
+        &self,
+        source: &Tables,
+        schema: &Target,
+        groups: &[Placed],
+        written: u64,
+    ) -> Result<()> {
+        let latest = latest(groups);
+        let unwritten = groups.iter().filter(|it| written > 0 && it.start >= written);
+        let pieces = Vec::from_iter(unwritten.flat_map(|it| &it.sources).filter(|it| {
+            let (has_ids, earliest) = (it.contents.has_ids(), it.contents.earliest);
+            let may_be_old = earliest < latest || (has_ids && earliest == latest);
+            it.standing == Standing::New && it.contents.is_of_edges() && may_be_old
         }));
-        if suspects.is_empty() || sources().all(|it| it.file.is_some()) {
+        if pieces.is_empty() {
             return Ok(());
         }
-        patiently(self.patience, || self.client.catch_up(&Call::default()))?;
-        for from in suspects.iter().step_by(suspects.len().div_ceil(MOST_FILES)) {
-            let mut found = Vec::new();
-            for (_, edge) in from.contents.samples() {
-                found.push(is_old(edge) && patiently(self.patience, || self.finds(schema, edge))?);
-            }
-            let is_proved = if from.contents.has_ids() {
-                found.contains(&true)
-            } else {
-                !found.contains(&false)
-            };
-            if let Some(file) = from.file.as_ref().filter(|_| is_proved) {
-                return Err(repeated(file));
-            }
-        }
-        Ok(())
+        let pieces = pieces.iter().step_by(pieces.len().div_ceil(MOST_FILES));
+        let share = MOST_EDGES / pieces.len();
+        let suspects = pieces.map(|&it| Ok((it, suspects(source, schema, it, latest, share)?)));
+        let suspects = suspects.collect::<Result<Vec<_>>>()?;
+        let found = self.find(schema, &suspects.iter().flat_map(|it| it.1.clone()).collect())?;
+        let old = suspects.iter().find(|(from, edges)| are_old(from, edges, &found, latest));
+        old.and_then(|it| it.0.file.as_ref()).map_or(Ok(()), |file| Err(repeated(file)))
     }
 
-    fn finds(&self, schema: &Target, edge: &Record) -> Result<bool, Error> {
-        let Record::Edge { src, dst, time, attr, e_id, .. } = edge else { return Ok(false) };
-        let (relation, known_at) = (schema.relation(), edge.known_at());
+    /// The hashes of those `edges` that the graph has.
+    fn find(&self, schema: &Target, edges: &Edges) -> Result<HashSet<u64>> {
+        patiently(self.patience, || self.client.catch_up(&Call::default()))?;
+        let mut found = HashSet::new();
+        // An edge lies at its own time in its list, unless it was late.
+        for is_at_its_time in [true, false] {
+            let missing = edges.iter().filter(|it| !found.contains(it.0));
+            let lists = BTreeSet::from_iter(missing.filter_map(|(_, edge)| match *edge {
+                Record::Edge { dst, .. } if is_at_its_time => Some((dst, Some(edge.known_at()?))),
+                Record::Edge { dst, .. } => Some((dst, None)),
+                Record::Row { .. } => None,
+            }));
+            let most = MOST_NEIGHBORS.min(MOST_IN_ALL / lists.len().max(1));
+            for (dst, time) in lists {
+                let list = patiently(self.patience, || self.read(schema, dst, time, most as i32))?;
+                found.extend(list.into_iter().filter(|hash| edges.contains_key(hash)));
+            }
+        }
+        Ok(found)
+    }
+
+    /// The hashes of at `most` so many edges that end at `dst`, and that became known at `time` if that is given.
+    fn read(
+        &self,
+        schema: &Target,
+        dst: i64,
+        time: Option<Time>,
+        most: i32,
+    ) -> Result<Vec<u64>, Error> {
+        let (relation, seeds, fanouts) = (schema.relation(), [dst], [most]);
         let at_its_time = TimeRules { window: Some(0), ..TimeRules::default() };
         let sample = TypedSample {
-            seeds: vec![(relation.target, std::slice::from_ref(dst))],
-            fanouts: vec![(relation.table, &[MOST_NEIGHBORS])],
-            subgraphs: known_at
-                .map_or(Subgraphs::Shared, |_| Subgraphs::AsOf(known_at.as_slice(), at_its_time)),
+            seeds: vec![(relation.target, &seeds)],
+            fanouts: vec![(relation.table, &fanouts)],
+            subgraphs: time
+                .map_or(Subgraphs::Shared, |_| Subgraphs::AsOf(time.as_slice(), at_its_time)),
             ..TypedSample::default()
         };
         let batch = match Source::Live(self.client.clone()).sample_typed(&sample, &Call::default())
         {
-            Err(Error::UnknownNode { .. } | Error::TimeExpired(_)) => return Ok(false),
+            Err(Error::UnknownNode { .. } | Error::TimeExpired(_)) => return Ok(Vec::new()),
             batch => batch?,
         };
         let sources = batch.nodes.iter().find(|it| it.table == relation.source);
         let edges = batch.edges.iter().find(|it| it.table == relation.table);
         let (sources, edges) = sources.zip(edges).expect("a batch has every table");
         let (ends, values) = (&edges.edge_index[..edges.edge_index.len() / 2], &edges.values);
-        Ok(ends.iter().enumerate().any(|(at, &end)| {
-            sources.n_id[end as usize] == *src
-                && time.is_none_or(|time| values.time.as_ref().is_some_and(|it| it[at] == time))
-                && values.e_id.as_ref().map(|it| it[at]) == *e_id
-                && values
-                    .edge_attr
-                    .as_ref()
-                    .is_none_or(|it| it[at * attr.len()..].starts_with(attr))
-        }))
+        let width = schema.attr_bytes();
+        let edges = ends.iter().enumerate().map(|(at, &end)| Record::Edge {
+            src: sources.n_id[end as usize],
+            dst,
+            time: schema.timed.and(values.time.as_ref()).map(|it| it[at]),
+            known_at: None,
+            attr: values
+                .edge_attr
+                .as_ref()
+                .map(|it| it[at * width..][..width].into())
+                .unwrap_or_default(),
+            e_id: values.e_id.as_ref().map(|it| it[at]),
+            near: [NO_HINT; 2],
+            first_rows: Vec::new(),
+        });
+        Ok(edges.map(|it| it.hash()).collect())
     }
+}
+
+/// The edges of a piece that are no later than the feed's `latest`: its samples, and `share` with the least hashes.
+fn suspects(
+    source: &Tables,
+    schema: &Target,
+    from: &PieceSource,
+    latest: Option<Time>,
+    share: usize,
+) -> Result<Edges> {
+    let mut edges = Edges::new();
+    read_piece(source, from, schema, |edge| {
+        if edge.known_at() <= latest {
+            edges.insert(edge.hash(), edge);
+        }
+        if edges.len() > share {
+            edges.pop_last();
+        }
+    })?;
+    edges.extend(from.contents.samples().filter(|it| it.1.known_at() <= latest).cloned());
+    Ok(edges)
+}
+
+/// Whether enough of a piece's `suspects` were `found` to show that it repeats old edges. With ids, one is enough.
+/// Without them two payments may look alike, so it takes the whole piece, or most of its late edges.
+fn are_old(
+    from: &PieceSource,
+    suspects: &Edges,
+    found: &HashSet<u64>,
+    latest: Option<Time>,
+) -> bool {
+    let ids = HashSet::<_>::from_iter(suspects.values().map(Record::e_id));
+    if from.contents.has_ids() && ids.len() == suspects.len() {
+        return suspects.keys().any(|it| found.contains(it));
+    }
+    let late = Vec::from_iter(suspects.iter().filter(|it| it.1.known_at() < latest));
+    let repeats = late.iter().filter(|it| found.contains(it.0)).count();
+    let mut all = suspects.keys().chain(from.contents.samples().map(|it| &it.0));
+    (repeats > 0 && all.all(|it| found.contains(it)))
+        || (repeats > FEW_EDGES as usize && 4 * repeats >= 3 * late.len())
 }

@@ -353,7 +353,7 @@ impl Ingest {
             };
             let next = backlog.next_batch(rules).with_context(unwritten)?;
             let Some((batch, mut after)) =
-                next.or_else(|| is_outdated().then(|| (Batch::new(rules), progress)))
+                next.or_else(|| is_outdated().then(|| (Batch::new(rules), backlog.unmoved())))
             else {
                 bar.finish_and_clear();
                 if late > 0 {

@@ -10,7 +10,6 @@
 //! of its files that are still there are only compared with their digests.
 
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::time::SystemTime;
 
 use shoal_client::Time;
@@ -47,8 +46,6 @@ pub struct File {
     pub name: String,
     pub table: Table,
     modified: Option<u32>,
-    /// If it is on this machine, a hash that stays the same when it is written over, and differs for a new file.
-    pub birth: Option<u32>,
     pub chunks: Range<usize>,
     pub records: u64,
     tag: Tag,
@@ -68,11 +65,13 @@ pub struct Piece {
     /// See [`Contents::sum`]. It is saved while the piece has a sketch, or its group may be unfinished.
     pub sum: u64,
     pub sketch: Option<Sketch>,
+    /// Whether it is known to begin at its file's first record. Earlier pieces with its tag are then of other files.
+    pub begins_file: bool,
     /// Whether its file was found deleted.
     pub is_gone: bool,
 }
 
-shoal_wire::message! { Piece { 1: tag, 2: records, 3: digest, 4: end, 5: modified, 6: sum, 7: sketch; is_gone } }
+shoal_wire::message! { Piece { 1: tag, 2: records, 3: digest, 4: end, 5: modified, 6: sum, 7: sketch, 8: begins_file; is_gone } }
 
 /// Files that are read together.
 #[derive(Clone, Default)]
@@ -325,7 +324,8 @@ impl Placed {
                     .modified
                     .filter(|_| from.records() <= FEW_RECORDS || file.table == Table::Nodes),
                 sum: from.contents.sum,
-                sketch: from.contents.sketch(file.birth),
+                sketch: from.contents.sketch(),
+                begins_file: from.rows.start == 0,
                 is_gone: false,
             },
         });
@@ -350,10 +350,7 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
             files.push(File {
                 name: group[0].0.into(),
                 table,
-                modified: about.as_ref().and_then(|it| Some(hash_of_time(it.modified().ok()?, 0))),
-                birth: about.map(|it| {
-                    hash_of_time(it.created().unwrap_or(SystemTime::UNIX_EPOCH), it.ino())
-                }),
+                modified: about.and_then(|it| it.modified().ok()).map(hash_of_time),
                 chunks: start..start + group.len(),
                 records,
                 tag: hash.max(1),
@@ -364,7 +361,7 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
     files
 }
 
-fn hash_of_time(time: SystemTime, seed: u64) -> u32 {
+fn hash_of_time(time: SystemTime) -> u32 {
     let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    xxh3_64_with_seed(&time.as_nanos().to_le_bytes(), seed) as u32
+    xxh3_64_with_seed(&time.as_nanos().to_le_bytes(), 0) as u32
 }

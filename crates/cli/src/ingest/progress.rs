@@ -228,9 +228,16 @@ impl Backlog {
             batch.push(record);
             progress.add(record, self.salt, &self.group_ends);
         }
-        if self.group_ends.is_empty() || self.group_ends.contains(&progress.records) {
-            progress.sum = 0;
-        }
-        Ok(Some((batch, progress)))
+        Ok(Some((batch, self.as_saved(progress))))
+    }
+
+    /// The progress of a write without records.
+    pub fn unmoved(&self) -> Progress {
+        self.as_saved(self.passed)
+    }
+
+    fn as_saved(&self, progress: Progress) -> Progress {
+        let is_at_end = self.group_ends.is_empty() || self.group_ends.contains(&progress.records);
+        if is_at_end { Progress { sum: 0, ..progress } } else { progress }
     }
 }

@@ -229,7 +229,8 @@ fn first_rows(
     let (rows, mut ends) = (rows.finish()?, Scratch::new(2 * size_of::<i64>())?);
     let (mut edges, mut edge) = (edges.cursor()?, 0);
     while let Some((head, _)) = edges.item().and_then(|it| Head::read_from_prefix(it).ok()) {
-        for (end, id) in head.nodes.into_iter().enumerate() {
+        for (end, id) in head.nodes.into_iter().enumerate().filter(|it| schema.ends_have_rows[it.0])
+        {
             ends.add(&[[node_of(id)?, slot(edge, end)].as_bytes()], false);
         }
         edge += 1;

@@ -32,6 +32,8 @@ pub struct Target {
     pub edge_type: Option<[String; 3]>,
     /// Whether the nodes, the edges' `src` and their `dst` have string ids.
     pub strings: [bool; 3],
+    /// Whether the edges' `src` and their `dst` are of the nodes' type.
+    pub ends_have_rows: [bool; 2],
     /// See [`Columns::of_any_group`].
     of_any_group: Vec<String>,
 }
@@ -89,6 +91,7 @@ impl Target {
             schema,
             node_type: node_type.map(str::to_owned),
             edge_type: relation.map(|it| <[&str; 3]>::from(graph.triple(it)).map(str::to_owned)),
+            ends_have_rows: ends.map(|end| nodes.is_some_and(|it| Some(it.table) == end)),
             strings: types.map(|it| it.is_some_and(|it| it.names.is_some())),
         })
     }
