@@ -57,8 +57,9 @@ def array(name: str, value: Any) -> NDArray[Any]:
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidArgument(f"{name} must be an array, a tensor or a list: {error}") from None
     is_converted = given.dtype.kind == "f" and not (given is value or _is_tensor(value))
-    if is_converted and np.isnan(given).any() and has_nulls(value):
-        raise InvalidArgument(f"{name} has nulls: replace them, with NaN if that is what you mean")
+    if ((is_converted and np.isnan(given).any()) or _is_encoded(value)) and has_nulls(value):
+        how = ", with NaN if that is what you mean" if is_converted else ""
+        raise InvalidArgument(f"{name} has nulls: replace them{how}")
     if given.dtype.kind == "M" and isinstance(value, list | tuple):
         # NumPy has given all these times the finest of their units, in which some may wrap around.
         for one, merged in zip(value, given, strict=True):
@@ -71,6 +72,16 @@ def array(name: str, value: Any) -> NDArray[Any]:
                     " give all of its times one unit"
                 )
     return given
+
+
+def _is_encoded(value: Any) -> bool:
+    """Whether `value` has a dictionary of Arrow's, whose nulls reach NumPy as other values."""
+    if isinstance(value, list | tuple):
+        is_arrow = any(kind.__module__.startswith("pyarrow") for kind in set(map(type, value)))
+        return is_arrow and any(map(_is_encoded, value))
+    return type(value).__module__.startswith("pyarrow") and any(
+        "dictionary<" in str(getattr(value, it, "")) for it in ("type", "schema")
+    )
 
 
 def has_nulls(value: Any) -> bool:

@@ -1,38 +1,55 @@
 """Matches the columns of a write's rows to the graph's by name, as an import does."""
 
 from collections.abc import Mapping
+from numbers import Integral
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from . import _checks, _native
+from ._schema import Group
 from .errors import InvalidArgument
 
+# A table that has one of these columns holds whole records, and not only their values.
+ID_COLUMNS = ["id", "src", "dst"]
 
-def in_order(name: str, value: Any, columns: list[str], dim: int, dtype: str) -> Any:
-    """The rows in `value`, with their values in the order of the graph's `columns`.
+
+def in_order(name: str, value: Any, group: Group) -> Any:
+    """The rows in `value`, with their values in the order of the `group`'s columns.
 
     Rows that do not name their columns are returned as they are.
     """
     given = named_columns(name, value)
-    if not given:
-        return value
-    titles = [str(title) for title, _ in given]
-    places = _native.find_columns(columns, titles)
-    if columns and None not in places:
-        given = [given[at] for at in places if at is not None]
-    elif not any(isinstance(title, str) for title, _ in given):
+    titles, wanted = [str(title) for title, _ in given], group.columns or [group.name]
+    places = _native.find_columns(wanted, titles)
+    # The values of a single column have no names, so other columns may give them in order.
+    may_be_listed = not group.columns or (len(wanted) == 1 and group.dim > 1)
+    may_be_listed &= set(_native.find_columns(ID_COLUMNS, titles)) == {None}
+    if None not in places:
+        rows = _side_by_side(name, [given[at] for at in places if at is not None], group.dtype)
+        if rows.shape[1] == group.dim or not may_be_listed:
+            return rows
+    # A frame without names numbers its columns. But numbers may be names too, as in a crosstab.
+    elif not given or (
+        all(isinstance(title, Integral) for title, _ in given)
+        and not any(it.lstrip("-").isdigit() or it in titles for it in wanted)
+    ):
         # A table's small integers are counts or flags, and never the bits of a float.
-        if dtype not in _checks.TORCH_BITS:
+        if not given or group.dtype not in _checks.TORCH_BITS:
             return value
-    # The values of a single column have no names, so other columns give their order.
-    elif len(columns) > 1 or (columns and dim == 1):
+    elif not may_be_listed:
         raise InvalidArgument(
             f"{name} has the columns {titles}, and needs one called"
-            f" {columns[places.index(None)]!r}: name them {columns}, or pass an array"
+            f" {wanted[places.index(None)]!r}: name them {wanted}, or pass an array"
         )
-    return _side_by_side(name, given, dtype)
+    return _side_by_side(name, given, group.dtype)
+
+
+def used(name: str, value: Any, group: Group) -> set[int]:
+    """The places of those columns of `value` that the `group` has by name."""
+    titles = [str(title) for title, _ in named_columns(name, value)]
+    return {at for at in _native.find_columns(group.columns, titles) if at is not None}
 
 
 def named_columns(name: str, value: Any) -> list[tuple[Any, Any]]:
@@ -93,7 +110,11 @@ def _side_by_side(name: str, columns: list[tuple[Any, Any]], dtype: str) -> NDAr
         if part.dtype == object and part.ndim == 1 and len(part):  # It may hold a list in each row.
             if _checks.has_nulls(column):
                 raise InvalidArgument(f"{who} has nulls: replace them")
-            part = _checks.array(who, list(part)) if np.ndim(part[0]) else part
+            if np.ndim(part[0]):
+                part = _checks.array(who, column := list(part))
+        # NumPy makes floats of all the numbers in a list of mixed types, and rounds large integers.
+        if isinstance(column, list | tuple) and part.dtype == float and (abs(part) >= 2**53).any():
+            part = np.array(column, object)
         if part.ndim not in (1, 2) or len(part) != len(parts[0] if parts else part):
             raise InvalidArgument(f"{who} must have one number or one list for each row")
         parts.append(_checks.exactly(who, part, dtype))

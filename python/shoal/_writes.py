@@ -9,7 +9,7 @@ import numpy as np
 from . import _checks, _columns, _times
 from ._names import Deadline
 from ._schema import Group
-from .errors import InvalidArgument
+from .errors import Error, InvalidArgument
 from .reader import Reader
 
 NODE_COLUMNS = ("ids", "x", "features", "row_time", "row_known_at", "near")
@@ -57,6 +57,14 @@ class Sections:
             epochs |= {it.dropped - 1 for it in of.groups if it.name in names and it.dropped}
         return sorted(epochs, reverse=True)
 
+    def are_outdated(self) -> bool:
+        """Asks the cluster whether a group that the rows were encoded for has been dropped."""
+        if self.encoded_for:
+            with suppress(Error):
+                self._graph._refresh(self._deadline.left())
+        groups = self._graph._schema.groups
+        return any(groups[it].dropped is not None for it in self.encoded_for)
+
     def edges(self, create_missing: bool) -> list[dict[str, Any]]:
         return [self._of_edges(*it, create_missing) for it in self._edges]
 
@@ -84,8 +92,15 @@ class Sections:
         def rows(name: str) -> bytes:
             def convert(groups: list[Group]) -> bytes:
                 title = f"{name} of {node_type}" if node_type else name
-                shape = groups[0].dim, groups[0].dtype
-                own = _columns.in_order(title, features[name], groups[0].columns, *shape)
+                own = _columns.in_order(title, features[name], groups[0])
+                present = graph._schema.node_types[node_type].groups_at(None).get(name, groups[0])
+                # An earlier write's `Ack` must not stand for values that it could not store.
+                if present != groups[0] and groups[0].columns:
+                    now, then = (
+                        _columns.used(title, features[name], it) for it in (present, *groups)
+                    )
+                    if now - then:
+                        raise InvalidArgument(f"{title} has columns that its former group lacked")
                 told = graph._told_columns.setdefault((node_type, name), groups[0].columns)
                 if own is features[name] and told and groups[0].columns not in (told, []):
                     raise InvalidArgument(
@@ -93,7 +108,7 @@ class Sections:
                         f" {groups[0].columns}, in place of {told}: pass a table that names its"
                         " columns, or read graph.feature_names and put the values in that order"
                     )
-                data = _checks.rows(title, own, len(ids), *shape)
+                data = _checks.rows(title, own, len(ids), groups[0].dim, groups[0].dtype)
                 self.encoded_for.append(groups[0].table)
                 return data
 
@@ -134,8 +149,10 @@ class Sections:
             ends[end] = read(end, () if ids is None else ids, self._deadline)
             hints |= self._hints(given, f"{end}_near", node_type, len(ends[end]))
         count, e_id = len(ends["src"]), given.get("e_id")
-        attr = given.get("edge_attr")
-        attr = _columns.in_order("edge_attr", attr, relation.columns, relation.dim, "float32")
+        like = Group(
+            relation.table, "edge_attr", relation.dim, "float32", relation.columns, None, None
+        )
+        attr = _columns.in_order("edge_attr", given.get("edge_attr"), like)
         if count != len(ends["dst"]):
             raise InvalidArgument(
                 f"src has {count} ids and dst {len(ends['dst'])}: they must pair up"

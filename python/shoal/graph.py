@@ -24,8 +24,6 @@ from .results import Ack
 
 # `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
 REPR_SECONDS = 0.5
-# Part of the refusal of rows that were encoded for a group which has been replaced.
-RESHAPED = "were dropped and added again"
 # Part of the refusal of a key that a write with other bytes has used.
 KEY_REUSED = "for a write with other contents"
 # Python shows the same warning only once for each line of code. This message holds no numbers, so
@@ -111,7 +109,13 @@ class Graph(Reader):
     directed: bool
     """Whether edges are directed, so that a node samples only the nodes that point to it."""
 
-    def __init__(self, settings: dict[str, Any], min_epoch: int, saved: str | None = None) -> None:
+    def __init__(
+        self,
+        settings: dict[str, Any],
+        min_epoch: int,
+        saved: str | None = None,
+        told_columns: dict[tuple[str, str], list[str]] | None = None,
+    ) -> None:
         self._settings = settings
         self._client = _native.Client(settings, min_epoch, saved)
         self._source = self._client.source()
@@ -124,7 +128,7 @@ class Graph(Reader):
         }
         self._told_columns = {
             (of.name, it.name): it.columns for of in types for it in of.groups_at(None).values()
-        }
+        } | (told_columns or {})
         self._communities, self._drops_idle = schema["communities"], schema["drops_idle"]
         self._has_time, self.time_unit = schema["has_time"], schema["time_unit"]
         self.num_partitions = schema["partitions"]
@@ -259,7 +263,7 @@ class Graph(Reader):
         def send(rows: list[dict[str, Any]]) -> tuple[Any, bool]:
             return self._client.write(rows, links, options, deadline.left())
 
-        def send_as_needed() -> tuple[Any, bool]:
+        def send_or_repeat(rows: list[dict[str, Any]]) -> tuple[Any, bool]:
             try:
                 return send(rows)
             except InvalidArgument as error:
@@ -267,10 +271,21 @@ class Graph(Reader):
                 for epoch in sections.former_epochs() if KEY_REUSED in str(error) else ():
                     with suppress(InvalidArgument):
                         return send(sections.nodes(epoch))
-                if RESHAPED not in str(error):
+                raise
+
+        def send_as_needed() -> tuple[Any, bool]:
+            """A refusal, or the answer to an earlier write, counts only for the present groups."""
+            seen = self._client.seen()
+            try:
+                answer = send_or_repeat(rows)
+            except InvalidArgument:
+                if not sections.are_outdated():
                     raise
-            self._refresh(deadline.left())
-            return send(sections.nodes())
+            else:
+                (epoch, *_), _ = answer
+                if key is None or epoch > seen or not sections.are_outdated():
+                    return answer
+            return send_or_repeat(sections.nodes())
 
         fields, is_very_late = self._explaining(send_as_needed, sections.given_ids(), deadline)
         ack = Ack(*fields, history=self.history)
@@ -443,7 +458,7 @@ class Graph(Reader):
         # may name the same servers in another way.
         addresses = ",".join(dict.fromkeys(given + known) if len(given) < len(known) else given)
         settings = self._settings | {"addresses": addresses, "mark": self._client.mark()}
-        return Graph, (settings, self._client.seen())
+        return Graph, (settings, self._client.seen(), None, dict(self._told_columns))
 
     def __repr__(self) -> str:
         try:
