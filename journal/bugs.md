@@ -26,6 +26,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [pin_in_doubt_returns_after_its_unpin](bug-pin_in_doubt_returns_after_its_unpin.md) | A pin that arrived late undid an acknowledged unpin | no |
 | [graph_with_a_type_named_with_an_underscore_cannot_be_exported](bug-graph_with_a_type_named_with_an_underscore_cannot_be_exported.md) | A type whose name began with a sign could not be exported | no |
 | [importer_of_the_last_release_gets_the_proof_for_any_copy](bug-importer_of_the_last_release_gets_the_proof_for_any_copy.md) | An earlier release's importer got the proof for any copy | no |
 | [renewal_makes_a_declared_feed_late_that_was_idle_at_the_export](bug-renewal_makes_a_declared_feed_late_that_was_idle_at_the_export.md) | A feed that was idle at the export was made late in the copy | no |

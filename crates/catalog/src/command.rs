@@ -148,6 +148,8 @@ pub enum Command {
         epoch: Epoch,
         /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
         nonce: u64,
+        /// As in [`Command::Unpin`].
+        known_version: Option<u64>,
     },
     /// Forgets a pin, if it exists.
     Unpin {
@@ -337,7 +339,7 @@ shoal_wire::oneof! {
         8: SetStanding { 1: server, 2: standing }, 9: BeginImport { 1: schema, 2: fingerprint, 3: width },
         10: CommitImport { 1: graph, 2: partitions, 3: edges }, 11: AbortImport(1: it),
         12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
-        15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce },
+        15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce, 4: known_version },
         17: Unpin { 1: name, 2: nonce, 3: known_version }, 18: Checkpointed { 1: by, 2: checkpoints },
         82: SetMemory { 1: by, 2: bytes },
         80: SetReaders { 1: server, 2: partitions }, 81: Offer { 1: by, 2: places, 3: ready },

@@ -159,14 +159,16 @@ impl Snapshot {
     /// After [`Error::WriteInDoubt`] the pin may yet be made: repeat the call until it succeeds.
     pub fn pin(&self, name: &str, call: &Call) -> Result<(), Error> {
         let name = checked_name("a pin's name", name)?;
-        let request = proto::PinRequest {
-            name: name.clone(),
-            epoch: self.epoch.0,
-            nonce: getrandom::u64().ok(),
-        };
-        let deadline = self.client.deadline(call);
-        self.client.cluster.change_pin(deadline, &name, request, async |mut graph, request| {
-            graph.pin(request).await
+        self.client.change_in_turn(call, |known_version, deadline| {
+            let request = proto::PinRequest {
+                name: name.clone(),
+                epoch: self.epoch.0,
+                nonce: getrandom::u64().ok(),
+                known_version,
+            };
+            self.client.cluster.change_pin(deadline, &name, request, async |mut graph, request| {
+                graph.pin(request).await
+            })
         })
     }
 }

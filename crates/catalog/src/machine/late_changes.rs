@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use shoal_protocol::OUTDATED_CHANGE;
+use shoal_types::Epoch;
 
 use super::{Catalog, invalid};
 use crate::{Digest, Verdict};
@@ -17,19 +18,23 @@ const SUBJECTS_REMEMBERED: usize = 1_024;
 /// What a change is about.
 #[derive(Clone, PartialEq)]
 pub(super) enum Subject {
-    Pin(String),
+    /// A pin, with the epoch that was asked for. An unpin has none.
+    Pin(String, Option<Epoch>),
     /// A group of features, by its type of node and its name.
     Group(String, String),
     /// These two have a digest of what was asked for.
     Rules(Digest),
     Feeds(Digest),
 }
-shoal_wire::oneof! { Subject { 1: Pin(1: name), 2: Group(1: node_type, 2: name), 3: Rules(1: asked), 4: Feeds(1: asked) } }
+shoal_wire::oneof! { Subject { 1: Pin(1: name, 2: epoch), 2: Group(1: node_type, 2: name), 3: Rules(1: asked), 4: Feeds(1: asked) } }
 
 impl Subject {
     fn is_the_same_thing(&self, other: &Self) -> bool {
-        matches!((self, other), (Self::Rules(_), Self::Rules(_)) | (Self::Feeds(_), Self::Feeds(_)))
-            || self == other
+        match (self, other) {
+            (Self::Pin(name, _), Self::Pin(other, _)) => name == other,
+            (Self::Rules(_), Self::Rules(_)) | (Self::Feeds(_), Self::Feeds(_)) => true,
+            _ => self == other,
+        }
     }
 }
 
@@ -43,11 +48,15 @@ pub(super) struct LastChanges {
 shoal_wire::message! { LastChanges { 1: oldest_first, 2: forgotten } }
 
 impl LastChanges {
-    /// Whether a change could undo one that came after the version that its caller knew. Asking for the same rules or
+    /// Whether a change could undo one that came after the version that its caller knew. Asking for the same pin, rules or
     /// feeds as the last one did undoes nothing, and every writer may do that as it starts.
     fn outdates(&self, subject: &Subject, known: u64) -> bool {
         match self.oldest_first.iter().find(|it| it.0.is_the_same_thing(subject)) {
-            Some((last @ (Subject::Rules(_) | Subject::Feeds(_)), _)) if last == subject => false,
+            Some((last @ (Subject::Pin(..) | Subject::Rules(_) | Subject::Feeds(_)), _))
+                if last == subject =>
+            {
+                false
+            }
             last => known < last.map_or(self.forgotten, |it| it.1),
         }
     }
@@ -78,12 +87,9 @@ impl Catalog {
                 return invalid(OUTDATED_CHANGE);
             }
             let outcome = change(this)?;
-            // Setting the same again must also hold off a change that is on its way. Only an absent pin has nothing to lose.
-            if !matches!(&subject, Subject::Pin(name) if !this.state.layout.pins.contains_key(name))
-            {
-                let version = this.edit().version;
-                this.last_changes.note(subject, version);
-            }
+            // Setting the same again must also hold off a change that is on its way.
+            let version = this.edit().version;
+            this.last_changes.note(subject, version);
             Ok(outcome)
         })
     }

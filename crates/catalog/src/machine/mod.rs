@@ -187,13 +187,14 @@ impl Catalog {
             Command::ImportBookmarks(bookmarks) => self.import_bookmarks(bookmarks),
             Command::ImportClock(clock) => self.import_clock(clock),
             Command::AbortImport(graph) => self.abort_import(*graph),
-            Command::Pin { name, epoch, nonce } => {
-                self.in_turn(Subject::Pin(name.clone()), *nonce, None, |this| {
-                    this.pin(name, *epoch)
-                })
-            }
+            Command::Pin { name, epoch, nonce, known_version } => self.in_turn(
+                Subject::Pin(name.clone(), Some(*epoch)),
+                *nonce,
+                *known_version,
+                |this| this.pin(name, *epoch),
+            ),
             Command::Unpin { name, nonce, known_version } => {
-                self.in_turn(Subject::Pin(name.clone()), *nonce, *known_version, |this| {
+                self.in_turn(Subject::Pin(name.clone(), None), *nonce, *known_version, |this| {
                     this.unpin(name)
                 })
             }

@@ -31,7 +31,12 @@ fn a_mirror_follows_through_writes_pins_and_cuts() {
         let epoch = rig.write(round % 2);
         follow(&mut prompt, rig.state());
         if round % 7 == 0 {
-            rig.must(Command::Pin { name: round.to_string(), epoch, nonce: round.into() });
+            rig.must(Command::Pin {
+                name: round.to_string(),
+                epoch,
+                nonce: round.into(),
+                known_version: None,
+            });
             (0..2).for_each(|partition| rig.checkpoint(partition, &[0, 1, 2, 3, 4], epoch));
         }
         rig.wait(30);
@@ -79,7 +84,7 @@ fn an_update_does_not_grow_with_the_cluster() {
     follow(&mut mirror, rig.state());
     let (from, to) = (rig.replicas(0)[0], (0..).find(|it| !rig.replicas(0).contains(it)).unwrap());
     rig.checkpoint(0, &rig.replicas(0), epoch);
-    rig.must(Command::Pin { name: "pin".into(), epoch, nonce: 1 });
+    rig.must(Command::Pin { name: "pin".into(), epoch, nonce: 1, known_version: None });
     rig.begin_move(0, from, to).unwrap();
     rig.restart(7);
     let mut update = rig.state().update_for(mirror.cursor()).unwrap();

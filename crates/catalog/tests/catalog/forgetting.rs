@@ -8,7 +8,12 @@ use shoal_types::{Epoch, PartitionId};
 use crate::rig::{RETENTION, Rig};
 
 fn pin(rig: &mut Rig, name: &str, epoch: Epoch) -> Verdict {
-    rig.send(Command::Pin { name: name.into(), epoch, nonce: rig.state().revision })
+    rig.send(Command::Pin {
+        name: name.into(),
+        epoch,
+        nonce: rig.state().revision,
+        known_version: None,
+    })
 }
 
 fn unpin(rig: &mut Rig, name: &str) -> Command {

@@ -304,7 +304,15 @@ fn a_pin_stops_a_swap_and_a_drop() {
     let mut cluster = Cluster::holding(&["a", "b"]);
     let name = String::from("model");
     cluster
-        .command(1, Command::Pin { name: name.clone(), epoch: Epoch::IMPORT, nonce: 9 })
+        .command(
+            1,
+            Command::Pin {
+                name: name.clone(),
+                epoch: Epoch::IMPORT,
+                nonce: 9,
+                known_version: None,
+            },
+        )
         .unwrap();
     assert!(!cluster.swaps("a", "b") && !cluster.drops("a"));
     cluster.command(1, Command::Unpin { name, nonce: 10, known_version: None }).unwrap();

@@ -164,7 +164,7 @@ proptest! {
                 Step::Restart(server) => rig.restart(server),
                 Step::Cut => drop(rig.must(Command::CutLog { through: newest })),
                 Step::Wait(seconds) => rig.wait(seconds),
-                Step::Pin => drop(rig.must(Command::Pin { name: nonce.to_string(), epoch: newest, nonce })),
+                Step::Pin => drop(rig.must(Command::Pin { name: nonce.to_string(), epoch: newest, nonce, known_version: None })),
                 Step::Follow => {
                     assert!(mirror.absorb(rig.state().update_for(mirror.cursor()).unwrap()));
                     assert!(mirror.log.epochs() <= rig.state().log.epochs());

@@ -59,7 +59,12 @@ impl Replicas {
         if !state.is_expired(epoch) && !state.layout.pins.contains_key(&name) {
             // The nonce is not random, so replicas that act on the same state send the same one, and
             // the catalog takes their calls as one.
-            let pin = Command::Pin { name, epoch, nonce: mix(state.revision ^ mix(epoch.0)) };
+            let pin = Command::Pin {
+                name,
+                epoch,
+                nonce: mix(state.revision ^ mix(epoch.0)),
+                known_version: None,
+            };
             let _ = self.ports.catalog.propose(pin, Instant::now() + PIN_TIMEOUT).await;
         }
     }

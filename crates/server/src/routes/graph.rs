@@ -275,9 +275,14 @@ impl Graph for Server {
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let PinRequest { name, epoch, nonce } = request.into_inner();
+        let PinRequest { name, epoch, nonce, known_version } = request.into_inner();
         let nonce = nonce.unwrap_or_else(rand::random);
-        let command = Command::Pin { name: checked(name.clone())?, epoch: Epoch(epoch), nonce };
+        let command = Command::Pin {
+            name: checked(name.clone())?,
+            epoch: Epoch(epoch),
+            nonce,
+            known_version,
+        };
         self.change_pin(graph, name, command, deadline).await?;
         Ok(Response::new(PinReply {}))
     }

@@ -211,7 +211,9 @@ fn a_pin_on_its_way_is_either_refused_or_kept() {
             // C hears of the pin only long after the epoch would have expired.
             world.isolate(C);
             sleep(delay).await;
-            let verdict = world.decide(Command::Pin { name: "pin".into(), epoch, nonce: 0 }).await;
+            let verdict = world
+                .decide(Command::Pin { name: "pin".into(), epoch, nonce: 0, known_version: None })
+                .await;
             assert_eq!(verdict.is_ok(), delay < RETENTION);
             sleep(10 * RETENTION).await;
             world.heal().await;

@@ -255,7 +255,7 @@ fn command(world: &Arc<World>, id: usize) {
         }
         (0, _) => {
             let epoch = world.roll(state.horizon.0 as usize..state.newest().0 as usize + 1);
-            Command::Pin { name, epoch: Epoch(epoch as u64), nonce }
+            Command::Pin { name, epoch: Epoch(epoch as u64), nonce, known_version: None }
         }
         (_, Some(moving)) => Command::CancelMove { partition, moving },
         (from, None) => {

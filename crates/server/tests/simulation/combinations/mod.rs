@@ -246,7 +246,12 @@ impl<G: Subject> Run<G> {
         let (state, name) = (self.world.state(), self.dice.pick(&["a", "b"]).to_owned());
         let command = match state.layout.pins.contains_key(&name) {
             true => Command::Unpin { name, nonce: state.revision, known_version: None },
-            false => Command::Pin { name, epoch: state.newest(), nonce: state.revision },
+            false => Command::Pin {
+                name,
+                epoch: state.newest(),
+                nonce: state.revision,
+                known_version: None,
+            },
         };
         self.world.note(format_args!("{command:?}"));
         self.world.decide(command).await.unwrap();
