@@ -44,7 +44,8 @@ def test_every_founder_can_be_replaced_with_the_list_unchanged(servers):
         cluster.start(new)
         if new == 5:
             eventually(lambda: f"`shoal server add {cluster.addresses[5]}`" in cluster.log(5))
-        cluster.must("server", "add", cluster.addresses[new])
+            cluster.must("server", "add", cluster.addresses[new])
+        eventually(lambda new=new: "started server=" in cluster.log(new))
         cluster.must("server", "remove", old)
         eventually(cluster.is_healthy)
     assert written_nodes(cluster, 5000) == set(written)

@@ -198,12 +198,13 @@ def test_calls_for_metrics_that_are_given_up_take_few_threads(locked, keys):
 
 def test_strangers_do_not_take_the_places_of_readers(locked, keys, held):
     cluster = locked(files=512)
-    reader = Reader(cluster.address, keys).map()
+    reader, graph = Reader(cluster.address, keys).map(), trainer(cluster, keys, same_host=False)
     for _ in range(420):
         held.enter_context(tcp(cluster.address)).sendall(b"S")
     # This connection waits behind all of the strangers.
     Reader(cluster.address, keys).map()
     reader.map()
+    assert graph.sample([1], [1]).n_id[0] == 1
 
 
 @pytest.mark.parametrize(("right", "among"), [(None, 0), (None, 20), ("read", 0)])
@@ -437,8 +438,13 @@ def test_a_small_read_cannot_ask_for_the_same_changes_again_and_again(locked, ke
     reader = Reader(cluster.address, keys).map()
     reader.send(reader.read([(0, 0)], [(0, ROWS, 1)], epoch))
     assert kind_of(reader.last_reply()) == DONE
-    reader.send(reader.read([(0, 0)] * 500, [(0, ROWS, 1)], epoch))
-    assert reader.reply() == b""
+    before = peak_mebibytes(cluster.processes[0])
+    for pieces in 500, 4096:
+        reader = Reader(cluster.address, keys).map()
+        reader.send(reader.read([(0, 0)] * pieces, [(0, ROWS, 1)], epoch))
+        assert reader.reply() == b""
+    assert peak_mebibytes(cluster.processes[0]) - before < 250
+    assert trainer(cluster, keys).features([1]).epoch == epoch
 
 
 def test_large_messages_for_small_calls_take_little_memory(locked, keys):
