@@ -9,6 +9,9 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [copy_of_a_graph_without_x_has_an_empty_x](bug-copy_of_a_graph_without_x_has_an_empty_x.md) | The copy of a graph whose `x` was dropped has an empty `x` | no |
+| [export_of_a_pin_has_wrong_row_times_after_a_restart](bug-export_of_a_pin_has_wrong_row_times_after_a_restart.md) | After restarts, the export of a pin has later row times than the pin had | no |
+| [renewal_of_a_folders_feed_can_never_be_swapped](bug-renewal_of_a_folders_feed_can_never_be_swapped.md) | A copy that reads two runs' files in one run is never proved | no |
 | [import_of_features_with_a_long_past_never_fits](bug-import_of_features_with_a_long_past_never_fits.md) | `import_features` needs memory for every version of its past | no |
 | [ingest_doubles_bare_edges_that_return_mixed](bug-ingest_doubles_bare_edges_that_return_mixed.md) | An ingest writes old edges again if too little shows that they are old | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
@@ -26,6 +29,22 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [copy_places_imported_features_by_the_newest_row_step](bug-copy_places_imported_features_by_the_newest_row_step.md) | A copy placed a node's early rows by the newest row step | no |
+| [crosstab_is_written_by_position](bug-crosstab_is_written_by_position.md) | A crosstab was written by position | no |
+| [ingest_backdates_a_row_to_an_edge_of_another_type](bug-ingest_backdates_a_row_to_an_edge_of_another_type.md) | An ingest dated a new node's row by an edge of another type's node | no |
+| [ingest_doubles_edges_with_ids_while_their_file_is_kept](bug-ingest_doubles_edges_with_ids_while_their_file_is_kept.md) | An ingest doubled a part of a file that was still there | no |
+| [ingest_of_json_stops_at_a_field_that_it_ignores](bug-ingest_of_json_stops_at_a_field_that_it_ignores.md) | An ingest of JSON stopped at a field that it does not use | no |
+| [ingest_skips_records_in_place_of_a_missing_file](bug-ingest_skips_records_in_place_of_a_missing_file.md) | An ingest skipped one file's records in place of a missing file's | no |
+| [ingest_writes_a_file_again_that_was_corrected_by_rename](bug-ingest_writes_a_file_again_that_was_corrected_by_rename.md) | An ingest wrote a file again that was corrected and renamed into place | no |
+| [ingest_writes_rows_again_after_a_run_without_them](bug-ingest_writes_rows_again_after_a_run_without_them.md) | An ingest wrote old rows again after a run that did not see their file | no |
+| [key_with_other_contents_is_acknowledged_and_dropped](bug-key_with_other_contents_is_acknowledged_and_dropped.md) | A key with one more column was acknowledged, and nothing was stored | no |
+| [new_client_misses_its_own_change_of_a_group_on_old_servers](bug-new_client_misses_its_own_change_of_a_group_on_old_servers.md) | On servers of format 12, a client missed its own change of a group | no |
+| [null_in_arrow_categories_becomes_another_account](bug-null_in_arrow_categories_becomes_another_account.md) | A null among Arrow's categories became another account | no |
+| [pool_worker_fills_a_replaced_group](bug-pool_worker_fills_a_replaced_group.md) | A pool's worker filled a group that had been replaced | no |
+| [records_round_an_int64_beside_a_float](bug-records_round_an_int64_beside_a_float.md) | Records lost the low bits of an int64 beside a float | no |
+| [reused_nonce_panics_a_handler](bug-reused_nonce_panics_a_handler.md) | One nonce in two kinds of call made a handler panic | no |
+| [table_is_not_matched_by_name_to_a_group_of_one_column](bug-table_is_not_matched_by_name_to_a_group_of_one_column.md) | A table was not matched by name to a group of one column | no |
+| [writer_of_frames_fails_for_good_once_its_group_has_another_width](bug-writer_of_frames_fails_for_good_once_its_group_has_another_width.md) | A writer of frames failed for good once its group had another width | no |
 | [pin_in_doubt_returns_after_its_unpin](bug-pin_in_doubt_returns_after_its_unpin.md) | A pin that arrived late undid an acknowledged unpin | no |
 | [graph_with_a_type_named_with_an_underscore_cannot_be_exported](bug-graph_with_a_type_named_with_an_underscore_cannot_be_exported.md) | A type whose name began with a sign could not be exported | no |
 | [importer_of_the_last_release_gets_the_proof_for_any_copy](bug-importer_of_the_last_release_gets_the_proof_for_any_copy.md) | An earlier release's importer got the proof for any copy | no |

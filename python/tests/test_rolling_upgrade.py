@@ -187,6 +187,14 @@ def test_a_copy_that_nobody_has_checked_is_not_swapped_in(
     run(NEW, "drop", *cluster, "b")
 
 
+def test_a_client_knows_its_own_change_of_a_group_on_old_servers(tmp_path: Path) -> None:
+    with old_cluster(RELEASES[12], tmp_path) as upgrade:
+        graph = shoal.connect(upgrade.cluster, PATIENCE)
+        graph.drop_features("x")
+        graph.add_features("x", 2, "float16")
+        assert (graph.dim, graph.dtype) == (2, "float16")
+
+
 def failure(*words: Any, **options: Any) -> str:
     done = subprocess.run(words, capture_output=True, text=True, **options)
     assert done.returncode == 1, done.stdout + done.stderr

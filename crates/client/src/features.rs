@@ -65,15 +65,8 @@ impl Client {
         let reply = self.change_in_turn(call, |version, deadline| {
             self.cluster.change(deadline, request(version), REMEDY, send)
         })?;
-        self.note_change(&reply);
+        self.note_change(reply.epoch, &reply.schema, call);
         Ok(reply)
-    }
-
-    /// Has later reads see a change that has been made, and returns its epoch.
-    fn note_change(&self, reply: &proto::ChangeFeaturesReply) -> Epoch {
-        shoal_wire::decode(&reply.schema).iter().for_each(|it| self.cluster.offer_schema(it));
-        self.advance_to(Epoch(reply.epoch));
-        Epoch(reply.epoch)
     }
 
     /// Drops a group. Earlier epochs keep it. Returns the first epoch that does not have it.
@@ -99,7 +92,7 @@ impl Client {
         let reply = self.change_in_turn(call, |version, deadline| {
             self.cluster.change(deadline, request(version), REMEDY, send)
         })?;
-        Ok(self.note_change(&reply))
+        Ok(self.note_change(reply.epoch, &reply.schema, call))
     }
 
     /// The whole schema, with every group that was added or dropped before this call. It needs the catalog.
@@ -179,6 +172,6 @@ impl FeatureImport {
         };
         let reply =
             self.client.cluster.change(self.client.deadline(call), request, REMEDY, send)?;
-        Ok(self.client.note_change(&reply))
+        Ok(self.client.note_change(reply.epoch, &reply.schema, call))
     }
 }

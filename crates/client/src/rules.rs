@@ -22,8 +22,6 @@ impl Client {
         let reply = self.change_in_turn(call, |version, deadline| {
             self.cluster.change(deadline, request(version), remedy, send)
         })?;
-        shoal_wire::decode(&reply.schema).iter().for_each(|it| self.cluster.offer_schema(it));
-        self.advance_to(Epoch(reply.epoch));
-        Ok(Epoch(reply.epoch))
+        Ok(self.note_change(reply.epoch, &reply.schema, call))
     }
 }

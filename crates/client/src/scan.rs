@@ -5,6 +5,7 @@
 //! the retention time needs its epoch pinned.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use shoal_protocol::{Error, edge_data};
 use shoal_types::{Handle, PartitionId, Schema, Time};
@@ -37,18 +38,21 @@ pub struct NodePage {
 
 /// Makes a scan of a graph with times also read what decides how its nodes take later writes. The cluster must
 /// use format version 13.
-pub struct LastWrites(AtomicBool);
+pub struct LastWrites {
+    are_exact: AtomicBool,
+    patience: Option<Duration>,
+}
 
 impl LastWrites {
-    /// A replica forgets the replaced `row_time`s of earlier epochs when it is restarted. If the scan
-    /// `wants_exact` ones, it waits for its timeout for a replica that has not.
-    pub fn new(wants_exact: bool) -> Self {
-        Self(wants_exact.into())
+    /// A replica forgets the replaced `row_time`s of earlier epochs when it is restarted. The scan waits
+    /// for one that has not, for this long or else for its timeout.
+    pub fn new(patience: Option<Duration>) -> Self {
+        Self { are_exact: true.into(), patience }
     }
 
     /// Whether all that were read so far are known to be exact.
     pub fn are_exact(&self) -> bool {
-        self.0.load(Relaxed)
+        self.are_exact.load(Relaxed)
     }
 }
 
@@ -185,10 +189,13 @@ impl<'a> Scan<'a> {
     fn last_writes(&self, nodes: &[Handle]) -> Result<Vec<[Time; 2]>, Error> {
         let Some(wanted) = self.last_writes else { return Ok(Vec::new()) };
         let (epoch, is_exact) = (self.snapshot.epoch(), wanted.are_exact());
-        let read = |is_exact| self.reader().last_writes(epoch, self.partition, nodes, is_exact);
+        let read = |is_exact| {
+            let call = Call { timeout: wanted.patience.filter(|_| is_exact), ..Call::default() };
+            self.snapshot.client().reader(&call).last_writes(epoch, self.partition, nodes, is_exact)
+        };
         match read(is_exact) {
             Err(Error::Unavailable { .. }) if is_exact => {
-                wanted.0.store(false, Relaxed);
+                wanted.are_exact.store(false, Relaxed);
                 read(false)
             }
             outcome => outcome,

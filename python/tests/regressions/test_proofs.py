@@ -205,3 +205,14 @@ def test_a_type_whose_name_begins_with_a_sign_is_copied_and_checked(one: Servers
     assert load(one, *options).num_edges == one.connect().num_edges
     checked = json.loads((out / "export.json").read_text())["files"]
     assert {str(it.relative_to(out)) for it in out.rglob("*.parquet")} <= set(checked)
+
+
+def test_a_copy_places_early_rows_by_the_step_of_their_time(one: Servers) -> None:
+    edges = {"src": [1], "dst": [2], "t": [4]}
+    old = shoal.import_graph(one.address, edges=edges, time="t", row_step=10)
+    old.write(src=[3, 1], dst=[2, 2], time=[15, 30], create_missing=True)
+    rows = {"id": [3, 3], "t": [8, 13], "v": [8.0, 13.0]}
+    shoal.import_features(one.address, rows, name="v", time="t")
+    old.set_row_step(1)
+    for graph in old, copy(one):
+        assert graph.features([3], features=["v"], input_time=16).features["v"].item() == 8

@@ -644,3 +644,16 @@ def test_a_trainer_and_a_writer_never_fail_under_all_attacks_at_once(locked, key
     for server, process in cluster.processes.items():
         assert peak_mebibytes(process) < MEMORY_MIB / 2
         assert "Too many open files" not in cluster.log(server)
+
+
+def test_a_nonce_of_another_kind_of_call_is_refused(locked, keys):
+    with keys.channel(locked().address) as channel:
+
+        def call(route, request):
+            method = channel.unary_unary(f"/shoal.v1.Graph/{route}")
+            return method.future(request, PATIENCE, keys.bearer("admin"))
+
+        nonce = (7).to_bytes(8, "little")
+        assert call("Unpin", encode({1: b"a"}) + b"\x11" + nonce).code() == grpc.StatusCode.OK
+        assert "this nonce" in call("DropFeatures", encode({2: b"x"}) + b"\x19" + nonce).details()
+        assert "this nonce" in call("ChangeRules", encode({2: 5, 4: 7})).details()

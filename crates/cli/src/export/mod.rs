@@ -93,8 +93,11 @@ pub fn run(args: Args) -> Result<()> {
     };
     let client = Client::connect(&args.cluster.addresses, options)?;
     let (snapshot, bookmarks, format) = choose_epoch(&client, &args)?;
-    let last_writes = (format >= Some(13) && client.schema().timed.is_some())
-        .then(|| LastWrites::new(matches!(bookmarks, Bookmarks::Exact(..))));
+    let last_writes = (format >= Some(13) && client.schema().timed.is_some()).then(|| {
+        LastWrites::new(
+            briefly(&client).timeout.filter(|_| !matches!(bookmarks, Bookmarks::Exact(..))),
+        )
+    });
 
     // A group may have been added since the client connected. Without the catalog, none can have been.
     let schema = client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.known_schema());
@@ -317,7 +320,11 @@ fn write(
         _ => (None, None),
     };
     let is_whole = schema.timed.is_none() || last_writes.is_some_and(LastWrites::are_exact);
-    if all.is_some() && !is_whole {
+    if all.is_none() && !is_whole {
+        eprintln!(
+            "warning: the export lacks the row_time of some rows, so its copy may leave out late rows"
+        );
+    } else if !is_whole {
         let remedy = last_writes.map_or("Run `shoal upgrade`", |_| "Wait until no server restarts");
         eprintln!(
             "warning: the export lacks the row_time of some rows, so its copy may leave out late rows, and \

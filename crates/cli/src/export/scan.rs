@@ -10,7 +10,7 @@ use shoal_client::{
 };
 use shoal_import::partition::Contents;
 use shoal_import::source::{EdgeData, EdgeRun, NodeRun, Place};
-use shoal_protocol::bookmarks::ORIGIN;
+use shoal_protocol::bookmarks::EXPORTED_ORIGIN;
 
 use super::typed::{self, Content, Part};
 
@@ -120,7 +120,7 @@ pub fn contents(client: &Client, call: &Call) -> Result<Contents> {
     let clock = schema.timed.map(|_| Source::Snapshot(snapshot.clone()).clock(call)).transpose()?;
     // Only a cluster that uses format version 13 lists an origin.
     let last_writes =
-        (clock.is_some() && bookmarks.contains_key(ORIGIN)).then(|| LastWrites::new(true));
+        (clock.is_some() && bookmarks.contains_key(EXPORTED_ORIGIN)).then(|| LastWrites::new(None));
     let parts = typed::parts(&schema, epoch);
     let scans = Scan::all(&snapshot, (&schema, clock), &parts, last_writes.as_ref())?;
     scans.par_iter().try_for_each(|scan| {

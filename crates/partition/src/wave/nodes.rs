@@ -123,7 +123,7 @@ impl<'a> NodeFiles<'a> {
     ) -> Result<()> {
         let (nodes, of_type) = (&self.plan.nodes, self.node_type());
         let zeros = vec![0; self.row_bytes];
-        let step = self.plan.outline.schema.timed.map_or(1, |it| it.row_step);
+        let steps = self.plan.outline.schema.row_steps();
         let (has_more, mut row, mut pieces) =
             (!self.plan.more_rows[self.at].is_empty(), 0, Vec::new());
         self.rows.drain(partition, buffer, |rank, records, is_last| {
@@ -148,9 +148,7 @@ impl<'a> NodeFiles<'a> {
                 let given = sorted.iter().flat_map(|(_, rest)| Time::read_from_prefix(&rest[1..]));
                 row_time = given.map(|it| it.0).max();
                 // Of the rows from before the node's first step, a read can see only the last.
-                let early = |row: &(Time, _)| {
-                    row.0 < created && row.0 <= created.saturating_sub(created.rem_euclid(step))
-                };
+                let early = |row: &(Time, _)| row.0 < created && row.0 <= steps.floor(created);
                 sorted.drain(..sorted.partition_point(early).saturating_sub(1));
                 sorted.iter_mut().for_each(|(time, rest)| {
                     (*time, *rest) = (created.max(*time), &rest[1 + size_of::<Time>()..])

@@ -56,7 +56,7 @@ impl Server {
                 let schema = catalog.schema_for_reply(deadline).await;
                 Ok(Response::new(ChangeFeaturesReply { epoch: epoch.0, table: table.0, schema }))
             }
-            other => unreachable!("a change of features was answered with {other:?}"),
+            _ => Err(super::reused_nonce()),
         }
     }
 }

@@ -267,7 +267,7 @@ impl Graph for Server {
         let epoch =
             match catalog.propose(command, deadline).await.map_err(ProposeError::of_change)? {
                 Outcome::Rules(epoch) => epoch.0,
-                other => unreachable!("a change of rules was answered with {other:?}"),
+                _ => return Err(super::reused_nonce()),
             };
         let schema = catalog.schema_for_reply(deadline).await;
         Ok(Response::new(ChangeRulesReply { epoch, schema }))

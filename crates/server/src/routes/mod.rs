@@ -124,3 +124,9 @@ pub(crate) fn parse_timeout(header: &str) -> Option<Duration> {
     };
     unit.checked_mul(amount.parse().ok()?)
 }
+
+/// The catalog gives a nonce the answer that it got first, which may have been for another kind of call.
+fn reused_nonce() -> tonic::Status {
+    let problem = "another call has had this nonce: choose one at random for each";
+    shoal_protocol::Error::InvalidArgument(problem.into()).into()
+}
