@@ -294,7 +294,7 @@ impl Catalogs {
             self.graphs.retain(|&other, _| Some(other) != id);
         }
         let known = self.root.state.layout.names.get(&name).copied();
-        if known.is_none() && self.graphs.len() >= MAX_GRAPHS {
+        if known.is_none() && self.count_others(&name) >= MAX_GRAPHS {
             return invalid(format!("the cluster has {MAX_GRAPHS} graphs already; drop one first"));
         }
         let mut graph = known.and_then(|id| self.graphs.remove(&id)).unwrap_or_else(|| {
@@ -314,6 +314,19 @@ impl Catalogs {
             }
         }
         verdict
+    }
+
+    /// How many graphs there are besides this one. From format version 13 on, a graph and its strings count as one.
+    fn count_others(&self, name: &str) -> usize {
+        fn owner(name: &str) -> &str {
+            name.strip_prefix(COMPANION_PREFIX).unwrap_or(name)
+        }
+        let layout = &self.root.state.layout;
+        if !layout.uses(13) {
+            return self.graphs.len();
+        }
+        let others = layout.names.keys().map(|it| owner(it)).filter(|&it| it != owner(name));
+        std::collections::BTreeSet::from_iter(others).len()
     }
 
     /// Whether `name` is that of a table of other string ids, whose graph's import never finished. The

@@ -5,6 +5,7 @@ use std::time::Duration;
 use shoal_catalog::*;
 use shoal_protocol::ServerId;
 use shoal_protocol::bookmarks::{EXPORTED_ORIGIN, ORIGIN};
+use shoal_protocol::limits::{COMPANION_PREFIX, MAX_GRAPHS};
 use shoal_types::names::NameTable;
 use shoal_types::{Epoch, GraphId};
 
@@ -373,5 +374,22 @@ fn a_snapshot_that_claims_a_huge_length_anywhere_does_not_panic() {
     for at in 0..sound.len() {
         parts[0] = [&sound[..at], &huge, &sound[at + 1..]].concat().into();
         Catalogs::from_snapshot(&parts);
+    }
+}
+
+#[test]
+fn a_graph_and_its_strings_count_as_one() {
+    let (mut cluster, mut ids) = (Cluster::holding(&[]), 1..);
+    let mut begins = |name| {
+        let schema = Box::new(schema(ids.next().unwrap(), 3));
+        cluster.send(Order::BeginImport { name, schema, fingerprint: 1, width: 0 }).is_ok()
+    };
+    for number in 0..=MAX_GRAPHS {
+        let name = format!("g{number}");
+        assert_eq!(
+            [begins(format!("{COMPANION_PREFIX}{name}")), begins(name)],
+            [number < MAX_GRAPHS; 2],
+            "{number}"
+        );
     }
 }

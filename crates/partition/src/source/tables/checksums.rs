@@ -9,6 +9,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::files::{self, InputFile};
+use super::parquet::Parquet;
 use crate::{Error, Result};
 
 /// The field of a description that has the checksums of the others.
@@ -19,42 +20,83 @@ const READ_BYTES: usize = 256 << 10;
 
 /// The checksum of a small file's contents.
 pub fn checksum(bytes: &[u8]) -> String {
-    format!("{:016x}", xxh3_64(bytes))
+    format!("{:016x}{}", xxh3_64(bytes), length(bytes.len() as u64))
+}
+
+/// What the checksum of so many bytes ends with.
+fn length(bytes: u64) -> String {
+    format!("-{bytes}")
 }
 
 /// The checksum of each file at or below `location`, by its path from there.
 pub fn checksums_of_files(location: &str) -> Result<BTreeMap<String, String>> {
-    let of_file = |file: InputFile| {
-        let (name, reader, mut digest) = (file.name.clone(), Arc::new(file).open(), Xxh3::new());
-        for start in (0..reader.len()).step_by(READ_BYTES) {
-            let bytes = reader.get_bytes(start, READ_BYTES.min((reader.len() - start) as usize));
-            digest.update(&bytes.map_err(|cause| Error::unreadable(&name, cause))?);
-        }
-        let path = name.strip_prefix(location).unwrap_or(&name).trim_start_matches('/');
-        Ok((path.to_owned(), format!("{:016x}", digest.digest())))
-    };
-    files::find(location)?.into_par_iter().map(of_file).collect()
+    Ok(read_files(location)?.into_iter().map(|(path, it)| (path, it.checksum)).collect())
 }
 
-/// Fails unless the files at `location` are exactly those that were `written`.
-pub(super) fn check_files(location: &str, written: &BTreeMap<&str, &str>) -> Result<()> {
-    let found = checksums_of_files(location)?;
+struct Found {
+    checksum: String,
+    file: Arc<InputFile>,
+}
+
+impl Found {
+    /// Whether another program has made it, in place of any file that the export had `written` there. Damage
+    /// leaves a file as long as it was, or leaves its writer's name, or breaks its footer.
+    fn is_rewritten(&self, written: Option<&str>) -> bool {
+        let reader = self.file.clone().open();
+        written.is_none_or(|it| !it.ends_with(&length(reader.len())))
+            && Parquet::open(&self.file.name, &reader).is_ok_and(|it| it.is_foreign())
+    }
+}
+
+fn read_files(location: &str) -> Result<BTreeMap<String, Found>> {
+    let of_file = |file: Arc<InputFile>| {
+        let (name, reader, mut digest) = (&file.name, file.clone().open(), Xxh3::new());
+        for start in (0..reader.len()).step_by(READ_BYTES) {
+            let bytes = reader.get_bytes(start, READ_BYTES.min((reader.len() - start) as usize));
+            digest.update(&bytes.map_err(|cause| Error::unreadable(name, cause))?);
+        }
+        let path = name.strip_prefix(location).unwrap_or(name).trim_start_matches('/');
+        let checksum = format!("{:016x}{}", digest.digest(), length(reader.len()));
+        Ok((path.to_owned(), Found { checksum, file }))
+    };
+    files::find(location)?.into_par_iter().map(Arc::new).map(of_file).collect()
+}
+
+/// Fails unless the files at `location` are those that were `written`. If the table `has_all_rows`, another program
+/// may have written some of them anew, under any names.
+pub(super) fn check_files(
+    location: &str,
+    written: &BTreeMap<&str, &str>,
+    has_all_rows: bool,
+) -> Result<()> {
+    let found = read_files(location)?;
     // A location that is itself a file stands for the only one.
     let written = match found.contains_key("") {
         true => written.values().map(|&checksum| ("", checksum)).collect(),
         false => written.clone(),
     };
-    for path in written.keys().copied().chain(found.keys().map(String::as_str)) {
-        let problem = match (written.get(path), found.get(path)) {
-            (Some(written), Some(found)) if written == found => continue,
-            (_, None) => "it is missing, and the export wrote it",
-            (None, _) => "the export did not write it",
-            _ => "it is damaged, or has been changed since the export wrote it",
-        };
+    let refuse = |path: &str, problem| {
         let place = format!("{}/{path}", location.trim_end_matches('/'));
-        return Err(Error::input(place.trim_end_matches('/'), problem, REMEDY));
+        Err(Error::input(place.trim_end_matches('/'), problem, REMEDY))
+    };
+    let mut is_edited = false;
+    for (path, file) in &found {
+        match written.get(path.as_str()).copied() {
+            Some(checksum) if checksum == file.checksum => {}
+            checksum if has_all_rows && file.is_rewritten(checksum) => is_edited = true,
+            Some(_) => {
+                return refuse(
+                    path,
+                    "it is damaged, or has been changed since the export wrote it",
+                );
+            }
+            None => return refuse(path, "the export did not write it"),
+        }
     }
-    Ok(())
+    match written.keys().find(|&&path| !found.contains_key(path) && !is_edited) {
+        Some(path) => refuse(path, "it is missing, and the export wrote it"),
+        None => Ok(()),
+    }
 }
 
 /// Gives a description the checksums of its fields.
@@ -71,7 +113,9 @@ pub(super) fn check_fields(place: &str, description: &mut Value) -> Result<()> {
         fields.retain(|key, _| key != "files" && key != "contents");
         return Ok(());
     };
-    match fields.iter().find(|(key, value)| checksums[key] != of_field(value)) {
+    // Whoever edits the two tables must correct their counts, which are checked against the tables themselves.
+    let is_count = |key: &str| matches!(key, "nodes" | "edges") && !fields.contains_key("tables");
+    match fields.iter().find(|(key, value)| checksums[key] != of_field(value) && !is_count(key)) {
         Some((key, _)) => Err(Error::input(place, format!("its field {key:?} is damaged"), REMEDY)),
         None => Ok(()),
     }

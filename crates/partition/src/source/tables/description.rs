@@ -102,7 +102,7 @@ impl Description {
             None if path == "nodes" => description.nodes,
             None => description.edges,
         };
-        origin.check_files(&path, location)?;
+        origin.check_table(&path, location, table.rows() == rows)?;
         check_rows(location, table, rows).map(|()| Some(description))
     }
 
@@ -247,10 +247,18 @@ impl Origin {
         below.collect()
     }
 
-    /// Fails unless `location` has just what the export wrote at `path`, which is a table or a file.
+    /// Fails unless `location` has just what the export wrote at `path`.
     pub fn check_files(&self, path: &str, location: &str) -> Result<()> {
+        self.check_table(path, location, false)
+    }
+
+    fn check_table(&self, path: &str, location: &str, has_all_rows: bool) -> Result<()> {
         let written = self.files_in(path);
-        if written.is_empty() { Ok(()) } else { checksums::check_files(location, &written) }
+        if written.is_empty() {
+            Ok(())
+        } else {
+            checksums::check_files(location, &written, has_all_rows)
+        }
     }
 
     /// The export whose own table `name` this is.

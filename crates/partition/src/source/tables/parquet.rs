@@ -42,6 +42,12 @@ impl Parquet {
         })
     }
 
+    /// Whether it says that another library than this program's has written it.
+    pub fn is_foreign(&self) -> bool {
+        let writer = self.footer.metadata().file_metadata().created_by();
+        writer.is_some_and(|it| !it.starts_with("parquet-rs"))
+    }
+
     /// Finds those of `columns` that have the type INT96, in which Spark writes timestamps. Returns
     /// metadata with which they decode as milliseconds, for [`mark_overflows`], and their indices.
     /// Returns `None` if there are none.
