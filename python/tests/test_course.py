@@ -50,19 +50,76 @@ def test_a_pass_only_orders_a_ranks_share(job, options):
 @pytest.mark.parametrize("ranks", [1, 2])
 @pytest.mark.parametrize("done", [1, 6, STEPS - 2, STEPS - 1, STEPS])
 def test_looks_leave_a_resumed_pass_alone(job, ranks, done):
-    for look, is_kept in itertools.product([1, 3], [False, True]):
+    for is_kept in (False, True):
         saving, resumed = job(ranks)[0], job(ranks)[0]
         saving.set_epoch(3)
         take(batches := iter(saving), done)
         resumed.load_state_dict(saving.state_dict())
         looks = [iter(resumed) if is_kept else resumed for _ in range(2)]
-        take(looks[0], look)
+        take(looks[0], 1)
         resumed.set_epoch(3)
-        take(looks[1], look)
+        take(looks[1], 1)
         assert take(resumed) == take(batches)
         saving.set_epoch(4)
         resumed.set_epoch(4)
         assert take(resumed) == take(saving)
+
+
+def resumed_at(job: Any, ranks: int, done: int) -> tuple[Any, list[int]]:
+    """A loader that has loaded a state from pass 3, and the inputs that are left of that pass."""
+    saving, resumed = job(ranks)[0], job(ranks)[0]
+    saving.set_epoch(3)
+    take(batches := iter(saving), done)
+    resumed.load_state_dict(saving.state_dict())
+    return resumed, take(batches)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("steps", [2, 3])
+def test_a_brief_loop_is_not_taken_for_a_look(job, ranks, steps):
+    loader = job(ranks)[0]
+    loader.set_epoch(0)
+    first = take(loader, steps)
+    with pytest.raises(shoal.InvalidArgument, match="set_epoch"):
+        take(loader, steps)
+    loader.set_epoch(0)
+    assert take(loader, steps) == first
+    for done in (1, STEPS - 3, STEPS - 1):
+        loader, _ = resumed_at(job, ranks, done)
+        take(loader, steps)
+        with pytest.raises(shoal.InvalidArgument, match="load the state again"):
+            loader.set_epoch(3)
+        loader, _ = resumed_at(job, ranks, done)
+        loader.set_epoch(3)
+        take(loader, steps)
+        with pytest.raises(shoal.InvalidArgument, match="set_epoch"):
+            take(loader)
+        loader.set_epoch(4)
+        assert len(list(loader)) == STEPS
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_resumed_loop_that_has_ended_is_followed_by_the_next_pass(job, ranks):
+    plain = job(ranks)[0]
+    plain.set_epoch(4)
+    following = take(plain)
+    for done in range(1, STEPS + 1):
+        loader, rest = resumed_at(job, ranks, done)
+        assert [take(loader), take(loader)] == [rest, following]
+
+
+@pytest.mark.parametrize("first", [5, None])
+@pytest.mark.parametrize("steps", [1, 2, 3])
+def test_a_kept_iterator_does_not_change_where_a_state_resumes(job, first, steps):
+    (saving,), (resumed,) = job(1), job(1)
+    take(_kept := iter(saving), first)
+    take(batches := iter(saving), steps)
+    resumed.load_state_dict(saving.state_dict())
+    if first is None:
+        assert take(resumed) == take(batches)
+    else:
+        with pytest.raises(shoal.InvalidArgument, match="set_epoch"):
+            take(resumed)
 
 
 @pytest.mark.parametrize("done", [1, 6, STEPS - 2, STEPS - 1])

@@ -50,12 +50,9 @@ if rank == 0:
 dist.barrier()
 result["made afterwards"] = seeds(NeighborLoader(graph, [], range(8)))
 
-# Rank 1 takes rank 0's extra loader for the one that goes with its own.
 extra = NeighborLoader(graph, [], range(20, 24)) if rank == 0 else None
-out_of_order = NeighborLoader(graph, [], range(10))
-if rank == 0:
-    result["out of order"] = seeds(out_of_order)
-else:
+result["out of order"] = seeds(NeighborLoader(graph, [], range(10)))
+if rank == 1:
     dist.barrier()
     print(json.dumps(result))
     sys.exit(dist.destroy_process_group())
@@ -64,7 +61,7 @@ dist.barrier()
 late = NeighborLoader(graph, [], range(5))
 _ranks.PATIENCE_SECONDS = 0.2
 result["given up"] = seeds(late)
-_ranks.PATIENCE_SECONDS, _presence.SILENT_SECONDS = 600, 3
+_ranks.PATIENCE_SECONDS = 600
 result["after the other has ended"] = seeds(late)
 print(json.dumps(result))
 dist.destroy_process_group()
@@ -90,7 +87,8 @@ def test_every_seed_goes_to_one_rank_or_there_is_an_error(seen):
     assert seen["split"] == [[0, 2, 4, 6], [1, 3, 5]]
     for case in ("reordered", "seed"):
         assert all("rank= and world_size=" in message for message in seen[case])
-    for case in ("used by one", "out of order", "given up"):
+    assert seen["out of order"] == [[0, 2, 4, 6, 8], [1, 3, 5, 7, 9]]
+    for case in ("used by one", "given up"):
         assert "rank=0, world_size=1" in seen[case][0]
 
 

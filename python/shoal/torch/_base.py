@@ -1,6 +1,9 @@
 """What `NeighborLoader` and `LinkNeighborLoader` have in common."""
 
+import gc
+import weakref
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from types import SimpleNamespace
 from typing import Any
 
@@ -14,12 +17,15 @@ from .._checks import Ids
 from .._fetching import Loop, Steps, Totals
 from .._inputs import digest
 from .._plan import Job, Plan
-from ..errors import InvalidArgument
+from ..errors import Error, InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
 from ..loader import Loader
 from ..results import Loaded
 from . import _arguments, _balance, _batches, _gpu, _lightning, _presence, _ranks, _same_graph
 from ._stores import Local, gathered, store
+
+# The loaders that were made before the process group, in that order, by their ids.
+_early = weakref.WeakValueDictionary[int, "BaseLoader"]()
 
 
 class BaseLoader:
@@ -96,6 +102,11 @@ class BaseLoader:
         )
         self._publish()
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if _presence.job()[1] == 1:  # Lightning's `ddp_spawn` hands its loaders over like this.
+            _early[id(self)] = self
+
     @property
     def rank(self) -> int:
         """This trainer's rank."""
@@ -144,7 +155,7 @@ class BaseLoader:
         return len(self._ready())
 
     def __iter__(self) -> Iterator[Data]:
-        return DataLoop(self, iter(self._ready()))
+        return DataLoop(self, iter(self._ready(surely=True)))
 
     def __call__(self, index: torch.Tensor | ArrayLike) -> Data:
         """Draws one batch, outside any pass, for these positions among the inputs."""
@@ -177,8 +188,22 @@ class BaseLoader:
         raise NotImplementedError
 
     def _publish(self) -> None:
-        """Tells the other ranks which inputs this loader has, if there is a process group yet."""
-        if _presence.job()[1] == 1 or self._is_on_its_own or self._comparison is not None:
+        """Tells the other ranks of this loader and all earlier ones, if there is a group yet."""
+        if _presence.job()[1] == 1:
+            _early[id(self)] = self
+            return
+        if set(_early) - {id(self)}:
+            gc.collect()  # Else a loader that the script has dropped may be left on some ranks.
+        for key, loader in list(_early.items()):
+            del _early[key]
+            with suppress(Error):  # That loader raises it when it is used.
+                loader._publish_own()
+        self._publish_own()
+
+    def _publish_own(self) -> None:
+        if self._is_on_its_own:
+            _presence.Presence.show()  # Another rank's loader may be waiting to hear from this one.
+        if self._is_on_its_own or self._comparison is not None:
             return
         plan, graph = self._loader.plan, live_graph(self.graph)
         inputs, settings = _describe_inputs(plan, self._may_list_again)
@@ -192,10 +217,11 @@ class BaseLoader:
         plan.join(Job(0, 1))  # `_ready` sets the real job, once the other ranks have answered.
         self._comparison = _ranks.Comparison(inputs, settings, findings, self._loader.fetcher)
 
-    def _ready(self) -> Loader:
+    def _ready(self, *, surely: bool = False) -> Loader:
         """Returns the underlying `shoal.Loader`, set up for the ranks that exist now.
 
-        A loader may be made before the process group is, as under Lightning.
+        A loader may be made before the process group is, as under Lightning. A loop needs
+        `surely`: see `Comparison.deal_alike`.
         """
         if self._comparison and not self._comparison.presence.is_current():
             self._comparison = None
@@ -210,8 +236,10 @@ class BaseLoader:
             )
         if self._comparison is None:
             plan.join(Job(*job))
-        elif plan.job[:2] != job:
+            return self._loader
+        if plan.job[:2] != job:
             plan.join(self._join(self._comparison))
+        self._comparison.deal_alike(live_graph(self.graph), plan.deal_as_of, surely=surely)
         return self._loader
 
     def _join(self, comparison: _ranks.Comparison) -> Job:
@@ -223,13 +251,10 @@ class BaseLoader:
             )
         if verdict != "shared":
             return Job(0, 1) if verdict == "alone" else Job(*job, shares_inputs=False)
-        hosts, epochs, layouts = zip(*comparison.findings, strict=True)
-        if any(layout != layouts[0] for layout in layouts):
-            loader.plan.deal_as_of(live_graph(self.graph).snapshot(max(epochs)))
-        balance = None
+        hosts, balance = [it.local_partitions for it in comparison.findings], None
         if self._is_balanced:
             balance = _balance.Balance(comparison.name, *job, loader.batch_size, loader.prefetch)
-        return Job(*job, hosts=list(hosts) if loader.plan.locality else None, balance=balance)
+        return Job(*job, hosts=hosts if loader.plan.locality else None, balance=balance)
 
     def _leave_out_unfetched(self, data: Local) -> None:
         """Removes the `Data`'s own copy of `x`, which is not of the fetched groups' epoch."""

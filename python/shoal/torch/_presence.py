@@ -10,24 +10,27 @@ a random name, its *life*, which its status gives. A status is believed only onc
 
 import atexit
 import json
+import os
 import secrets
 import sys
 import threading
 import time
 import warnings
 import weakref
+from contextlib import suppress
 from dataclasses import astuple
 from typing import Any, NamedTuple
 
 import torch.distributed as dist
+from torch.utils.data import get_worker_info
 
 from .._fetching import Fetcher
 
 BEAT_SECONDS = 1.0
 WARN_AFTER_SECONDS = 10.0
-# A rank that has been in one call of `torch.distributed` for this long is waiting for others.
+# A rank whose main thread has been in one call for this long may be waiting for others.
 STILL_SECONDS = 2.0
-# A rank whose status has not changed for this long has ended, or is frozen.
+# After this long, a loader raises if it cannot tell whether a rank is going to come.
 SILENT_SECONDS = 30.0
 
 
@@ -44,7 +47,13 @@ class Status(NamedTuple):
     life: str
     beat: int
     still_for: float
-    """How long it has been in its present collective, or 0 if it is in none."""
+    """How long its main thread has been in its present call."""
+    is_in_collective: bool
+    """Whether that call is a collective."""
+    collectives: dict[str, int]
+    """How many collectives it has begun, by the name of their group."""
+    awaits: tuple[str, int] | None
+    """A counter in `Presence.reached`, and the value that it is waiting for all ranks to reach."""
     waiting_for: float
     """How long it has been waiting for a batch, or 0 if it is not."""
     totals: dict[str, list[Any]]
@@ -70,10 +79,17 @@ class Presence:
             cls._current = cls()
         return cls._current
 
+    @classmethod
+    def show(cls) -> None:
+        """Gives signs of life from now on, if this process is a rank and not a rank's child."""
+        if job()[1] > 1 and get_worker_info() is None and dist.group.WORLD not in _parents_groups:
+            cls.current()
+
     def __init__(self) -> None:
         self.rank, self.world_size = job()
         self.life = secrets.token_hex(8)
-        self.loaders = 0  # How many loaders this rank has offered for comparison.
+        self.reached: dict[str, int] = {}  # How far this rank is in what others may wait for.
+        self.awaits: tuple[str, int] | None = None
         self._fetchers = weakref.WeakValueDictionary[str, Fetcher]()
         self._lock = threading.Lock()
         # A strong reference would keep the group's threads and sockets after it is destroyed.
@@ -83,7 +99,7 @@ class Presence:
         # A connection of its own, since a thread that waits in the store locks the one it uses.
         self._store = shared.clone() if _is_a_connection(shared) else None
         self._beat = 0
-        self._collective: tuple[Any, float] = None, 0.0  # The present one, and when it was seen.
+        self._call: tuple[Any, float] = None, 0.0  # The main thread's, and when it was first seen.
         # For each rank, its latest status, and when that was first seen here.
         self._heard: dict[int, tuple[str, float]] = {}
         # The statuses from before this rank had one. Ranks that have ended may have left them.
@@ -101,14 +117,19 @@ class Presence:
 
     def status(self) -> Status:
         """This rank's status now."""
-        collective, now = _collective(), time.monotonic()
-        if collective is None or collective != self._collective[0]:
-            self._collective = collective, now
+        (call, is_collective), now = _main_call(), time.monotonic()
+        if call is None or call != self._call[0]:
+            self._call = call, now
         with self._lock:
             fetchers = dict(self._fetchers.items())
         since = min((it.waiting_since or now for it in fetchers.values()), default=now)
         totals = {name: list(astuple(it.totals)) for name, it in fetchers.items()}
-        return Status(self.life, self._beat, now - self._collective[1], now - since, totals)
+        activity = now - self._call[1], is_collective, _count_collectives(), self.awaits
+        return Status(self.life, self._beat, *activity, now - since, totals)
+
+    def is_awaited_by(self, other: Status) -> bool:
+        """Whether a loader of another rank is waiting for this rank."""
+        return other.awaits is not None and self.reached.get(other.awaits[0], -1) < other.awaits[1]
 
     def others(self) -> dict[int, Status]:
         """The statuses of the other ranks that give signs of life."""
@@ -137,14 +158,20 @@ class Presence:
                 own = self.publish()
                 # Reading every rank's status costs more than publishing one, so it is done only
                 # during a long wait, and only every fifth time.
-                is_due = own.still_for >= WARN_AFTER_SECONDS and own.beat % 5 == 0
-                reasons = self._delays() if is_due and explained != self._collective else {}
+                is_long = own.is_in_collective and own.still_for >= WARN_AFTER_SECONDS
+                is_due = is_long and own.beat % 5 == 0 and explained != self._call
+                reasons = self._delays() if is_due else {}
             except RuntimeError:  # The group or its store has gone.
-                return
+                if self.is_current():
+                    return
+                break
             if reasons:
-                explained = self._collective
+                explained = self._call
                 problem = f"rank {self.rank} has waited {own.still_for:.0f} s in a collective"
                 warnings.warn(f"{problem}: {describe(reasons)}", RuntimeWarning, stacklevel=1)
+        if self._store is not None:  # Unlike the group's store, this outlasts the group.
+            with suppress(RuntimeError):
+                self._store.set(_farewell_key(self.life), "")
 
     def _end(self) -> None:
         """Stops the thread before Python exits.
@@ -172,21 +199,56 @@ class Presence:
         return reasons
 
 
-def _collective() -> Any:
-    """What identifies the collective that the main thread is in, or None if it is in none.
+def _main_call() -> tuple[Any, bool]:
+    """What identifies the call that the main thread is in, and whether that is a collective.
 
-    PyTorch has no public record of collectives, so this looks at where the thread is. One that
-    waits for its GPU, as in `loss.item()`, is not seen to be in a collective.
+    A thread that waits for its GPU, as in `loss.item()`, is not seen to be in a collective.
     """
     thread = threading.main_thread().ident or 0
-    frame = sys._current_frames().get(thread)
-    module = frame.f_globals.get("__name__", "") if frame else ""
-    if frame and module.startswith(("torch.distributed", "torch.nn.parallel")):
-        return id(frame), frame.f_lasti
+    if (frame := sys._current_frames().get(thread)) is None:
+        return None, False
+    module = frame.f_globals.get("__name__", "")
     # A backward pass that waits for the other ranks' gradients uses no time on a CPU.
     if module.startswith("torch.autograd"):
-        return time.clock_gettime(time.pthread_getcpuclockid(thread))
-    return None
+        return time.clock_gettime(time.pthread_getcpuclockid(thread)), True
+    return (id(frame), frame.f_lasti), module.startswith(("torch.distributed", "torch.nn.parallel"))
+
+
+def _count_collectives() -> dict[str, int]:
+    """How many collectives this rank has begun in each of its groups. Making a group is one too.
+
+    PyTorch's counts are private, and not every backend has one. Without them no rank is known to be
+    ahead, so a loader that would have gone alone raises.
+    """
+    counts = {"": dist.get_pg_count()}
+    with suppress(AttributeError):
+        for group, name in list(dist.distributed_c10d._world.pg_names.items()):
+            with suppress(RuntimeError):
+                counts[name] = group._get_sequence_number_for_group()  # type: ignore[attr-defined]
+    return counts
+
+
+def is_ahead(other: Status) -> bool:
+    """Whether another rank has begun a collective that this rank has yet to join."""
+    return any(other.collectives.get(name, 0) > own for name, own in _count_collectives().items())
+
+
+def have_ended(lives: dict[int, str]) -> list[int]:
+    """Those of these ranks that have said that they have left the group."""
+    return list(read({rank: _farewell_key(life) for rank, life in lives.items()}))
+
+
+def _farewell_key(life: str) -> str:
+    return f"shoal/{life}/ended"
+
+
+def _note_fork() -> None:
+    if dist.is_available() and dist.is_initialized():
+        _parents_groups.add(dist.group.WORLD)
+
+
+_parents_groups = weakref.WeakSet[Any]()
+os.register_at_fork(after_in_child=_note_fork)
 
 
 def _group_store() -> Any:

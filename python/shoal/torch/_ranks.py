@@ -10,10 +10,9 @@ key-value store and not with a collective, so a loader that only one rank uses c
 import json
 import threading
 import time
-import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Any, ClassVar, Literal, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,22 +20,22 @@ from numpy.typing import NDArray
 from .._fetching import Fetcher, Totals
 from .._inputs import digest
 from .._plan import Pass
-from ..errors import InvalidArgument, warn
+from ..errors import EpochExpired, InvalidArgument, warn
+from ..graph import Graph, Snapshot
 from . import _presence
-from ._presence import Presence, describe, store
+from ._ledger import Entry, Ledger, Verdict
+from ._presence import Presence, store
+from ._waiting import ALONE, Doing, Wait, describe
 
 # How long a rank waits for the others to make the same loader.
 PATIENCE_SECONDS = 600.0
 # How many seeds each rank shows the others, so that they can tell whether their seeds overlap.
 SAMPLE_SIZE = 32
-# At the end of a pass, a rank that has begun the same loop is waited for this many beats at most.
+# A rank that has begun the same loop makes the pass too. It gets this many beats to come to the end
+# and show its deal, and no more, so that a stalled rank holds up no other.
 GRACE_BEATS = 5
 
-ALONE = "If only some ranks use this loader, pass rank=0, world_size=1"
-SILENT = "gives no sign of life"
-
-Verdict = Literal["shared", "own", "alone"]
-"""All ranks have the same seeds, or each has its own, or some ranks do not have this loader."""
+BARRIER = "If all ranks use it, call dist.barrier() between making it and using it"
 
 
 class Findings(NamedTuple):
@@ -61,17 +60,12 @@ class Progress(NamedTuple):
 
 
 class Comparison:
-    """Compares one loader among the ranks.
-
-    Loaders are matched in order of creation: each rank's nth loader is compared with the nth loader
-    of every other rank.
-    """
+    """Compares one loader with its partners, which `_ledger` finds on the other ranks."""
 
     findings: list[Findings]
-    """Those of each rank, once all ranks have published theirs."""
+    """Those of each rank, once the loader is known to be shared."""
     name: str
     """From then on, a name under which the ranks can keep keys that they have in common."""
-    _existing: ClassVar[weakref.WeakSet["Comparison"]] = weakref.WeakSet()
 
     def __init__(
         self,
@@ -82,44 +76,62 @@ class Comparison:
     ) -> None:
         """Publishes this rank's inputs without waiting. `settings` includes a digest of them."""
         self.presence = presence = Presence.current()
-        self._verdict: Verdict | None = None
+        self._verdict: Verdict | None = "own" if settings["split"] else None
         self._progress = Progress()
         self._was_heard = False  # Whether the store was still there as the latest loop began.
-        presence.loaders += 1
-        self._number, self._lives = presence.loaders, {presence.rank: presence.life}
-        self._digest = digest(np.frombuffer(json.dumps(settings).encode(), np.uint8))
-        self._unshared = f"unshared-{self._digest}"
-        presence.watch(self._loader, fetcher)
-        self._existing.add(self)
+        self._dealt_at: int | None = None
+        self._is_dealt_alike = True
         # The sample is chosen by hashing the inputs, so equal sets of inputs give equal samples,
         # and disjoint sets give disjoint samples.
         hashes = inputs.view(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+        seeds = str(hashes.sum()) if len(hashes) else ""
         if len(hashes) > SAMPLE_SIZE:
             hashes = np.partition(hashes, SAMPLE_SIZE)[:SAMPLE_SIZE]
-        self._tell(self._unshared, "")
-        self._tell(f"{self._loader}/made", [settings, hashes.tolist(), findings])
+        whole = digest(np.frombuffer(json.dumps(settings).encode(), np.uint8))
+        identity = ("split", "") if settings["split"] else (whole, seeds)
+        self._ledger = Ledger.of(presence)
+        self._entry = self._ledger.add(*identity, [settings, hashes.tolist(), findings])
+        self._partners = {presence.rank: self._entry}
+        presence.watch(str(self._entry.number), fetcher)
 
     def verdict(self) -> Verdict:
-        """Waits until the other ranks have made this loader, or are known not to."""
+        """Waits until every other rank has this loader, or is known not to."""
         if self._verdict is None:
-            made, obstacles = self._wait_for("made", "made this loader")
-            if obstacles:
-                self._go_alone(obstacles)
-                return "alone"
-            settings, samples, findings = zip(*(made[rank] for rank in sorted(made)), strict=True)
-            self.findings = [Findings(*it) for it in findings]
-            self.name = self._key(0, self._loader)
-            if _are_same(settings, samples):
-                # A rank that gave up on the silent ones may be a loader ahead of them.
-                self._refuse_if_any(self._ranks_that_were("unheard"))
-                store().delete_key(self._key(self.presence.rank, self._unshared))
-                self._verdict = "shared"
-            else:
-                own = settings[self.presence.rank]
-                self._refuse_if_any(self._ranks_that_were("alone"))
-                self._refuse_if_made_by(r for r, theirs in enumerate(settings) if theirs != own)
-                self._verdict = "own"
+            ledger, number, partners = self._ledger, self._entry.number, dict[int, Entry]()
+            ledger.log(number, is_waiting=True)
+            try:
+                partners, absent = self._find_partners()
+                self._verdict = self._judge(partners, absent)
+            finally:
+                named = {r: it.number for r, it in partners.items() if self._verdict != "shared"}
+                ledger.log(number, is_waiting=False, verdict=self._verdict, partners=named)
         return self._verdict
+
+    def deal_alike(self, graph: Graph, deal: Callable[[Snapshot], None], *, surely: bool) -> None:
+        """If the graph has told the ranks different things, has all of them `deal` by one epoch.
+
+        A rank that finds the epoch expired moves all ranks on to a newer one. So only `surely`,
+        which waits until all have dealt, makes the deal final.
+        """
+        while not self._is_dealt_alike:
+            key, first = f"{self.name}/epoch", max(it.epoch for it in self.findings)
+            epoch = int(store().compare_set(key, "", str(first)))
+            if epoch != self._dealt_at:
+                try:
+                    deal(graph.snapshot(epoch))
+                except EpochExpired:
+                    epoch = int(store().compare_set(key, str(epoch), str(graph.snapshot().epoch)))
+                    deal(graph.snapshot(epoch))
+                self._tell("dealt", epoch, epoch)
+                self._dealt_at = epoch
+            if not surely:
+                told = self._read("dealt", list(self._partners))
+                self._is_dealt_alike = list(told.values()) == [epoch] * len(self._partners)
+                return
+            told, obstacles = self._wait_for("dealt", epoch, "used this loader")
+            if obstacles:  # This loop is a look, or `end_pass` is going to refuse it.
+                return
+            self._is_dealt_alike = set(told.values()) == {epoch}
 
     def begin_loop(self) -> None:
         """Tells the other ranks that this one has begun another loop."""
@@ -133,18 +145,20 @@ class Comparison:
         """Raises if the other ranks do not make this pass too, or their shares do not fit."""
         if self._verdict != "shared":
             return
-        before, go_on_at = self._progress, time.monotonic() + GRACE_BEATS * _presence.BEAT_SECONDS
+        before, goal = self._progress, self._progress.passes + 1
+        go_on_at = time.monotonic() + GRACE_BEATS * _presence.BEAT_SECONDS
 
         def makes_it_too(told: Any) -> bool:
             other = Progress(*told)
             is_in_it = other.passes == before.passes and other.loops >= max(before.loops, 1)
-            return other.passes > before.passes or (is_in_it and time.monotonic() > go_on_at)
+            return other.passes >= goal or (is_in_it and time.monotonic() > go_on_at)
 
         try:
-            self._tell_progress(Progress(before.passes + 1, ended.deal))
+            self._tell_progress(Progress(goal, ended.deal))
             if ended.is_common:  # `in_step` compares the ranks at every step.
                 return
-            told, obstacles = self._wait_for("progress", "come to the end of a pass", makes_it_too)
+            done = "come to the end of a pass"
+            told, obstacles = self._wait_for("progress", goal, done, makes_it_too)
             if obstacles:
                 raise InvalidArgument(
                     "this pass has only one rank's share of the seeds, and other ranks that made"
@@ -159,7 +173,7 @@ class Comparison:
             self._tell_progress(before)
             raise
         for rank, (passes, deal, _) in told.items():
-            if passes == self._progress.passes and deal != ended.deal:
+            if passes == goal and deal != ended.deal:
                 raise InvalidArgument(
                     f"rank {rank} dealt this pass in another order, so some seeds went to no rank:"
                     " use a sampler that gives every rank the same order, and load a state on all"
@@ -169,128 +183,127 @@ class Comparison:
         """What the other ranks last said of this loader."""
         if self._verdict in (None, "alone") or not self.presence.is_current():
             return {}
+        ledger, found = self._ledger, {}
         try:
             others = self.presence.others()
+            if others.keys() - self._partners.keys():  # A sampler has split the seeds.
+                ledger.catch_up({rank: status.life for rank, status in others.items()})
         except RuntimeError:  # Rank 0 hosted the store, and has exited.
             return {}
-        found = {rank: status.totals.get(self._loader) for rank, status in others.items()}
-        return {rank: Totals(*totals) for rank, totals in found.items() if totals}
+        for rank, status in others.items():
+            partner = self._partners.get(rank) or ledger.own.twin_in(ledger.book(rank), self._entry)
+            if partner and (totals := status.totals.get(str(partner.number))):
+                found[rank] = Totals(*totals)
+        return found
 
-    @property
-    def _loader(self) -> str:
-        return f"loader-{self._number}"
+    def _find_partners(self) -> tuple[dict[int, Entry], dict[int, Doing]]:
+        """This loader's partner on each other rank, and why the remaining ranks have none."""
+        presence, ledger, entry = self.presence, self._ledger, self._entry
+        wait = Wait(presence, "made this loader", PATIENCE_SECONDS)
+        ranks = [rank for rank in range(presence.world_size) if rank != presence.rank]
+        while True:
+            doing, partners = wait.observe(ranks), {}
+            presence.publish()  # The others may be waiting to see that this rank is alive.
+            ledger.catch_up({rank: status.life for rank, status in wait.statuses.items()})
+            for rank, book in list(ledger.others.items()):
+                partner = ledger.partner(entry, book)
+                if partner is None and doing[rank].has_gone_past:
+                    partner = ledger.spare(entry, book)
+                if partner is not None:
+                    partners[rank] = partner
+            absent = {rank: doing[rank] for rank in ranks if rank not in partners}
+            unknown = {it for it in absent.values() if not it.cannot_come}
+            if not unknown:
+                return partners, absent
+            # If a second rank has the loader, the silent ones are only late.
+            if unknown <= ({Doing.STALLED} if partners else {Doing.STALLED, Doing.SILENT}):
+                raise InvalidArgument(f"{wait.problem(absent)}. {BARRIER}")
+            wait.pause(absent)
 
-    def _go_alone(self, obstacles: dict[int, str]) -> None:
-        """Makes this loader, and any that this rank made after it, take all of their seeds.
-
-        The other ranks do not have these loaders. So they are taken out of this rank's numbering,
-        and its next loader is compared with the next one that the others make.
-        """
-        presence = self.presence
-        store().set(f"shoal/alone-{self._digest}", presence.life)
-        if SILENT in obstacles.values():
-            store().set(f"shoal/unheard-{self._digest}", presence.life)
-        self._refuse_if_made_by(r for r in self._lives if r in obstacles)
-        warn(
-            RuntimeWarning(
-                f"rank {presence.rank} takes all the seeds, since others have not made this loader:"
-                f" {describe(obstacles)}. To say so and not wait, pass rank=0, world_size=1"
+    def _judge(self, partners: dict[int, Entry], absent: dict[int, Doing]) -> Verdict:
+        ledger, entry, own_rank = self._ledger, self._entry, self.presence.rank
+        for rank, book in list(ledger.others.items()):
+            partner = partners.get(rank)
+            if ledger.has_missed(entry, book, partner):
+                raise InvalidArgument(
+                    f"rank {rank} has a loader like this one, but one of the two was used before"
+                    f" the other was made, so they cannot share the seeds. {BARRIER}. {ALONE}"
+                )
+            if partner and partner.digest != entry.digest and entry.seeds:
+                partners[rank] = ledger.near_twin(entry, book) or partner
+        if absent:
+            warn(
+                RuntimeWarning(
+                    f"rank {own_rank} takes all the seeds, since others have not made this loader:"
+                    f" {describe(absent)}. To say so and not wait, pass rank=0, world_size=1"
+                )
             )
-        )
-        for later in self._existing:
-            is_undecided = later.presence is presence and later._verdict is None
-            if is_undecided and later._number >= self._number:
-                later._verdict = "alone"
-        for number in range(self._number, presence.loaders + 1):
-            store().delete_key(self._key(presence.rank, f"loader-{number}/made"))
-        presence.loaders = self._number - 1
+            return "alone"
+        self._partners = partners | {own_rank: entry}
+        details = self._read("details", sorted(self._partners))
+        settings, samples, findings = zip(*details.values(), strict=True)
+        if not _are_same(settings, samples):
+            return "own"
+        self.findings, self.name = [Findings(*it) for it in findings], self._key(0, "common")
+        self._is_dealt_alike = all(it.layout == self.findings[0].layout for it in self.findings)
+        return "shared"
 
-    def _ranks_that_were(self, state: str) -> list[int]:
-        """The rank, if any, that `_go_alone` has noted so for a loader like this one."""
-        lives = _presence.read({0: f"shoal/{state}-{self._digest}"}).values()
-        return [rank for rank, life in self._lives.items() if life in lives]
+    def _key(self, rank: int, topic: str) -> str:
+        return self._ledger.book(rank).key(f"loader-{self._partners[rank].number}/{topic}")
 
-    def _refuse_if_made_by(self, ranks: Iterable[int]) -> None:
-        """Raises if any of these ranks has a loader like this one that it shares with nobody."""
-        self._refuse_if_any(_presence.read({r: self._key(r, self._unshared) for r in ranks}))
+    def _read(self, topic: str, ranks: list[int]) -> dict[int, Any]:
+        found = _presence.read({rank: self._key(rank, topic) for rank in ranks})
+        return {rank: json.loads(text) for rank, text in found.items()}
 
-    def _refuse_if_any(self, ranks: Iterable[int]) -> None:
-        """Raises if any of these ranks, which have this loader at another place, is another one."""
-        if others := set(ranks) - {self.presence.rank}:
-            raise InvalidArgument(
-                f"rank {min(others)} has a loader like this one, but not at the same place among"
-                " its loaders, or made it long before this rank made any. Call dist.barrier(), and"
-                f" then make them in the same order on all ranks. {ALONE}"
-            )
-
-    def _key(self, rank: int, name: str) -> str:
-        return f"shoal/{self._lives[rank]}/{name}"
-
-    def _tell(self, name: str, value: Any) -> None:
-        store().set(self._key(self.presence.rank, name), json.dumps(value))
+    def _tell(self, topic: str, reached: int, value: Any) -> None:
+        self.presence.reached[f"{self.name}/{topic}"] = reached
+        store().set(self._key(self.presence.rank, topic), json.dumps(value))
 
     def _tell_progress(self, progress: Progress) -> None:
         self._progress = progress
-        self._tell(f"{self._loader}/progress", progress)
+        self._tell("progress", progress.passes, progress)
 
     def _wait_for(
-        self, topic: str, done: str, is_enough: Callable[[Any], bool] = lambda _: True
-    ) -> tuple[dict[int, Any], dict[int, str]]:
-        """Waits until every rank has told enough about a topic, and returns what each has told.
+        self,
+        topic: str,
+        goal: int,
+        done: str,
+        is_enough: Callable[[Any], bool] | None = None,
+    ) -> tuple[dict[int, Any], dict[int, Doing]]:
+        """Waits until every rank has reached a goal, and returns what each has told of its topic.
 
-        If none of the missing ranks can go on, it also returns those, each with the reason. `done`
-        says in words what is being waited for.
+        If none of the missing ranks can go on, it also returns what those are doing. `done` says in
+        words what is being waited for.
         """
-        presence, began, has_warned = self.presence, time.monotonic(), False
-        is_new = self._verdict is None
+        presence, told = self.presence, dict[int, Any]()
+        is_enough = is_enough or (lambda value: bool(value >= goal))
         # In training, a rank may be evaluating or saving. It has as long as in a collective.
-        patience = PATIENCE_SECONDS if is_new else max(PATIENCE_SECONDS, presence.timeout)
+        wait = Wait(presence, done, max(PATIENCE_SECONDS, presence.timeout))
+        hopeless = {Doing.ENDED}
         # If another thread takes the batches, the main one may yet join the others' collective.
-        is_main = is_new or threading.current_thread() is threading.main_thread()
-        told: dict[int, Any] = {}
-        first_beats: dict[int, int] = {}
-        missing = list(range(presence.world_size))
-        while True:
-            waited = time.monotonic() - began
-            is_long = waited >= _presence.STILL_SECONDS
-            # Read the statuses before checking who is missing. In the other order, a rank could
-            # tell its news and enter a collective in between, and be wrongly taken as stuck.
-            others = presence.others() if is_long or is_new else {}
-            if is_new:
-                self._lives |= {rank: status.life for rank, status in others.items()}
-                presence.publish()  # The others may be waiting to see that this rank is alive.
-            name = f"{self._loader}/{topic}"
-            keys = {rank: self._key(rank, name) for rank in missing if rank in self._lives}
-            told |= {rank: json.loads(text) for rank, text in _presence.read(keys).items()}
-            missing = [r for r in missing if r not in told or not is_enough(told[r])]
-            # If a second rank has made the loader, the silent ones are only late.
-            is_only_one = is_new and len(told) == 1
-            doing, stuck = {}, 0
-            for rank in missing:
-                status = others.get(rank)
-                doing[rank] = "is busy elsewhere" if status else "has made no loader yet"
-                # An old status may show a collective that this rank has joined since.
-                is_fresh = status and status.beat != first_beats.setdefault(rank, status.beat)
-                if status and is_fresh and is_main and status.still_for >= _presence.STILL_SECONDS:
-                    doing[rank], stuck = "waits in a collective", stuck + is_long
-                elif (status.silent_for if status else waited) >= _presence.SILENT_SECONDS:
-                    doing[rank], stuck = SILENT, stuck + is_only_one
-            if stuck == len(missing):
-                return told, doing
-            problem = f"some ranks have not {done}: {describe(doing)}. {ALONE}"
-            if waited > patience:
-                raise InvalidArgument(problem)
-            if waited > _presence.WARN_AFTER_SECONDS and not has_warned:
-                warn(RuntimeWarning(f"waiting, since {problem}"))
-                has_warned = True
-            time.sleep(min(0.001 + waited / 10, 0.5))
+        if is_main := threading.current_thread() is threading.main_thread():
+            hopeless |= {Doing.IN_COLLECTIVE, Doing.IN_LOADER, Doing.STALLED}
+            presence.awaits = f"{self.name}/{topic}", goal
+        try:
+            missing = list(self._partners)
+            while True:
+                doing = wait.observe(missing) if wait.is_long else {}
+                told |= self._read(topic, missing)
+                missing = [r for r in missing if r not in told or not is_enough(told[r])]
+                doing = {rank: doing.get(rank, Doing.BUSY) for rank in missing}
+                if set(doing.values()) <= hopeless:
+                    return told, doing
+                wait.pause(doing)
+        finally:
+            if is_main:
+                presence.awaits = None
 
 
 def _are_same(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) -> bool:
     differing = [
         name for name in settings[0] if any(s[name] != settings[0][name] for s in settings)
     ]
-    if all(it["split"] for it in settings):
+    if any(it["split"] for it in settings):
         return False
     if not differing:
         return True

@@ -51,6 +51,7 @@ class Loop:
     ends_in_a_barrier: bool
     delays: list[float]
     is_resumed: bool
+    steps_left: int
     epoch: int | None = None
     looks: dict[str, Look] = field(default_factory=dict)
     """By place: "before" `set_epoch`, "between" it and the loop, or "inside" the loop."""
@@ -63,10 +64,29 @@ class Script(NamedTuple):
     loops: list[Loop]
 
     def must_not_raise(self) -> bool:
-        """Whether it calls `set_epoch` before each loop, or only shuffles and looks."""
+        """Whether it names each pass and looks at one batch at a time, or only loops and looks."""
         is_plain = all(it.epoch is None and it.save is None for it in self.loops)
         names_all = all(it.epoch is not None for it in self.loops)
-        return names_all or (is_plain and self.kind not in ("balance", "subset"))
+        longest = max((how.batches for it in self.loops for how in it.looks.values()), default=1)
+        return (names_all and longest == 1) or (is_plain and self.kind not in ("balance", "subset"))
+
+    def is_ambiguous(self, at: int) -> bool:
+        """Whether a resumed loop makes the very calls of a script that expects other batches.
+
+        A loop that asks for one batch is a look. But without `set_epoch`, a loop that finds nothing
+        left of its pass is that pass.
+        """
+        loop, after = self.loops[at], self.loops[at + 1 : at + 2]
+        if not loop.is_resumed:
+            return False
+        if loop.epoch is None and not loop.steps_left and loop.looks.keys() - {"inside"}:
+            return True
+        asks_once = not loop.save and (loop.limit == 1 or not loop.steps_left)
+        return (
+            asks_once
+            and loop.epoch is None
+            and any(it.epoch is not None or loop.steps_left for it in after)
+        )
 
 
 class Seen(NamedTuple):
@@ -97,7 +117,7 @@ def make(seed: int, mode: str, ranks: int) -> Script:
         if is_hostile:
             sync, limit = r.random() < 0.5, r.choice([None, None, 1, 2, 3, 5])
         barrier, delays = r.random() < 0.4, [r.choice([0, 0, 0, 0.05, 0.3]) for _ in everyone]
-        loop = Loop(sync, style, limit, barrier, delays, is_resumed=done > 0)
+        loop = Loop(sync, style, limit, barrier, delays, done > 0, steps - done)
         if epochs == "always":
             loop.epoch = epoch
         elif epochs == "some" and not done and r.random() < 0.5:
@@ -125,22 +145,25 @@ def make(seed: int, mode: str, ranks: int) -> Script:
 
 
 def judge(script: Script, seen: list[Seen]) -> tuple[str, str]:
-    """One of "ok", "raised", "repeat", "HANG" and "WRONG", with the reason."""
+    """One of "ok", "raised", "ambiguous", "HANG" and "WRONG", with the reason."""
 
     def repeats(seeds: list[int]) -> bool:
         return script.kind != "weighted" and len(set(seeds)) < len(seeds)
 
-    common = list(zip(*(it.loops for it in seen), strict=False))
+    # What follows an ambiguous loop is not judged.
+    judged = next(filter(script.is_ambiguous, range(len(script.loops))), len(script.loops))
+    common = list(zip(*(it.loops for it in seen), strict=False))[:judged]
     dealt = [[at for steps in ranks for step in steps for at in step] for ranks in common]
     if any(map(repeats, dealt)):
         return "WRONG", "the ranks overlap"
     if refusal := next(filter(None, (it.refusal for it in seen)), None):
         return "raised", refusal
-    if any(it.has_hung for it in seen):
+    is_cut = judged < len(script.loops)
+    if any(it.has_hung and not (is_cut and len(it.loops) >= judged) for it in seen):
         return "HANG", ""
     before: list[int] = []
-    verdict = "ok", ""
-    for at, (loop, ranks, now) in enumerate(zip(script.loops, common, dealt, strict=True)):
+    verdict = "ambiguous" if is_cut else "ok", ""
+    for at, (loop, ranks, now) in enumerate(zip(script.loops[:judged], common, dealt, strict=True)):
         if len({len(steps) for steps in ranks}) > 1:
             return "WRONG", "the numbers of steps differ"
         before = (before if loop.is_resumed else []) + now
@@ -150,5 +173,5 @@ def judge(script: Script, seen: list[Seen]) -> tuple[str, str]:
             return "WRONG", "a pass is not whole"
         is_new = loop.epoch is None and script.kind not in ("plain", "community")
         if at and is_new and len(now) > 4 * BATCH and ranks == common[at - 1]:
-            verdict = "repeat", "the same loop twice"
+            return "WRONG", "the same loop twice"
     return verdict

@@ -472,7 +472,7 @@ def a_subset_that_only_one_rank_has_advanced():
 
 def a_loader_of_one_rank_beside_given_ranks():
     train(loader_of(rank=rank, world_size=ranks))
-    return a_loader_of_one_rank_and_no_other()
+    return a_loader_of_one_rank_and_no_other(silence=600)
 
 
 def a_loader_of_one_rank_and_no_other(silence=SILENT_SECONDS):
@@ -487,12 +487,99 @@ def a_loader_of_one_rank_while_the_other_waits_in_the_store():
     return passes
 
 
-def a_rank_that_starts_after_another_has_taken_all_the_seeds():
-    if rank == 0:
-        a_loader_of_one_rank_and_no_other()
-        loader_of(np.arange(200, 210))
+def a_loader_that_one_rank_uses_before_the_other_makes_it():
+    train(loader_of(batch_size=COUNT))
+    a_loader_of_one_rank_and_no_other(silence=600)
     dist.barrier()
     return rank and train(loader_of())
+
+
+def a_loader_of_one_rank_while_the_other_waits_as_for_its_gpu():
+    train(loader_of(batch_size=COUNT))
+    _presence.SILENT_SECONDS = 5
+    try:
+        return rank or len(loader_of())
+    finally:
+        dist.barrier(async_op=True).wait()
+
+
+def loaders_in_another_order():
+    sizes = [4, 5, 10][:: 1 - 2 * (rank % 2)]
+    extra = loader_of(np.arange(7)) if rank == 0 else None
+    loaders = {size: loader_of(batch_size=size) for size in sizes}
+    passes = [train(loaders[size]) for size in sorted(sizes)]
+    assert extra is None or len(list(extra)) == 2
+    return passes
+
+
+def loaders_from_before_the_group_in_another_order_of_use():
+    dist.destroy_process_group()
+    first, second = loader_of(), loader_of(np.arange(20))
+    join("second")
+    assert rank or len(second) == 2
+    return [train(first)]
+
+
+def own_seeds_beside_a_loader_of_one_rank():
+    """As in PyG's examples, but rank 0 evaluates first, and the ranks load one state."""
+    own = loader_of(np.arange(rank, COUNT, ranks))
+    assert rank or len(list(loader_of(np.arange(0, COUNT, 4)))) == 6
+    dist.barrier()
+    states = [own.state_dict()]
+    dist.broadcast_object_list(states)
+    own.load_state_dict(states[0])
+    return [[[ranks * at + rank for at in step] for step in train(own)], train(loader_of())]
+
+
+def a_loader_of_one_rank_while_the_other_ends_a_pass():
+    steps = []
+    for data in (loader := loader_of()):
+        steps.append(data.input_id.tolist())
+        dist.barrier()
+        if rank == 0 and len(steps) == len(loader) - 1:
+            assert len(loader_of(np.arange(10))) == 2
+    return [steps]
+
+
+def passes_over_different_loaders():
+    loaders = [loader_of(batch_size=size) for size in (5, 10)]
+    return len(list(loaders[rank]))
+
+
+def turns(**options):
+    loader, steps = loader_of(**options), []
+    for turn in range(ranks):
+        try:
+            steps += [data.input_id.tolist() for data in loader] if turn == rank else []
+        except shoal.InvalidArgument as error:
+            steps = str(error)
+        dist.barrier()
+    return [steps]
+
+
+def turns_with_given_ranks():
+    return turns(rank=rank, world_size=ranks)
+
+
+def all_nodes_long_after_they_were_listed(is_measured_early=False):
+    loader = one_after_another(
+        lambda: NeighborLoader(graph, [2], batch_size=BATCH, shuffle=True),
+        lambda: graph.write(src=[COUNT], dst=[COUNT + 1], create_missing=True),
+    )
+    if is_measured_early and rank == 0:
+        len(loader)
+    dist.barrier()
+    listed = graph.write(src=[COUNT + 2], dst=[COUNT + 3], create_missing=True).epoch
+    with suppress(shoal.EpochExpired):
+        while list(graph.snapshot(listed).ids()):
+            graph.write(src=[1], dst=[2])
+            time.sleep(0.2)
+    dist.barrier()
+    return [train(loader)]
+
+
+def all_nodes_long_after_one_rank_has_counted_them():
+    return all_nodes_long_after_they_were_listed(is_measured_early=True)
 
 
 def a_rank_that_is_slow_to_start():

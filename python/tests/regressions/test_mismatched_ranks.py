@@ -1,4 +1,4 @@
-"""Ranks whose loaders do not go together raise, or each keeps its own seeds."""
+"""Ranks whose loaders do not go together raise, or each keeps its own seeds. Others share."""
 
 import json
 import subprocess
@@ -28,9 +28,11 @@ def play(case, rank, address, names):
     if case == "late":
         if rank == 0:
             _presence.SILENT_SECONDS = 1
-            assert len(make()) == 10
+            with pytest.raises(shoal.InvalidArgument, match="rank=0, world_size=1"):
+                len(early := make())
             _presence.SILENT_SECONDS = 600
         dist.barrier()
+        return len(make() if rank else early)
     return len(make())
 
 
@@ -38,8 +40,8 @@ def play(case, rank, address, names):
     ("case", "expected"),
     [
         ("types", "20"),
-        ("extra", "not at the same place"),
-        ("late", "long before this rank"),
+        ("extra", "5"),
+        ("late", "5"),
         ("graphs", "differ in their graphs"),
     ],
 )

@@ -72,6 +72,11 @@ def assert_whole(ranks, count=COUNT):
         ("two_process_groups", 2),
         ("a_store_that_outlives_the_ranks", 2),
         ("random_mishaps", 3),
+        ("loaders_in_another_order", 3),
+        ("loaders_from_before_the_group_in_another_order_of_use", 2),
+        ("own_seeds_beside_a_loader_of_one_rank", 2),
+        ("a_loader_of_one_rank_while_the_other_ends_a_pass", 2),
+        ("turns_with_given_ranks", 2),
     ],
 )
 def test_every_pass_is_whole(server, case, ranks):
@@ -164,8 +169,32 @@ def test_a_loader_of_one_rank_goes_alone_beside_loaders_with_given_ranks(server)
     assert_whole(job(server, "a_loader_of_one_rank_beside_given_ranks")[0])
 
 
-def test_a_loader_of_one_rank_goes_alone_beside_a_rank_without_loaders(server):
-    assert_whole(job(server, "a_loader_of_one_rank_and_no_other")[0])
+@pytest.mark.parametrize(
+    "case",
+    [
+        "a_loader_of_one_rank_and_no_other",
+        "a_loader_of_one_rank_while_the_other_waits_as_for_its_gpu",
+    ],
+)
+def test_a_loader_raises_if_it_cannot_know_that_it_is_alone(server, case):
+    assert "rank=0, world_size=1" in job(server, case)[0]
+
+
+def test_ranks_that_wait_for_each_other_in_different_loaders_raise(server):
+    assert all("only one rank's share" in it for it in job(server, "passes_over_different_loaders"))
+
+
+def test_ranks_that_take_turns_are_told_what_to_pass(server):
+    assert all("pass each its rank= and world_size=" in it for (it,) in job(server, "turns"))
+
+
+@pytest.mark.parametrize(
+    "case",
+    ["all_nodes_long_after_they_were_listed", "all_nodes_long_after_one_rank_has_counted_them"],
+)
+def test_ranks_deal_by_a_newer_epoch_if_theirs_has_expired(servers, case):
+    server = servers(1, "--retention", "3s").up().load(COUNT, 500, 4)
+    assert_whole([passes[0] for passes in job(server, case)], COUNT + 4)
 
 
 def test_a_loader_of_one_rank_sees_a_rank_that_waits_in_the_store(server):
@@ -173,7 +202,7 @@ def test_a_loader_of_one_rank_sees_a_rank_that_waits_in_the_store(server):
 
 
 def test_a_rank_that_is_too_late_for_its_share_raises(server):
-    _, late = job(server, "a_rank_that_starts_after_another_has_taken_all_the_seeds")
+    _, late = job(server, "a_loader_that_one_rank_uses_before_the_other_makes_it")
     assert "dist.barrier()" in late
 
 

@@ -1,0 +1,164 @@
+"""Which loaders each rank has, and which loader of another rank goes with one of this rank's.
+
+Each rank keeps a log in the process group's store: it has made a loader, it waits for the others at
+a loader's first use, or it has reached a verdict. Loaders with the same seeds and arguments are
+*twins*, and only twins share their seeds. So the ranks may make different loaders in any order, and
+a rank may have some that the others lack. Equal loaders pair off in the order of their making.
+"""
+
+import json
+import threading
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+from ._presence import Presence, read, store
+
+Verdict = Literal["shared", "own", "alone"]
+"""All ranks have the same seeds, or each has its own, or some ranks do not have this loader."""
+
+
+@dataclass(eq=False)
+class Entry:
+    """One loader of one rank."""
+
+    number: int
+    """Its place among that rank's loaders."""
+    digest: str
+    """Stands for its seeds and its arguments."""
+    seeds: str
+    """Stands for the set of its seeds alone, if it has any."""
+    is_waiting: bool = False
+    verdict: Verdict | None = None
+    partners: dict[int, int] = field(default_factory=dict)
+    """Unless it is shared, the number of the loader that it was compared with, by rank."""
+
+
+class Book:
+    """The loaders of one rank."""
+
+    def __init__(self, rank: int, life: str) -> None:
+        self.rank, self.life, self.events = rank, life, 0
+        self.entries: list[Entry] = []
+        self.by_digest = defaultdict[str, list[Entry]](list)
+
+    def key(self, name: str) -> str:
+        return f"shoal/{self.life}/{name}"
+
+    def apply(self, event: dict[str, Any]) -> None:
+        """Takes in an event, which has a new entry or some fields of an earlier one."""
+        if event["number"] == len(self.entries):
+            self.entries.append(Entry(**event))
+            self.by_digest[event["digest"]].append(self.entries[-1])
+        else:
+            vars(self.entries[event["number"]]).update(event)
+        self.events += 1
+
+    def twin_in(self, other: "Book", entry: Entry) -> Entry | None:
+        pairs = zip(self._equals(entry), other._equals(entry), strict=False)
+        return next((theirs for ours, theirs in pairs if ours is entry), None)
+
+    def without_twin_in(self, other: "Book") -> list[Entry]:
+        """In order, the loaders that have no twin there and have not gone alone."""
+        firsts = [equals[0] for equals in self.by_digest.values()]
+        odd = [it for first in firsts for it in self._equals(first)[len(other._equals(first)) :]]
+        return sorted(odd, key=lambda it: it.number)
+
+    def _equals(self, entry: Entry) -> list[Entry]:
+        return [it for it in self.by_digest.get(entry.digest, []) if it.verdict != "alone"]
+
+
+class Ledger:
+    """This rank's log, and what it has read of the others'."""
+
+    _current: "Ledger | None" = None
+
+    @classmethod
+    def of(cls, presence: Presence) -> "Ledger":
+        if cls._current is None or cls._current.own.life != presence.life:
+            cls._current = cls(Book(presence.rank, presence.life))
+        return cls._current
+
+    def __init__(self, own: Book) -> None:
+        self.own, self.others = own, dict[int, Book]()
+        self._lock = threading.RLock()
+
+    def book(self, rank: int) -> Book:
+        return self.own if rank == self.own.rank else self.others[rank]
+
+    def add(self, digest: str, seeds: str, details: Any) -> Entry:
+        """Announces a new loader."""
+        with self._lock:
+            number = len(self.own.entries)
+            store().set(self.own.key(f"loader-{number}/details"), json.dumps(details))
+            self.log(number, digest=digest, seeds=seeds)
+            return self.own.entries[number]
+
+    def log(self, number: int, **changes: Any) -> None:
+        """Changes fields of one of this rank's entries."""
+        own, event = self.own, {"number": number, **changes}
+        with self._lock:
+            store().set(own.key(f"event-{own.events}"), json.dumps(event))
+            own.apply(event)
+            store().set(own.key("events"), str(own.events))
+
+    def catch_up(self, lives: dict[int, str]) -> None:
+        """Reads the logs of these ranks."""
+        rank = self.own.rank
+        with self._lock:
+            for other, life in lives.items():
+                if other not in self.others or self.others[other].life != life:
+                    self.others[other] = Book(other, life)
+            lengths = read({other: book.key("events") for other, book in self.others.items()})
+            unread = [
+                (book, book.key(f"event-{at}"))
+                for other, book in self.others.items()
+                for at in range(book.events, int(lengths.get(other, 0)))
+            ]
+            texts = store().multi_get([key for _, key in unread]) if unread else []
+            for (book, _), event in zip(unread, map(json.loads, texts), strict=True):
+                named = event.pop("partners", {}).get(str(rank))
+                book.apply(event if named is None else event | {"partners": {rank: named}})
+
+    def partner(self, entry: Entry, theirs: Book) -> Entry | None:
+        """The loader of another rank that goes with `entry`, if its log shows one.
+
+        Without a twin, that is a loader at which the other rank waits for this one. Neither could
+        then go on to make the other's twin, so each has been given seeds of its own.
+        """
+        own, twin = self.own, self.own.twin_in(theirs, entry)
+        naming = [it for it in theirs.entries if it.partners.get(own.rank) == entry.number]
+        if naming and (twin is None or naming[0].digest == entry.digest):
+            return naming[0]
+        if twin is not None:
+            return twin
+        answered = {it.partners.get(theirs.rank) for it in own.entries if it is not entry}
+        waiting = (it for it in theirs.entries if it.is_waiting and it.number not in answered)
+        return next((it for it in waiting if theirs.twin_in(own, it) is None), None)
+
+    def spare(self, entry: Entry, theirs: Book) -> Entry | None:
+        """The loader that a rank has in place of `entry`, once it is known to make no twin."""
+        with self._lock:
+            ours, spares = self.own.without_twin_in(theirs), theirs.without_twin_in(self.own)
+        return next((spare for it, spare in zip(ours, spares, strict=False) if it is entry), None)
+
+    def near_twin(self, entry: Entry, theirs: Book) -> Entry | None:
+        """A loader without a twin that has the same seeds as `entry`, but other arguments."""
+        with self._lock:
+            spares = theirs.without_twin_in(self.own)
+        return next((it for it in spares if it.seeds == entry.seeds), None)
+
+    def has_missed(self, entry: Entry, theirs: Book, partner: Entry | None) -> bool:
+        """Whether another rank has a loader equal to `entry` that cannot share its seeds."""
+        own = self.own
+        if partner is not None and partner.digest == entry.digest:
+            return partner.verdict == "own" and partner.partners.get(own.rank) != entry.number
+        equals = {it.number for it in own.by_digest[entry.digest]}
+
+        def is_missed(other: Entry) -> bool:
+            if other.verdict in ("own", "alone"):
+                return other.partners.get(own.rank) not in equals
+            twin = theirs.twin_in(own, other)
+            return twin is None or twin.verdict is None
+
+        return any(map(is_missed, theirs.by_digest.get(entry.digest, [])))
