@@ -90,8 +90,8 @@ def is_whole(order: NDArray[np.int64], count: int) -> bool:
 
 
 def arranged(shares: list[Share], order: NDArray[np.int64]) -> list[Share]:
-    """The same shares, each in the order of `order`, which is whole. The padding stays last."""
-    place = np.empty_like(order)
+    """The shares, each in the order of `order`, which has no repeats. The padding stays last."""
+    place = np.empty(order.max(initial=-1) + 1, np.int64)
     place[order] = np.arange(len(order))
     split = [np.split(it.positions, [len(it.positions) - it.padding]) for it in shares]
     return [Share(np.append(order[np.sort(place[own])], last), len(last)) for own, last in split]

@@ -107,7 +107,7 @@ class Fetcher:
             if not self.follow_groups(groups):
                 raise
             return self.fetch(step)
-        if self.has_gained_groups(groups):
+        if self.has_gained_groups(groups, batch.epoch):
             return self.fetch(step)
         self.skipped += batch.skipped
         return batch
@@ -122,11 +122,12 @@ class Fetcher:
             if it.table == table
         }
 
-    def has_gained_groups(self, fetched: Groups) -> bool:
+    def has_gained_groups(self, fetched: Groups, epoch: int) -> bool:
         """Takes up a group that a batch lacks, as when another type of node has got an `x`."""
         graph = self._inputs.graph
-        is_short = graph._schema.adds_to(fetched.values(), self._features, graph._epoch, None)
-        return is_short and self.follow_groups(fetched)
+        if is_short := graph._lacks_groups([*fetched.values()], self._features, None, epoch):
+            self.follow_groups(fetched)
+        return is_short
 
     def follow_groups(self, refused: Groups) -> bool:
         """Moves on from these groups to the present ones. Returns whether those are others."""
@@ -177,10 +178,12 @@ class Fetcher:
                 fields = inputs.graph._hand_over(queue.take(), self._dtype)
                 break
             except UnknownNode as error:
-                if not inputs.skips_unknown or attempt == MAX_ATTEMPTS_TO_SKIP:
+                known = (
+                    inputs.to_retry(request, attempt) if attempt < MAX_ATTEMPTS_TO_SKIP else None
+                )
+                if known is None:
                     inputs.explain(error)
                     raise
-            known = inputs.keep_known(request)
             queue = self.new_queue()
             queue.advance_to(live_graph(inputs.graph)._client.seen())
             request = self.ask(queue, step._replace(positions=known))
@@ -351,7 +354,7 @@ class Loop(Steps[Loaded]):
             if not self._fetcher.follow_groups(ahead.groups):
                 raise
             return self._fetch()
-        if self._fetcher.has_gained_groups(ahead.groups):
+        if self._fetcher.has_gained_groups(ahead.groups, batch.epoch):
             return self._fetch()
         self._reported_lag = batch.lag
         # The wait for the first batch is ignored, since fetching more batches ahead would not

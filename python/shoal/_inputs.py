@@ -56,9 +56,13 @@ class Nodes:
         self.graph, self.skips_unknown = graph, skip_unknown
         self._is_disjoint, self._timeout = disjoint, timeout
         self.nodes, input_nodes = _seeds.read_type(graph, input_nodes)
-        self.seeds, self._mask_length = _seeds.read_input_nodes(
-            self.nodes, input_nodes, skip_unknown
-        )
+        self._mask_length: int | None = None
+        self.counts: list[int] = []  # How many of all nodes each partition has, if they are seeds.
+        if input_nodes is None:
+            self.seeds, self.counts = _seeds.list_nodes(self.nodes)
+        else:
+            given = _seeds.read_input_nodes(self.nodes, input_nodes, skip_unknown)
+            self.seeds, self._mask_length = given
         self._awaited = _seeds.Awaited(self.nodes, input_nodes, self.seeds)
         if is_named is None:
             is_named = input_nodes is None or _seeds.are_strings(self.nodes, input_nodes)
@@ -95,7 +99,7 @@ class Nodes:
 
     def list_again(self, snapshot: Snapshot) -> None:
         """Makes the seeds all the nodes of a snapshot. They must have no labels, and one time."""
-        self.seeds = _seeds.all_ids(self.nodes._replace(graph=snapshot))
+        self.seeds, self.counts = _seeds.list_nodes(self.nodes._replace(graph=snapshot))
         self.times = None if self.times is None else np.resize(self.times[:1], len(self.seeds))
 
     def communities(self, graph: Graph | Snapshot) -> tuple[NDArray[np.uint32], bool]:
@@ -130,6 +134,10 @@ class Nodes:
         return self._request_seeds(
             positions, {self.nodes.node_type: self.seeds[positions]}, times, seed
         )
+
+    def to_retry(self, request: Request, attempt: int) -> Ids | None:
+        """The inputs to ask for again after a request has met an unknown node, or None to fail."""
+        return self.keep_known(request) if self.skips_unknown else None
 
     def keep_known(self, request: Request) -> Ids:
         """The inputs of a request whose nodes exist."""

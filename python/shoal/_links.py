@@ -16,6 +16,11 @@ from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
 from .results import Loaded, LoaderBatch, TypedLoaderBatch, batch_of
 
+# How often a negative that is known to have gone idle is drawn again for one request.
+REDRAWS = 16
+# If a batch fails this often, most negatives have gone idle, and all of them are looked up again.
+ATTEMPTS_BEFORE_LOOK_UP = 10
+
 
 class Negatives(NamedTuple):
     """How negative examples are drawn from the nodes of one type."""
@@ -31,6 +36,27 @@ class Negatives(NamedTuple):
     dst_weights: NDArray[np.float64] | None
     created: Times | None = None
     """If the pairs have times, when each of `ids` was created, in ascending order."""
+    are_all: bool = False
+    """Whether `ids` stands for all nodes, so that one which has gone idle is no mistake."""
+    gone: frozenset[int] = frozenset()
+    """Those of `ids` that batches have found to have gone idle."""
+
+    def draw(
+        self, random: "np.random.RandomState", seed: int, end: int, count: int, times: Times | None
+    ) -> Ids:
+        """Draws the sources (`end` 0) or the destinations (1).
+
+        Only the nodes that have gone are drawn again. A whole new draw would meet others.
+        """
+        weights = (self.src_weights, self.dst_weights)[end]
+        drawn = _draw(random, self, weights, count, times)
+        if self.gone:
+            random = np.random.RandomState([*divmod(seed, 2**32), end])
+            for _ in range(REDRAWS):
+                if not (places := [at for at, it in enumerate(drawn.tolist()) if it in self.gone]):
+                    break
+                drawn[places] = _draw(random, self, weights, count, times)[places]
+        return drawn
 
     def select(self, places: Ids) -> "Negatives":
         """A copy that has only the nodes at these places in `ids`, in this order."""
@@ -94,29 +120,23 @@ class Pairs(Nodes):
         self._awaited_dst = _seeds.Awaited(self._dst_nodes, given[1], self._dst)
         self.is_just_before = self.times is not None
         if self.times is not None or self.skips_unknown:
-            self._negatives = {
-                of: self._look_up(of, how, np.arange(len(how.ids)))
-                for of, how in self._negatives.items()
-            }
+            self._negatives = {of: self._look_up(of, how) for of, how in self._negatives.items()}
 
     def fingerprints(self) -> Ids:
         return super().fingerprints() * 0x2545F4914F6CDD1D + self._awaited_dst.lasting_ids()
 
-    def _look_up(self, node_type: str, how: Negatives, places: Ids) -> Negatives:
-        """Asks the graph about the negatives at these places, and leaves out those that it lacks.
+    def _look_up(self, node_type: str, how: Negatives) -> Negatives:
+        """Asks the graph about the negatives, and leaves out those that it lacks.
 
         If the pairs have times, the result is in order of creation, so that the nodes which existed
         at a time come first.
         """
-        ids, kept = how.ids[places], np.ones(len(how.ids), np.bool_)
         nodes = Population(self.graph, node_type)
         if self.times is None:
-            kept[places] = _seeds.exist(nodes, ids, None, self._timeout)
-            return how.select(np.flatnonzero(kept))
-        created = np.empty(len(how.ids), np.int64) if how.created is None else how.created.copy()
-        created[places] = _seeds.created(nodes, ids, self._timeout)
+            return how.select(np.flatnonzero(_seeds.exist(nodes, how.ids, None, self._timeout)))
+        created = _seeds.created(nodes, how.ids, self._timeout)
         kept = created != _seeds.NEVER
-        if not (kept.all() or self.skips_unknown):
+        if not (kept.all() or self.skips_unknown or how.are_all):
             try:
                 self.graph.created((node_type, how.ids[~kept][:1]), timeout=self._timeout)
             except UnknownNode as error:
@@ -133,27 +153,41 @@ class Pairs(Nodes):
             random = np.random.RandomState(divmod(seed, 2**32))
             count = math.ceil(len(positions) * how.amount)
             if how.is_binary:
-                own = self._negatives[types[0]]
-                src.append(_draw(random, own, own.src_weights, count, times))
-            dst.append(_draw(random, how, how.dst_weights, count, times))
+                src.append(self._negatives[types[0]].draw(random, seed, 0, count, times))
+            dst.append(how.draw(random, seed, 1, count, times))
         if times is not None:
             times = np.concatenate([np.resize(times, len(ends)) for ends in src + dst])
         ends = {types[0]: src + dst} if types[0] == types[1] else {types[0]: src, types[1]: dst}
         seeds = {node_type: np.concatenate(ids) for node_type, ids in ends.items()}
         return self._request_seeds(positions, seeds, times, seed)
 
-    def keep_known(self, request: Request) -> Ids:
-        """Keeps the pairs whose ends both exist.
+    def to_retry(self, request: Request, attempt: int) -> Ids | None:
+        """Also forgets the request's negatives that the live graph has dropped as idle."""
+        optional = [of for of, how in self._negatives.items() if self.skips_unknown or how.are_all]
+        if not (optional or self.skips_unknown):
+            return None
+        known = self.keep_known(request)
+        if len(known) < len(request.positions):
+            return known if self.skips_unknown else None
+        for of in optional if isinstance(self.graph, Graph) else ():
+            how = self._negatives[of]
+            if attempt % ATTEMPTS_BEFORE_LOOK_UP:
+                how = how._replace(gone=how.gone.union(self._unknown(request, of).tolist()))
+            else:
+                how = self._look_up(of, how._replace(gone=frozenset()))
+            self._negatives[of] = how
+        return known
 
-        On the live graph, a negative may have been dropped as idle since it was looked up, and may
-        even have been created anew. So the request's negatives are looked up again. A snapshot's
-        negatives were all looked up at the start, and never change.
-        """
-        if isinstance(self.graph, Graph):
-            self._negatives = {
-                of: self._look_up(of, how, np.flatnonzero(np.isin(how.ids, request.seeds[of])))
-                for of, how in self._negatives.items()
-            }
+    def _unknown(self, request: Request, node_type: str) -> Ids:
+        """The request's seeds of one type that do not exist."""
+        ids, times = request.seeds[node_type], request.times
+        if times is not None:
+            first = 0 if node_type == self.nodes.node_type else len(times) - len(ids)
+            times = times[first : first + len(ids)]
+        return ids[~_seeds.exist(Population(self.graph, node_type), ids, times, self._timeout)]
+
+    def keep_known(self, request: Request) -> Ids:
+        """Keeps the pairs whose ends both exist."""
         pairs = request.positions
         self._awaited.look_up(pairs, self._timeout)
         self._awaited_dst.look_up(pairs, self._timeout)

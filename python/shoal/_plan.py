@@ -22,6 +22,12 @@ from ._inputs import Nodes, digest
 from .errors import InvalidArgument
 from .graph import Graph, Snapshot, live_graph
 
+# The parts of a deal that do not depend on the inputs.
+SETTINGS = ("batch_size", "shuffle", "drop_last", "world_size")
+OWN = "each rank's own"
+ALL = slice(None)
+LOST_NODES = ". To resume in mid-pass on a graph that loses nodes, pass input_nodes or a pin"
+
 
 class Timing(NamedTuple):
     """What a rank measured of one batch, in seconds."""
@@ -113,6 +119,8 @@ class Plan:
         # If a pass is resumed part of the way through, the state that it is resumed from. The pass
         # must go on with the same shares, even if the ranks are now on other hosts.
         self._resumed: Mapping[str, Any] = {}
+        # The seeds of that pass, if they were all the nodes of a graph that may have grown since.
+        self._resumed_seeds: Ids | None = None
         self._managed_epoch: int | None = None
 
     def join(self, job: Job) -> None:
@@ -150,7 +158,7 @@ class Plan:
     def next_pass(self) -> "Pass":
         """The pass of the next loop, which has not begun until it is given to `Course.begin`."""
         start, job = self.course.next, self.job
-        order = self.order(start.number)
+        order = self.order(start.number, self._resumed_among(start))
         drawn = None if self.sampler is None else digest(order)
         if not self.has_sampler_with_epochs:
             self.check_resumed_order(start, drawn)
@@ -171,29 +179,46 @@ class Plan:
 
     def state(self) -> dict[str, Any]:
         place, loop, is_sure = self.course.saved(self.shuffle or self.sampler is not None)
-        drawn, hosts = self._resumed_at(place).get("drawn"), self._hosts_at(place)
+        start = place if loop is None else loop.start
+        resumed = self._resumed_at(start)
+        drawn = resumed.get("drawn")
         if isinstance(loop, Pass):
-            drawn, hosts = loop.drawn and [self.job.rank, loop.drawn], self._hosts_at(loop.start)
+            drawn = loop.drawn and [self.job.rank, loop.drawn]
         return {
             "pass": place.number,
             "batch": place.step,
             "is_sure": is_sure,
             "seed": self.seed,
-            "deal": self._describe_deal(),
-            "hosts": hosts,
+            "deal": resumed.get("deal") or self._describe_deal(),
+            "listed": resumed.get("listed") or self._describe_listing(),
+            "hosts": self._hosts_at(start),
             "drawn": drawn,
             "managed_epoch": self._managed_epoch,
         }
 
     def restore(self, state: Mapping[str, Any]) -> None:
-        for name, ours in self._describe_deal().items():
-            if (theirs := state["deal"].get(name, ours if name == "inputs" else None)) != ours:
+        place, listed = Place(state["pass"], state["batch"]), state.get("listed")
+        seeds, deal = self.inputs.seeds, self._describe_deal()
+        ours = self._describe_listing()
+        if listed and ours and listed["type"] == ours["type"] and state["deal"] != deal:
+            count, ranks = sum(listed["counts"]), self.job.world_size
+            if 0 < place.step < self.steps_for(-(-count // ranks)):
+                seeds = _seeds.list_nodes(self.inputs.nodes, listed["counts"])[0]
+                deal = self._describe_deal(np.flatnonzero(np.isin(self.inputs.seeds, seeds)))
+            else:  # No part of a pass is left, so it does not matter which nodes the pass had.
+                place = place._replace(step=len(self) if place.step else 0)
+                settings = {name: state["deal"].get(name) for name in SETTINGS}
+                state = {**state, "deal": deal | settings, "listed": ours}
+        for name, own in deal.items():
+            if (theirs := state["deal"].get(name, own if name == "inputs" else None)) != own:
+                advice = LOST_NODES if listed and ours and name == "input_nodes" else ""
                 raise InvalidArgument(
                     f"the state is of a loader with other {name} ({theirs}, not"
-                    f" {ours}): build this one alike, or start a whole pass with set_epoch()"
+                    f" {own}): build this one alike, or start a whole pass with set_epoch(){advice}"
                 )
-        self.seed, self._resumed = state["seed"], dict(state) if state["batch"] else {}
-        self.course.resume(Place(state["pass"], state["batch"]), state.get("is_sure", True))
+        self.seed, self._resumed = state["seed"], dict(state) if place.step else {}
+        self._resumed_seeds = seeds if ours else None
+        self.course.resume(place, state.get("is_sure", True))
 
     def layout(self) -> list[str | None]:
         """Digests of what the graph has said that the deal depends on."""
@@ -205,13 +230,15 @@ class Plan:
             self.inputs.list_again(snapshot)
         self._read_communities(snapshot)
 
-    def order(self, number: int) -> Ids:
-        """The positions of the inputs of all ranks in one pass."""
-        count, seed = len(self.inputs), _dealing.derive(self.seed, number)
+    def order(self, number: int, among: Ids | None = None) -> Ids:
+        """The positions of the inputs of all ranks in one pass, over all inputs or `among` some."""
+        count = len(self.inputs if among is None else among)
+        seed = _dealing.derive(self.seed, number)
         if self.sampler is not None:
             order = _seeds.run_sampler(self.sampler, count, seed)
         else:
             order = _dealing.shuffled(count, seed) if self.shuffle else np.arange(count)
+        order = order if among is None else among[order]
         return _dealing.by_slice(order, self._slices())
 
     def _slices(self) -> Ids | None:
@@ -219,12 +246,12 @@ class Plan:
         times = self.inputs.times
         return None if times is None or self.time_slice is None else times // self.time_slice
 
-    def _describe_slices(self) -> str | None:
+    def _describe_slices(self, among: Ids | slice = ALL) -> str | None:
         """The length of the slices, and a digest of them unless each rank has its own inputs."""
         slices = self._slices()
         if slices is None:
             return None
-        return f"{self.time_slice} {digest(slices) if self.job.shares_inputs else None}"
+        return f"{self.time_slice} {digest(slices[among]) if self.job.shares_inputs else None}"
 
     def _shares(
         self, order: Ids, start: Place, ranks: Sequence[int], is_fixed: bool
@@ -234,6 +261,7 @@ class Plan:
         dealt, slices = order, self._slices()
         if is_fixed:
             first = _dealing.shuffled(len(order), _dealing.derive(self.seed, 0))
+            first = first if len(order) == len(self.inputs) else np.sort(order)[first]
             dealt = _dealing.by_slice(first, slices)
         if not job.shares_inputs:
             shares = [_dealing.Share(order, 0)]
@@ -300,6 +328,16 @@ class Plan:
     def _resumed_at(self, start: Place) -> Mapping[str, Any]:
         return self._resumed if start.step else {}
 
+    def _resumed_among(self, start: Place) -> Ids | None:
+        """The positions of the inputs that a resumed pass has, unless it has all."""
+        seeds = self._resumed_seeds
+        if not start.step or seeds is None or seeds is self.inputs.seeds:
+            return None
+        among = np.flatnonzero(np.isin(self.inputs.seeds, seeds))
+        if len(among) < len(seeds):
+            raise InvalidArgument(f"some nodes of the resumed pass have been dropped{LOST_NODES}")
+        return among
+
     def check_resumed_order(self, start: Place, drawn: str | None) -> None:
         """Raises if a pass is resumed at `start` in another order than it began in."""
         rank, saved = self._resumed_at(start).get("drawn") or (None, None)
@@ -324,18 +362,26 @@ class Plan:
         )
         return int(digest(np.frombuffer(facts.encode(), np.uint8)), 16)
 
-    def _describe_deal(self) -> dict[str, Any]:
+    def _describe_listing(self) -> dict[str, Any] | None:
+        """If a pass is over all the nodes that the live graph had, what finds those again."""
+        if not self.inputs.are_listed or self.sampler is not None or not self.job.shares_inputs:
+            return None
+        return {"type": self.inputs.nodes.node_type, "counts": self.inputs.counts}
+
+    def _describe_deal(self, among: Ids | slice = ALL) -> dict[str, Any]:
         """The settings that decide which inputs a step holds, except the random seed."""
-        is_shared = self.job.shares_inputs
+        is_shared, inputs, layout = self.job.shares_inputs, self.inputs, self._layout
+        if among is not ALL and self._communities is not None:
+            layout = digest(self._communities[among])
         return {
-            "input_nodes": digest(self.inputs.lasting_seeds()) if is_shared else "each rank's own",
-            "inputs": digest(self.inputs.dated_fingerprints()) if is_shared else None,
+            "input_nodes": digest(inputs.lasting_seeds()[among]) if is_shared else OWN,
+            "inputs": digest(inputs.dated_fingerprints()[among]) if is_shared else None,
             "batch_size": self.batch_size,
             "shuffle": self.shuffle if self.sampler is None else "sampler",
             "drop_last": self.drop_last,
             "world_size": self.job.world_size,
-            "locality": f"{self.locality} {self._layout if is_shared else None}",
-            "time_slice": self._describe_slices(),
+            "locality": f"{self.locality} {layout if is_shared else None}",
+            "time_slice": self._describe_slices(among),
         }
 
 

@@ -50,8 +50,6 @@ def read_type(graph: Graph | Snapshot, input_nodes: Any) -> tuple[Population, An
 
 def read_input_nodes(nodes: Population, input_nodes: Any, lenient: bool) -> tuple[Ids, int | None]:
     """The seeds, and the length of the mask if they were given as one."""
-    if input_nodes is None:
-        return all_ids(nodes), None
     given = _checks.array("input_nodes", input_nodes)
     if given.dtype == np.bool_ and given.ndim == 1:
         return np.flatnonzero(given), len(given)
@@ -125,7 +123,23 @@ def pages(ids: Ids) -> list[Ids]:
 
 def all_ids(nodes: Population) -> Ids:
     """The id of every node, in ascending order, so that the partitioning does not show."""
-    return np.sort(np.concatenate([np.empty(0, np.int64), *nodes.graph.ids(nodes.node_type)]))
+    return list_nodes(nodes)[0]
+
+
+def list_nodes(nodes: Population, counts: list[int] | None = None) -> tuple[Ids, list[int]]:
+    """`all_ids`, and how many of them each partition has.
+
+    With the `counts` of an earlier call it gives that call's ids, unless nodes have been dropped.
+    """
+    snapshot = nodes.graph if isinstance(nodes.graph, Snapshot) else nodes.graph.snapshot()
+    limits = counts or [sys.maxsize] * snapshot.graph.num_partitions
+    parts = [
+        np.concatenate([np.empty(0, np.int64), *snapshot._ids_in(nodes.table, partition)])[:limit]
+        for partition, limit in zip(range(snapshot.graph.num_partitions), limits, strict=False)
+    ]
+    ids = np.concatenate(parts)
+    ids.sort()
+    return ids, list(map(len, parts))
 
 
 def exist(

@@ -498,15 +498,18 @@ class Snapshot(Reader, Stamped):
         self, node_type: str | None = None, *, timeout: float | None = None
     ) -> Iterator[NDArray[np.int64]]:
         """Yields the ids of all nodes, or of one type's, in arrays, in no particular order."""
-        table, timeout = (
-            self._schema.node_type(node_type).table,
-            _checks.seconds("timeout", timeout),
-        )
+        table = self._schema.node_type(node_type).table
         for partition in range(self.graph.num_partitions):
-            start = 0
-            while len(page := view(self._snapshot.ids(table, partition, start, timeout), np.int64)):
-                start += len(page)
-                yield page
+            yield from self._ids_in(table, partition, _checks.seconds("timeout", timeout))
+
+    def _ids_in(
+        self, table: int, partition: int, timeout: float | None = None
+    ) -> Iterator[NDArray[np.int64]]:
+        """The ids in one partition, in the order in which their nodes were stored."""
+        start = 0
+        while len(page := view(self._snapshot.ids(table, partition, start, timeout), np.int64)):
+            start += len(page)
+            yield page
 
     def pin(self, name: str, *, timeout: float | None = None) -> "Snapshot":
         """Keeps this epoch readable, as `graph.snapshot(name)`, until `graph.unpin(name)`."""

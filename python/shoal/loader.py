@@ -4,7 +4,7 @@ A loader checks its arguments and joins two parts: `_plan` says what each step h
 `_fetching` gets it. The PyTorch loaders use the same two.
 """
 
-from collections.abc import Iterable, Iterator, KeysView, Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any, Literal
 
@@ -132,7 +132,7 @@ class Loader:
             prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
         dtype, timeout = _checks.dtype(dtype), _checks.seconds("timeout", timeout)
         retry_for = _checks.seconds("retry_for", retry_for, zero=True) or 0.0
-        features = list(features) if isinstance(features, Iterator | KeysView) else features
+        features = _copied(features)
         if not isinstance(features, bool):
             # Another client may have replaced a group of that name.
             with suppress(Unavailable):
@@ -250,6 +250,14 @@ class Loader:
         except OtherHistory:
             return False
         return True
+
+
+def _copied(features: Any) -> Any:
+    """The argument `features`, safe from what the caller does to its own lists later."""
+    if isinstance(features, Mapping):
+        return {name: _copied(own) for name, own in features.items()}
+    is_list = isinstance(features, Iterable) and not isinstance(features, str)
+    return list(features) if is_list else features
 
 
 def _default_time_window(

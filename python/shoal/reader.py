@@ -340,9 +340,22 @@ class Reader:
                 if choose() == groups:
                     raise
             else:
-                if not self._schema.adds_to(groups, features, self._epoch, node_type):
+                epoch = answer.get("epoch") if isinstance(answer, dict) else None
+                if not self._lacks_groups(groups, features, node_type, epoch):
                     return answer
             groups = choose()
+
+    def _lacks_groups(
+        self, groups: list[Group], features: Any, node_type: str | None, epoch: int | None
+    ) -> bool:
+        """Whether a read of these groups at `epoch` must be made again, with the present groups."""
+        schema = self._schema
+        is_behind = self._epoch is None and epoch is not None and epoch < schema.version
+        if is_behind and schema.adds_to(groups, features, epoch, node_type):
+            # The group may have been dropped since, so the next read must come after that.
+            self._client.advance_to(schema.version)
+            return True
+        return schema.adds_to(groups, features, self._epoch, node_type)
 
     def _for_each(
         self, what: str, ids: Nodes, timeout: float | None, table: int | None = None

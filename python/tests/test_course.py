@@ -242,8 +242,11 @@ def test_importing_starts_no_thread():
     subprocess.run([sys.executable, "-c", program], check=True)
 
 
-@pytest.mark.parametrize(("mode", "ranks"), [("ordinary", "3"), ("hostile", "2")])
-def test_random_scripts_on_real_ranks(mode, ranks):
+@pytest.mark.parametrize(
+    ("mode", "ranks", "count"),
+    [("ordinary", "3", "30"), ("hostile", "2", "30"), ("several", "3", "5")],
+)
+def test_random_scripts_on_real_ranks(mode, ranks, count):
     fuzz = [
         sys.executable,
         ROOT / "python/tests/fuzz_ranks/fuzz.py",
@@ -251,7 +254,7 @@ def test_random_scripts_on_real_ranks(mode, ranks):
         "--ranks",
         ranks,
         "--count",
-        "30",
+        count,
     ]
     output = subprocess.run(fuzz, stdout=subprocess.PIPE, text=True, check=True).stdout
     assert " ok" in output

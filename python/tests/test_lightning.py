@@ -81,7 +81,7 @@ def check_uneven_runs(address: str, seeds: list[int], folder: Path) -> None:
         saver = ModelCheckpoint(own / name, "{step}", save_top_k=-1, every_n_train_steps=every)
         trainer = lightning.Trainer(max_steps=steps, callbacks=[saver], **settings(ranks))
         trainer.fit(model := Model(), make(), ckpt_path=own / resume if resume else None)
-        return [step[1] for step in model.steps]
+        return [step[1:] for step in model.steps]
 
     for make in (two, sampled):
         whole = fit(make, "whole", 2 * STEPS, 1)

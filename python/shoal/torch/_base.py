@@ -70,12 +70,16 @@ class BaseLoader:
         self._local = data if is_local else None
         if self._local is not None:
             _same_graph.check(self._local, self.graph)
+        self._repeated_edges: _same_graph.RepeatedEdges | None = None
         self._subgraph_type = subgraph_type
         self._delivery = delivery
 
     def _options(self, given: dict[str, Any], balance: Any, times: str) -> dict[str, Any]:
         """The arguments for the NumPy loader."""
         options = _arguments.loader_options(given, times)
+        if self._local is not None:
+            time_attr = given.get("time_attr")
+            self._repeated_edges = _same_graph.RepeatedEdges(self._local, self.graph, time_attr)
         is_directed = given.get("directed", True) and not options.get("induced")
         self._subgraph_type = _arguments.subgraph_type(self._subgraph_type, is_directed)
         options["induced"] = self._subgraph_type == "induced"
@@ -268,6 +272,8 @@ class BaseLoader:
         data = _batches.to_data(batch, self._local, self._subgraph_type == "induced")
         if self._local is not None:
             _batches.check_edge_ids(data, self._local, live_graph(self.graph).directed)
+        if self._repeated_edges is not None:
+            self._repeated_edges.check(data)
         self._mark(data, batch)
         merged = _batches.make_bidirectional(data) if self._subgraph_type == "bidirectional" else []
         if self._local is not None:

@@ -16,7 +16,8 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from types import FrameType, FunctionType, ModuleType
+from contextvars import ContextVar
+from types import FrameType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from torch.utils.data import DataLoader
@@ -53,11 +54,22 @@ class CheckedSampler(BaseSampler):  # type: ignore[misc]
     graph: Graph | Snapshot
     _reading: Reading
 
+    def _present_reading(self) -> Reading:
+        """Its own or, if the batch's loader does not know of it, that of another on its graph."""
+        if self._reading.reads is not None or not isinstance(self.graph, Graph):
+            return self._reading
+        live = [it for it in _MAKING.get(()) if isinstance(it.graph, Graph)]
+        alike = [it for it in live if it.graph is self.graph]
+        alike += [it for it in live if it.graph.history == self.graph.history]
+        return alike[0]._reading if alike else self._reading
+
 
 # Every sampler that this process has made.
 SAMPLERS: weakref.WeakSet[CheckedSampler] = weakref.WeakSet()
 # Set in a worker process whose batches are checked. A transform may then sample there too.
 IS_CHECKED_WORKER = threading.Event()
+# The samplers of the loader whose batch is being made.
+_MAKING = ContextVar[list[CheckedSampler]]("samplers")
 
 
 def _parts(held: Any) -> Iterable[Any]:
@@ -83,17 +95,24 @@ def _samplers(loader: Any) -> list[Any]:
             left += filter(gc.is_tracked, _parts(held))
     # Unlike `isinstance`, this asks the object nothing, which a proxy might fail to answer.
     found = [it for it in met.values() if issubclass(type(it), CheckedSampler)]
+    if found or not isinstance(loader.data, tuple):
+        return found
     # The sampler of a remote backend may also reach Shoal's through a global variable or its class.
-    return found or (list(SAMPLERS) if isinstance(loader.data, tuple) else [])
+    # Or it makes one as it goes, for which the stores stand in.
+    graphs = [getattr(it, "graph", None) for it in loader.data]
+    live = [live_graph(it) for it in graphs if isinstance(it, Graph | Snapshot)]
+    return [*(SimpleNamespace(graph=it, _reading=Reading()) for it in live), *SAMPLERS]
 
 
 def _make(collate: Collate, samplers: list[Any], index: Any) -> Made:
     reads: list[list[Read]] = [[] for _ in samplers]
+    outer = _MAKING.set(samplers)
     try:
         for sampler, own in zip(samplers, reads, strict=True):
             sampler._reading.reads = own
         return index, reads, collate(index)
     finally:
+        _MAKING.reset(outer)
         for sampler in samplers:
             sampler._reading.reads = None
 

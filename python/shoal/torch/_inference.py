@@ -18,50 +18,84 @@ from torch_geometric.nn.models.basic_gnn import BasicGNN
 
 from .. import _seeds
 from .._checks import Ids
-from ..errors import InvalidArgument
+from ..errors import EpochExpired, InvalidArgument
 from ..graph import Graph, Snapshot
 from ._tensors import rows_tensor
 from .loader import NeighborLoader
 
 
 class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
-    """Batches of the nodes `ids`, in that order, wherever the user's `loader` stands.
+    """Batches of the nodes `ids`, wherever the user's `loader` stands. Each loop is one layer.
 
-    `x` has their features in that order, and each batch's `n_id` has positions in it.
+    `x` has their features in that order. Each batch's `n_id` has positions in the last layer's
+    output, which is in the order of that layer's seeds.
+
+    If `reader` is an epoch of the live graph and expires, the rest is read from the live graph.
+    Nodes that are newer than `ids` are then left out, and one that has gone idle has no neighbors.
     """
 
     def __init__(
         self, loader: NeighborLoader, reader: Graph | Snapshot, ids: Ids, x: torch.Tensor
     ) -> None:
-        inner, has_transform = loader._loader, loader.transform is not None
-        # Only a transform can use the other attributes of the user's `Data`.
-        has_data = isinstance(loader.data, Data) and (has_transform or x is loader.data.x)
-        self._batches = NeighborLoader(
-            reader,
+        self._given, self._reader, self._ids = loader, reader, ids
+        self.data, self.dataset = Data(x=x), range(len(ids))
+        self.node_sampler = SimpleNamespace(num_neighbors=loader._loader.fanouts)
+        self.places = np.arange(len(ids))  # Where each of `ids` is in the last layer's output.
+
+    def __len__(self) -> int:
+        return -(-len(self._ids) // self._given.batch_size)
+
+    def __iter__(self) -> Iterator[Data]:
+        transform, places, done = self._given.transform, np.full(len(self._ids), -1), 0
+        for sampled in self._sample():
+            at = np.searchsorted(self._ids, n_id := sampled.n_id.cpu().numpy())
+            places[at[: sampled.batch_size]] = np.arange(done, done + sampled.batch_size)
+            done += sampled.batch_size
+            is_known = torch.from_numpy(self._ids.take(at, mode="clip") == n_id)
+            data = sampled if is_known.all() else sampled.subgraph(is_known)
+            data = data if transform is None else transform(data)
+            at = np.searchsorted(self._ids, data.n_id.cpu().numpy())
+            data.n_id = torch.from_numpy(self.places[at])
+            yield data
+        if len(idle := np.flatnonzero(places < 0)):
+            places[idle], no_edges = np.arange(done, len(places)), torch.empty(2, 0).long()
+            n_id = torch.from_numpy(self.places[idle])
+            yield Data(n_id=n_id, edge_index=no_edges, batch_size=len(idle))
+        self.places = places
+
+    def _sample(self) -> Iterator[Data]:
+        left = self._ids
+        while len(left):
+            try:
+                for data in self._batches(left):
+                    left = left[self._given.batch_size :]
+                    yield data
+            except EpochExpired:
+                if self._reader is self._given.graph:
+                    raise
+                self._reader = self._given.graph
+
+    def _batches(self, ids: Ids) -> NeighborLoader:
+        loader, inner = self._given, self._given._loader
+        has_transform = loader.transform is not None
+        batches = NeighborLoader(
+            self._reader,
             inner.fanouts,
             ids,
             batch_size=loader.batch_size,
             subgraph_type=loader._subgraph_type,
-            transform=loader.transform,
             features=has_transform and inner.fetcher._features,
             seed=inner.plan.seed,
             retry_for=inner.fetcher.retry_for,
+            skip_unknown=isinstance(self._reader, Graph),
             rank=0,
             world_size=1,
             **_reading(loader),
         )
-        # The `Data` is not compared with the graph again, which may have been written since.
-        self._batches._local = loader._local if has_data else None
-        self._ids, self.data, self.dataset = ids, Data(x=x), self._batches.dataset
-        self.node_sampler = SimpleNamespace(num_neighbors=inner.fanouts)
-
-    def __len__(self) -> int:
-        return len(self._batches)
-
-    def __iter__(self) -> Iterator[Data]:
-        for data in self._batches:
-            data.n_id = torch.from_numpy(np.searchsorted(self._ids, data.n_id.cpu().numpy()))
-            yield data
+        # Only a transform can use the other attributes of the user's `Data`. It is not compared
+        # with the graph again, which may have been written since.
+        batches._local = loader._local if has_transform else None
+        return batches
 
 
 def _reading(loader: NeighborLoader) -> dict[str, Any]:
@@ -69,13 +103,13 @@ def _reading(loader: NeighborLoader) -> dict[str, Any]:
     return {"dtype": fetcher._dtype, "timeout": fetcher._sampling["timeout"]}
 
 
-def _of_data(loader: NeighborLoader, data: Data) -> _AllNodes:
+def _of_data(loader: NeighborLoader, data: Data) -> tuple[_AllNodes, Ids]:
     _require_all(loader, ids := np.arange(data.num_nodes))
-    return _AllNodes(loader, loader.graph, ids, data.x)
+    return _AllNodes(loader, loader.graph, ids, data.x), ids
 
 
 def _of_graph(loader: NeighborLoader) -> tuple[_AllNodes, Ids]:
-    """Reads one epoch, since every layer needs the same nodes.
+    """Begins with one epoch, since every layer needs the same nodes.
 
     Also returns where the loader's seeds are among those, of which there may be more by now.
     """
@@ -86,8 +120,23 @@ def _of_graph(loader: NeighborLoader) -> tuple[_AllNodes, Ids]:
         _require_all(loader, np.arange(loader.data.num_nodes))
     else:
         _require_all(loader, ids[np.isin(ids, seeds)] if inputs.are_listed else ids)
-    x = np.concatenate([snapshot.features(it, **_reading(loader)).x for it in _seeds.pages(ids)])
+    x = np.concatenate([_features(loader, snapshot, it) for it in _seeds.pages(ids)])
     return _AllNodes(loader, snapshot, ids, rows_tensor(x)), np.searchsorted(ids, seeds)
+
+
+def _features(loader: NeighborLoader, snapshot: Snapshot, ids: Ids) -> Any:
+    """The `x` of some nodes. If the epoch has expired, that of the live graph, or else zeros."""
+    try:
+        return snapshot.features(ids, **_reading(loader)).x
+    except EpochExpired:
+        if not isinstance(loader.graph, Graph):
+            raise
+        newest = loader.graph.snapshot()
+    exists = _seeds.exist(_seeds.Population(newest), ids, None, _reading(loader)["timeout"])
+    known: Any = newest.features(ids[exists], **_reading(loader)).x
+    x = np.zeros((len(ids), known.shape[1]), known.dtype)
+    x[exists] = known
+    return x
 
 
 def _require_all(loader: NeighborLoader, ids: Ids) -> None:
@@ -110,10 +159,16 @@ def _inference(self: Any, loader: Any, *args: Any, **kwargs: Any) -> Any:
         raise InvalidArgument("inference has one output for each node: leave input_time out")
     has_rows = loader._loader.fetcher.groups and loader.graph.dim
     if isinstance(loader.data, Data) and "x" in loader.data and not has_rows:
-        return _plain_inference(self, _of_data(loader, loader.data), *args, **kwargs)
-    batches, places = _of_graph(loader)
+        batches, places = _of_data(loader, loader.data)
+    else:
+        batches, places = _of_graph(loader)
+    weight = next(self.parameters(), None)
+    if loader.transform is not None and weight is not None:
+        # As in PyG, the first layer's input does not pass the transform, which may have widened it.
+        batches.data.x = batches.data.x.to(weight.dtype)
     out = _plain_inference(self, batches, *args, **kwargs)
-    return out if len(places) == len(out) else out[places]
+    places = batches.places[places]
+    return out if np.array_equal(places, np.arange(len(out))) else out[places]
 
 
 BasicGNN.inference = _inference

@@ -33,6 +33,10 @@ class Entry:
     partners: dict[int, int] = field(default_factory=dict)
     """Unless it is shared, the number of the loader that it was compared with, by rank."""
 
+    @property
+    def may_be_shared(self) -> bool:
+        return self.verdict != "alone" and not self.partners
+
 
 class Book:
     """The loaders of one rank."""
@@ -60,12 +64,15 @@ class Book:
 
     def without_twin_in(self, other: "Book") -> list[Entry]:
         """In order, the loaders that have no twin there and have not gone alone."""
-        firsts = [equals[0] for equals in self.by_digest.values()]
-        odd = [it for first in firsts for it in self._equals(first)[len(other._equals(first)) :]]
-        return sorted(odd, key=lambda it: it.number)
+        paired = {
+            ours
+            for first, *_ in self.by_digest.values()
+            for ours, _ in zip(self._equals(first), other._equals(first), strict=False)
+        }
+        return [it for it in self.entries if it not in paired and it.verdict != "alone"]
 
     def _equals(self, entry: Entry) -> list[Entry]:
-        return [it for it in self.by_digest.get(entry.digest, []) if it.verdict != "alone"]
+        return [it for it in self.by_digest.get(entry.digest, []) if it.may_be_shared]
 
 
 class Ledger:
@@ -146,17 +153,17 @@ class Ledger:
         """A loader without a twin that has the same seeds as `entry`, but other arguments."""
         with self._lock:
             spares = theirs.without_twin_in(self.own)
-        return next((it for it in spares if it.seeds == entry.seeds), None)
+        return next((it for it in spares if it.seeds == entry.seeds and it.may_be_shared), None)
 
     def has_missed(self, entry: Entry, theirs: Book, partner: Entry | None) -> bool:
         """Whether another rank has a loader equal to `entry` that cannot share its seeds."""
         own = self.own
         if partner is not None and partner.digest == entry.digest:
-            return partner.verdict == "own" and partner.partners.get(own.rank) != entry.number
+            return False
         equals = {it.number for it in own.by_digest[entry.digest]}
 
         def is_missed(other: Entry) -> bool:
-            if other.verdict in ("own", "alone"):
+            if not other.may_be_shared:
                 return other.partners.get(own.rank) not in equals
             twin = theirs.twin_in(own, other)
             return twin is None or twin.verdict is None

@@ -24,7 +24,7 @@ from ..errors import EpochExpired, InvalidArgument, warn
 from ..graph import Graph, Snapshot
 from . import _presence
 from ._ledger import Entry, Ledger, Verdict
-from ._presence import Presence, store
+from ._presence import Presence, Status, store
 from ._waiting import ALONE, Doing, Wait, describe
 
 # How long a rank waits for the others to make the same loader.
@@ -146,12 +146,15 @@ class Comparison:
         if self._verdict != "shared":
             return
         before, goal = self._progress, self._progress.passes + 1
-        go_on_at = time.monotonic() + GRACE_BEATS * _presence.BEAT_SECONDS
+        began, grace = time.monotonic(), GRACE_BEATS * _presence.BEAT_SECONDS
 
-        def makes_it_too(told: Any) -> bool:
+        def makes_it_too(told: Any, status: Status | None) -> bool:
             other = Progress(*told)
             is_in_it = other.passes == before.passes and other.loops >= max(before.loops, 1)
-            return other.passes >= goal or (is_in_it and time.monotonic() > go_on_at)
+            # A rank that is in a collective has left its loop, or is about to come to the end.
+            will_show = status and status.is_in_collective and status.silent_for < grace
+            is_late = is_in_it and not will_show and time.monotonic() > began + grace
+            return other.passes >= goal or is_late
 
         try:
             self._tell_progress(Progress(goal, ended.deal))
@@ -170,7 +173,7 @@ class Comparison:
                 return
             raise InvalidArgument(f"rank 0 has ended without this pass. {ALONE}") from None
         except BaseException:
-            self._tell_progress(before)
+            self._tell_progress(before._replace(loops=0))
             raise
         for rank, (passes, deal, _) in told.items():
             if passes == goal and deal != ended.deal:
@@ -268,7 +271,7 @@ class Comparison:
         topic: str,
         goal: int,
         done: str,
-        is_enough: Callable[[Any], bool] | None = None,
+        is_enough: Callable[[Any, Status | None], bool] | None = None,
     ) -> tuple[dict[int, Any], dict[int, Doing]]:
         """Waits until every rank has reached a goal, and returns what each has told of its topic.
 
@@ -276,7 +279,7 @@ class Comparison:
         words what is being waited for.
         """
         presence, told = self.presence, dict[int, Any]()
-        is_enough = is_enough or (lambda value: bool(value >= goal))
+        is_enough = is_enough or (lambda value, _: bool(value >= goal))
         # In training, a rank may be evaluating or saving. It has as long as in a collective.
         wait = Wait(presence, done, max(PATIENCE_SECONDS, presence.timeout))
         hopeless = {Doing.ENDED}
@@ -289,7 +292,11 @@ class Comparison:
             while True:
                 doing = wait.observe(missing) if wait.is_long else {}
                 told |= self._read(topic, missing)
-                missing = [r for r in missing if r not in told or not is_enough(told[r])]
+                missing = [
+                    r
+                    for r in missing
+                    if r not in told or not is_enough(told[r], wait.statuses.get(r))
+                ]
                 doing = {rank: doing.get(rank, Doing.BUSY) for rank in missing}
                 if set(doing.values()) <= hopeless:
                     return told, doing

@@ -7,14 +7,15 @@ the whole graph as `graph=`, would train on the edges that it had held out.
 from typing import Any
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from .. import _checks, _seeds
 from .._checks import Ids
-from .._schema import Relation
+from .._schema import EdgeType, Relation
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
-from ._stores import Local, edge_stores, has_edges, node_stores, title
+from ._stores import Local, edge_stores, has_edges, node_stores, store, title
 
 
 def check(data: Local, graph: Graph | Snapshot) -> None:
@@ -85,3 +86,69 @@ def _possible_degrees(pairs: Ids, count: int, relation: Relation) -> list[NDArra
     if relation.merges_repeats:
         lists = [np.unique(entries, axis=1) for entries in lists]
     return [np.bincount(entries[1], minlength=count) for entries in lists]
+
+
+class RepeatedEdges:
+    """Notices if edges with the same ends have changed places in a `Data` since its import.
+
+    Their times and `edge_attr`, which the graph has too, tell them apart. Edges that the graph
+    cannot tell apart may as well change places.
+    """
+
+    def __init__(self, local: Local, graph: Graph | Snapshot, time_attr: str | None) -> None:
+        self._local, self._graph = local, graph
+        names = [("edge_attr", "edge_attr"), ("time", time_attr or "time")]
+        # Each relation, with a field of its batches and the attribute of `local` that equals it.
+        self._compared = [
+            (key, field, name)
+            for key, own in edge_stores(local).items()
+            for field, name in names
+            if name in own and "edge_index" in own and own.is_edge_attr(name)
+            if set(own.edge_attrs()) - {"edge_index", "edge_attr"}
+        ]
+
+    def check(self, data: Local) -> None:
+        """Raises if a batch would get the attributes of one such edge for another."""
+        for key, field, name in list(self._compared):
+            ours, theirs = store(data, key), store(self._local, key)
+            if field not in ours or "e_id" not in ours:
+                continue
+            if not isinstance(theirs[name], torch.Tensor | np.ndarray):
+                continue
+            e_id, stored = ours.e_id.numpy(), ours[field].numpy()
+            if not (differing := e_id[_differ(stored, _rows(theirs[name], e_id))]).size:
+                continue
+            if self._has_moved(key, field, theirs[name], int(differing[0])):
+                raise InvalidArgument(
+                    f"the edges of {title(key)} are not in the graph's order: by its {name}, the"
+                    f" edge {differing[0]} has changed places with another between the same nodes."
+                    " Sort or coalesce data before it is imported"
+                )
+            self._compared.remove((key, field, name))  # The script has changed its values.
+
+    def _has_moved(self, key: EdgeType, field: str, values: Any, e_id: int) -> bool:
+        """Whether an edge and its repeats have the graph's values, in some order."""
+        src, dst = store(self._local, key).edge_index[:, e_id].tolist()
+        seed, fanouts = (key[2], [dst]), {key: [-1]} if key[1] else [-1]
+        nodes, edges = self._graph.sample(seed, fanouts, features=False)._parts()
+        is_repeat = nodes[key[0]].n_id[edges[key].edge_index[0]] == src
+        stored, ids = (getattr(edges[key], it)[is_repeat] for it in (field, "e_id"))
+        if not len(ids) or ids.max() >= len(values):
+            return False
+        local = _rows(values, ids).astype(stored.dtype)
+        return bool(sorted(stored.tolist()) == sorted(local.tolist()))
+
+
+def _rows(values: Any, e_id: Ids) -> NDArray[Any]:
+    if isinstance(values, np.ndarray):
+        return values.take(e_id, axis=0)
+    rows = values.detach().index_select(0, torch.from_numpy(e_id).to(values.device)).to_dense()
+    return np.asarray((rows.float() if rows.is_floating_point() else rows).cpu())
+
+
+def _differ(stored: NDArray[Any], local: NDArray[Any]) -> NDArray[np.bool_]:
+    """Which rows differ. None do if the values are of another kind altogether."""
+    if stored.shape != local.shape or local.dtype.kind not in "iuf":
+        return np.zeros(len(stored), np.bool_)
+    unequal = (stored != local.astype(stored.dtype)) & ~np.isnan(stored)
+    return np.asarray(unequal.any(axis=tuple(range(1, unequal.ndim))))

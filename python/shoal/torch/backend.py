@@ -190,6 +190,7 @@ class NeighborSampler(CheckedSampler):
         self.graph = graph
         self._choices = Choices()
         self._reading = Reading()
+        self._is_of_a_worker = torch.utils.data.get_worker_info() is not None
         SAMPLERS.add(self)
         graph._schema.fanouts(num_neighbors)
         is_by_type = isinstance(num_neighbors, Mapping)
@@ -243,9 +244,10 @@ class NeighborSampler(CheckedSampler):
         if isinstance(self.graph, Snapshot):
             return self.graph
         if torch.utils.data.get_worker_info() is None:
-            floor = self._reading.floor
+            floor = self._present_reading().floor
             return self.graph if floor is None else self.graph.snapshot(floor)
-        if not IS_CHECKED_WORKER.is_set():
+        is_unknown = self._is_of_a_worker and self._present_reading().reads is None
+        if is_unknown or not IS_CHECKED_WORKER.is_set():
             raise InvalidArgument(
                 "this worker's batch could be older than what the trainer has written, and nothing"
                 " would notice: iterate over a NodeLoader or LinkLoader that holds this sampler, or"
@@ -266,8 +268,8 @@ class NeighborSampler(CheckedSampler):
         for name, (_, places) in found.items():
             fields = _seeds.repeat_seeds(fields, name, places)
         read = Read.of(batch.epoch, batch.lag)
-        if self._reading.reads is not None:
-            self._reading.reads.append(read)
+        if (reads := self._present_reading().reads) is not None:
+            reads.append(read)
 
         def each(part: str, value: Any) -> Any:
             return self.graph._schema.by_type({key: value(it) for key, it in fields[part].items()})

@@ -160,7 +160,10 @@ class LinkNeighborLoader(BaseLoader):
                 how.dst_weight if name == dst else None,
             ]
             of_src, of_dst = (_cumulative(weight, len(pool)) for weight in weights)
-            by_type[name] = Negatives(how.is_binary(), how.amount, pool, of_src, of_dst)
+            are_all = given.get(name) is None and isinstance(self.graph, Graph)
+            by_type[name] = Negatives(
+                how.is_binary(), how.amount, pool, of_src, of_dst, are_all=are_all
+            )
         return by_type
 
     def _read_pool(self, nodes: Population, given: Any, lenient: bool) -> Ids:

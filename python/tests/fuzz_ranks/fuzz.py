@@ -2,8 +2,9 @@
 
     python python/tests/fuzz_ranks/fuzz.py hostile --ranks 3 --first 5000 --count 100
 
-With `--count 1` it prints the script and what each rank saw. journal/ranks.md has the results, and
-the few scripts that no loader can get right.
+The mode `several` plays several.py's scripts, and the others those of scripts.py. With `--count 1`
+it prints the script and what each rank saw. journal/ranks.md has the results, and the few scripts
+that no loader can get right.
 """
 
 import argparse
@@ -17,11 +18,14 @@ import sys
 import time
 import warnings
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from datetime import timedelta
+from functools import partial
 from typing import Any
 
 import numpy as np
+import several
 import torch
 import torch.distributed as dist
 from scripts import BATCH, MODES, SEEDS, Look, Loop, Script, Seen, Steps, judge, make
@@ -39,8 +43,6 @@ class Player:
 
     def __init__(self, script: Script, graph: shoal.Graph, store: dist.Store) -> None:
         self.script, self.graph, self.store, self.rank = script, graph, store, dist.get_rank()
-        self.loops: list[Steps] = []
-        self.make_loader()
 
     def make_loader(self) -> None:
         options = {
@@ -57,25 +59,20 @@ class Player:
         self.loader = NeighborLoader(self.graph, [2], seeds, batch_size=BATCH, **options)
         self.kept: list[Any] = []
 
-    def play(self) -> Seen:
-        try:
-            for loop in self.script.loops:
-                time.sleep(loop.delays[self.rank])
-                self.look(loop.looks.get("before"))
-                if loop.epoch is not None:
-                    self.loader.set_epoch(loop.epoch)
-                self.look(loop.looks.get("between"))
-                self.train(loop)
-                if loop.ends_in_a_barrier:
-                    collective()
-                self.resume(loop)
-            collective()
-        except shoal.Error as error:
-            has_hung = "some ranks have not" in str(error)
-            return Seen(self.loops, None if has_hung else str(error), has_hung)
-        except RuntimeError:
-            return Seen(self.loops, has_hung=True)
-        return Seen(self.loops)
+    def play(self, loops: list[Steps]) -> None:
+        self.loops = loops
+        self.make_loader()
+        for loop in self.script.loops:
+            time.sleep(loop.delays[self.rank])
+            self.look(loop.looks.get("before"))
+            if loop.epoch is not None:
+                self.loader.set_epoch(loop.epoch)
+            self.look(loop.looks.get("between"))
+            self.train(loop)
+            if loop.ends_in_a_barrier:
+                collective()
+            self.resume(loop)
+        collective()
 
     def look(self, how: Look | None) -> None:
         if how and self.rank in how.ranks:
@@ -135,7 +132,19 @@ def collective() -> None:
     dist.all_reduce(torch.zeros(1))
 
 
-def run_rank(rank: int, ranks: int, address: str, port: int, scripts: list[Script]) -> list[Seen]:
+def watch(play: Callable[[list[Steps]], None]) -> Seen:
+    loops: list[Steps] = []
+    try:
+        play(loops)
+    except shoal.Error as error:
+        has_hung = "some ranks have not" in str(error)
+        return Seen(loops, None if has_hung else str(error), has_hung)
+    except RuntimeError:
+        return Seen(loops, has_hung=True)
+    return Seen(loops)
+
+
+def run_rank(rank: int, ranks: int, address: str, port: int, scripts: list[Any]) -> list[Seen]:
     warnings.simplefilter("ignore")
     torch.set_num_threads(1)
     gc.freeze()
@@ -147,7 +156,10 @@ def run_rank(rank: int, ranks: int, address: str, port: int, scripts: list[Scrip
         store.set(f"ready/{rank}", "")
         store.wait([f"ready/{other}" for other in range(ranks)], 10 * PATIENCE)
         dist.init_process_group("gloo", store=store, world_size=ranks, rank=rank, timeout=PATIENCE)
-        seen.append(Player(script, graph, store).play())
+        if isinstance(script, several.Script):
+            seen.append(watch(partial(several.play, script, graph)))
+        else:
+            seen.append(watch(Player(script, graph, store).play))
         dist.destroy_process_group()
         gc.collect()
     gc.unfreeze()
@@ -156,13 +168,16 @@ def run_rank(rank: int, ranks: int, address: str, port: int, scripts: list[Scrip
 
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("mode", choices=MODES)
+    parser.add_argument("mode", choices=[*MODES, "several"])
     parser.add_argument("--ranks", type=int, choices=[2, 3, 4], default=2)
     parser.add_argument("--first", type=int, default=0, help="the random seed of the first script")
     parser.add_argument("--count", type=int, default=100)
     args = parser.parse_args()
     seeds = range(args.first, args.first + args.count)
-    scripts = [make(seed, args.mode, args.ranks) for seed in seeds]
+    if args.mode == "several":
+        scripts, judged = [several.make(seed, args.ranks) for seed in seeds], several.judge
+    else:
+        scripts, judged = [make(seed, args.mode, args.ranks) for seed in seeds], judge
 
     store = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
     pool = ProcessPoolExecutor(args.ranks, multiprocessing.get_context("spawn"))
@@ -176,11 +191,11 @@ def main() -> None:
 
     tally = defaultdict(list)
     for seed, script, *seen in zip(seeds, scripts, *results, strict=True):
-        verdict, reason = judge(script, seen)
+        verdict, reason = judged(script, seen)
         verdict = "REFUSED" if verdict == "raised" and script.must_not_raise() else verdict
         tally[verdict, re.sub(r"\d+", "N", reason)[:48]].append(seed)
         if args.count == 1:
-            pprint.pp([script.kind, *script.loops, *seen], width=200, compact=True)
+            pprint.pp([*script, *seen], width=200, compact=True)
     print(f"{args.count} {args.mode} scripts on {args.ranks} ranks")
     for (verdict, reason), found in sorted(tally.items()):
         print(f"{len(found):5} {verdict} {reason}", *([] if verdict == "ok" else found[:8]))

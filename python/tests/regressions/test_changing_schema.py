@@ -1,5 +1,6 @@
 """Connections, loaders and PyG stores go on while another client changes groups and rules."""
 
+import os
 import random
 import uuid
 
@@ -7,14 +8,17 @@ import numpy as np
 import pytest
 import torch
 from torch_geometric.data import TensorAttr
+from torch_geometric.loader import NodeLoader
 
 import shoal
 import typed_graph
-from shoal.torch import FeatureStore
+from cluster import BIN, run
+from shoal.torch import FeatureStore, GraphStore, NeighborLoader, NeighborSampler
 from typed_graph import PAYS
 
 SEEDS = ("account", np.arange(40))
 TYPES = {"account": [1], "merchant": [1], "device": ["phone-1"]}
+RANDOM_SEEDS = range(*map(int, os.environ.get("SHOAL_SEEDS", "0..4").split("..")))
 
 
 @pytest.fixture
@@ -22,7 +26,8 @@ def connect(cluster):
     """Makes connections to a typed graph that the test has to itself."""
     name = uuid.uuid4().hex
     typed_graph.load(cluster.address, name, window={PAYS: 400})
-    return lambda: shoal.connect(cluster.address, 60, graph=name)
+    yield lambda: shoal.connect(cluster.address, 60, graph=name)
+    run(BIN / "shoal", "drop", "--cluster", cluster.address, name, "--force")
 
 
 def contents(batch):
@@ -48,7 +53,7 @@ def change_something(graph, rng):
     return graph.write(nodes={of: {"ids": TYPES[of], "features": rows}}).epoch
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", RANDOM_SEEDS)
 def test_an_old_connection_and_its_pin_agree_with_a_new_connection(connect, seed):
     changer, rng = connect(), random.Random(seed)
     first = changer.add_features("risk", 1, node_type="account")
@@ -66,6 +71,106 @@ def test_an_old_connection_and_its_pin_agree_with_a_new_connection(connect, seed
         old.bookmark("none"), new.bookmark("none")  # Their reads now see the change.
         assert answers(old) == answers(new) == answers(changer)
         assert answers(pin) == answers(new.snapshot("first")) == pinned
+
+
+class Veterans:
+    """A writer, two loaders and PyG's stores that use the accounts' group `risk`.
+
+    Each has a connection of its own, which hears of changes only as its work goes on.
+    """
+
+    def __init__(self, connect, columns):
+        self.columns, self.past = columns, {"input_time": 1299, "time_window": 100}
+        self.writer, self.graphs = connect(), [connect() for _ in range(3)]
+        plain, timed, remote = self.graphs
+        options = {"batch_size": 1, "features": ["risk"], "shuffle": True}
+        stores = FeatureStore(remote, ["risk"]), GraphStore(remote)
+        loaders = [
+            NeighborLoader(plain, [3, 3], SEEDS, **options),
+            NeighborLoader(timed, [3, 3], SEEDS, **options, **self.past),
+            NodeLoader(stores, NeighborSampler(remote, [3, 3]), ("account", torch.arange(40))),
+        ]
+        self.loops = list(map(iter, loaders))
+
+    def write(self, new, columns, rng):
+        """Writes by name or by position. Each value must get into its column, or none at all."""
+        values = {name: [rng.randrange(999)] * 40 for name in self.columns}
+        before = new.snapshot().epoch
+        rows = values if rng.random() < 0.5 else np.float32([*values.values()]).T
+        try:
+            self.writer.write(nodes={"account": {"ids": SEEDS[1], "features": {"risk": rows}}})
+        except shoal.InvalidArgument:
+            assert columns != self.columns
+            assert new.snapshot().epoch == before
+            return
+        stored = new.snapshot().features(SEEDS, features="risk").features["risk"]
+        assert stored.T.tolist() == [values[name] for name in columns]
+
+    def read(self, new, columns, rng):
+        """Takes a batch of each loop, which must be what a new connection gives at its epoch."""
+        for graph, loop, options in zip(self.graphs, self.loops, [{}, self.past, {}], strict=True):
+            if is_current := rng.random() < 0.5:
+                graph.bookmark("none")
+            try:
+                data = next(loop)
+            except shoal.InvalidArgument:
+                # A connection that is behind may still read an epoch with other columns.
+                assert columns != self.columns or not is_current
+                continue
+            own = data["account"]
+            epoch, seed = (own.epoch, own.seed) if "epoch" in own else (data.epoch, data.seed)
+            at, seeds = new.snapshot(epoch), ("account", own.n_id[:1])
+            again = at.sample(seeds, [3, 3], seed, features=["risk"], **options)
+            assert at.feature_names["account"]["risk"] == self.columns
+            assert own.n_id.tolist() == again["account"].n_id.tolist()
+            assert own.risk.tolist() == again["account"].features["risk"].tolist()
+            assert data[PAYS].edge_index.tolist() == again[PAYS].edge_index.tolist()
+
+
+@pytest.mark.parametrize("seed", RANDOM_SEEDS)
+def test_writers_loaders_and_stores_are_right_or_raise_through_any_changes(connect, seed):
+    changer, rng, columns, veterans = connect(), random.Random(seed), ["a", "b"], []
+    changer.add_features("risk", columns=columns, node_type="account")
+    for turn in range(12):
+        if columns and (not veterans or rng.random() < 0.2):
+            veterans.append(Veterans(connect, columns))
+        change = rng.choice(["group", "group", "window", "step", "edge"])
+        if change == "group":
+            if columns:
+                changer.drop_features("risk", node_type="account")
+            if columns := rng.choice([None, columns, ["a", "b"], ["b", "a"], ["a", "b", "c"]]):
+                changer.add_features("risk", columns=columns, node_type="account")
+        elif change == "window":
+            changer.set_window({PAYS: rng.choice([200, 300, 500])}, force=True)
+        elif change == "step":
+            changer.set_row_step(rng.choice([1, 5, 20]))
+        else:
+            edge = {"src": [1], "dst": [1], "edge_attr": [[1.0]], "e_id": [turn]}
+            changer.write(edges={PAYS: edge | {"time": 1300 + turn}})
+        new = connect()
+        for old in veterans:
+            old.write(new, columns, rng)
+            old.read(new, columns, rng)
+
+
+@pytest.mark.parametrize("read", [loaded, lambda it: contents(it.sample(SEEDS, [-1], 1))])
+def test_a_read_from_before_a_drop_that_its_client_has_heard_of_is_made_again(
+    connect, monkeypatch, read
+):
+    graph, plain = connect(), shoal.reader.Reader._lacks_groups
+    with_x = graph.add_features("x", 1, node_type="device")
+    graph.drop_features("x", node_type="device")
+    # No server can be made to answer from just that epoch, so the first answer is said to be of it.
+    epochs = []
+
+    def as_if_behind(reader, groups, features, node_type, epoch):
+        if epoch is not None:
+            epochs.append(epoch := epoch if epochs else with_x)
+        return plain(reader, groups, features, node_type, epoch)
+
+    monkeypatch.setattr(shoal.reader.Reader, "_lacks_groups", as_if_behind)
+    read(graph)
+    assert epochs[-1] > with_x
 
 
 def test_a_running_loader_takes_up_the_x_of_another_type(connect):

@@ -88,6 +88,60 @@ def test_workers_see_the_trainers_writes_however_the_sampler_is_held(upload, mon
         list(torch.utils.data.DataLoader(range(6), collate_fn=unchecked, **workers))
 
 
+class MadeForEachBatch(ThroughItsClass):
+    def __init__(self, graph):
+        self.graph = graph
+
+    @property
+    def inner(self):
+        return NeighborSampler(self.graph, [1])
+
+
+def test_workers_see_the_trainers_writes_through_a_sampler_that_they_make(upload):
+    graph = upload(Data(x=torch.zeros(12, 1), edge_index=RING))
+    stores, seeds = (FeatureStore(graph), GraphStore(graph)), torch.zeros(6, dtype=torch.long)
+    workers = {"num_workers": 2, "multiprocessing_context": "fork"}
+    for step, batch in enumerate(NodeLoader(stores, MadeForEachBatch(graph), seeds, **workers)):
+        assert batch.x[0, 0] == step
+        graph.write(ids=[0], x=np.float32([[step + 1]]))
+
+
+def test_inference_widens_rows_for_a_loader_whose_transform_does(upload):
+    graph, model = upload(Data(x=torch.rand(12, 3), edge_index=RING)), GraphSAGE(3, 4, 1).eval()
+    options = {"dtype": "bfloat16", "transform": lambda it: it.apply(torch.Tensor.float, "x")}
+    [batch] = loader = NeighborLoader(graph, [-1], batch_size=12, **options)
+    assert torch.allclose(model.inference(loader), model(batch.x, batch.edge_index), atol=1e-5)
+
+
+def test_a_loader_keeps_the_groups_that_it_was_given(upload):
+    graph, groups = upload(Data(x=torch.rand(12, 3), edge_index=RING)), ["x"]
+    graph.add_features("risk", 1)
+    loader = NeighborLoader(graph, [1], features=groups)
+    groups.append("risk")
+    assert "risk" not in next(iter(loader))
+
+
+@pytest.mark.parametrize("is_typed", [False, True])
+@pytest.mark.parametrize("name", ["edge_attr", "time"])
+def test_repeated_edges_do_not_get_each_others_attributes(upload, name, is_typed):
+    def make(order, factor=1):
+        values = factor * torch.tensor([1, 2, 4])[order]
+        own = {name: values if name == "time" else values.float()[:, None]}
+        pairs, labels = torch.tensor([[0, 0, 2], [1, 1, 1]]), torch.tensor(order)
+        data = Data(x=torch.zeros(4, 1), edge_index=pairs, edge_y=labels, **own)
+        return data.to_heterogeneous(node_type_names=["a"]) if is_typed else data
+
+    graph = upload(make([0, 1, 2]), time_attr="time" if name == "time" else None)
+
+    def labels_of(data):
+        [batch] = NeighborLoader(data, [-1], ("a", [1]) if is_typed else [1], graph=graph)
+        return sorted(batch.edge_stores[0].edge_y.tolist())
+
+    assert labels_of(make([0, 1, 2])) == labels_of(make([0, 1, 2], factor=2)) == [0, 1, 2]
+    with pytest.raises(shoal.InvalidArgument, match="changed places"):
+        labels_of(make([1, 0, 2]))
+
+
 def test_a_link_loader_refuses_the_state_of_pairs_with_other_ends(upload):
     graph = upload(Data(x=torch.zeros(12, 1), edge_index=RING))
     state = LinkNeighborLoader(graph, [1], RING).state_dict()
