@@ -9,8 +9,8 @@
 **Cause.** The loader takes an edge's `e_id` for its position in the `Data`, and had compared only the nodes and their degrees.
 
 **Fix.** Before a batch gets any attribute of edges, `check_edge_ids` in `torch/_batches.py` compares each edge's ends with those at its position, and refuses the `Data`
-if they differ. Finding the edges by their ends was rejected, since it cannot tell repeated edges apart. For the same reason, a `Data` in which nothing but repeated edges
-has changed places is not noticed: it equals one whose attributes were edited on purpose.
+if they differ. Finding the edges by their ends was rejected, since it cannot tell repeated edges apart. Those have
+[a check of their own](bug-repeated_edges_get_each_others_attributes.md).
 
 **Test.** `python/tests/regressions/test_shares.py::test_a_data_whose_edges_have_moved_gives_no_edge_anothers_attributes`.
 

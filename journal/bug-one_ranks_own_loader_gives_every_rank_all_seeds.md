@@ -6,9 +6,9 @@
 
 **How it showed.** Rank 0 made one more loader, and both then trained on everything in silence.
 
-**Cause.** Loaders are matched by number, and two with different seeds passed for a split.
+**Cause.** Loaders were matched by number, and two with different seeds passed for a split.
 
-**Fix.** Before that verdict, a rank raises if another has this very loader at another place. Each publishes before it looks, so at least one sees the other. Loaders are still matched by number: matching them by their contents has not been built.
+**Fix.** At first, a rank raised if another had this very loader at another place. Now [loaders are matched by what they hold](matching-loaders.md), and such a script works.
 
 **Test.** `regressions/test_mismatched_ranks.py`.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The note of having gone alone was read only if the loaders differed.
 
-**Fix.** A rank that went alone because others were silent says so, and they raise on making that loader, as the manual promises. The first rank still goes alone after 30 s.
+**Fix.** At first, the late rank raised. Now [no rank goes alone because others are silent](matching-loaders.md): it raises, before it has taken any seed.
 
 **Test.** `regressions/test_mismatched_ranks.py`.
 

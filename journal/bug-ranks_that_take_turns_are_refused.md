@@ -22,4 +22,5 @@ pass `rank=` and `world_size=`.
 rank 0 cannot tell them from ranks that will never come. It is weaker for a rank that is merely slow after an asynchronous collective, whose own stack might show that it
 is not waiting, which was not tried.
 
-**Shown impossible.** [The design of the ranks](ranks.md#what-no-loader-can-get-right) keeps the error.
+**Shown impossible.** [The design of the ranks](ranks.md#what-no-loader-can-get-right) keeps the error. An error that came only at the rank's next call was considered again, and would let a lone evaluation end with half of its seeds.
+`regressions/test_shares.py` checks that the error names the arguments, and that turns work with them.

@@ -17,12 +17,14 @@ that draws a subset, a state in mid-pass) takes it from `set_epoch` or `in_step`
 | Each loop is a pass, and ranks raise as soon as their counts differ. | Not built. A look on rank 0, which is right with `DistributedSampler`, would stop the job. |
 | Fixed shares, and a state that reads each rank's pass from the store. | The review's prototype. No overlap, but 15 of 1,000 scripts resumed wrongly. |
 | Fixed shares and explicit places, where a look is one batch. | In the model below, 1,080 of 10,000 scripts without resumes raise although they call `set_epoch` before each pass. |
-| The same, where a look after `set_epoch` is up to three batches. | **Kept.** None of those raises, but 56 of the 10,000 get the same short loop twice. |
+| The same, where a look after `set_epoch` is up to three batches. | Kept at first. None of those raises, but 56 of the 10,000 get the same short loop twice. |
+| The same, where a look is one batch, and a loop of two or three makes the next one raise. | **Kept.** Of 4,000 hostile scripts without resumes, none repeats a loop, where 22 did. 1,266 raise, where 371 did. |
+| The same, where a loop of two or three uses up its pass. | Not built. A script that looks at three batches after a resume would lose the rest of its pass in silence. |
 | The same, but a state is always that of the furthest loop. | No script with `set_epoch` raises, and 22 more of 10,000 hostile ones are wrong. So a state that fits two loops is refused. |
 
-Three is the longest look that the fuzzer makes. A longer one followed by a loop raises, so the number decides between an error and a repeated short loop, and not whether seeds overlap.
+Three is the longest look that the manual once allowed. The number now decides only between an error and the next pass.
 
-The model was `_course.py` under the fuzzer's scripts and judge, without processes, on the seeds below 10,000. The rules were tuned on those. With the final rules:
+The model was `_course.py` under the fuzzer's scripts and judge, without processes, on the seeds below 10,000. The rules were tuned on those. With looks of up to three batches:
 
 | 10,000 scripts on 2 ranks | right | raise | raise despite `set_epoch` | repeat a loop | wrong |
 | --- | --- | --- | --- | --- | --- |
@@ -52,12 +54,13 @@ The model does not suffer. On the whole graph of `examples/fraud`, with four ran
 
 Each of these is two scripts that make the same calls on a rank, and expect different batches.
 
-- **Repeats.** `set_epoch`, a look of three batches and a loop must not raise, and must stay in that pass, since the look may be one rank's. `set_epoch` and two loops of three
-  batches are the same calls. They get the same batches twice, as with `DistributedSampler`. The sixth such loop raises.
+- **Repeats.** `set_epoch`, a look and a loop must not raise, and must stay in that pass, since the look may be one rank's. `set_epoch` and two loops of one
+  batch are the same calls as two looks. They get the same batch twice, as with `DistributedSampler`. On several ranks, the sixth such loop raises.
 - **Refusals.** A loop at its first step, with a look of three batches inside it, makes the same calls as a kept look and a loop at its third step. A state that is saved there
   is not resumed. It is refused at the resume and not in `state_dict`, because a script that saves at every step would otherwise stop for a state that it never uses.
-- **The five wrong ones** load a state, make a loop of at most three batches, and then call `set_epoch` with the number of that same pass, which they expect to start afresh. Those are
-  the calls of a look after a resume, which expects the rest of the pass. They get the rest.
+- **A resumed loop that asks for one batch,** because it stops there or because none is left, is the same call as a look. `set_epoch` with the number of that pass then gives its rest, though the script may
+  expect all of it. Script 703187 is of this kind. And without `set_epoch`, a look into an empty resumed pass counts as that pass. The fuzzer calls these scripts ambiguous, and judges them only up to that loop:
+  21 of 4,000 ordinary ones on two ranks, and 107 hostile ones. No other script of the model is wrong, on one rank or on two.
 - **Ranks that take turns** while the others wait in a barrier look like one rank that evaluates alone, until the first turn has ended. They get an error.
 
 The review's judge expected a whole pass after all ranks had looked into an empty resumed pass, and an empty one after only rank 0 had. Rank 0 cannot tell those apart. Ours expects the empty pass in both,
@@ -67,11 +70,7 @@ A place never depends on whether an iterator is alive. A state does leave out a 
 
 ## A loader that only one rank makes
 
-It still takes all the seeds, because PyG's examples rely on that. PyTorch's count of collectives is private, so a rank now reports whether its main thread stands still inside `torch.distributed`.
-That misses a rank that waits for its GPU, and the lone loader then warns and gives up after ten minutes. `register_pre_hook` is public, but would run Python inside every collective of DDP, and was not tried.
-
-With no thread at import, a rank that has made no loader cannot be seen. After 30 seconds we could raise, or take all the seeds. We take them, and leave a key by which a late rank with the same
-loader raises. So the timing chooses between a right result and an error. A rank that is 30 seconds behind only *some* others is waited for.
+[A later design](matching-loaders.md) decides that, and which loaders of different ranks go together.
 
 ## Wrong guesses
 

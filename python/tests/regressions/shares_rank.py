@@ -550,7 +550,7 @@ def turns(**options):
     loader, steps = loader_of(**options), []
     for turn in range(ranks):
         try:
-            steps += [data.input_id.tolist() for data in loader] if turn == rank else []
+            steps = [data.input_id.tolist() for data in loader] if turn == rank else steps
         except shoal.InvalidArgument as error:
             steps = str(error)
         dist.barrier()

@@ -98,12 +98,15 @@ class Veterans:
         before = new.snapshot().epoch
         rows = values if rng.random() < 0.5 else np.float32([*values.values()]).T
         try:
-            self.writer.write(nodes={"account": {"ids": SEEDS[1], "features": {"risk": rows}}})
+            ack = self.writer.write(
+                nodes={"account": {"ids": SEEDS[1], "features": {"risk": rows}}}
+            )
         except shoal.InvalidArgument:
             assert columns != self.columns
+            new.bookmark("none")
             assert new.snapshot().epoch == before
             return
-        stored = new.snapshot().features(SEEDS, features="risk").features["risk"]
+        stored = new.snapshot(ack.epoch).features(SEEDS, features="risk").features["risk"]
         assert stored.T.tolist() == [values[name] for name in columns]
 
     def read(self, new, columns, rng):

@@ -20,6 +20,8 @@ RANK = """
 import sys, time, torch.distributed as dist, shoal, shoal.torch
 address, port, rank, other = sys.argv[1:]
 dist.init_process_group("gloo", init_method=f"tcp://127.0.0.1:{port}", rank=int(rank), world_size=2)
+if other == "has trained":
+    list(shoal.torch.NeighborLoader(shoal.connect(address), [2], range(10)))
 if rank == "0":
     loader = shoal.torch.NeighborLoader(shoal.connect(address), [2], range(100), batch_size=10)
     print(sum(data.batch_size for data in loader))
@@ -29,8 +31,8 @@ dist.barrier()
 """
 
 
-@pytest.mark.parametrize("other", ["waits", "sleeps"])
-def test_l13_a_lone_loader_warns_and_takes_all_seeds(servers, other):
+@pytest.mark.parametrize("other", ["has trained", "waits", "sleeps"])
+def test_l13_a_lone_loader_takes_all_seeds_or_says_that_it_cannot_know(servers, other):
     argv = [sys.executable, "-c", RANK, servers(1).up().load().address, str(free_ports(1))]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     ranks = [subprocess.Popen([*argv, rank, other], **pipes) for rank in "01"]
@@ -39,8 +41,9 @@ def test_l13_a_lone_loader_warns_and_takes_all_seeds(servers, other):
     finally:
         for rank in ranks:
             rank.kill()
-    assert seeds.strip() == "100", warnings
-    assert "Warning" in warnings
+    assert seeds.strip() == ("100" if other == "has trained" else ""), warnings
+    assert ("Warning" if other == "has trained" else "InvalidArgument") in warnings
+    assert "rank=0, world_size=1" in warnings
 
 
 def test_l14_a_batch_is_the_part_of_the_data_that_pyg_describes(servers):
