@@ -129,7 +129,8 @@ class Pairs(Nodes):
         """Asks the graph about the negatives, and leaves out those that it lacks.
 
         If the pairs have times, the result is in order of creation, so that the nodes which existed
-        at a time come first.
+        at a time come first. Those that are older than every pair keep their order, since a graph
+        forgets when the nodes from before its window were created.
         """
         nodes = Population(self.graph, node_type)
         if self.times is None:
@@ -142,6 +143,8 @@ class Pairs(Nodes):
             except UnknownNode as error:
                 self.explain(error)
                 raise
+        if len(self.times):
+            created = np.maximum(created, self.times.min())
         order = np.argsort(created, kind="stable")
         return how._replace(created=created).select(order[kept[order]])
 

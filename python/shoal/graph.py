@@ -6,7 +6,7 @@ is the Rust client's, which runs on the calling thread with the GIL released.
 
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
@@ -199,8 +199,8 @@ class Graph(Reader):
                 An array of attributes must be float32.
             row_time: From when each row holds. By default a row gets the time of the write's last
                 edge, except that a new node's first row gets the time of that node's first edge.
-                In a write without edges it gets the graph's clock. A row never replaces one that
-                was given a later time: see `Ack.superseded`.
+                If no edge has a time, it gets the latest that the graph has been given. A row never
+                replaces one that was given a later time: see `Ack.superseded`.
             create_missing: Creates each end that does not exist, with a row of zeros. It never
                 replaces a row, not even one that another client is writing at the same moment.
             near: For each of `ids`, an existing node that it will mostly share neighbors with, or
@@ -239,24 +239,28 @@ class Graph(Reader):
         deadline = self._names.deadline(timeout)
         if time is not None and row_time is None and _size(time) and _size(ids) and not _size(src):
             problem = "time dates edges, and this write has none: pass row_time to date its rows"
-            # A feed's write may just happen to have no edge. Its rows then get the clock's time.
+            # A feed's write may just happen to have no edge. Its rows then get the latest time.
             if src is None:
                 raise InvalidArgument(problem)
             warn(UserWarning(problem))
-        sections = Sections(self, nodes, edges, key is not None, deadline)
-        try:
-            rows, links = sections.nodes(), sections.edges(create_missing)
-        except Unavailable as error:
-            # If new strings find no room, the write is never sent, and no server sees its times.
-            if error.lack in ("memory", "disk"):
-                self._client.note_refusal(sections.all_times())
-            raise
+        move = None if bookmark is None else _checks.bookmark(bookmark)
+        feed = None if move is None else move[0]
+        with closing(self._client.feeding(feed)) as feeding:
+            sections = Sections(self, nodes, edges, key is not None, deadline)
+            try:
+                rows, links = sections.nodes(), sections.edges(create_missing)
+            except Unavailable as error:
+                # If its strings get no ids, the write is never sent, and no server sees its times.
+                feeding.fail()
+                if error.lack in ("memory", "disk"):
+                    self._client.note_refusal(feed, sections.all_times())
+                raise
         count = sum(len(it["ids"]) for it in rows) // 8
         options = {
             "key": None if key is None else _checks.text("key", key),
             "create_missing": create_missing,
             "encoded_for": sections.encoded_for,
-            "bookmark": None if bookmark is None else _checks.bookmark(bookmark),
+            "bookmark": move,
             "edges_before": None if edges_before is None else _edge_counts(edges_before, count),
         }
 

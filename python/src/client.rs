@@ -225,10 +225,15 @@ impl Client {
         call(py, timeout, |call| self.0.set_feeds(&names, idle_after, call))
     }
 
+    /// Keeps the feed with this bookmark from going idle while its write is being prepared.
+    fn feeding(&self, bookmark: Option<&str>) -> Feeding {
+        Feeding(Some(self.0.feeding(bookmark)))
+    }
+
     /// Gives the times of a write whose new string ids have found no room.
-    fn note_refusal(&self, py: Python, times: &[u8]) -> PyResult<()> {
+    fn note_refusal(&self, py: Python, bookmark: Option<&str>, times: &[u8]) -> PyResult<()> {
         call(py, None, |_| {
-            self.0.note_refusal(call::ids(times).iter());
+            self.0.note_refusal(bookmark, call::ids(times).iter());
             Ok(())
         })
     }
@@ -286,6 +291,20 @@ impl Client {
 
     fn unpin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {
         call(py, timeout, |call| self.0.unpin(name, call))
+    }
+}
+
+#[pyclass(module = "shoal._native")]
+pub struct Feeding(Option<shoal_client::Feeding>);
+
+#[pymethods]
+impl Feeding {
+    fn fail(&self) {
+        self.0.iter().for_each(shoal_client::Feeding::fail);
+    }
+
+    fn close(&mut self) {
+        self.0 = None;
     }
 }
 
@@ -370,7 +389,7 @@ impl Source {
         }
         let subgraphs = times
             .as_deref()
-            .map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, TimeRules::default()));
+            .map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, TimeRules::ROWS_ALONE));
         let sample =
             TypedSample { seeds: vec![(nodes, &ids)], groups, subgraphs, ..Default::default() };
         let batch = call(py, timeout, |call| self.0.sample_typed(&sample, call))?;

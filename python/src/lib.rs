@@ -25,7 +25,7 @@ mod native {
     use crate::{
         assembly::Loan,
         balance::{Balancer, pieces},
-        client::{Client, Snapshot, Source},
+        client::{Client, Feeding, Snapshot, Source},
         columns::{convert_numbers, convert_texts, find_columns},
         loader::Loader,
         names::Names,

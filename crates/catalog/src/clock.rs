@@ -5,7 +5,7 @@
 //! that are each in order of time can be declared as *feeds*. The clock then stays at the least time that all
 //! of them have reached, and what is written beyond it is *ahead*.
 //!
-//! Replicas pay for edges that are ahead, so their number is limited. At the limit, only a feed that holds the
+//! Replicas pay for edges and rows that are ahead, so those are limited. At the limit, only a feed that holds the
 //! clock back may add to them. That feed never waits, so no two can wait for each other.
 //!
 //! These times are the user's own. Only idleness is measured in [catalog time](crate::Time), which stands still
@@ -22,6 +22,9 @@ use crate::Refusal;
 /// How many edges may be ahead: so many for each partition, and at least the second number.
 const AHEAD_EDGES_PER_PARTITION: u64 = 1 << 16;
 const LEAST_AHEAD_EDGES: u64 = 1 << 20;
+/// The same for the bytes of rows.
+const AHEAD_BYTES_PER_PARTITION: u64 = 16 << 20;
+const LEAST_AHEAD_BYTES: u64 = 256 << 20;
 /// How many writes may be ahead. The catalog remembers each.
 const MOST_AHEAD_WRITES: usize = 1 << 16;
 /// A feed that has been held up counts as waiting for this long, in which it is expected to try again.
@@ -67,6 +70,9 @@ pub(crate) struct Clock {
     /// The edges of the writes that end after `now`, by the time at which they end, and their sum.
     ahead: BTreeMap<Time, u64>,
     ahead_edges: u64,
+    /// The same for the bytes of their rows.
+    ahead_rows: BTreeMap<Time, u64>,
+    ahead_bytes: u64,
     late_writes: u64,
     /// The worst lateness since `period`, and that in the period before.
     lateness: u64,
@@ -83,7 +89,7 @@ shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
-        21: backfills_from, 45: is_paused
+        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused
     }
 }
 
@@ -119,6 +125,15 @@ impl Clock {
     /// No edge or row that has been written is later than this.
     pub fn latest_of_all(&self) -> Time {
         self.latest.max(self.backfilled.unwrap_or(Time::MIN))
+    }
+
+    /// The latest time that the graph has been given, with what the graph that it is a copy of had ahead of its clock.
+    pub fn latest_given(&self, rules: &Timed) -> Time {
+        self.latest.max(rules.last_edge_ahead.unwrap_or(Time::MIN))
+    }
+
+    pub fn has_feeds(&self) -> bool {
+        !self.feeds.is_empty()
     }
 
     pub fn note_backfill(&mut self, latest: Time) {
@@ -167,6 +182,37 @@ impl Clock {
         }
         let most_edges = LEAST_AHEAD_EDGES.max(AHEAD_EDGES_PER_PARTITION * u64::from(partitions));
         let has_room = self.ahead_edges < most_edges && self.ahead.len() < MOST_AHEAD_WRITES;
+        self.admit_if(has_room, name, latest, at)
+    }
+
+    /// The same for a write's rows.
+    pub fn admit_rows(
+        &mut self,
+        name: Option<&str>,
+        latest: Time,
+        partitions: u32,
+        at: crate::Time,
+    ) -> Result<(), Refusal> {
+        let most = LEAST_AHEAD_BYTES.max(AHEAD_BYTES_PER_PARTITION * u64::from(partitions));
+        let has_room = self.ahead_bytes < most && self.ahead_rows.len() < MOST_AHEAD_WRITES;
+        self.admit_if(has_room, name, latest, at)
+    }
+
+    /// Notes the rows of a committed write, which end at `latest`.
+    pub fn note_rows(&mut self, latest: Time, bytes: u64) {
+        if latest > self.now {
+            *self.ahead_rows.entry(latest).or_default() += bytes;
+            self.ahead_bytes += bytes;
+        }
+    }
+
+    fn admit_if(
+        &mut self,
+        has_room: bool,
+        name: Option<&str>,
+        latest: Time,
+        at: crate::Time,
+    ) -> Result<(), Refusal> {
         let own = name.and_then(|name| self.feeds.get(name));
         if has_room || latest <= self.now || own.is_some_and(|it| it.reached <= Some(self.now)) {
             return Ok(());
@@ -205,6 +251,15 @@ impl Clock {
         self.follow(at);
     }
 
+    /// Notes that a writer has got to a time, although its write finds no room. The clock passes no other feed.
+    pub fn note_stall(&mut self, name: Option<&str>, reached: Time, at: crate::Time) {
+        self.note_waiting(name, at);
+        let feed = name.and_then(|name| self.feeds.get_mut(name));
+        feed.into_iter().for_each(|it| it.reached = it.reached.max(Some(reached)));
+        self.latest = self.latest.max(reached);
+        self.follow(at);
+    }
+
     /// Replaces the feeds. One that was declared before keeps the time that it has reached.
     pub fn set_feeds(&mut self, names: &[String], idle_after: Duration, at: crate::Time) {
         let feed =
@@ -231,6 +286,9 @@ impl Clock {
         (self.now, self.latest) = (self.now.max(to), self.latest.max(to));
         while let Some(passed) = self.ahead.first_entry().filter(|it| *it.key() <= self.now) {
             self.ahead_edges -= passed.remove();
+        }
+        while let Some(passed) = self.ahead_rows.first_entry().filter(|it| *it.key() <= self.now) {
+            self.ahead_bytes -= passed.remove();
         }
     }
 

@@ -138,6 +138,13 @@ pub enum Command {
     /// Moves the graph's clock forward to this time, unless it is there already. If the entry has
     /// no writes, this makes an epoch of its own. Gives [`Outcome::Clock`].
     MoveClock(shoal_types::Time),
+    /// Moves the clock as far as a write would that finds no room. From format version 13 on.
+    Stalled {
+        /// The name of the write's bookmark.
+        bookmark: Option<String>,
+        /// The write's earliest time.
+        at: shoal_types::Time,
+    },
     /// Changes nothing. Gives [`Outcome::Bookmark`].
     ReadBookmark(String),
     /// Keeps an epoch readable under a name.
@@ -351,7 +358,7 @@ shoal_wire::oneof! {
         27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
         30: ImportBookmarks(1: it), 31: ImportClock(1: it),
         50: SetFeeds { 1: names, 2: idle_after, 3: nonce, 4: known_version }, 51: Retry { 1: bookmark, 2: latest },
-        52: ReadClock, 53: PauseFeeds,
+        52: ReadClock, 53: PauseFeeds, 54: Stalled { 1: bookmark, 2: at },
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce, 5: known_version },
         71: ChangeRules { 1: change, 2: nonce, 3: known_version }, 72: NoteBackfill(1: it),
     }

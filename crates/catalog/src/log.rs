@@ -33,8 +33,13 @@ pub struct WriteRecord {
     /// The row numbers of the write's new nodes, and the handles of those that it was ready to create
     /// but that existed already, for each type that has any.
     pub nodes: Vec<Settlement>,
+    /// The latest time that the graph had been given before this write, which is that of what the write has without
+    /// a time. From format version 13 on.
+    pub latest: Option<shoal_types::Time>,
+    /// Whether feeds were declared. From that version on too.
+    pub has_feeds: bool,
 }
-shoal_wire::message! { WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes } }
+shoal_wire::message! { WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes, 6: latest, 7: has_feeds } }
 
 /// One epoch after the import.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -23,8 +23,6 @@ use crate::{Call, Client, Mark, WriteEdges, WriteNodes};
 
 /// The longest that a refusal is held back while its call is withdrawn.
 const WITHDRAWAL: Duration = Duration::from_secs(2);
-/// The longest that a refusal is held back while a server is told its times.
-const NOTICE: Duration = Duration::from_millis(100);
 
 thread_local! {
     /// If this thread writes again before this moment, it spends most of its time waiting for
@@ -115,6 +113,8 @@ pub struct Ack {
     pub late: u64,
     /// How many of its rows were left out, because their nodes had rows with a later `row_time`.
     pub superseded: u64,
+    /// Whether feeds have ever been declared, so that the clock may not have followed this write.
+    pub has_feeds: bool,
 }
 
 /// Where a graph's writers were at one epoch.
@@ -238,22 +238,6 @@ impl Client {
         })
     }
 
-    /// Tells a server the `times` of a write that has found [no room](Error::full) before any server saw them.
-    /// The clock of a graph with a window follows such writes, so that old edges still expire.
-    /// [`Client::write`] calls this itself, and [`Names::register`](crate::Names::register) does not.
-    pub fn note_refusal<'a>(&self, times: impl Iterator<Item = &'a Time> + Clone) {
-        if self.cluster.schema.timed.is_some_and(|rules| rules.window.is_some())
-            && let Some((&earliest, &latest)) = times.clone().min().zip(times.max())
-        {
-            let request = proto::NoteRefusalRequest { earliest, latest };
-            let deadline = self.deadline(&Call { timeout: Some(NOTICE), ..Call::default() });
-            let note =
-                async |mut graph: GraphClient<Channel>, request| graph.note_refusal(request).await;
-            // If this fails, the next refusal is noted instead.
-            let _ = self.cluster.ask(deadline, request, note);
-        }
-    }
-
     /// The error that names every end of a write's edges that does not exist, of the type that `error` is about.
     fn all_unknown(&self, write: &Write, error: &Error, deadline: Deadline) -> Option<Error> {
         let Error::UnknownNode { node_type, .. } = error else { return None };
@@ -292,6 +276,8 @@ impl Client {
             .key
             .map_or_else(|| Ok(format!("{random:032x}")), |key| checked_name("a key", key))?;
         let number = random as u64 | 1;
+        let feed = bookmark.as_ref().map(|it| it.name.clone());
+        let feeding = self.feeding(feed.as_deref());
         let request = proto::WriteRequest {
             key: key.clone(),
             call: number,
@@ -370,7 +356,10 @@ impl Client {
                     let of_edges = write.edges.iter().flat_map(|it| it.time).chain(write.time);
                     let of_rows =
                         write.nodes.iter().flat_map(|it| it.row_time).chain(write.row_time);
-                    self.note_refusal(of_edges.chain(of_rows));
+                    self.note_refusal(feed.as_deref(), of_edges.chain(of_rows));
+                }
+                if matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. }) {
+                    feeding.fail();
                 }
             })?;
         let hint =
@@ -393,6 +382,7 @@ impl Client {
             clock: reply.clock,
             late: reply.late,
             superseded: reply.superseded,
+            has_feeds: reply.has_feeds,
         })
     }
 }

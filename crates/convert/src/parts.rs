@@ -88,6 +88,7 @@ fn recode(part: &[u8]) -> Option<Part> {
         active_sources: old.active_sources,
         active_if_new: contingent.active_if_new,
         active_if_existing: contingent.active_if_existing,
+        ..NodesPart::default()
     };
     new.rows[TableId::ROWS] = in_order_of_time(RowsPart {
         nodes: handles(old.nodes)?,
@@ -95,6 +96,7 @@ fn recode(part: &[u8]) -> Option<Part> {
         row_times: numbers(old.row_times).collect(),
         given_row_times: vec![Time::MAX; old.row_times.len() / size_of::<Time>()],
         if_existing: contingent.rows,
+        traits: Vec::new(),
     });
     // A late edge got the clock's time. So does one that has only a `known_at` now.
     let (known_at, attrs, ids) = old.edges;
@@ -107,6 +109,7 @@ fn recode(part: &[u8]) -> Option<Part> {
             ids,
             known_at,
         },
+        dates: Vec::new(),
     };
     Some(new)
 }
@@ -149,7 +152,7 @@ mod tests {
         for (clock, time) in [(3, 5), (7, 7)] {
             let mut part = recode(&old_part()).unwrap();
             part.stamp(clock, &schema);
-            let ListsPart { entries, edges } = &part.lists[TableId::LISTS];
+            let ListsPart { entries, edges, .. } = &part.lists[TableId::LISTS];
             assert_eq!(entries, &[(Handle(1), Handle(1 << 35))]);
             assert_eq!([&edges.times[..], edges.known()], [[time]; 2]);
             assert_eq!(part.rows[TableId::ROWS].row_times, [9, 9]);

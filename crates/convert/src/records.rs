@@ -21,8 +21,14 @@ pub fn recode(mut file: &[u8]) -> Option<Vec<u8>> {
         } = old;
         let (times, ids) = (numbers(times).collect(), numbers(ids).collect());
         let mut new = Record::new(old.epoch, old.clock);
-        new.nodes[TableId::NODES] =
-            NodeChanges { created, created_at: Vec::new(), named, active_ids, active_slots };
+        new.nodes[TableId::NODES] = NodeChanges {
+            created,
+            created_at: Vec::new(),
+            named,
+            active_ids,
+            active_slots,
+            created_sooner: Vec::new(),
+        };
         new.lists[TableId::LISTS].appended = NewEntries {
             lists: narrow_numbers(old.lists).collect(),
             neighbors: handles(old.neighbors)?,

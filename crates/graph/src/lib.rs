@@ -16,6 +16,8 @@
 //! | `rows` | every version of the feature rows, in managed memory and on disk |
 //! | `lists` | the neighbor lists with their times and edge data, in stripes and sealed segments |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
+//! | `ahead`, `waitlist` | what has been committed ahead of the clock |
+//! | `row_times`, `dates` | the times that rows were given, and when edges without times became known |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
 //! | `part`, `record`, `sections` | what a write or an epoch changes, with a section for each table |
 //! | `price` | the terms in which each table says what it takes |
@@ -29,6 +31,7 @@ compile_error!("Shoal's files are little-endian, and are read in place");
 
 mod ahead;
 mod archive;
+mod dates;
 mod disk;
 pub mod draw;
 mod edge_data;
@@ -50,6 +53,7 @@ mod sections;
 mod segment;
 mod state;
 mod view;
+mod waitlist;
 
 pub use ahead::NewEntries;
 pub use disk::descriptor::{Permit, fit_descriptors};
@@ -61,12 +65,12 @@ pub use error::{
 };
 pub use lists::price::ListHistory;
 pub use machine::Memory;
-pub use part::{ListsPart, NodesPart, Part, RowsPart};
+pub use part::{ListsPart, NodesPart, Part, RowTraits, RowsPart};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
 pub use replica::{
-    Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, RowJob, RowPolicy, Stats,
-    Work,
+    Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, RowJob, RowPolicy, Size,
+    Stats, Work,
 };
 pub use rows::RowMemory;
 pub use rows::price::History;

@@ -1,12 +1,12 @@
 //! What one write changes in one partition.
 
 use shoal_types::{Position, Settlement};
-use shoal_wire::{Fields, Wire};
+use shoal_wire::{Fields, Malformed, Wire};
 
 use crate::edge_data::EdgeData;
 use crate::envelope::Envelope;
 use crate::error::DecodeError;
-use crate::packed::{columns, count};
+use crate::packed::{Packed, columns, count};
 use crate::sections::{Sections, sections, table_of};
 use crate::{Group, Handle, NodeId, PartitionId, Schema, TableId, Time};
 
@@ -24,12 +24,16 @@ pub struct Part {
     /// For each relation.
     pub lists: Sections<ListsPart>,
     /// Whether its rows are the past of a group that [nobody can read yet](Group::shown). They keep their times, and
-    /// do not keep their nodes from being idle.
+    /// count as activity only through [`NodesPart::active_sources`].
     pub is_backfill: bool,
+    /// Whether its edges without times are known no earlier than the latest time that the graph has been given.
+    pub edges_follow_latest: bool,
+    /// Whether what it has beyond the clock waits for slower feeds, as from format 13 on. [`Part::date`] sets it.
+    pub may_wait: bool,
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill; position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest; may_wait, position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.
@@ -45,11 +49,16 @@ pub struct NodesPart {
     /// be in any partition.
     pub named: Vec<(NodeId, Handle)>,
     /// If the graph drops idle nodes: the ids in this share of the directory whose nodes get a row or
-    /// an edge, each with the time of that row or edge.
+    /// an edge, each with the time of that row or edge. [`Time::MIN`] stands for the graph's latest time.
     pub active_ids: Vec<(NodeId, Time)>,
     /// In such a graph: this partition's nodes that are an end of an edge whose time their lists do not get, each
     /// with that time. The source of a directed edge is one.
     pub active_sources: Vec<(Handle, Time)>,
+    /// This partition's nodes that are the source of an edge which is in none of their lists, each with the time
+    /// at which that became known. A node exists from then on.
+    pub sources: Vec<(Handle, Time)>,
+    /// The same for the relations without times.
+    pub untimed_sources: Vec<(Handle, Time)>,
     /// More `active_ids`, each of which counts only if the node with that handle is new.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
     /// More `active_ids`, each of which counts only if the node turns out to exist already.
@@ -57,7 +66,8 @@ pub struct NodesPart {
 }
 columns! {
     NodesPart {
-        1: created, 2: named, 3: active_ids, 4: active_sources; 5: active_if_new, 6: active_if_existing
+        1: created, 2: named, 3: active_ids, 4: active_sources, 7: sources, 8: untimed_sources;
+        5: active_if_new, 6: active_if_existing
     }
 }
 
@@ -74,11 +84,44 @@ pub struct RowsPart {
     /// no row was given one. A converted part has [`Time::MAX`]: such a row replaces any other, and counts as
     /// given the time that it is stored with, just as it does in a converted checkpoint.
     pub given_row_times: Vec<Time>,
+    /// What else decides each row's time. It may be empty if nothing does.
+    pub traits: Vec<RowTraits>,
     /// For each new node that may turn out to exist, the time that its row then gets instead, or `None` if
     /// the row is then left out. They are in the order of `nodes`, and each concerns its node's first row.
     pub if_existing: Vec<(Handle, Option<Time>)>,
 }
-columns! { RowsPart { 1: nodes, 2: rows, 3: row_times, 4: given_row_times; 5: if_existing } }
+columns! { RowsPart { 1: nodes, 2: rows, 3: row_times, 4: given_row_times, 6: traits; 5: if_existing } }
+
+bitflags::bitflags! {
+    /// What a row's write says of it besides its time.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct RowTraits: u8 {
+        /// It is known no earlier than the latest time that the graph has been given.
+        const FOLLOWS_LATEST = 1;
+        /// It has the time of its write's last edge. If it creates its node, it gets that of the node's first.
+        const DATED_BY_EDGES = 1 << 1;
+        /// It is left out unless its write creates its node.
+        const ONLY_IF_NEW = 1 << 2;
+        /// An earlier record of its sequence names its node, so it is not that node's first row.
+        const FOLLOWS = 1 << 3;
+        /// The same, unless it is before the graph's latest time, since it has a time and those records have none.
+        const FOLLOWS_UNDATED = 1 << 4;
+    }
+}
+
+impl Packed for Vec<RowTraits> {
+    fn pack(&self, out: &mut Vec<u8>) {
+        out.extend(self.iter().map(RowTraits::bits));
+    }
+
+    fn unpack(bytes: &[u8]) -> Result<Self, Malformed> {
+        Ok(bytes.iter().copied().map(RowTraits::from_bits_retain).collect())
+    }
+
+    fn count(bytes: &[u8]) -> u64 {
+        bytes.len() as u64
+    }
+}
 
 /// The entries that a write appends to the lists of one relation.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -89,8 +132,10 @@ pub struct ListsPart {
     /// The time, attributes and id of each of `entries`. One whose time is [`Time::MIN`] has none of its
     /// own, and gets its `known_at`.
     pub edges: EdgeData,
+    /// When each of `entries` became known, if the graph has times and the relation has none.
+    pub dates: Vec<Time>,
 }
-columns! { ListsPart { 1: entries; 2: edges } }
+columns! { ListsPart { 1: entries, 3: dates; 2: edges } }
 
 impl NodesPart {
     /// The bytes that a write's parts have for its `new` nodes, and for naming `mentioned` ones.
@@ -153,6 +198,7 @@ impl Part {
         let fits_lists = |(table, it): (_, &ListsPart)| {
             let own = schema.relation_of(table).and_then(|_| schema.only(table));
             own.is_some_and(|own| it.edges.fits(it.entries.len(), &own))
+                && [0, it.entries.len()].contains(&it.dates.len())
         };
         let fits_rows = |(table, it): (_, &RowsPart)| {
             let width =
@@ -162,6 +208,35 @@ impl Part {
         self.nodes.iter().all(|(table, it)| is_type(table) && it.is_sound())
             && self.rows.iter().all(fits_rows)
             && self.lists.iter().all(fits_lists)
+    }
+
+    /// Gives what was written without a time the `latest` that the graph had been given before this write. Call it
+    /// first, for a write that was committed in format 13 or later.
+    ///
+    /// If the graph `has_feeds`, a slower one may yet turn the row that creates a node into an ordinary one. So the
+    /// node counts as active at the time that the row would then have.
+    pub fn date(&mut self, latest: Time, has_feeds: bool, schema: &Schema) {
+        self.may_wait = true;
+        if self.is_backfill {
+            return;
+        }
+        let least = if self.edges_follow_latest { latest } else { Time::MIN };
+        for (_, nodes) in self.nodes.iter_mut() {
+            nodes.active_if_new.extend(nodes.active_if_existing.iter().filter(|_| has_feeds));
+            let active = nodes.active_ids.iter_mut().map(|it| &mut it.1);
+            let active = active.chain(nodes.active_if_new.iter_mut().map(|it| &mut it.2));
+            active.filter(|time| **time == Time::MIN).for_each(|time| *time = latest);
+            nodes.untimed_sources.iter_mut().for_each(|(_, time)| *time = least.max(*time));
+        }
+        for (_, rows) in self.rows.iter_mut() {
+            rows.date(latest, has_feeds);
+        }
+        for (table, lists) in self.lists.iter_mut() {
+            if schema.relation_of(table).is_some_and(|it| it.is_untimed) {
+                lists.dates.resize(lists.entries.len(), latest);
+                lists.dates.iter_mut().for_each(|time| *time = least.max(*time));
+            }
+        }
     }
 
     /// Until the commit, the write's new nodes have placeholders for handles. This replaces those by
@@ -179,7 +254,7 @@ impl Part {
             let own = of(table);
             nodes.leave_out(partition, |node| own.existed(node, owners));
             nodes.named.iter_mut().for_each(|(_, node)| settle(own, node));
-            nodes.active_sources.iter_mut().for_each(|(node, _)| settle(own, node));
+            nodes.all_sources().for_each(|(node, _)| settle(own, node));
         }
         for (table, rows) in self.rows.iter_mut() {
             let (own, width) = (of(table), schema.group_of(table).map_or(0, Group::row_bytes));
@@ -205,10 +280,12 @@ impl Part {
         let delay = |time: &mut Time| *time = clock.max(*time);
         for (_, nodes) in self.nodes.iter_mut() {
             nodes.active_ids.iter_mut().for_each(|(_, time)| delay(time));
-            nodes.active_sources.iter_mut().for_each(|(_, time)| delay(time));
+            nodes.all_sources().for_each(|(_, time)| delay(time));
         }
         self.rows.iter_mut().flat_map(|(_, rows)| &mut rows.row_times).for_each(delay);
+        self.rows.iter_mut().filter(|_| !self.may_wait).for_each(|(_, rows)| rows.traits.clear());
         for (table, lists) in self.lists.iter_mut() {
+            lists.dates.iter_mut().for_each(delay);
             schema.only(table).inspect(|own| lists.stamp(clock, own));
         }
     }
@@ -250,6 +327,10 @@ impl NodesPart {
             && self.named.iter().all(|&(id, handle)| id.0 >= 0 && handle <= Handle::MAX)
     }
 
+    fn all_sources(&mut self) -> impl Iterator<Item = &mut (Handle, Time)> {
+        self.active_sources.iter_mut().chain(&mut self.sources).chain(&mut self.untimed_sources)
+    }
+
     /// Leaves out the new nodes that `existed`.
     fn leave_out(&mut self, partition: PartitionId, existed: impl Fn(Handle) -> bool) {
         let if_new = self.active_if_new.drain(..).filter(|it| !existed(it.0));
@@ -267,6 +348,35 @@ impl RowsPart {
         Some(self.rows.len()) == self.nodes.len().checked_mul(width)
             && self.row_times.len() == if is_timed { self.nodes.len() } else { 0 }
             && [0, self.row_times.len()].contains(&self.given_row_times.len())
+            && [0, self.row_times.len()].contains(&self.traits.len())
+    }
+
+    /// When a row became known.
+    pub(crate) fn time(&self, at: usize) -> Time {
+        self.row_times.get(at).copied().unwrap_or(Time::MIN)
+    }
+
+    pub(crate) fn given_time(&self, at: usize) -> Option<Time> {
+        self.given_row_times.get(at).copied().filter(|&time| time != Time::MIN)
+    }
+
+    pub(crate) fn traits(&self, at: usize) -> RowTraits {
+        self.traits.get(at).copied().unwrap_or_default()
+    }
+
+    fn date(&mut self, latest: Time, has_feeds: bool) {
+        self.traits.resize(self.row_times.len(), RowTraits::empty());
+        let mut ordinary = self.if_existing.iter().filter(|_| has_feeds).peekable();
+        let rows = self.nodes.iter().zip(&mut self.row_times).zip(&mut self.traits);
+        for ((&node, time), traits) in rows {
+            *time = ordinary.next_if(|it| it.0 == node).and_then(|it| it.1).unwrap_or(*time);
+            if traits.contains(RowTraits::FOLLOWS_LATEST) || *time == Time::MIN {
+                *time = latest.max(*time);
+            }
+            if traits.contains(RowTraits::FOLLOWS_UNDATED) && *time >= latest {
+                traits.insert(RowTraits::FOLLOWS);
+            }
+        }
     }
 
     /// Does what `if_existing` says for the new nodes that `existed`.
@@ -276,7 +386,7 @@ impl RowsPart {
         if changes.peek().is_none() {
             return;
         }
-        let Self { nodes, rows, row_times, given_row_times, .. } = std::mem::take(self);
+        let Self { nodes, rows, row_times, given_row_times, traits, .. } = std::mem::take(self);
         for (at, node) in nodes.into_iter().enumerate() {
             let time = match changes.next_if(|change| change.0 == node) {
                 Some((_, None)) => continue,
@@ -286,6 +396,7 @@ impl RowsPart {
             self.nodes.push(node);
             self.row_times.extend(time);
             self.given_row_times.extend(given_row_times.get(at));
+            self.traits.extend(traits.get(at));
             // A part that does not fit the schema is left for the replica to refuse.
             self.rows.extend_from_slice(rows.get(at * width..(at + 1) * width).unwrap_or_default());
         }
@@ -324,6 +435,8 @@ mod tests {
                 named: vec![(id, node); 5],
                 active_ids: vec![(id, -1); 6],
                 active_sources: vec![(node, 9); 7],
+                sources: vec![(node, 8)],
+                untimed_sources: vec![(node, 7)],
                 active_if_new: vec![(node, id, 3)],
                 active_if_existing: vec![(node, id, -3)],
             };
@@ -332,6 +445,7 @@ mod tests {
                 rows: vec![7; 400],
                 row_times: vec![4; count],
                 given_row_times: vec![Time::MIN; count],
+                traits: vec![RowTraits::FOLLOWS; count],
                 if_existing: vec![(node, None), (node, Some(0))],
             };
             part.lists[table].entries = vec![(node, Handle(1)); count];

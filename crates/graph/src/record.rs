@@ -9,9 +9,10 @@ use std::sync::Arc;
 use foldhash::quality::FixedState;
 
 use crate::ahead::NewEntries;
+use crate::dates::{Date, Dates, NewDates};
 use crate::packed::{columns, framed};
 use crate::sections::{Sections, sections};
-use crate::{Epoch, Handle, NodeId, Schema, TableId, Time, row_times};
+use crate::{Epoch, Handle, NodeId, NodeType, Schema, TableId, Time, row_times, waitlist};
 
 /// What one epoch changed, with a section for each table that it touched.
 #[derive(Default)]
@@ -25,11 +26,13 @@ pub struct Record {
     pub(crate) rows: Sections<row_times::Changes>,
     /// For each relation.
     pub lists: Sections<ListChanges>,
+    /// For tables of any kind.
+    pub(crate) waiting: Sections<Arc<waitlist::Changes>>,
     /// The checksum of the other fields, once it has been [sealed](Record::seal).
     checksum: u64,
 }
-shoal_wire::message! { Record { 1: epoch, 2: clock, 3: nodes, 4: rows, 5: lists; checksum } }
-sections!(NodeChanges, row_times::Changes, ListChanges);
+shoal_wire::message! { Record { 1: epoch, 2: clock, 3: nodes, 4: rows, 5: lists, 6: waiting; checksum } }
+sections!(NodeChanges, row_times::Changes, ListChanges, Arc<waitlist::Changes>);
 
 /// What an epoch changed among the nodes of one type.
 #[derive(Default, Hash)]
@@ -38,6 +41,8 @@ pub struct NodeChanges {
     pub created: Vec<(u32, NodeId)>,
     /// The time at which each was created. It is empty without times, or if the files of nodes have these.
     pub created_at: Vec<Time>,
+    /// The slots of earlier nodes whose creation was brought forward, and to when.
+    pub created_sooner: Vec<(u32, Time)>,
     /// The new nodes whose ids are in this partition's share of the directory. The nodes themselves may
     /// be in any partition.
     pub named: Vec<(NodeId, Handle)>,
@@ -47,7 +52,7 @@ pub struct NodeChanges {
     /// In such a graph, the slots that got a row or were an edge's source, and when.
     pub active_slots: Vec<(u32, Time)>,
 }
-columns! { NodeChanges { 1: created, 2: named, 3: active_ids, 4: active_slots, 5: created_at; } }
+columns! { NodeChanges { 1: created, 2: named, 3: active_ids, 4: active_slots, 5: created_at, 6: created_sooner; } }
 
 /// What an epoch changed in the lists of one relation.
 #[derive(Default, Hash)]
@@ -56,8 +61,16 @@ pub struct ListChanges {
     pub appended: NewEntries,
     /// The entries that must [wait](crate::ahead) for the clock.
     pub(crate) ahead: Arc<NewEntries>,
+    /// In a relation without times, the [dates](crate::dates) that the clock has reached.
+    pub(crate) dates: NewDates,
 }
-shoal_wire::message! { ListChanges { 1: appended, 2: ahead } }
+shoal_wire::message! { ListChanges { 1: appended, 2: ahead, 3: dates } }
+
+/// The bytes of each item in a table's [waitlist].
+pub(crate) fn item_width(table: TableId, schema: &Schema) -> usize {
+    let other = schema.relation_of(table).map_or(0, |_| Dates::ITEM_WIDTH);
+    schema.group_of(table).map_or(other, |group| group.row_bytes())
+}
 
 impl Record {
     /// An epoch that has changed nothing so far.
@@ -81,8 +94,8 @@ impl Record {
     }
 
     fn digest(&self) -> u64 {
-        let Self { epoch, clock, nodes, rows, lists, .. } = self;
-        FixedState::default().hash_one((epoch, clock, nodes, rows, lists))
+        let Self { epoch, clock, nodes, rows, lists, waiting, .. } = self;
+        FixedState::default().hash_one((epoch, clock, nodes, rows, lists, waiting))
     }
 
     /// What it costs to replay, in units of one entry.
@@ -91,8 +104,12 @@ impl Record {
             4 * (it.created.len() + it.named.len()) + it.active_ids.len() + it.active_slots.len()
         });
         let of_rows = self.rows.values().map(row_times::Changes::count);
-        let of_lists = self.lists.values().map(|it| it.appended.lists.len() + it.ahead.lists.len());
-        16 + of_nodes.chain(of_rows).chain(of_lists).sum::<usize>() as u64
+        let of_lists = self
+            .lists
+            .values()
+            .map(|it| it.appended.lists.len() + it.ahead.lists.len() + it.dates.len());
+        let waiting = self.waiting.values().map(|it| it.bytes() as usize / 16);
+        16 + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).sum::<usize>() as u64
     }
 
     /// Whether it changes no table.
@@ -108,8 +125,14 @@ impl Record {
             (size_of_val(it) + 16 * pairs + 8 * it.created_at.len()) as u64
         });
         let of_rows = self.rows.values().map(|it| (size_of_val(it) + 24 * it.count()) as u64);
-        let of_lists = self.lists.values().map(|it| it.appended.bytes() + it.ahead.bytes());
-        size_of::<Self>() as u64 + of_nodes.chain(of_rows).chain(of_lists).sum::<u64>()
+        let of_lists = self.lists.values().map(|it| {
+            it.appended.bytes()
+                + it.ahead.bytes()
+                + (it.dates.len() * size_of::<(u32, Date)>()) as u64
+        });
+        let waiting = self.waiting.values().map(|it| it.bytes());
+        size_of::<Self>() as u64
+            + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).sum::<u64>()
     }
 
     /// Whether it can be replayed in a partition that has this many slots for each type.
@@ -117,7 +140,9 @@ impl Record {
         let has_slots = |(table, it): (_, &NodeChanges)| {
             let (created, slots) = (it.created.iter().map(|&(slot, _)| slot), slots_of(table));
             schema.node_types.iter().any(|it| it.table == table)
-                && created.chain(it.active_slots.iter().map(|it| it.0)).all(|slot| slot < slots)
+                && created
+                    .chain(it.active_slots.iter().chain(&it.created_sooner).map(|it| it.0))
+                    .all(|slot| slot < slots)
         };
         let fits = |(table, it): (_, &ListChanges)| {
             schema.relation_of(table).zip(schema.only(table)).is_some_and(|(relation, own)| {
@@ -128,6 +153,10 @@ impl Record {
         self.nodes.iter().all(has_slots)
             && self.rows.iter().all(|(table, _)| schema.group_of(table).is_some())
             && self.lists.iter().all(fits)
+            && self.waiting.iter().all(|(table, it)| {
+                let fits = |own: &NodeType| it.fits(slots_of(own.table), item_width(table, schema));
+                schema.type_of(table).is_some_and(fits)
+            })
     }
 
     /// What it changed in the lists that the nodes of one type have.

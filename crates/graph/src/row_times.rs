@@ -25,12 +25,18 @@ const COUNTED_WRITES: usize = 1 << 18;
 /// A written row, as far as it matters here.
 pub(crate) struct Claim {
     pub slot: u32,
+    /// Whether the store has no row of its node.
     pub creates: bool,
     /// When it became known.
     pub known_at: Time,
     /// Its `row_time`, if it was given one. See [`RowsPart::given_row_times`](crate::RowsPart::given_row_times).
     pub given: Option<Time>,
+    /// The default position stands for a write of an earlier epoch.
     pub write: Position,
+    /// Whether it will [wait](crate::waitlist) for the clock if it is kept, and so changes nothing yet.
+    pub waits: bool,
+    /// Whether a row that became known later supersedes it too, as from format 13 on.
+    pub keeps_order: bool,
 }
 
 /// What one epoch changed.
@@ -46,6 +52,14 @@ pub(crate) struct Changes {
 shoal_wire::message! { Changes { 1: bars, 2: superseded, 3: unbarred } }
 
 impl Changes {
+    /// Counts one more superseded row for a write.
+    pub fn count_superseded(&mut self, write: Position) {
+        match self.superseded.binary_search_by_key(&write, |it| it.0) {
+            Ok(at) => self.superseded[at].1 += 1,
+            Err(at) => self.superseded.insert(at, (write, 1)),
+        }
+    }
+
     pub fn count(&self) -> usize {
         self.bars.len() + self.superseded.len() + self.unbarred.len()
     }
@@ -75,27 +89,36 @@ impl RowTimes {
 
     /// Says for each of an epoch's rows whether it is kept, and what that changes. Each comes with the time of
     /// its slot's newest version before the epoch.
-    pub fn judge<'a>(&self, rows: impl Iterator<Item = (&'a Claim, Time)>) -> (Vec<bool>, Changes) {
+    pub fn judge(&self, rows: impl Iterator<Item = (Claim, Time)>) -> (Vec<bool>, Changes) {
         let (mut changes, mut nodes) = (Changes::default(), HashMap::default());
         let are_kept = Vec::from_iter(rows.map(|(row, newest)| {
-            let before = || (self.bar(row.slot).unwrap_or(newest), newest);
-            let (bar, newest) = nodes.entry(row.slot).or_insert_with(before);
+            if row.waits && row.creates {
+                return true;
+            }
+            let before = || (self.bar(row.slot).unwrap_or(newest), newest, Position::default());
+            let (bar, newest, last_write) = nodes.entry(row.slot).or_insert_with(before);
             if row.creates {
                 (*bar, *newest) = (Time::MIN, Time::MIN);
             }
-            if row.given.unwrap_or(row.known_at) < *bar {
-                match changes.superseded.last_mut().filter(|last| last.0 == row.write) {
-                    Some((_, count)) => *count += 1,
-                    None => changes.superseded.push((row.write, 1)),
-                }
+            if row.write != Position::default() {
+                *last_write = row.write;
+            }
+            if row.given.unwrap_or(row.known_at) < *bar
+                || (row.keeps_order && row.known_at < *newest)
+            {
+                changes.count_superseded(*last_write);
                 return false;
+            }
+            if row.waits {
+                return true;
             }
             *newest = row.known_at.max(*newest);
             *bar = if row.given == Some(Time::MAX) { *newest } else { row.given.unwrap_or(*bar) };
             true
         }));
-        let bars =
-            nodes.into_iter().map(|(slot, (bar, newest))| (slot, (bar != newest).then_some(bar)));
+        let bars = nodes
+            .into_iter()
+            .map(|(slot, (bar, newest, _))| (slot, (bar != newest).then_some(bar)));
         changes.bars.extend(bars.filter(|(slot, bar)| self.bar(*slot) != *bar));
         changes.bars.sort_unstable();
         (are_kept, changes)

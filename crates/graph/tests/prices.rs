@@ -67,7 +67,11 @@ fn writes(schema: &Schema) -> [Vec<u8>; 4] {
     let entries = |first: u64, step: usize| {
         let lists = (first..first + NODES).step_by(step);
         let entries = lists.clone().map(|it| (Handle(it), Handle(1))).collect();
-        Part::from(ListsPart { entries, edges: edges(schema, lists.map(|_| CLOCK)) })
+        Part::from(ListsPart {
+            entries,
+            edges: edges(schema, lists.map(|_| CLOCK)),
+            dates: Vec::new(),
+        })
     };
     let (mut births, new) = (rows(NODES), NODES..2 * NODES);
     births.nodes[TableId::NODES].created = new.clone().map(|it| NodeId(it as i64)).collect();

@@ -49,6 +49,9 @@ pub const MAP_HEADER: &str = "shoal-map";
 /// The most feeds that a graph may have.
 pub const MAX_FEEDS: usize = 4096;
 
+/// While a feed's write is held up, the catalog is told this often that the feed is not idle.
+pub const FEED_PULSE: Duration = Duration::from_millis(500);
+
 impl Error {
     /// [`Error::InvalidArgument`] for a read whose answer would be over the limits of a batch.
     pub fn too_large() -> Self {

@@ -422,13 +422,15 @@ pub fn put_drawn(out: &mut Vec<u8>, fanout: Fanout, counts: &[u32], neighbors: &
 
 /// Reads what [`put_drawn`] wrote for this many lists, and appends it. After an error the vectors may
 /// end in part of it.
-pub fn take_drawn(
-    mut body: &[u8],
+///
+/// Returns the rest of the body.
+pub fn take_drawn<'a>(
+    mut body: &'a [u8],
     fanout: Fanout,
     lists: usize,
     counts: &mut Vec<u32>,
     neighbors: &mut Vec<Handle>,
-) -> Result<(), Malformed> {
+) -> Result<&'a [u8], Malformed> {
     let start = counts.len();
     if u8::try_from(fanout.0).is_ok() {
         counts.extend(take_array(&mut body, lists)?.iter().map(|&[count]| u32::from(count)));
@@ -436,5 +438,5 @@ pub fn take_drawn(
         counts.extend(take_array(&mut body, lists)?.iter().map(|count| u32::from_le_bytes(*count)));
     }
     let total = counts[start..].iter().map(|&count| count as usize).sum();
-    handles::take(&mut body, total, neighbors)
+    handles::take(&mut body, total, neighbors).map(|()| body)
 }

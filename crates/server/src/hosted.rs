@@ -311,6 +311,7 @@ impl Hosted {
             clock: ack.clock,
             late: Timed::count_late(&times, ack.clock),
             superseded,
+            has_feeds: ack.has_feeds,
         })
     }
 

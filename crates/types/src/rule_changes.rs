@@ -137,6 +137,11 @@ impl Schema {
         self.horizon(Epoch(u64::MAX), clock)
     }
 
+    /// The shortest window of any relation. The graph's own is the longest, and none if any relation with times has none.
+    pub fn shortest_window(&self) -> Option<i64> {
+        self.relations.iter().filter_map(|it| it.window).chain(self.timed?.window).min()
+    }
+
     /// All the rules that it has had, oldest first.
     pub fn all_rules(&self) -> impl Iterator<Item = &Timed> + Clone {
         self.former_rules.iter().map(|former| &former.timed).chain(&self.timed)

@@ -16,9 +16,10 @@ FEEDS = ["fast", "slow"]
 class Renewal:
     """A graph whose clock is 100, and the commands that copy it to `next`."""
 
-    def __init__(self, cluster: Any, out: Path) -> None:
+    def __init__(self, cluster: Any, out: Path, created: tuple[int, ...] = (0, 0)) -> None:
         self.cluster, self.out = cluster, out
-        nodes = {"id": [1, 2], "t": [0, 0], "x": np.zeros((2, 1), np.float32)}
+        nodes = {"id": 1 + np.arange(len(created)), "t": list(created)}
+        nodes["x"] = np.zeros((len(created), 1), np.float32)
         edges = {"src": [1] * 11, "dst": [2] * 11, "t": list(range(0, 101, 10))}
         self.graph = shoal.import_graph(cluster.address, nodes, edges, time="t", window=60)
         self.ingest = ["ingest", "--graph", "next", "--name", "export"]
@@ -81,10 +82,12 @@ def test_an_ingest_does_not_run_past_a_held_clock(renewal: Renewal, record: Any)
     assert renewal.cluster.connect(graph="next").num_nodes == 0
 
 
-def test_an_ingest_says_how_to_pass_an_edge_before_its_node(renewal: Renewal) -> None:
-    renewal.graph.set_feeds(FEEDS, "1h")
-    renewal.graph.write(**row(3, 1, 125), **edge(3, 125), bookmark=("fast", "", "1"))
-    renewal.graph.write(src=[1, 1], dst=[3, 3], time=[101, 125], bookmark=("slow", "", "1"))
+def test_an_ingest_says_how_to_pass_an_edge_before_its_node(
+    start_cluster: Any, tmp_path: Path
+) -> None:
+    renewal = Renewal(start_cluster(1), tmp_path / "export", created=(0, 0, 125))
+    renewal.graph.write(**edge(3, 101))
+    renewal.graph.write(**row(3, 1, 125), **edge(3, 125))
     renewal.copy("--empty")
     assert "before its node's first row" in renewal.refusal(*renewal.ingest)
 

@@ -57,11 +57,15 @@ def test_no_batch_has_a_row_from_its_future(
         graph = cluster.connect(graph=name, same_host=same_host, cache_bytes=1 << 20)
         for times in [[99], [30], [31, 30, 35, 34], [199], [149, 100], [20, 119, 120, 250]] * 2:
             batch = graph.sample([1] * len(times), [-1], input_time=times)
-            exists = batch.n_id <= np.array(times)[batch.batch]
+            # A written node exists from its first edge on, so its row waits for a step to begin.
+            as_of = np.array(times)[batch.batch]
+            exists = batch.n_id <= as_of - np.isin(batch.n_id, WRITTEN) * (as_of % row_step)
             assert len(batch.n_id) == 6 * len(times)
             assert batch.x[:, 0].tolist() == (batch.n_id * exists).tolist()
-        with pytest.raises(shoal.UnknownNode):
-            graph.sample([100], [-1], input_time=99)
+        assert graph.sample([100], [-1], input_time=20).x[:, 0].tolist() == [0, 1]
+        for node, too_early in (100, 19), (150, 149):
+            with pytest.raises(shoal.UnknownNode):
+                graph.sample([node], [-1], input_time=too_early)
 
 
 @pytest.mark.parametrize("row_step", [1, 100])
@@ -72,12 +76,12 @@ def test_only_an_end_of_a_labelled_pair_has_its_first_row_early(
     name = with_early_edges(cluster, row_step)
     for same_host in False, False, True:
         graph = cluster.connect(graph=name, same_host=same_host, cache_bytes=1 << 20)
-        pairs, times = np.array([[1, 1], [120, 100]]), np.array([120, 120])
+        pairs, times = np.array([[1, 1], [150, 100]]), np.array([150, 150])
         (batch,) = LinkNeighborLoader(graph, [-1], pairs, edge_label_time=times, batch_size=2)
         n_id, x = batch.n_id.numpy(), batch.x.numpy()[:, 0]
         is_seed = np.arange(len(n_id)) < batch.num_sampled_nodes[0]
-        assert {*x[is_seed & (n_id == 120)]} == {120}
-        assert {*x[~is_seed & (n_id == 120)]} == {0}
+        assert {*x[is_seed & (n_id == 150)]} == {150}
+        assert {*x[~is_seed & (n_id == 150)]} == {0}
 
 
 def test_every_group_of_a_typed_graph_has_zeros_until_then(
@@ -114,7 +118,8 @@ def test_every_group_of_a_typed_graph_has_zeros_until_then(
         )
         order = np.lexsort((batch["card"].n_id, batch["card"].batch))
         assert batch["card"].n_id[order].tolist() == [1, 2, 1, 2]
-        assert batch[owns].edge_index.shape[1] == 3
+        assert batch[owns].edge_index.shape[1] == 4
+        assert graph.created(("card", [2])).tolist() == [20]
         for group in rows:
             old = int(group != "added")
             assert batch["card"].features[group][order, 0].tolist() == [old, 0, old, 100]

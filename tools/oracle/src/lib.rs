@@ -9,6 +9,7 @@
 //! hash of each row rather than its bytes, which is all that a [`digest`] needs. [`timed`] does the
 //! same for graphs with times or edge data, and [`typed`] for graphs with types and named features.
 
+mod bars;
 mod draw;
 mod history;
 mod labels;

@@ -20,6 +20,13 @@ impl Catalog {
         Ok(Outcome::Clock(clock.now()))
     }
 
+    pub(super) fn stalled(&mut self, bookmark: Option<&str>, at: Time) -> Verdict {
+        let now = self.state.now;
+        let clock = self.require_clock()?;
+        clock.note_stall(bookmark, at, now);
+        Ok(Outcome::Clock(clock.now()))
+    }
+
     pub(super) fn set_feeds(&mut self, names: &[String], idle_after: Duration) -> Verdict {
         let now = self.state.now;
         self.require_clock()?.set_feeds(names, idle_after, now);

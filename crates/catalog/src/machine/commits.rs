@@ -12,6 +12,20 @@ use crate::{
     Verdict, WriteRecord,
 };
 
+const NO_TIME_YET: &str = "nothing was written: this graph has not been given any time yet, so with --drop-idle the \
+                           first would make these rows idle: give them a row_time";
+
+/// About the latest time of a write's rows, given the graph's, and the bytes that they take until the clock is there.
+fn rows_of(commit: &Commit, latest: Time, schema: &Schema) -> (Time, u64) {
+    /// What a waiting row takes besides its features.
+    const OVERHEAD_BYTES: u64 = 192;
+    let waiting = commit.groups.iter().filter(|(_, is_backfill)| !is_backfill);
+    let widths = waiting.filter_map(|&(table, _)| schema.group_of(table)).map(Group::row_bytes);
+    let bytes =
+        widths.map(|it| it as u64 + OVERHEAD_BYTES).sum::<u64>().saturating_mul(commit.rows);
+    (if bytes == 0 { Time::MIN } else { commit.times.map_or(latest, |it| it.latest) }, bytes)
+}
+
 impl Catalog {
     /// Commits one write. `listing` names its nodes that may or may not exist by now, because another
     /// write may have created them or they may have been dropped as idle. It is empty unless the
@@ -56,6 +70,17 @@ impl Catalog {
             clock.check(times, &rules)?;
             clock.admit(feed, times.latest, schema.partitions, self.state.now)?;
         }
+        let dating = self.clock.as_ref().zip(schema.timed).filter(|_| self.state.layout.uses(13));
+        let latest = dating.map(|(clock, rules)| clock.latest_given(&rules));
+        let has_feeds = dating.is_some_and(|(clock, _)| clock.has_feeds());
+        let has_undated_rows = commit.times.is_none() && commit.groups.iter().any(|it| !it.1);
+        if has_undated_rows && latest == Some(Time::MIN) && schema.drops_idle() {
+            return Err(Refusal::Time(NO_TIME_YET.into()));
+        }
+        let rows = latest.filter(|_| commit.rows > 0).map(|it| rows_of(commit, it, &schema));
+        if let (Some((end, _)), Some(clock)) = (rows, &mut self.clock) {
+            clock.admit_rows(feed, end, schema.partitions, self.state.now)?;
+        }
         self.require_durable(commit)?;
         if let Some(bookmark) = &commit.bookmark {
             self.bookmarks.apply(bookmark)?;
@@ -78,7 +103,12 @@ impl Catalog {
             partitions: commit.partitions.clone(),
             clock: ack.clock,
             nodes: self.settle(commit, ruling, &schema, record.epoch),
+            latest,
+            has_feeds,
         });
+        if let (Some((end, bytes)), Some(clock)) = (rows, &mut self.clock) {
+            clock.note_rows(end, bytes);
+        }
         if let (Some(times), Some(clock)) = (commit.times, &mut self.clock) {
             clock.note_write(feed, times, commit.edges, self.state.now);
         }

@@ -123,6 +123,9 @@ impl Catalog {
                     *verdict = self.commit(commit, listing, &mut record).map(Outcome::Committed);
                 }
                 Command::MoveClock(to) => *verdict = self.move_clock(*to),
+                Command::Stalled { bookmark, at } => {
+                    *verdict = self.stalled(bookmark.as_deref(), *at);
+                }
                 Command::ChangeFeatures { node_type, name, change, nonce, known_version } => {
                     let group = (node_type.as_str(), name.as_str());
                     *verdict = self.in_turn(
@@ -253,6 +256,7 @@ impl Catalog {
             Command::Commit(_)
             | Command::Settle(..)
             | Command::MoveClock(_)
+            | Command::Stalled { .. }
             | Command::ChangeRules { .. }
             | Command::ChangeFeatures { .. } => Ok(Outcome::Done),
         }

@@ -5,7 +5,7 @@
 //!
 //! A record that is written alone becomes known at its own time or at the graph's clock, whichever is later,
 //! and the records before it have moved that clock. So within a write, each record is known from the latest
-//! time so far in that write.
+//! time so far in that write. Feeds may hold the clock back, so with those a record that is out of order begins a new write.
 //!
 //! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
 //! is put first in a new write, where it is judged as if it had come alone.
@@ -26,6 +26,8 @@ pub struct Rules {
     pub create_missing: bool,
     /// The graph's clock after the last write, once that is known.
     pub clock: Option<Time>,
+    /// Whether feeds may keep the clock from following the records.
+    pub has_feeds: bool,
     /// The most records in a write. It is halved whenever a write is refused, until the record at fault
     /// is alone.
     pub most_records: usize,
@@ -114,6 +116,7 @@ impl Batch {
             return false;
         };
         Timed::is_valid(time)
+            && (latest <= time || !self.rules.has_feeds)
             && timed.max_jump.is_none_or(|most| time.saturating_sub(clock) <= most)
             && timed.max_late.is_none_or(|most| latest.max(clock).saturating_sub(time) <= most)
     }

@@ -165,7 +165,8 @@ pub fn run(args: Args) -> Result<()> {
         edges.is_none() || target.edge_type.is_some(),
         "say the type of --edges with --edge-type"
     );
-    let registrar = Registrar::connect(&ingest.client, target.strings, patience)?.map(Arc::new);
+    let registrar =
+        Registrar::connect((&ingest.client, &ingest.name), target.strings, patience)?.map(Arc::new);
     ingest.registrar = registrar.clone();
     let mut columns = target.complete(columns)?;
     columns.casts.rounds_twice = before.records > 0 && !before.rounds_once;
@@ -206,8 +207,13 @@ pub fn run(args: Args) -> Result<()> {
     let start = files.as_ref().map_or(Start::after(after), Files::start);
 
     let (schema, salt) = (target.clone(), target.salt());
-    let rules =
-        Rules { timed: schema.timed, create_missing, clock: None, most_records: usize::MAX };
+    let rules = Rules {
+        timed: schema.timed,
+        create_missing,
+        clock: None,
+        has_feeds: false,
+        most_records: usize::MAX,
+    };
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
     let reader = std::thread::spawn(move || {
         // Sending fails only when the command has already failed and is about to exit.
@@ -380,7 +386,7 @@ impl Ingest {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
                     superseded += ack.superseded;
-                    rules.clock = ack.clock.max(batch.latest());
+                    (rules.clock, rules.has_feeds) = (ack.clock.max(batch.latest()), ack.has_feeds);
                     rules.most_records =
                         rules.most_records.saturating_add(rules.most_records.div_ceil(4));
                     if let Some((new, listed)) = switched.zip(listed) {

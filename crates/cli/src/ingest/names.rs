@@ -27,6 +27,8 @@ use crate::patience::{may_pass, patiently};
 /// it is written.
 pub struct Registrar {
     client: Client,
+    /// The ingest's bookmark.
+    feed: String,
     names: Names,
     /// See [`Target::strings`](super::target::Target::strings).
     strings: [bool; 3],
@@ -90,7 +92,7 @@ impl StandIns {
 impl Registrar {
     /// Connects to the graph's string ids, if the input has any `strings`.
     pub fn connect(
-        client: &Client,
+        (client, feed): (&Client, &str),
         strings: [bool; 3],
         patience: Duration,
     ) -> Result<Option<Self>, Error> {
@@ -99,13 +101,21 @@ impl Registrar {
         let of_type = client.table(named.table)?;
         let names = patiently(patience, || of_type.connect_to_names(&Call::default()))?;
         let (stand_ins, is_writing) = Default::default();
-        Ok(Some(Self { client: client.clone(), names, strings, patience, stand_ins, is_writing }))
+        Ok(Some(Self {
+            client: client.clone(),
+            feed: feed.into(),
+            names,
+            strings,
+            patience,
+            stand_ins,
+            is_writing,
+        }))
     }
 
     /// The id of each string, or a stand-in for it.
     pub fn ids(&self, names: &[&str]) -> anyhow::Result<Vec<i64>> {
         self.names.check(names)?;
-        let call = Call::default();
+        let (call, _feeding) = (Call::default(), self.client.feeding(Some(&self.feed)));
         let ids = match self.is_writing.load(Relaxed) {
             true => {
                 self.names.register(names, &call).map(|ids| ids.into_iter().map(Some).collect())
@@ -153,6 +163,7 @@ impl Registrar {
         let strings = places.iter().map(|id| self.stand_ins.lock().take(**id));
         let strings = strings.collect::<io::Result<Vec<_>>>()?;
         let names = Vec::from_iter(strings.iter().map(String::as_str));
+        let _feeding = self.client.feeding(Some(&self.feed));
         let ids = patiently(self.patience, || {
             if are_written {
                 let found = self.names.find(&names, &Call::default())?.into_iter();
@@ -160,7 +171,7 @@ impl Registrar {
             }
             let ids = self.names.register(&names, &Call::default());
             if ids.as_ref().is_err_and(|error| error.full().is_some()) {
-                self.client.note_refusal(next.iter());
+                self.client.note_refusal(Some(&self.feed), next.iter());
             }
             ids
         })?;

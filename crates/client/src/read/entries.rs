@@ -6,7 +6,7 @@ use shoal_protocol::reads::{self, Work};
 use shoal_types::{Fanout, Handle, PartitionId, Time};
 
 use super::session::{Session, Stop};
-use super::task::Chunk;
+use super::task::{Chunk, Task};
 
 /// Some entries from each of several neighbor lists. `counts` says how many from each.
 #[derive(Default)]
@@ -15,30 +15,46 @@ pub struct Entries {
     pub neighbors: Vec<Handle>,
     /// The bytes of their times, attributes and ids.
     pub columns: [Vec<u8>; 3],
-    /// When each became known, if the graph has times.
+    /// When each became known, if the relation has times or the lists are read as of a time. It is [`Time::MIN`] for
+    /// an entry without a time that has always been there.
     pub known_at: Vec<Time>,
 }
 
+/// `as_of` is only for a relation without times.
 pub fn entries(
     session: &mut Session,
     partition: PartitionId,
-    nodes: &[Handle],
+    (nodes, as_of): (&[Handle], Option<Time>),
     work: Work,
     limit: u32,
 ) -> Result<Entries, Stop> {
     let (schema, mut all) = (session.schema.clone(), Entries::default());
-    session.ask_one(partition, nodes, work, &mut |Chunk { nodes, body, .. }| {
+    let mut pieces = vec![Vec::new(); schema.partitions as usize];
+    pieces[partition.index()] = nodes.to_vec();
+    let times = as_of.map(|time| Vec::from_iter(pieces.iter().map(|it| vec![time; it.len()])));
+    let task = Task { times: times.as_deref(), confirm: true, ..Task::new(work, &pieces) };
+    session.round(task, &mut |Chunk { nodes, body, .. }| {
         let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
-        reads::take_drawn(body, Fanout(limit), nodes.len(), &mut counts, &mut neighbors)?;
+        let rest =
+            reads::take_drawn(body, Fanout(limit), nodes.len(), &mut counts, &mut neighbors)?;
         let edges = if matches!(work, Work::Lists { .. }) { neighbors.len() } else { 0 };
-        let rest = body.len().checked_sub(edges * edge_data::widths(&schema)[0]);
-        let (body, known_at) = body.split_at(rest.ok_or(Malformed("edge data too short"))?);
+        let columns =
+            rest.split_at_checked(edges * edge_data::widths(&schema).iter().sum::<usize>());
+        let is_whole = |known_at: &[u8]| {
+            known_at.len() == edges * size_of::<Time>()
+                || (known_at.is_empty() && schema.timed.is_none())
+        };
+        let (body, known_at) =
+            columns.filter(|it| is_whole(it.1)).ok_or(Malformed("edge data too short"))?;
         for (column, values) in all.columns.iter_mut().zip(edge_data::take(body, edges, &schema)?) {
             column.extend_from_slice(values);
         }
         all.known_at.extend(known_at.as_chunks().0.iter().copied().map(Time::from_le_bytes));
         all.counts.append(&mut counts);
         all.neighbors.append(&mut neighbors);
+        if as_of.is_some() {
+            all.known_at.resize(all.neighbors.len(), Time::MIN);
+        }
         Ok(())
     })?;
     Ok(all)

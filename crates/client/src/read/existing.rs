@@ -1,12 +1,17 @@
 //! Samples a relation that has no times, in a batch that is as of a time.
 //!
-//! Such an edge is in a read if both its ends exist by then. A list does not know when its neighbors were created,
+//! Such an edge is in a read if it was known by then, and both its ends exist. The servers see to the first. A list does not know when its neighbors were created,
 //! so the client asks, and leaves out those that are too new. If too few are left, it draws again with a wider
 //! fanout, and keeps a random choice of those that exist. Either way, every set of existing neighbors is equally
 //! likely. `docs/draw.md` states the rule.
 
+use std::ops::Range;
+
+use foldhash::HashMap;
+use shoal_protocol::Error;
+use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::Work;
-use shoal_types::{Fanout, Handle, Time, mix};
+use shoal_types::{Fanout, Handle, TableId, Time, mix};
 
 use super::draws::{self, Draws};
 use super::edge_values::EdgeCollector;
@@ -14,11 +19,14 @@ use super::fetch::Fetcher;
 use super::pieces::Pieces;
 use super::plan::Sampled;
 use super::session::{Session, Stop};
+use super::steps::degrees;
 use super::task::Task;
 use super::times::creation;
 
 /// Each further draw has this many times the fanout of the last.
 const WIDENING: u32 = 8;
+/// About the most entries that are drawn at a time. Most of them may be left out, so they are not the batch's.
+const SLICE_ENTRIES: u64 = 1 << 21;
 
 /// A node whose neighbors are wanted, with the random seed for its draw and the time of its subgraph.
 pub type Asker = (Handle, u64, Time);
@@ -30,6 +38,54 @@ struct Attempt {
     values: EdgeCollector,
 }
 
+/// When the nodes of one type were created, as far as that has been asked.
+struct Creations(TableId, HashMap<Handle, Time>);
+
+impl Creations {
+    fn learn(
+        &mut self,
+        session: &mut Session,
+        nodes: impl Iterator<Item = Handle>,
+    ) -> Result<(), Stop> {
+        let (mut new, mut pieces) = (Vec::new(), Pieces::default());
+        for node in nodes {
+            self.1.entry(node).or_insert_with(|| {
+                new.push(node);
+                Time::MIN
+            });
+        }
+        if !new.is_empty() {
+            pieces.deal(
+                session.schema.partitions,
+                (0..).zip(new.iter().copied()),
+                &session.deadline,
+            )?;
+            session.look_at(self.0)?;
+            let (_, times) =
+                creation(session, Task::new(Work::Created, &pieces.nodes), &pieces.places)?;
+            self.1.extend(new.into_iter().zip(times));
+        }
+        Ok(())
+    }
+
+    fn exists(&self, node: Handle, time: Time) -> bool {
+        self.1[&node] <= time
+    }
+}
+
+/// The draws of one relation in one hop.
+struct Search<'a> {
+    relation: &'a Sampled,
+    fanout: Fanout,
+    askers: &'a [Asker],
+    neighbors: Creations,
+    /// The edges that have been chosen so far, and how many more the batch may have.
+    kept: Attempt,
+    room: usize,
+    /// For each asker, the places of its edges among those that are `kept` from its partition.
+    chosen: Vec<Range<usize>>,
+}
+
 /// Draws from the list of each of `askers`, for a batch that has `earlier` edges so far.
 pub fn draw(
     session: &mut Session,
@@ -38,82 +94,160 @@ pub fn draw(
     earlier: usize,
     (draws, values): (&mut Draws, &mut EdgeCollector),
 ) -> Result<(), Stop> {
-    // For each asker, the attempt that has its edges, and their places in what that drew from its partition.
-    let mut chosen = vec![(0, Vec::new()); askers.len()];
-    let (mut attempts, mut width) = (Vec::new(), fanout);
-    let mut open = Vec::from_iter(0..askers.len());
+    let mut own = Creations(relation.schema.node_type().table, HashMap::default());
+    own.learn(session, askers.iter().map(|it| it.0))?;
+    let mut open =
+        Vec::from_iter((0..askers.len()).filter(|&at| own.exists(askers[at].0, askers[at].2)));
+    let mut search = Search {
+        relation,
+        fanout,
+        askers,
+        neighbors: Creations(relation.schema.relation().source, HashMap::default()),
+        kept: Attempt::new(session, relation),
+        room: MAX_BATCH_EDGES
+            .min(EdgeCollector::max_edges(&relation.schema))
+            .saturating_sub(earlier),
+        chosen: vec![0..0; askers.len()],
+    };
+    let (mut number, mut width) = (0, fanout);
     while !open.is_empty() {
-        let (number, mut pieces) = (attempts.len(), Pieces::default());
-        let nodes = open.iter().map(|&at| (at as u32, askers[at].0));
+        for slice in search.slices(session, std::mem::take(&mut open), width)? {
+            open.extend(search.attempt(session, &slice, (number, width))?);
+        }
+        (number, width) = (number + 1, Fanout(width.0.saturating_mul(WIDENING)));
+    }
+
+    draws.clear(session.schema.partitions);
+    for (&(node, ..), edges) in askers.iter().zip(search.chosen) {
+        let partition = session.schema.owners().of(node).index();
+        search.kept.copy((relation, partition), edges, (draws, values));
+    }
+    Ok(())
+}
+
+impl Search<'_> {
+    /// Divides some askers so that no slice draws too much at this width.
+    fn slices(
+        &self,
+        session: &mut Session,
+        open: Vec<usize>,
+        width: Fanout,
+    ) -> Result<Vec<Vec<usize>>, Stop> {
+        let most = SLICE_ENTRIES.min(EdgeCollector::max_edges(&self.relation.schema) as u64);
+        if open.len() as u64 * u64::from(width.0) <= most {
+            return Ok(vec![open]);
+        }
+        let (nodes, mut pieces) = (open.iter().map(|&at| self.askers[at].0), Pieces::default());
+        pieces.deal(session.schema.partitions, (0..).zip(nodes), &session.deadline)?;
+        session.look_at(self.relation.table())?;
+        let (mut slices, mut entries) = (Vec::<Vec<_>>::new(), 0);
+        for (at, degree) in open.into_iter().zip(degrees(session, &pieces)?) {
+            let more = degree.min(width.0.into());
+            entries += more;
+            match slices.last_mut().filter(|_| entries <= most) {
+                Some(slice) => slice.push(at),
+                None => {
+                    slices.push(vec![at]);
+                    entries = more;
+                }
+            }
+        }
+        Ok(slices)
+    }
+
+    /// Makes the attempt with this number for some askers. Returns those that need another.
+    fn attempt(
+        &mut self,
+        session: &mut Session,
+        slice: &[usize],
+        (number, width): (u64, Fanout),
+    ) -> Result<Vec<usize>, Stop> {
+        let (askers, fanout, mut pieces) = (self.askers, self.fanout.0 as usize, Pieces::default());
+        let nodes = slice.iter().map(|&at| (at as u32, askers[at].0));
         pieces.deal(session.schema.partitions, nodes, &session.deadline)?;
-        let seed_of = |at: usize| askers[at].1.wrapping_add(number as u64);
-        let attempt = draw_once(session, (relation, width), &pieces, seed_of, earlier)?;
-        let mut created = created(session, relation, &attempt.draws)?.into_iter();
-        let mut in_excess = Vec::new();
-        open.clear();
+        let attempt = Attempt::draw(session, (self.relation, width), (askers, &pieces), number)?;
+        self.neighbors
+            .learn(session, attempt.draws.0.iter().flat_map(|it| &it.neighbors).copied())?;
+
+        let (mut open, mut done) = (Vec::new(), Vec::new());
         for (places, drawn) in pieces.places.iter().zip(&attempt.draws.0) {
             let mut first = 0;
             for (&at, &count) in places.iter().zip(&drawn.counts) {
                 let (at, edges) = (at as usize, first..first + count as usize);
                 first = edges.end;
-                let edges = edges.zip(created.by_ref()).filter(|it| it.1 <= askers[at].2);
-                chosen[at] = (number, edges.map(|it| it.0).collect());
-                let existing = chosen[at].1.len();
-                open.extend((existing < fanout.0 as usize && count == width.0).then_some(at));
-                in_excess.extend((existing > fanout.0 as usize).then_some(at));
+                let exists =
+                    |&edge: &usize| self.neighbors.exists(drawn.neighbors[edge], askers[at].2);
+                match Vec::from_iter(edges.filter(exists)) {
+                    few if few.len() < fanout && count == width.0 => open.push(at),
+                    enough => done.push((at, enough)),
+                }
             }
         }
+        let in_excess = Vec::from_iter(done.iter_mut().filter(|it| it.1.len() > fanout));
         if !in_excess.is_empty() {
-            session.look_at(relation.schema.node_type().table)?;
-            let nodes = Vec::from_iter(in_excess.iter().map(|&at| askers[at].0));
+            session.look_at(self.relation.schema.node_type().table)?;
+            let nodes = Vec::from_iter(in_excess.iter().map(|it| askers[it.0].0));
             let (ids, _) = Fetcher::default().fetch(session, &nodes, false)?;
-            for (&at, &id) in in_excess.iter().zip(ids.iter()) {
-                let start = mix(!seed_of(at) ^ mix(id as u64));
-                let mut ranked = Vec::from_iter(
-                    (0..).zip(&chosen[at].1).map(|(nth, &it)| (mix(start ^ nth), it)),
-                );
+            for ((at, edges), &id) in in_excess.into_iter().zip(ids.iter()) {
+                let start = mix(!askers[*at].1.wrapping_add(number) ^ mix(id as u64));
+                let mut ranked =
+                    Vec::from_iter((0..).zip(&*edges).map(|(nth, &it)| (mix(start ^ nth), it)));
                 ranked.sort_unstable();
-                chosen[at].1 = ranked.into_iter().take(fanout.0 as usize).map(|it| it.1).collect();
+                *edges = ranked.into_iter().take(fanout).map(|it| it.1).collect();
             }
         }
-        attempts.push(attempt);
-        width = Fanout(width.0.saturating_mul(WIDENING));
+        for (at, edges) in done {
+            self.room = self.room.checked_sub(edges.len()).ok_or_else(Error::too_large)?;
+            let partition = session.schema.owners().of(askers[at].0).index();
+            let Attempt { draws, values } = &mut self.kept;
+            let first = draws.0[partition].neighbors.len();
+            self.chosen[at] = first..first + edges.len();
+            attempt.copy((self.relation, partition), edges.into_iter(), (draws, values));
+        }
+        Ok(open)
+    }
+}
+
+impl Attempt {
+    fn new(session: &Session, relation: &Sampled) -> Self {
+        let mut attempt = Self::default();
+        attempt.draws.clear(session.schema.partitions);
+        attempt.values.reset(&relation.schema);
+        attempt
     }
 
-    draws.clear(session.schema.partitions);
-    for (&(node, ..), (number, edges)) in askers.iter().zip(chosen) {
-        let (partition, from) = (session.schema.owners().of(node).index(), &attempts[number]);
+    fn draw(
+        session: &mut Session,
+        (relation, fanout): (&Sampled, Fanout),
+        (askers, pieces): (&[Asker], &Pieces),
+        number: u64,
+    ) -> Result<Self, Stop> {
+        let (work, mut attempt) = (Work::Draw { seed: 0, fanout }, Self::new(session, relation));
+        let (mut seeds, mut times, deadline) = (Vec::new(), Vec::new(), session.deadline);
+        let nodes = pieces.nodes.iter().map(|piece| 0..piece.len()).collect();
+        let sections = &[session.section(relation.table(), work, nodes)?];
+        let seeds = Some(pieces.fill_beside(
+            &mut seeds,
+            |at| askers[at].1.wrapping_add(number),
+            &deadline,
+        )?);
+        let times = Some(pieces.fill_beside(&mut times, |at| askers[at].2, &deadline)?);
+        let task = Task { sections, seeds, times, ..Task::new(work, &pieces.nodes) };
+        draws::fetch(session, task, 0, &mut [(&mut attempt.draws, &mut attempt.values)])?;
+        Ok(attempt)
+    }
+
+    /// Appends some of the edges that it has from a partition, as one node's.
+    fn copy(
+        &self,
+        (relation, partition): (&Sampled, usize),
+        edges: impl ExactSizeIterator<Item = usize>,
+        (draws, values): (&mut Draws, &mut EdgeCollector),
+    ) {
         draws.0[partition].counts.push(edges.len() as u32);
         for edge in edges {
-            draws.0[partition].neighbors.push(from.draws.0[partition].neighbors[edge]);
-            values.push_from(&from.values, &relation.schema, partition, edge);
+            draws.0[partition].neighbors.push(self.draws.0[partition].neighbors[edge]);
+            values.push_from(&self.values, &relation.schema, partition, edge);
         }
     }
-    Ok(())
-}
-
-fn draw_once(
-    session: &mut Session,
-    (relation, fanout): (&Sampled, Fanout),
-    pieces: &Pieces,
-    seed_of: impl Fn(usize) -> u64,
-    earlier: usize,
-) -> Result<Attempt, Stop> {
-    let (work, mut attempt, mut seeds) =
-        (Work::Draw { seed: 0, fanout }, Attempt::default(), Vec::new());
-    attempt.values.reset(&relation.schema);
-    let nodes = pieces.nodes.iter().map(|piece| 0..piece.len()).collect();
-    let sections = &[session.section(relation.table(), work, nodes)?];
-    let seeds = Some(pieces.fill_beside(&mut seeds, seed_of, &session.deadline)?);
-    let task = Task { sections, seeds, ..Task::new(work, &pieces.nodes) };
-    draws::fetch(session, task, earlier, &mut [(&mut attempt.draws, &mut attempt.values)])?;
-    Ok(attempt)
-}
-
-/// When each drawn neighbor was created, for one partition's lists after another.
-fn created(session: &mut Session, relation: &Sampled, draws: &Draws) -> Result<Vec<Time>, Stop> {
-    let (neighbors, mut pieces) = (draws.0.iter().flat_map(|it| &it.neighbors), Pieces::default());
-    pieces.deal(session.schema.partitions, (0..).zip(neighbors.copied()), &session.deadline)?;
-    session.look_at(relation.schema.relation().source)?;
-    Ok(creation(session, Task::new(Work::Created, &pieces.nodes), &pieces.places)?.1)
 }

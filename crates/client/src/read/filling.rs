@@ -228,7 +228,9 @@ fn find_versions<X>(session: &mut Session, all: &mut [Filling<X>]) -> Result<(),
             Ok(())
         };
         tables::ask(session, &Task::new(work, &[]), &asked, sink)?;
-        timed.iter_mut().try_for_each(|it| it.space.past.answered(work, &session.deadline))?;
+        for Filling { want, space, .. } in &mut timed {
+            space.past.answered(work, want.as_of.unwrap_or_default().clock, &session.deadline)?;
+        }
     }
     Ok(())
 }

@@ -79,7 +79,8 @@ fn whole_list(
         let until = times[partition.index()][0];
         task.time_rules.window.map_or(Time::MIN, |window| until.saturating_sub(window))..=until
     });
-    let (node, mut all) = (&task.pieces[partition.index()], Entries::default());
+    let as_of = task.times.filter(|_| range.is_none()).map(|times| times[partition.index()][0]);
+    let (node, mut all) = ((&task.pieces[partition.index()][..], as_of), Entries::default());
     for from in (0..).step_by(page) {
         let work = Work::Lists { from, limit: page as u32 };
         let Entries { neighbors, columns, known_at, .. } =

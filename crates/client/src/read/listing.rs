@@ -33,7 +33,7 @@ impl Reader<'_> {
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             steps.session.look_at(nodes)?;
             let (work, any) = (Work::Scan { from, limit }, [Handle::imported(0)]);
-            let found = entries(&mut steps.session, partition, &any, work, limit)?;
+            let found = entries(&mut steps.session, partition, (&any, None), work, limit)?;
             Ok(found.neighbors)
         })
     }
@@ -50,7 +50,14 @@ impl Reader<'_> {
         let relation = self.focus.relation()?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             steps.session.look_at(relation)?;
-            entries(&mut steps.session, partition, nodes, Work::Lists { from, limit }, limit)
+            let as_of = steps.session.schema.relation().is_untimed.then_some(Time::MAX);
+            entries(
+                &mut steps.session,
+                partition,
+                (nodes, as_of),
+                Work::Lists { from, limit },
+                limit,
+            )
         })
     }
 

@@ -109,14 +109,14 @@ impl PastRows {
     }
 
     /// Takes in the answers to its question, if that was for this `work`.
-    pub fn answered(&mut self, work: Work, deadline: &Deadline) -> Result<(), Error> {
+    pub fn answered(&mut self, work: Work, clock: Time, deadline: &Deadline) -> Result<(), Error> {
         match self.question.take_if(|it| *it == work) {
             None => {}
             // A step names no version for a row that is wanted from before its node's creation, since that step has
-            // both zeros and the first row.
+            // both zeros and the first row. Nor does it while a slower feed may yet give the node another first row.
             Some(Work::Created) => {
                 let mut rows = self.distinct.iter().flatten().zip(self.starts.iter().flatten());
-                let is_any_unborn = rows.any(|(row, &created)| row.time < created);
+                let is_any_unborn = rows.any(|(row, &created)| row.time.min(clock) < created);
                 self.question = is_any_unborn.then_some(Work::RowStarts);
             }
             Some(_) => self.group(deadline)?,

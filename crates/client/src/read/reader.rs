@@ -15,9 +15,9 @@ use super::device::DeviceCaches;
 use super::plan::Plan;
 use super::session::{Session, Stop};
 use super::steps::{Given, Scratch, Steps};
-use super::times::{ROWS_ALONE, check_request, require_times};
+use super::times::{check_request, require_times};
 use super::turn::wait_for_turn;
-use crate::batch::Rows;
+use crate::batch::{Rows, TimeRules};
 use crate::buffer::Pool;
 use crate::cluster::{Cluster, Process};
 use crate::focus::Focus;
@@ -162,7 +162,7 @@ impl<'a> Reader<'a> {
         times: &[Time],
         wanted: Wanted,
     ) -> Result<Rows, Error> {
-        check_request(&self.cluster.schema, ids.len(), times, ROWS_ALONE, &[])?;
+        check_request(&self.cluster.schema, ids.len(), times, TimeRules::ROWS_ALONE, &[])?;
         let (given, group) = (&[(self.focus.nodes()?, ids)], self.group()?);
         let wanted = self.having(&[group], wanted);
         self.read(given, wanted, |steps| steps.rows_as_of(group, given, times))

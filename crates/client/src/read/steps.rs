@@ -86,16 +86,7 @@ impl Steps<'_> {
             (0..).zip(given.iter().copied()),
             &self.session.deadline,
         )?;
-        let mut degrees = vec![0; given.len()];
-        let task = Task { confirm: true, ..Task::new(Work::Degrees, &pieces.nodes) };
-        self.session.round(task, &mut |Chunk { partition, nodes, mut body, .. }| {
-            let answers = take_array(&mut body, nodes.len())?;
-            for (&place, &degree) in pieces.places[partition.index()][nodes].iter().zip(answers) {
-                degrees[place as usize] = u64::from_le_bytes(degree);
-            }
-            Ok(())
-        })?;
-        Ok(degrees)
+        degrees(&mut self.session, pieces)
     }
 
     pub fn handles(&mut self) -> Result<Vec<Handle>, Stop> {
@@ -229,4 +220,18 @@ impl Steps<'_> {
             },
         )
     }
+}
+
+/// The degree of each node of `pieces`, at its place, in the relation that the session looks at.
+pub fn degrees(session: &mut Session, pieces: &Pieces) -> Result<Vec<u64>, Stop> {
+    let mut degrees = vec![0; pieces.places.iter().map(Vec::len).sum()];
+    let task = Task { confirm: true, ..Task::new(Work::Degrees, &pieces.nodes) };
+    session.round(task, &mut |Chunk { partition, nodes, mut body, .. }| {
+        let answers = take_array(&mut body, nodes.len())?;
+        for (&place, &degree) in pieces.places[partition.index()][nodes].iter().zip(answers) {
+            degrees[place as usize] = u64::from_le_bytes(degree);
+        }
+        Ok(())
+    })?;
+    Ok(degrees)
 }

@@ -16,9 +16,11 @@ use super::steps::{Given, Scratch, Steps};
 use super::task::{Chunk, Task};
 use crate::batch::{Rows, TimeRules};
 
-/// The rules for a read of rows alone. It needs no edges, so it reaches no further back than each
-/// node's own time.
-pub const ROWS_ALONE: TimeRules = TimeRules { window: Some(0), last: false, just_before: false };
+impl TimeRules {
+    /// The rules for a read of rows alone. It needs no edges, so it reaches no further back than each
+    /// node's own time.
+    pub const ROWS_ALONE: Self = Self { window: Some(0), last: false, just_before: false };
+}
 
 /// Refuses a request about the past that no epoch of this graph could answer. It samples the relations in `reach`.
 pub fn check_request(
@@ -117,7 +119,7 @@ impl Steps<'_> {
         ids: &Given,
         times: &[Time],
     ) -> Result<Rows, Stop> {
-        self.check_times(ids, times, (ROWS_ALONE, &[]))?;
+        self.check_times(ids, times, (TimeRules::ROWS_ALONE, &[]))?;
         self.session.look_at(group)?;
         let Scratch { given, fetcher, clock, .. } = &mut *self.scratch;
         let as_of = AsOf { times, clock: *clock, ..AsOf::default() };

@@ -82,7 +82,11 @@ impl Shape {
             ..EdgeData::default()
         };
         replica
-            .apply_at(Epoch(2), timed.first_clock, [&Part::from(ListsPart { entries, edges })])
+            .apply_at(
+                Epoch(2),
+                timed.first_clock,
+                [&Part::from(ListsPart { entries, edges, ..ListsPart::default() })],
+            )
             .unwrap();
         replica
     }

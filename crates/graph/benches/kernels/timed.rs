@@ -42,7 +42,7 @@ fn write(replica: &Replica, nodes: u64, count: u64, random: &mut Random) {
     let clock = replica.view(replica.applied()).unwrap().clock();
     let entries = (0..count).map(|_| (Handle(random.next() % nodes), Handle(1))).collect();
     let edges = EdgeData { times: vec![clock; count as usize], ..EdgeData::default() };
-    let part = Part::from(ListsPart { entries, edges });
+    let part = Part::from(ListsPart { entries, edges, ..ListsPart::default() });
     replica.apply_at(replica.applied().next(), clock, [&part]).unwrap();
 }
 

@@ -32,6 +32,8 @@ pub(crate) enum Kind {
     Timeline,
     Ahead,
     RowTimes,
+    Waiting,
+    Dates,
     Starts,
     Neighbors,
     EdgeTimes,
@@ -49,7 +51,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 32] = [
+const KINDS: [(Kind, &str); 34] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -67,6 +69,8 @@ const KINDS: [(Kind, &str); 32] = [
     (Kind::Timeline, "timeline"),
     (Kind::Ahead, "ahead"),
     (Kind::RowTimes, "row-times"),
+    (Kind::Waiting, "waiting"),
+    (Kind::Dates, "dates"),
     (Kind::Starts, "starts"),
     (Kind::Neighbors, "neighbors"),
     (Kind::EdgeTimes, "edge-times"),

@@ -114,16 +114,18 @@ impl Appender {
     }
 
     /// Removes the entries that are in their lists already, or earlier among the `new`. Those that
-    /// are left must then be appended.
-    pub fn drop_repeats(&mut self, new: &mut NewEntries) {
-        let (is_old, all) = (self.in_stripes(new), std::mem::take(new));
+    /// are left must then be appended. Returns whether each was removed.
+    pub fn drop_repeats(&mut self, new: &mut NewEntries) -> Vec<bool> {
+        let (mut is_old, all) = (self.in_stripes(new), std::mem::take(new));
         for (index, (&slot, &neighbor)) in all.lists.iter().zip(&all.neighbors).enumerate() {
-            if !is_old[index] && self.see(slot, neighbor) {
+            is_old[index] = is_old[index] || !self.see(slot, neighbor);
+            if !is_old[index] {
                 new.lists.push(slot);
                 new.neighbors.push(neighbor);
                 new.edges.push_from(&all.edges, index, &self.schema);
             }
         }
+        is_old
     }
 
     /// Appends a record that has been applied before. This brings new tails up to date, when a replica

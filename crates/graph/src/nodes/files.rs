@@ -6,8 +6,9 @@
 //! share of the directory. The third is the *timeline*, which has the clock and the number of nodes at
 //! each epoch.
 //!
-//! A graph with times may have more: when each node was [created](super::created), the entries that were
-//! [ahead](crate::ahead) of the clock, and the [times that rows were given](crate::row_times).
+//! A graph with times may have more: when each node was [created](super::created), the [entries](crate::ahead) and
+//! [rows](crate::waitlist) that were ahead of the clock, the [times that rows were given](crate::row_times), and the
+//! [dates](crate::dates) of edges without times.
 //!
 //! Compaction rewrites these from time to time, as it does the stripes. What came later is in the
 //! replica's log.
@@ -18,7 +19,6 @@ use std::sync::Arc;
 use shoal_wire::Wire;
 use zerocopy::IntoBytes;
 
-use super::Nodes;
 use super::created::CreatedWriter;
 use super::directory::{Directory, PIECES};
 use super::frozen::Frozen;
@@ -26,16 +26,27 @@ use super::imported::ImportedDirectory;
 use super::life::{Life, Readable};
 use super::slots::{SlotTable, VACANT};
 use super::timeline::{Moment, Timeline};
+use super::{Nodes, When};
 use crate::ahead::NewEntries;
+use crate::dates::NewDates;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::disk::loaded::Loaded;
 use crate::packed::{framed, frames};
+use crate::record::item_width;
 use crate::sections::Sections;
-use crate::{Damage, Manifest, NodeId, NodeType, StoreError, Time};
+use crate::{Damage, Manifest, NodeId, NodeType, StoreError, Time, waitlist};
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 6] =
-    [Kind::Slots, Kind::Created, Kind::Names, Kind::Timeline, Kind::Ahead, Kind::RowTimes];
+pub(crate) const KINDS: [Kind; 8] = [
+    Kind::Slots,
+    Kind::Created,
+    Kind::Names,
+    Kind::Timeline,
+    Kind::Ahead,
+    Kind::RowTimes,
+    Kind::Waiting,
+    Kind::Dates,
+];
 
 impl Nodes {
     /// Loads the nodes as they were when their files were last written. The caller replays the log from
@@ -58,6 +69,8 @@ impl Nodes {
             directory: Arc::new(Directory::new(ImportedDirectory(load(Kind::Directory)?))),
             scanned: Arc::default(),
             ahead: Sections::default(),
+            waiting: Sections::default(),
+            dates: Sections::default(),
             row_times: Sections::default(),
             loaded_at: manifest.layout.nodes_saved.epoch,
             count: 0,
@@ -81,6 +94,17 @@ impl Nodes {
                 let run = run.filter(|(_, entries)| entries.fits(nodes.slot_count, &schema));
                 let (epoch, entries) = run.ok_or_else(nonsense)?;
                 nodes.ahead[table].push(epoch, entries.into());
+            }
+            for dates in items::<NewDates>(load_in(table, Kind::Dates)?.bytes()) {
+                nodes.dates[table].extend(&dates.ok_or_else(nonsense)?);
+            }
+        }
+        for table in schema.tables().filter(|&it| schema.type_of(it) == Some(own)) {
+            let width = item_width(table, schema);
+            for run in items::<(_, waitlist::Changes)>(load_in(table, Kind::Waiting)?.bytes()) {
+                let run = run.filter(|(_, changes)| changes.fits(nodes.slot_count, width));
+                let (epoch, changes) = run.ok_or_else(nonsense)?;
+                nodes.waiting[table].push(epoch, changes.into());
             }
         }
         for table in own.groups.iter().map(|group| group.table) {
@@ -119,6 +143,8 @@ impl Nodes {
                 None => Life { id, active: Time::MAX, ..VACANT },
             }
         };
+        let Moment { clock, nodes: rows, .. } = self.timeline.last();
+        let when = When { epoch: set.epoch, clock, horizon: Time::MIN, rows };
         let mut slots = set.create(Kind::Slots);
         let mut created = CreatedWriter::new(set.create(Kind::Created));
         for slot in self.first_saved_slot()..self.slot_count {
@@ -127,7 +153,7 @@ impl Nodes {
             created.push(if life.id == VACANT.id {
                 Time::MIN
             } else {
-                self.slots.created.get(slot)
+                self.created(slot, &when)
             })?;
             pace(Life::BYTES);
         }
@@ -146,6 +172,12 @@ impl Nodes {
         names.finish(files)?;
         for (table, ahead) in self.ahead.iter() {
             save_items(ahead.runs(), set.of_table(table).create(Kind::Ahead), files, pace)?;
+        }
+        for (table, waiting) in self.waiting.iter() {
+            save_items(waiting.runs(), set.of_table(table).create(Kind::Waiting), files, pace)?;
+        }
+        for (table, dates) in self.dates.iter() {
+            save_items(dates.pieces(), set.of_table(table).create(Kind::Dates), files, pace)?;
         }
         for (table, times) in self.row_times.iter() {
             save_items(times.pieces(), set.of_table(table).create(Kind::RowTimes), files, pace)?;

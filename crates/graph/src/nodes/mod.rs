@@ -38,11 +38,13 @@ use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
 use crate::ahead::Ahead;
+use crate::dates::Dates;
 use crate::price::Owed;
 use crate::record::Record;
 use crate::retention::Retention;
 use crate::row_times::RowTimes;
 use crate::sections::{Sections, sections};
+use crate::waitlist::{Key, Waitlist};
 use crate::{Epoch, Handle, Owners, PartitionId, Schema, TableId, Time};
 
 /// How many handles ahead the tables are prefetched.
@@ -68,6 +70,10 @@ pub(crate) struct Nodes {
     pub timeline: Timeline,
     /// For each relation that ends here, the entries that are later than the clock of some epoch in the timeline.
     pub ahead: Sections<Ahead>,
+    /// For the type, its groups and those relations, whatever else is later than such a clock.
+    pub waiting: Sections<Waitlist>,
+    /// For those of the relations that have no times.
+    pub dates: Sections<Dates>,
     /// For each of the type's groups.
     pub row_times: Sections<RowTimes>,
     /// The epoch that it was loaded at. It does not know the bars of earlier ones.
@@ -82,7 +88,7 @@ pub(crate) struct Nodes {
     scanned: Arc<Mutex<(Epoch, Arc<[Handle]>)>>,
 }
 
-sections!(Ahead, RowTimes);
+sections!(Ahead, Waitlist, Dates, RowTimes);
 
 /// The values that determine which nodes exist at one epoch.
 #[derive(Clone, Copy)]
@@ -99,6 +105,18 @@ impl Nodes {
     pub fn when(&self, epoch: Epoch, schema: &Schema) -> When {
         let Moment { clock, nodes, .. } = self.timeline.at(epoch);
         When { epoch, clock, horizon: schema.horizon(epoch, clock), rows: nodes }
+    }
+
+    /// The time at which the node in a slot is created, by the writes up to an epoch.
+    pub fn created(&self, slot: u32, when: &When) -> Time {
+        self.unborn(slot, when).map_or_else(|| self.slots.created.get(slot), |(_, time)| time)
+    }
+
+    /// If a node's creation waits for the clock at an epoch, its key in the waitlist and its time.
+    pub fn unborn(&self, slot: u32, when: &When) -> Option<(Key, Time)> {
+        let waiting = self.waiting.get(self.of_type)?;
+        let (key, item) = waiting.of_slot(slot, (when.epoch, when.clock), Time::MAX).next()?;
+        Some((key, item.time))
     }
 
     /// The handle of the node in a slot.
@@ -205,6 +223,7 @@ impl Nodes {
         }
         let created = changes.created.iter().zip(&changes.created_at);
         created.for_each(|(&(slot, _), &time)| self.slots.created.set(slot, time));
+        changes.created_sooner.iter().for_each(|&(slot, time)| self.slots.created.set(slot, time));
         for &(id, handle) in &changes.named {
             self.directory.insert(Life { id, handle, born, active });
         }
@@ -229,6 +248,14 @@ impl Nodes {
             if !changes.ahead.lists.is_empty() {
                 self.ahead[table].push(record.epoch, changes.ahead.clone());
             }
+            if !changes.dates.is_empty() {
+                self.dates[table].extend(&changes.dates);
+            }
+        }
+        for (table, changes) in record.waiting.iter() {
+            if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
+                self.waiting[table].push(record.epoch, changes.clone());
+            }
         }
         for (table, changes) in record.rows.iter() {
             if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
@@ -238,18 +265,24 @@ impl Nodes {
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
     }
 
+    /// Whether anything was ahead of the clock at an epoch that can be read.
+    pub fn has_had_to_wait(&self) -> bool {
+        self.ahead.values().any(|it| it.bytes() > 0)
+            || self.waiting.values().any(|it| it.bytes() > 0)
+    }
+
     /// Forgets what only the epochs outside `kept` need.
     pub fn keep(&mut self, kept: &Retention) {
         self.keep_ahead(kept);
         self.timeline = self.timeline.keeping(kept);
     }
 
-    /// Forgets the entries that wait for the clock at none of the `kept` epochs, and the bars that none has.
+    /// Forgets what waits for the clock at none of the `kept` epochs, and the bars that none has.
     pub fn keep_ahead(&mut self, kept: &Retention) {
         self.row_times.iter_mut().for_each(|(_, times)| times.former.keep(kept));
-        for (_, ahead) in self.ahead.iter_mut() {
-            ahead.forget(|epoch| self.timeline.at(kept.first_from(epoch)).clock);
-        }
+        let clock_from = |epoch| self.timeline.at(kept.first_from(epoch)).clock;
+        self.ahead.iter_mut().for_each(|(_, it)| it.forget(clock_from));
+        self.waiting.iter_mut().for_each(|(_, it)| it.forget(clock_from));
     }
 
     /// Brings `count` up to the last epoch that was applied. `filled` gives the slots that have got a node
@@ -342,6 +375,8 @@ impl Nodes {
             && self.directory.imported.0.is_intact()
             && self.timeline.is_intact()
             && self.ahead.values().all(Ahead::is_intact)
+            && self.waiting.values().all(Waitlist::is_intact)
+            && self.dates.values().all(Dates::is_intact)
             && self.row_times.values().all(RowTimes::is_intact)
     }
 
@@ -366,6 +401,8 @@ impl Nodes {
         self.ahead
             .values()
             .map(Ahead::bytes)
+            .chain(self.waiting.values().map(Waitlist::bytes))
+            .chain(self.dates.values().map(Dates::bytes))
             .chain(self.row_times.values().map(RowTimes::bytes))
             .sum()
     }

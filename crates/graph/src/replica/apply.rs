@@ -7,13 +7,18 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use shoal_types::Position;
 
 use super::Replica;
 use super::draft::Draft;
+use crate::dates::Entry;
+use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
+use crate::nodes::Nodes;
+use crate::record::Record;
 use crate::rows::RowStore;
-use crate::state::RowsState;
+use crate::state::{ListsState, RowsState};
 use crate::{ApplyError, Epoch, Handle, Part, Repeats, StoreError, Time};
 
 /// For [`View::changed_since`](crate::View::changed_since), a replica remembers as many recent row
@@ -54,12 +59,16 @@ impl Replica {
         let mut parts = parts.into_iter();
         let (archive, archived) = self.archive(&state, epoch, &mut parts)?;
         parts.try_for_each(|part| draft.add(part))?;
-        draft.drop_superseded();
-        draft.hold_back();
+        draft.finish();
         let can_number = draft.rows.iter().all(|it| RowStore::can_number(epoch, &it.rows));
         draft.require(can_number, || "its rows cannot be numbered".into())?;
         let still_vacant = Vec::from_iter(draft.nodes.iter().map(|it| it.vacant.len()));
-        let Draft { mut record, rows, mut added, .. } = draft;
+        let Draft { mut record, rows, mut added, dates, nodes: drafted, .. } = draft;
+        drop(drafted);
+        for ((lists, (appender, _)), dates) in state.lists.iter().zip(&mut applier.lists).zip(dates)
+        {
+            place_entries((lists, appender), &state.nodes[lists.of_type], &dates, &mut record);
+        }
 
         applier
             .free
@@ -85,8 +94,7 @@ impl Replica {
         for ((lists, (appender, expiry)), added) in relations {
             let (nodes, table) = (&nodes[lists.of_type], lists.table());
             if lists.schema.repeats() == Repeats::Merge && added.entries > 0 {
-                let new = &mut record.lists[table].appended;
-                appender.drop_repeats(new);
+                let new = &record.lists[table].appended;
                 let entries = new.lists.iter().zip(&new.neighbors);
                 let self_loops = entries.filter(|&(&slot, &it)| nodes.handle(slot) == it).count();
                 *added =
@@ -115,6 +123,7 @@ impl Replica {
         }
         applier.unordered_bytes += unsaved_bytes;
         applier.unordered_rows_digest ^= rows_digest ^ archived.digest;
+        self.former_sizes.lock().push(&state);
         self.publish(&mut applier, |state| {
             (state.applied, state.nodes, state.archive) = (epoch, nodes, archive);
             state.logged += logged;
@@ -142,6 +151,39 @@ impl Replica {
             }
         }
         Ok(())
+    }
+}
+
+/// Drops the entries of a relation that it merges with earlier ones. If it has no times, this adds their `dates` to the
+/// record.
+fn place_entries(
+    (lists, appender): (&ListsState, &mut Appender),
+    nodes: &Nodes,
+    dates: &[Time],
+    record: &mut Record,
+) {
+    let table = lists.table();
+    let new = &record.lists[table].appended;
+    let entry = |((&slot, &neighbor), &time)| Entry { slot, neighbor, time, position: None };
+    let mut entries = Vec::from_iter(new.lists.iter().zip(&new.neighbors).zip(dates).map(entry));
+    let are_repeats = match lists.schema.repeats() == Repeats::Merge && !new.lists.is_empty() {
+        true => appender.drop_repeats(&mut record.lists[table].appended),
+        false => vec![false; entries.len()],
+    };
+    let mut lengths = HashMap::default();
+    for (entry, _) in entries.iter_mut().zip(are_repeats).filter(|(_, is_repeat)| !is_repeat) {
+        let before = || appender.lists.place(entry.slot).newest().len;
+        let length = lengths.entry(entry.slot).or_insert_with(before);
+        entry.position = Some(std::mem::replace(length, *length + 1));
+    }
+    let (now, before) = ((record.epoch, record.clock), nodes.timeline.last().clock);
+    let (dates, waiting) =
+        nodes.dates[table].sort_out(&nodes.waiting[table], &entries, now, before);
+    if !dates.is_empty() {
+        record.lists[table].dates = dates;
+    }
+    if waiting.count() > 0 {
+        record.waiting[table] = waiting.into();
     }
 }
 

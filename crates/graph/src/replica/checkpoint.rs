@@ -69,7 +69,9 @@ impl Replica {
             let table = rows.table();
             let Some(group) = schema.group_of(table) else { continue };
             if !is_needed(group, &readable.epochs) {
-                manifest.change(&rows.schema, |own| own.files.retain(|it| it.is(Kind::RowTimes)));
+                manifest.change(&rows.schema, |own| {
+                    own.files.retain(|it| it.is(Kind::RowTimes) || it.is(Kind::Waiting))
+                });
                 gone.push(table);
                 continue;
             }

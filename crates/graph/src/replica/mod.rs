@@ -11,6 +11,7 @@ mod alone;
 mod apply;
 mod archive;
 mod checkpoint;
+mod dating;
 mod draft;
 mod groups;
 mod load;
@@ -29,6 +30,8 @@ mod schedule;
 mod scrub;
 mod sealed_memory;
 mod sealing;
+mod sizes;
+mod versions;
 mod work;
 
 use std::fs::File;
@@ -47,6 +50,8 @@ pub use self::row_schedule::RowPolicy;
 use self::saver::{Leftovers, Saver};
 pub use self::sealed_memory::ListMemory;
 use self::sealed_memory::SealedMemory;
+use self::sizes::FormerSizes;
+pub use self::sizes::Size;
 pub use self::work::{RowJob, Work};
 use crate::archive::Archive;
 use crate::disk::folder::Folder;
@@ -78,6 +83,7 @@ pub struct Replica {
     /// A thread that needs both locks takes this one after `applier`.
     orders: Mutex<Orders>,
     recent_saves: Mutex<Vec<(SaveMark, u64)>>,
+    former_sizes: Mutex<FormerSizes>,
     grant: room::Grant,
     /// Whether [`Replica::archive_names`] has been called.
     archives: AtomicBool,
@@ -249,6 +255,7 @@ impl Replica {
             saver: Mutex::new(Saver::new(folder)),
             orders: Mutex::default(),
             recent_saves: Mutex::new(vec![(manifest.save, manifest.digest())]),
+            former_sizes: Mutex::default(),
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
             seals_lists: false.into(),

@@ -8,11 +8,14 @@ use super::Replica;
 use super::groups::is_needed;
 use super::load::own_schema;
 use crate::archive::BLOCK_BYTES;
+use crate::dates::Dates;
 use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Kind;
+use crate::nodes::Nodes;
 use crate::part::{Outline, Part};
 use crate::price::{Cost, Counts, Owed};
 use crate::rows::RowStore;
+use crate::waitlist::Waitlist;
 use crate::{Manifest, Schema, StoreError, TableId, lists, nodes, rows};
 
 impl Counts {
@@ -55,7 +58,8 @@ impl Counts {
                         None => Cost::logged(16) * rows,
                     },
                     Outline::Lists(entries) => {
-                        lists::price::cost(&own, self.nodes() + new, entries)
+                        let dates = if own.relation().is_untimed { entries } else { 0 };
+                        Dates::COST * dates + lists::price::cost(&own, self.nodes() + new, entries)
                     }
                 };
         }
@@ -125,7 +129,8 @@ impl Manifest {
         let archive = self.bytes_of(&[Kind::Strings, Kind::NewStrings]) / BLOCK_BYTES * 16;
         of_nodes.chain(of_lists).sum::<u64>()
             + self.interleaving_bytes()
-            + self.bytes_of(&[Kind::Ahead, Kind::RowTimes, Kind::Runs])
+            + self.bytes_of(&[Kind::Ahead, Kind::RowTimes, Kind::Runs, Kind::Waiting])
+            + 2 * self.bytes_of(&[Kind::Dates])
             + archive
             + log
     }
@@ -148,7 +153,14 @@ impl Replica {
         let state = self.state.load();
         let written_nodes = state.nodes.iter().map(|it| it.slot_count).max().unwrap_or(0).into();
         let held = Counts { written_nodes, versions: self.row_versions(), ..Counts::default() };
-        held.cost_of(part, &state.schema)
+        // While feeds keep something ahead of the clock, any of its rows may have to wait too.
+        let waiting = Part::outline(part).filter_map(|(table, section)| match section {
+            Outline::Rows(rows) if state.nodes.iter().any(Nodes::has_had_to_wait) => {
+                Some(Waitlist::cost(state.schema.group_of(table)?.row_bytes()) * rows)
+            }
+            _ => None,
+        });
+        held.cost_of(part, &state.schema) + waiting.sum()
     }
 
     /// What it has yet to take for the writes that it has applied, besides its
@@ -174,6 +186,15 @@ impl Replica {
                 + it.lists.owed(&it.schema, &it.filled, nodes.slot_count)
         });
         let of_rows = state.rows.iter().map(|it| it.store.owed());
-        of_nodes.chain(of_lists).chain(of_rows).fold(log + archive, |sum, it| sum + it)
+        // The same goes for rows.
+        let waiting = state.nodes.iter().flat_map(|nodes| {
+            nodes.waiting.values().map(|it| it.bytes_after(nodes.timeline.last().clock))
+        });
+        let waiting = waiting.map(|bytes| Owed { memory: bytes, disk: bytes });
+        of_nodes
+            .chain(of_lists)
+            .chain(of_rows)
+            .chain(waiting)
+            .fold(log + archive, |sum, it| sum + it)
     }
 }

@@ -9,7 +9,7 @@ use super::file::{Key, RowFile};
 use super::files::file_at;
 use super::index::History;
 use super::lease::Lease;
-use super::version::{Location, Step, Version};
+use super::version::{Location, Version};
 use crate::machine::{Subset, prefetch_all};
 use crate::{Damage, ReadError, Time};
 
@@ -98,19 +98,21 @@ impl Lease {
 
     /// Calls `each` with the time and the row of each version of a node that a read as of `horizon` or
     /// later can return. Of those versions, oldest first, only the ones with an index in `wanted` are
-    /// read and passed on.
+    /// read and passed on. `next` is the time of a row that comes after them all, if there is one.
+    ///
+    /// Returns how many there are, or `wanted.end` if that is less.
     pub fn versions(
         &self,
         slot: u32,
-        horizon: i64,
+        (horizon, next): (Time, Option<Time>),
         wanted: Range<usize>,
         mut each: impl FnMut(i64, &[u8]),
-    ) -> Result<(), Damage> {
+    ) -> Result<usize, Damage> {
         let (store, history, sealed) =
             (&*self.store, self.store.index.history(slot), self.sealed());
         let (count, mut bytes) = (history.count_at(self.epoch), vec![0; store.shape.cell_bytes]);
         let Some(newest) = count.checked_sub(1).map(|last| history.get(last)) else {
-            return Ok(());
+            return Ok(0);
         };
         let mut read = |file: &RowFile, location: Location, each: &mut dyn FnMut(&[u8])| {
             file.read(location, &mut bytes)?;
@@ -136,17 +138,19 @@ impl Lease {
             }
         }
         let is_shown = |&at: &u32| {
-            let shows = |step: &Step| {
-                step.shows_unsealed(
-                    [&history.get(at), &history.get(at + 1)],
-                    horizon,
-                    sealed.through,
-                )
+            let next = match at + 1 < count {
+                true => Some(history.get(at + 1)),
+                false => next.map(|time| Version { time, ..newest }),
             };
-            at + 1 == count || row_step.as_deref().is_some_and(shows)
+            next.is_none_or(|next| {
+                let pair = [&history.get(at), &next];
+                row_step.as_ref().is_some_and(|it| it.shows_unsealed(pair, horizon, sealed.through))
+            })
         };
-        let shown = (0..count).filter(is_shown).take(wanted.end.saturating_sub(listed));
-        for version in shown.skip(wanted.start.saturating_sub(listed)).map(|at| history.get(at)) {
+        let (left, skipped) =
+            (wanted.end.saturating_sub(listed), wanted.start.saturating_sub(listed));
+        let shown = (0..count).filter(is_shown).take(left).inspect(|_| listed += 1);
+        for version in shown.skip(skipped).map(|at| history.get(at)) {
             if let Some(cell) = self.checked(slot, version)? {
                 each(version.time, cell.row);
             } else {
@@ -155,7 +159,7 @@ impl Lease {
                 read(file_at(&files, location), location, &mut |row| each(version.time, row))?;
             }
         }
-        Ok(())
+        Ok(listed)
     }
 
     /// The time of a node's newest version at this epoch, if it has any, and whether a later epoch has another.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::View;
 use super::answer::Answer;
+use super::dated::DatedPicks;
 use super::picks::{Picker, Picks};
 use super::spans::{BLOCK, Spans};
 use super::wholes::Wholes;
@@ -64,7 +65,7 @@ impl View {
     }
 
     /// As [`View::draw`], for any kind of draw. The entries' times, attributes and ids go to `edges`.
-    /// In a graph without times, bounds on time are ignored.
+    /// A relation without times is bounded by the [dates](crate::dates) of its entries, and has no window.
     ///
     /// # Panics
     /// If the subgraphs' columns are not as long as `nodes`.
@@ -124,9 +125,23 @@ impl View {
         let mut picks = Picks::new(lists, waiting, expected, neighbors, edges.as_deref_mut());
         let mut known_at = Vec::new();
         let mut spans = Spans::new(self, lists, waiting, until, window)?;
+        let is_dated = !until.is_empty() && self.nodes().dates.get(lists.table()).is_some();
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
                 let block = spans.find(first, slots);
+                if is_dated {
+                    let dated =
+                        |at| self.dated(lists.table(), slots[at], &block[at], until[first + at]);
+                    let dated = Vec::from_iter((0..slots.len()).map(dated));
+                    choice.count(dated.iter().map(|list| list.len))?;
+                    choice.pick(first, &dated, &mut DatedPicks(&mut picks, block));
+                    picks.read(block);
+                    for list in dated.iter().filter(|_| matches!(choice.take, Take::From(_))) {
+                        let entries = (choice.skipped()..list.len).take(choice.fanout.0 as usize);
+                        known_at.extend(entries.map(|at| list.entry(at).1));
+                    }
+                    continue;
+                }
                 choice.count(block.iter().map(|span| span.len))?;
                 choice.pick(first, block, &mut picks);
                 picks.read(block);
@@ -205,8 +220,22 @@ impl View {
         neighbors: &mut Vec<Handle>,
         edges: Option<&mut EdgeData>,
     ) -> Result<(), ReadError> {
+        self.list_as_of((nodes, &[]), (from, limit), room, counts, neighbors, edges)
+    }
+
+    /// As [`View::list_all`], for the entries that were known by each node's time. In a relation without times
+    /// they come in order of date, and `known_at` has their dates unless the partition has none.
+    pub fn list_as_of(
+        &self,
+        (nodes, until): (&[Handle], &[Time]),
+        (from, limit): (u64, u32),
+        room: usize,
+        counts: &mut Vec<u32>,
+        neighbors: &mut Vec<Handle>,
+        edges: Option<&mut EdgeData>,
+    ) -> Result<(), ReadError> {
         let choice = Choice { take: Take::From(from), fanout: Fanout(limit), room, counts };
-        self.read(nodes, (&[], None), choice, neighbors, edges)
+        self.read(nodes, (until, None), choice, neighbors, edges)
     }
 
     fn lists(&self) -> Option<&ListsState> {

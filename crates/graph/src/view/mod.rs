@@ -9,11 +9,13 @@
 
 mod answer;
 mod archived;
+mod dated;
 mod lists;
 mod picks;
 mod rows;
 mod runs;
 mod spans;
+mod waiting;
 mod wholes;
 
 use std::cell::Cell;
@@ -194,7 +196,7 @@ impl View {
     /// that was created before the horizon, it may be any time up to the horizon.
     pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
         self.with_slots(nodes, |slots| {
-            times.extend(slots.iter().map(|&slot| self.nodes().slots.created.get(slot)));
+            times.extend(slots.iter().map(|&slot| self.nodes().created(slot, &self.when)));
             Ok(())
         })
     }

@@ -2,9 +2,11 @@
 //!
 //! In a group that was added to a live graph, a node has no row until one is written, and reads as zeros.
 
+use std::iter::repeat;
 use std::ops::{Range, RangeInclusive};
 
 use super::View;
+use super::waiting::WaitingRows;
 use crate::machine::LaterRow;
 use crate::rows::{Gathered, Lease, gathering_bytes};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
@@ -21,6 +23,7 @@ pub struct Rows<'a> {
     /// Whether a node has zeros before its creation, and the indices in `gathered` of the nodes that do, last first.
     zeros_before_creation: bool,
     unborn: Vec<usize>,
+    waiting: Option<WaitingRows<'a>>,
 }
 
 impl Rows<'_> {
@@ -60,20 +63,53 @@ impl Rows<'_> {
         mut each: impl FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
         let view = self.view;
-        if view.state.archive.nodes == 0 && !view.is_sparse() {
+        let is_all_stored = !view.is_sparse() && self.waiting.is_none();
+        if view.state.archive.nodes == 0 && is_all_stored {
             return self.for_each_in_slots(count, each);
         }
         let wanted = self.found..self.nodes.len().min(self.found.saturating_add(count));
         let (first, nodes) = (wanted.start, &self.nodes[wanted.clone()]);
         self.found = wanted.end;
-        let outcome = match view.is_sparse() {
-            true => {
-                let as_of = self.as_of.map(|times| &times[wanted]);
-                view.rows_or_zeros(nodes, as_of, self.zeros_before_creation, &mut each)
-            }
-            false => view.rows_with_archive(nodes, &mut each),
+        let outcome = match is_all_stored {
+            true => view.rows_with_archive(nodes, &mut each),
+            false => self.for_each_anywhere(nodes, self.as_of.map(|it| &it[wanted]), &mut each),
         };
         outcome.map_err(|error| error.after(first))
+    }
+
+    /// Calls `each` with the id and the row of every node, whether that is stored, waits for the clock or is zeros.
+    fn for_each_anywhere(
+        &self,
+        nodes: &[Handle],
+        as_of: Option<&[Time]>,
+        each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
+    ) -> Result<(), ReadError> {
+        let (view, mut unstored) = (self.view, Vec::with_capacity(nodes.len()));
+        view.with_slots(nodes, |slots| {
+            let with_id = |at: usize, row| (view.nodes().slots.id(slots[at]), row);
+            unstored.extend(slots.iter().enumerate().map(|(at, &slot)| {
+                let waiting =
+                    self.waiting.as_ref().and_then(|it| it.find(slot, as_of.map(|it| it[at])));
+                let zeros = || (view.is_sparse() && !view.has_row(slot)).then(|| view.zeros());
+                waiting.map(|row| &row.bytes[..]).or_else(zeros).map(|row| with_id(at, row))
+            }));
+            let as_of = as_of.filter(|_| self.zeros_before_creation);
+            for at in as_of.iter().flat_map(|it| view.unborn(slots, it)) {
+                unstored[at] = Some(with_id(at, view.zeros()));
+            }
+            Ok(())
+        })?;
+        let places = (0..nodes.len()).filter(|&at| unstored[at].is_none());
+        let stored = Vec::from_iter(places.clone().map(|at| nodes[at]));
+        let times = as_of.map(|times| Vec::from_iter(places.map(|at| times[at])));
+        let mut rows = view.stored_rows(&stored, times.as_deref());
+        for run in unstored.chunk_by(|a, b| a.is_none() && b.is_none()) {
+            match run[0] {
+                Some((id, row)) => each(id, row, LaterRow::default()),
+                None => rows.for_each_in_slots(run.len(), &mut *each)?,
+            }
+        }
+        Ok(())
     }
 
     /// As [`Rows::for_each`], for nodes that have rows in the store.
@@ -165,46 +201,17 @@ impl View {
     fn unborn(&self, slots: &[u32], times: &[Time]) -> impl DoubleEndedIterator<Item = usize> {
         let created = &self.nodes().slots.created;
         let doubtful = (0..slots.len()).filter(|&at| created.may_be_after(slots[at], times[at]));
-        doubtful.filter(|&at| created.get(slots[at]) > times[at])
+        doubtful.filter(|&at| self.nodes().created(slots[at], &self.when) > times[at])
     }
 
-    /// Calls `each` with the id and the row of every node, in order.
-    fn rows_or_zeros(
-        &self,
-        nodes: &[Handle],
-        as_of: Option<&[Time]>,
-        zeros_before_creation: bool,
-        each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
-    ) -> Result<(), ReadError> {
-        // The ids of the nodes that have no row.
-        let mut blanks = Vec::with_capacity(nodes.len());
-        self.with_slots(nodes, |slots| {
-            let blank = |&slot| (!self.has_row(slot)).then(|| self.nodes().slots.id(slot));
-            blanks.extend(slots.iter().map(blank));
-            for at in
-                as_of.iter().filter(|_| zeros_before_creation).flat_map(|it| self.unborn(slots, it))
-            {
-                blanks[at] = Some(self.nodes().slots.id(slots[at]));
-            }
-            Ok(())
-        })?;
-        let places = (0..nodes.len()).filter(|&at| blanks[at].is_none());
-        let stored = Vec::from_iter(places.clone().map(|at| nodes[at]));
-        let times = as_of.map(|times| Vec::from_iter(places.map(|at| times[at])));
-        let mut rows = Rows { as_of: times.as_deref(), ..self.rows(&stored) };
-        for run in blanks.chunk_by(|a, b| a.is_none() && b.is_none()) {
-            match run[0] {
-                Some(id) => each(id, self.zeros(), LaterRow::default()),
-                None => rows.for_each_in_slots(run.len(), &mut *each)?,
-            }
-        }
-        Ok(())
+    fn stored_rows<'a>(&'a self, nodes: &'a [Handle], as_of: Option<&'a [Time]>) -> Rows<'a> {
+        let (gathered, found, zeros_before_creation, unborn, waiting) = Default::default();
+        Rows { view: self, nodes, as_of, gathered, found, zeros_before_creation, unborn, waiting }
     }
 
     /// The newest rows of these nodes at this epoch. None is read yet.
     pub fn rows<'a>(&'a self, nodes: &'a [Handle]) -> Rows<'a> {
-        let (as_of, gathered, found, zeros_before_creation, unborn) = Default::default();
-        Rows { view: self, nodes, as_of, gathered, found, zeros_before_creation, unborn }
+        Rows { waiting: self.waiting_rows(None), ..self.stored_rows(nodes, None) }
     }
 
     /// The row of each node as of its time: its last version at or before that time, rounded down to a
@@ -218,7 +225,7 @@ impl View {
     /// If there are not as many times as nodes.
     pub fn rows_as_of<'a>(&'a self, nodes: &'a [Handle], times: &'a [Time]) -> Rows<'a> {
         assert_eq!(nodes.len(), times.len());
-        Rows { as_of: Some(times), ..self.rows(nodes) }
+        Rows { waiting: self.waiting_rows(Some(times)), ..self.stored_rows(nodes, Some(times)) }
     }
 
     /// For each node, the range of times for which [`View::rows_as_of`] gives the same version as for
@@ -236,8 +243,9 @@ impl View {
         assert_eq!(nodes.len(), times.len());
         self.with_slots(nodes, |slots| {
             let (horizon, created) =
-                (self.when.horizon, |slot| self.nodes().slots.created.get(slot));
-            if !self.is_sparse() {
+                (self.when.horizon, |slot| self.nodes().created(slot, &self.when));
+            let waiting = self.waiting_rows(None);
+            if !self.is_sparse() && waiting.is_none() {
                 return self.lease().ranges((slots, times), horizon, created, ranges);
             }
             let places = Vec::from_iter((0..slots.len()).filter(|&at| self.has_row(slots[at])));
@@ -250,6 +258,13 @@ impl View {
             let first = ranges.len();
             ranges.resize(first + slots.len(), Time::MIN..=Time::MAX);
             places.into_iter().zip(found).for_each(|(at, range)| ranges[first + at] = range);
+            for (at, waiting) in waiting.iter().flat_map(|it| (0..slots.len()).zip(repeat(it))) {
+                let (range, end) = (&mut ranges[first + at], waiting.end(slots[at], times[at]));
+                *range = match waiting.find(slots[at], Some(times[at])) {
+                    Some(row) => waiting.start(row)..=end,
+                    None => *range.start()..=end.min(*range.end()),
+                };
+            }
             self.unborn(slots, times)
                 .for_each(|at| ranges[first + at] = created(slots[at])..=Time::MAX);
             Ok(())
@@ -277,11 +292,23 @@ impl View {
         mut each: impl FnMut(Time, &[u8]),
     ) -> Result<(), ReadError> {
         self.with_slots(&[node], |slots| {
-            if self.has_row(slots[0]) {
-                self.lease().versions(slots[0], horizon, wanted, each)?;
-            } else if wanted.contains(&0) {
-                each(self.nodes().slots.created.get(slots[0]), self.zeros());
-            }
+            let waiting = self.waiting_rows(None).map_or(Vec::new(), |it| it.versions(slots[0]));
+            let next = waiting.first();
+            let stored = if self.has_row(slots[0]) {
+                let bounds = (horizon, next.map(|row| row.time));
+                self.lease().versions(slots[0], bounds, wanted.clone(), &mut each)?
+            } else if next.is_some_and(|row| row.role.is_first()) {
+                0
+            } else {
+                // The store will have these zeros from the beginning of time, once it has a row.
+                let created = self.nodes().created(slots[0], &self.when);
+                if wanted.contains(&0) {
+                    each(next.map_or(created, |_| Time::MIN), self.zeros());
+                }
+                1
+            };
+            let waiting = (stored..).zip(waiting).filter(|it| wanted.contains(&it.0));
+            waiting.for_each(|(_, row)| each(row.time, &row.bytes));
             Ok(())
         })
     }
@@ -299,7 +326,7 @@ impl View {
     ) -> Result<(), ReadError> {
         let (own, epoch) = (self.nodes(), self.when.epoch);
         let table = self.group.as_ref().map_or(own.of_type, |it| self.state.rows[it.0].table());
-        let row_times = &own.row_times[table];
+        let (row_times, waiting) = (&own.row_times[table], self.waiting_rows(None));
         self.with_slots(nodes, |slots| {
             let former = row_times.former.at(epoch, slots);
             for &slot in slots {
@@ -309,7 +336,12 @@ impl View {
                     return Err(ReadError::Forgotten);
                 }
                 let bar = former.get(&slot).copied().unwrap_or_else(|| row_times.bar(slot));
-                times.push([bar.map_or(newest, |bar| bar.min(newest)), own.last_active(slot)]);
+                let ahead = waiting.iter().flat_map(|it| it.of_slot(slot, Time::MAX));
+                let bar = bar.map_or(newest, |bar| bar.min(newest));
+                times.push([
+                    ahead.filter_map(|row| row.given).fold(bar, Time::max),
+                    own.last_active(slot),
+                ]);
             }
             Ok(())
         })

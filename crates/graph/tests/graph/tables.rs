@@ -89,7 +89,7 @@ fn random_part(
             if relation.is_untimed && schema.drops_idle() {
                 part.nodes[relation.target].active_sources.push((list, Time::MAX));
             }
-            let ListsPart { entries, edges } = &mut part.lists[relation.table];
+            let ListsPart { entries, edges, .. } = &mut part.lists[relation.table];
             entries.push((list, neighbor));
             edges.times.extend((!relation.is_untimed).then_some(now));
             edges.attrs.extend(vec![now as u8; relation.attr_bytes()]);

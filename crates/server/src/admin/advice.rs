@@ -19,7 +19,7 @@ const WARNING_DAYS: f64 = 14.0;
 pub(super) fn status(survey: &Survey) -> ClusterStatus {
     let mut status = survey.status();
     status.problems = problems(&status, survey);
-    let windowed = status.schema.and_then(|it| it.timed).filter(|timed| timed.window.is_some());
+    let windowed = survey.state.schema().and_then(|it| it.shortest_window().and(it.timed));
     if let Some(timed) = windowed.filter(|_| survey.counts(&status.partitions).is_none()) {
         let nodes = ", and the count of nodes includes those that have been dropped";
         status.problems.push(format!(

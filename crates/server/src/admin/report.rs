@@ -86,10 +86,28 @@ impl Server {
             };
             let settled = !report.replicas.iter().any(|replica| replica.serving && lacks(replica));
             if settled || Instant::now() >= deadline {
-                return self.with_lags(report);
+                return self.with_lags(self.with_counts(report, wanted).await);
             }
             sleep(SETTLE / 10).await;
         }
+    }
+
+    /// Gives a graph's replicas their counts at the `wanted` epoch.
+    async fn with_counts(&self, mut report: Report, wanted: Option<(GraphId, Epoch)>) -> Report {
+        let Some((graph, epoch)) = wanted else { return report };
+        let Some(hosted) = self.serving.get().and_then(|it| it.graphs.get(graph)) else {
+            return report;
+        };
+        let sizes = tokio::time::timeout(SETTLE, hosted.replicas.sizes_at(epoch)).await;
+        for (partition, size) in sizes.unwrap_or_default() {
+            let is_meant = |it: &&mut ReplicaReport| (it.graph, it.partition) == (graph, partition);
+            if let Some(own) = report.replicas.iter_mut().find(is_meant) {
+                (own.nodes, own.edge_ends, own.are_counts_rough) =
+                    (size.nodes, size.edge_ends, false);
+                own.counts.iter_mut().zip(size.by_table).for_each(|(rough, exact)| *rough = exact);
+            }
+        }
+        report
     }
 
     /// Adds the `lag` of a batch that is read from each replica. If this server has had no

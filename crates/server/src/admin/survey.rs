@@ -22,6 +22,8 @@ use crate::server::Server;
 
 /// How long the catalog has to answer, and then each server.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A replica cannot count an epoch that it has yet to apply, or from before it last sealed lists. Both soon pass.
+const COUNT_ATTEMPTS: usize = 4;
 /// A replica is not keeping up if it has yet to apply an epoch that was committed this long ago, or
 /// if its server has not heard for this long whether there is such an epoch.
 pub(super) const BEHIND: Duration = Duration::from_secs(3);
@@ -66,22 +68,36 @@ impl Server {
         }
     }
 
-    /// The numbers of a graph's nodes and edges, or `None` if some partition has no replica that has
-    /// reached the epoch of `state`. One such replica is enough, so a silent server is not waited for.
-    pub(crate) async fn count(&self, graph: GraphId, state: &State) -> Option<(u64, u64)> {
-        let mut uncounted = BTreeSet::from_iter((0..state.schema()?.partitions).map(PartitionId));
-        let is_last = |(server, report): (ServerId, &Report)| {
-            for replica in report.replicas.iter().filter(|it| it.graph == graph && it.serving) {
-                let is_placed = |it: &Placement| it.replicas.contains(&server);
-                if replica.applied >= state.newest()
-                    && state.placement(replica.partition).is_some_and(is_placed)
-                {
-                    uncounted.remove(&replica.partition);
+    /// A graph's state at the epoch of `state` or a later one, and the numbers of its nodes and edges then. It is `None`
+    /// if some partition has no replica that can count that epoch. One is enough, so a silent server is not waited for.
+    pub(crate) async fn count(
+        &self,
+        graph: GraphId,
+        state: &State,
+    ) -> Option<(Arc<State>, (u64, u64))> {
+        for _ in 0..COUNT_ATTEMPTS {
+            let mut uncounted =
+                BTreeSet::from_iter((0..state.schema()?.partitions).map(PartitionId));
+            let is_last = |(server, report): (ServerId, &Report)| {
+                for replica in report.replicas.iter().filter(|it| it.graph == graph && it.serving) {
+                    let is_placed = |it: &Placement| it.replicas.contains(&server);
+                    if replica.has_counted(state.newest())
+                        && state.placement(replica.partition).is_some_and(is_placed)
+                    {
+                        uncounted.remove(&replica.partition);
+                    }
                 }
+                uncounted.is_empty()
+            };
+            let survey = self.survey_until(|_| Some(graph), is_last).await;
+            let (epoch, partitions) = (survey.state.newest(), survey.status().partitions);
+            let reports: Option<Vec<_>> =
+                partitions.iter().map(|it| survey.foremost(it.id)).collect();
+            if reports?.iter().all(|it| it.has_counted(epoch)) && epoch >= state.newest() {
+                return survey.counts(&partitions).map(|counts| (survey.state.clone(), counts));
             }
-            uncounted.is_empty()
-        };
-        self.survey_until(|_| Some(graph), is_last).await.counts_as_of(state.newest())
+        }
+        None
     }
 
     /// A survey that waits for no more reports once `is_last` has accepted one.
@@ -336,16 +352,6 @@ impl Survey {
         PartitionStatus { id, nodes, entries, replicas, readers }
     }
 
-    /// The numbers of nodes and edges, or `None` if some partition has no replica that has reached
-    /// `epoch`.
-    fn counts_as_of(&self, epoch: Epoch) -> Option<(u64, u64)> {
-        let partitions = self.status().partitions;
-        let has_reached = |it: &PartitionStatus| {
-            self.foremost(it.id).is_some_and(|report| report.applied >= epoch)
-        };
-        self.counts(&partitions).filter(|_| partitions.iter().all(has_reached))
-    }
-
     /// The numbers of nodes and edges, as the replicas count them. Unlike the catalog, replicas know
     /// which edges were merged as repeats.
     pub fn counts(&self, partitions: &[PartitionStatus]) -> Option<(u64, u64)> {
@@ -415,14 +421,16 @@ impl Survey {
         next.map_or(Duration::ZERO, |next| self.state.now.since(next.at))
     }
 
-    /// A partition's most advanced serving replica.
+    /// A partition's serving replica that has counted the newest epoch, or else its most advanced.
     fn foremost(&self, partition: PartitionId) -> Option<&ReplicaReport> {
         let reports = self
             .state
             .placement(partition)?
             .holders()
             .filter_map(|server| self.replica(server, partition));
-        reports.filter(|report| report.serving).max_by_key(|report| report.applied)
+        reports
+            .filter(|report| report.serving)
+            .max_by_key(|it| (it.has_counted(self.state.newest()), it.applied))
     }
 
     fn replica(&self, server: ServerId, partition: PartitionId) -> Option<&ReplicaReport> {

@@ -3,14 +3,19 @@
 //! A feed that is far ahead of the others is refused for a while, and its client sends the write again. It does
 //! not wait at the gateway, where it would keep memory from the very feed that it waits for. The gateway asks the
 //! catalog before it does any work for such a writer. That also tells the catalog that the feed is not idle,
-//! whatever has held it up.
+//! whatever has held it up. So does a write that is taking long.
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 
 use parking_lot::Mutex;
 use shoal_catalog::Command;
-use shoal_protocol::limits::MAX_FEEDS;
+use shoal_protocol::Error;
+use shoal_protocol::limits::{FEED_PULSE, MAX_FEEDS};
+use shoal_types::Time;
+use tokio::time::{Instant, sleep};
 
+use super::Gateway;
 use super::request::Name;
 
 #[derive(Default)]
@@ -33,6 +38,38 @@ impl HeldUp {
             true => writers.insert(bookmark),
             false => writers.remove(&bookmark),
         };
+    }
+}
+
+impl Gateway {
+    /// Tells the catalog that the writer with this bookmark is trying to write, if the graph has times.
+    pub(crate) async fn note_waiting(
+        &self,
+        bookmark: Option<String>,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        if bookmark.is_some() && self.ports().state().schema().is_some_and(|it| it.timed.is_some())
+        {
+            let retry = Command::Retry { bookmark, latest: Time::MIN };
+            self.ports().catalog.propose(retry, deadline).await?;
+        }
+        Ok(())
+    }
+
+    /// Does so again and again, for as long as a write is under way.
+    pub(super) async fn keep_waiting(
+        &self,
+        bookmark: Option<String>,
+        deadline: Instant,
+    ) -> Infallible {
+        if bookmark.is_none() {
+            return std::future::pending().await;
+        }
+        loop {
+            sleep(FEED_PULSE).await;
+            // Without a leader, no feed goes idle.
+            Box::pin(self.note_waiting(bookmark.clone(), deadline)).await.ok();
+        }
     }
 }
 

@@ -187,7 +187,16 @@ impl Gateway {
 
     /// Makes a write durable and part of an epoch, or says by the deadline why not.
     /// The acknowledgement comes with the number of the write's rows that were superseded.
-    pub async fn write(&self, request: WriteRequest, mut call: Call) -> Result<(Ack, u64), Error> {
+    pub async fn write(&self, request: WriteRequest, call: Call) -> Result<(Ack, u64), Error> {
+        let bookmark = request.bookmark.as_ref().map(|it| it.name.clone());
+        tokio::select! {
+            biased;
+            outcome = self.take(request, call) => outcome,
+            never = self.keep_waiting(bookmark, call.deadline) => match never {},
+        }
+    }
+
+    async fn take(&self, request: WriteRequest, mut call: Call) -> Result<(Ack, u64), Error> {
         call.deadline = call.deadline.min(Instant::now() + LONGEST_WRITE);
         let is_urgent = request.urgent;
         let (mut ticket, mut job, write) = self.admit(request, call).await?;
@@ -199,7 +208,7 @@ impl Gateway {
 
         let outcome = outcome.map_err(|error| job.losses.explain(error, call.deadline));
         self.held_up.note(&name, matches!(outcome, Err(Error::Unavailable { .. })));
-        let ack = self.note_stall(&job.schema, name.times, outcome)?;
+        let ack = self.note_stall(&job.schema, &name, outcome)?;
         let counting = job.rows.superseded(&self.replicas, &self.counts, &job.schema, ack);
         let counted = timeout_at(call.deadline, counting).await;
         let cause =

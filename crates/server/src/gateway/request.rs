@@ -39,7 +39,7 @@ pub(crate) struct Write {
     /// nodes.
     pub keeps_rows: bool,
     pub ids_have_names: bool,
-    /// Whether its rows are the past of a hidden group. They create no node, keep none alive, and move no clock.
+    /// Whether its rows are the past of a hidden group. They create no node, and move no clock.
     pub is_backfill: bool,
     /// Why it must be refused, unless it was committed while the graph had other groups.
     pub outdated: Option<String>,
@@ -73,7 +73,8 @@ impl Write {
             return invalid("only a sequence can have row_known_at".into());
         }
         let mut runs = Runs::take(&mut request, schema)?;
-        let times = Times::take(&mut runs, schema);
+        let edges_before = request.sequence.as_ref().map(|it| &it.edges_before[..]);
+        let times = Times::take(&mut runs, edges_before, schema);
         let Runs { edges: edge_runs, rows: row_runs, ids, near, ends_near, outdated, .. } = runs;
         let WriteRequest { key, bookmark, sequence, .. } = request;
         if let Some(sequence) = sequence.as_ref().filter(|_| schema.timed.is_some()) {

@@ -100,7 +100,10 @@ impl Gateway {
         let active = |answer: &Answer| answer.map_or_else(|it| it.clock, |node| node.active);
         write.check_none_goes_idle(schema, answers.iter().map(active))?;
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
-        let fading = fading::among(schema, &state, clock, ids, &answers, is_quick);
+        // The catalog takes a listed node to be active either as before or at the clock. A backfill may make it
+        // anything between, so it lists none, and `active_since` speaks for them all.
+        let listable = if write.is_backfill { &[] } else { ids };
+        let fading = fading::among(schema, &state, clock, listable, &answers, is_quick);
         let zero_bytes = |nodes: &[Node]| {
             let of_type =
                 |nodes: &[Node]| nodes.len().saturating_mul(zero_row(schema, nodes[0].table).1);

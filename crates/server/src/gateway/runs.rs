@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shoal_graph::EdgeData;
 use shoal_protocol::Error;
 use shoal_protocol::proto::{Edges, Features, Nodes, WriteRequest};
-use shoal_types::{Epoch, Group, Node, NodeId, NodeType, Schema, TableId, Time, Timed};
+use shoal_types::{Epoch, Group, Node, NodeId, NodeType, Schema, TableId, Time, TimeUnit, Timed};
 
 /// Some of a write's edges, all of one relation.
 pub(crate) struct EdgeRun {
@@ -326,6 +326,11 @@ fn check_edges([src, dst]: [usize; 2], data: &EdgeData, schema: &Schema) -> Resu
     check_column("edge_attr", "--edge-attr", data.attrs.len() / size_of::<f32>(), floats)?;
     check_known("known_at", &data.known_at, "time", &data.times)?;
     check_times(data.times.iter().chain(&data.known_at))?;
+    // An export has seconds as milliseconds.
+    let has_seconds = schema.timed.is_some_and(|it| it.unit == Some(TimeUnit::Seconds));
+    if let Some(time) = data.times.iter().find(|it| has_seconds && it.checked_mul(1000).is_none()) {
+        return Err(format!("{time} seconds is beyond any date: give a real time"));
+    }
     if src != dst {
         return Err(format!("src has {src} ids and dst {dst}: give both ends of each edge"));
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use shoal_catalog::{Listing, Unsettled};
-use shoal_graph::Part;
+use shoal_graph::{Part, RowTraits};
 use shoal_protocol::Error;
 use shoal_types::{Epoch, Handle, Node, PartitionId, Schema, TableId, Time};
 
@@ -63,10 +63,12 @@ impl Split {
     fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
-        let mut parts = vec![
-            Part { is_backfill: write.is_backfill, ..Part::default() };
-            schema.partitions as usize
-        ];
+        let edges_follow_latest = write.times.follows_latest && !write.times.edges.is_empty();
+        let mut parts =
+            vec![
+                Part { is_backfill: write.is_backfill, edges_follow_latest, ..Part::default() };
+                schema.partitions as usize
+            ];
         let mut unborn = HashMap::with_capacity(created.len());
         for (&node, &home) in created.iter().zip(homes) {
             let own = &mut parts[home.index()].nodes[node.table].created;
@@ -81,27 +83,7 @@ impl Split {
             note_edges(schema, write, handles, &mut parts);
         }
         write.edge_runs.iter().for_each(|run| add_edges(run, write, handles, &mut parts));
-        let zeroed = &created[created.len() - zero_rows..];
-        let mut first_edges = vec![TIMELESS; zeroed.len()];
-        if !zeroed.is_empty() {
-            for (id, &time) in
-                write.ids().iter().zip(write.times.edges.iter().chain(&write.times.edges))
-            {
-                if let Ok(at) = zeroed.binary_search(id) {
-                    first_edges[at] = first_edges[at].min(time);
-                }
-            }
-        }
-        for (id, first_edge) in zeroed.iter().zip(first_edges) {
-            let (table, width) = zero_row(schema, id.table);
-            let part = &mut parts[owners.of(unborn[id]).index()].rows[table];
-            part.nodes.push(unborn[id]);
-            let time = if first_edge == TIMELESS { Time::MIN } else { first_edge };
-            part.row_times.extend(schema.timed.map(|_| time));
-            part.given_row_times.extend(write.times.row_time.first().map(|_| Time::MIN));
-            part.rows.resize(part.rows.len() + width, 0);
-            part.if_existing.push((unborn[id], None));
-        }
+        add_zeros(schema, write, &created[created.len() - zero_rows..], &unborn, &mut parts);
         add_rows(schema, write, handles, &mut parts);
 
         let mut is_touched = vec![false; parts.len()];
@@ -110,8 +92,8 @@ impl Split {
             is_touched[owners.of(node).index()] = true;
         }
         let partitions = || (0..schema.partitions).map(PartitionId);
-        let refreshed: Option<HashSet<_>> = (write.keeps_rows || write.is_backfill)
-            .then(|| write.ids()[..write.rows().start].iter().collect());
+        let refreshed: Option<HashSet<_>> =
+            write.keeps_rows.then(|| write.ids()[..write.rows().start].iter().collect());
         let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
         let mut unsettled = Vec::from_iter(created.iter().chain(only_fading).map(|id| Unsettled {
             table: id.table,
@@ -160,9 +142,15 @@ fn add_edges(run: &EdgeRun, write: &Write, handles: &[Handle], parts: &mut [Part
         (&handles[write.src()][places.clone()], &handles[write.dst()][places.clone()]);
     let is_undirected = !schema.directed();
     for (edge, (&src, &dst)) in sources.iter().zip(targets).enumerate() {
+        let (time, date) = (
+            write.times.edges.get(places.start + edge),
+            write.times.dates.get(places.start + edge),
+        );
+        let is_timeless = time == Some(&TIMELESS);
         let mut list = |table, node: Handle, neighbor: Handle| {
             let part = &mut parts[owners.of(node).index()].lists[table];
             part.entries.push((node, neighbor));
+            part.dates.extend(date.filter(|_| is_timeless));
             if has_data {
                 part.edges.push_from(data, edge, schema);
             }
@@ -170,7 +158,41 @@ fn add_edges(run: &EdgeRun, write: &Write, handles: &[Handle], parts: &mut [Part
         list(table, dst, src);
         if let Some(table) = reverse.or((is_undirected && src != dst).then_some(table)) {
             list(table, src, dst);
+        } else if let Some(&date) = date.filter(|_| !is_undirected) {
+            let owner = &mut parts[owners.of(src).index()].nodes[schema.relation().source];
+            (if is_timeless { &mut owner.untimed_sources } else { &mut owner.sources })
+                .push((src, date));
         }
+    }
+}
+
+/// Adds a row of zeros for each of these nodes, which only an edge creates. It has the time of the node's first
+/// edge that has one, or else of its first.
+fn add_zeros(
+    schema: &Schema,
+    write: &Write,
+    nodes: &[Node],
+    unborn: &HashMap<Node, Handle>,
+    parts: &mut [Part],
+) {
+    let (times, mut firsts) = (&write.times, vec![(TIMELESS, Time::MAX); nodes.len()]);
+    let edges = times.edges.iter().copied().zip(times.dates.iter().copied());
+    for (id, edge) in write.ids().iter().zip(edges.clone().chain(edges)) {
+        if let Ok(at) = nodes.binary_search(id) {
+            firsts[at] = firsts[at].min(edge);
+        }
+    }
+    for (id, (time, date)) in nodes.iter().zip(firsts) {
+        let (table, width) = zero_row(schema, id.table);
+        let part = &mut parts[schema.owners().of(unborn[id]).index()].rows[table];
+        let mut traits = RowTraits::ONLY_IF_NEW;
+        traits.set(RowTraits::FOLLOWS_LATEST, time == TIMELESS && times.follows_latest);
+        part.nodes.push(unborn[id]);
+        part.row_times.extend(schema.timed.map(|_| date));
+        part.traits.extend(schema.timed.map(|_| traits));
+        part.given_row_times.extend(times.row_time.first().map(|_| Time::MIN));
+        part.rows.resize(part.rows.len() + width, 0);
+        part.if_existing.push((unborn[id], None));
     }
 }
 
@@ -181,7 +203,8 @@ fn add_edges(run: &EdgeRun, write: &Write, handles: &[Handle], parts: &mut [Part
 /// idle, so they must see exactly the same times. Otherwise the directory would go on giving out the
 /// handle of a node that its owner has dropped.
 fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
-    let owners = schema.owners();
+    let (owners, traits) = (schema.owners(), write.times.traits(write.ids(), &write.row_order));
+    let kept = if write.keeps_rows { RowTraits::ONLY_IF_NEW } else { RowTraits::empty() };
     for place in write.row_order.places() {
         let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
         let is_unborn = node.unborn_place().is_some();
@@ -198,21 +221,25 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
                 (&mut parts[owners.of(node).index()].rows[*table], rows.len() / run.places.len());
             owner.nodes.push(node);
             owner.row_times.extend(time);
+            owner.traits.extend(traits.get(place).map(|&it| it | kept));
             owner.given_row_times.extend(write.times.row_time.get(place));
             owner.rows.extend_from_slice(&rows[(place - run.places.start) * width..][..width]);
             owner.if_existing.extend(is_contingent.then_some((node, if_existing)));
         }
 
-        let Some(time) = time.filter(|_| schema.drops_idle() && !write.is_backfill) else {
-            continue;
-        };
+        let Some(time) = time.filter(|_| schema.drops_idle()) else { continue };
         let Node { table, id } = id;
+        if write.is_backfill {
+            parts[owners.of(node).index()].nodes[table].active_sources.push((node, time));
+        }
         let shard = &mut parts[owners.shard_of(id).index()].nodes[table];
+        let follows_latest = traits[place].contains(RowTraits::FOLLOWS_LATEST) && time != Time::MIN;
+        let times = [time].into_iter().chain(follows_latest.then_some(Time::MIN));
         if is_contingent {
-            shard.active_if_new.push((node, id, time));
+            shard.active_if_new.extend(times.map(|time| (node, id, time)));
             shard.active_if_existing.extend(if_existing.map(|it| (node, id, it)));
         } else {
-            shard.active_ids.push((id, time));
+            shard.active_ids.extend(times.map(|time| (id, time)));
         }
     }
 }

@@ -2,26 +2,31 @@
 //!
 //! Old edges leave the window only when the clock moves, and ordinarily only a committed write moves it.
 //! So a graph that had filled its servers would stay full for ever. Instead, once a gateway has refused
-//! writes for a while, it moves the clock as an operator would, in an epoch of its own. A write may
+//! writes for a while, it moves the clock as those would have, in an epoch of its own. A write may
 //! be too large for a full server to read, or find no room for its string ids before it is even sent. Its
 //! writer then gives the times in a call of their own.
 //!
-//! Edges that have left the window never come back, so it is careful in three ways. A single
+//! Edges that have left the window never come back, so it is careful in four ways. The clock passes no feed that is not
+//! idle, and a refused write speaks only for its own feed. A single
 //! refusal moves nothing. The clock goes only to the *earliest* time in the writes that
 //! were refused, so one with a wrong time does not count beside others, and none of them becomes late.
 //! And it follows only a write that keeps to `--max-jump` and `--max-future`, since any other could not have
 //! been committed. The default `--max-jump` of plain integers is only meant to stop a single wrong time. So on
 //! such a graph it also follows writes whose times advance, by up to two windows.
 
-use std::ops::{Range, RangeInclusive};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use shoal_catalog::{Ack, Command, Outcome, WriteTimes};
+use shoal_catalog::{Ack, Command, Outcome};
+use shoal_protocol::limits::MAX_FEEDS;
+use shoal_protocol::status::{ClockStatus, FeedState};
 use shoal_protocol::{Error, Lack};
 use shoal_types::{Schema, Time, Timed};
 use tokio::time::Instant;
 
 use super::Gateway;
+use super::request::Name;
 use crate::ports::real_time;
 
 /// The clock moves once writes have been refused for this long. A call gives up sooner on full memory.
@@ -39,6 +44,7 @@ pub(super) struct Stall {
     /// The graph's clock was at least this.
     clock: Option<Time>,
     refusals: Option<Refusals>,
+    by_bookmark: Refused,
 }
 
 struct Refusals {
@@ -49,6 +55,9 @@ struct Refusals {
     /// Whether some write began after that one had ended.
     do_advance: bool,
 }
+
+/// The times of the first of the refused writes with each bookmark.
+type Refused = BTreeMap<String, (Time, Time)>;
 
 impl Stall {
     /// Notes a refusal. If they have lasted, it returns them and begins anew.
@@ -68,65 +77,99 @@ impl Stall {
 }
 
 impl Gateway {
-    /// Notes the `outcome` of a write with these `times`, and returns it.
+    /// Notes the `outcome` of a write, and returns it.
     pub(super) fn note_stall(
         &self,
         schema: &Schema,
-        times: Option<WriteTimes>,
+        name: &Name,
         mut outcome: Result<Ack, Error>,
     ) -> Result<Ack, Error> {
-        let has_window = schema.timed.is_some_and(|rules| rules.window.is_some());
-        let Some(times) = times.filter(|_| has_window) else { return outcome };
+        let Some(times) = schema.shortest_window().and(name.times) else { return outcome };
+        let bookmark = name.bookmark.as_ref().map(|it| it.name.as_str());
         match &mut outcome {
-            Ok(_) => self.stall.lock().refusals = None,
+            Ok(_) => {
+                let mut stall = self.stall.lock();
+                stall.refusals = None;
+                stall.by_bookmark.clear();
+            }
             Err(Error::Unavailable { message, lack: Some(Lack::Full(full)), .. }) => {
                 full.clock_follows = true;
                 *message = format!("{message}. {CLOCK_FOLLOWS}");
-                self.note_refusal(times.earliest..=times.latest);
+                self.note_refusal(bookmark, times.earliest..=times.latest);
             }
             Err(_) => {}
         }
         outcome
     }
 
-    /// Notes that a write with these `times` has found no room.
-    pub(crate) fn note_refusal(&self, times: RangeInclusive<Time>) {
-        if let Some(rules) = self.ports().state().schema().and_then(|schema| schema.timed)
-            && let Some(window) = rules.window
-            && rules.check_future(*times.end(), real_time()).is_ok()
-            && let Some(refusals) = self.stall.lock().refuse(times, Instant::now())
-        {
-            let Refusals { earliest: (first, last), do_advance, .. } = refusals;
-            let default = Timed::max_jump_within(window);
-            let max_jump = rules.max_jump.unwrap_or(default);
-            let least = match do_advance && rules.unit.is_none() && max_jump == default {
-                true => first.saturating_sub(window.saturating_mul(MOST_WINDOWS)),
-                false => last.saturating_sub(max_jump),
-            };
-            self.follow(least..first);
+    /// Notes that a write with this bookmark and these `times` has found no room.
+    pub(crate) fn note_refusal(&self, bookmark: Option<&str>, times: RangeInclusive<Time>) {
+        let state = self.ports().state();
+        let rules = state.schema().and_then(|it| it.timed.zip(it.shortest_window()));
+        let Some((rules, window)) = rules else { return };
+        if rules.check_future(*times.end(), real_time()).is_err() {
+            return;
         }
+        let mut stall = self.stall.lock();
+        if let Some(name) = bookmark.filter(|_| stall.by_bookmark.len() < MAX_FEEDS) {
+            stall.by_bookmark.entry(name.into()).or_insert(times.clone().into_inner());
+        }
+        let Some(Refusals { earliest, do_advance, .. }) = stall.refuse(times, Instant::now())
+        else {
+            return;
+        };
+        let default = Timed::max_jump_within(window);
+        let max_jump = rules.max_jump.unwrap_or(default);
+        // The clock follows a write only if the graph has been given a time that is at least this.
+        let least = move |(first, last): (Time, Time)| match do_advance
+            && rules.unit.is_none()
+            && max_jump == default
+        {
+            true => first.saturating_sub(window.saturating_mul(MOST_WINDOWS)),
+            false => last.saturating_sub(max_jump),
+        };
+        let of_feeds = std::mem::take(&mut stall.by_bookmark).into_iter();
+        let writes = of_feeds.map(|(name, times)| (Some(name), times)).chain([(None, earliest)]);
+        self.follow(writes.map(|(name, times)| (name, least(times)..=times.0)).collect());
     }
 
-    /// Moves the clock in the background to the end of `span`, if it is within that.
-    fn follow(&self, span: Range<Time>) {
+    /// Moves the clock in the background. For each bookmark, and for all writes together, `spans` has the least that
+    /// the graph's latest time must be, and the time that the writer has got to.
+    fn follow(&self, mut spans: BTreeMap<Option<String>, RangeInclusive<Time>>) {
         let (replicas, stall) = (self.replicas.clone(), self.stall.clone());
         tokio::spawn(async move {
             let deadline = Instant::now() + CATALOG_TIMEOUT;
-            let catalog = &replicas.ports().catalog;
-            let move_to = async |to| match catalog.propose(Command::MoveClock(to), deadline).await {
-                Ok(Outcome::Clock(clock)) => Some(clock),
-                _ => None,
+            let propose = async |it| replicas.ports().catalog.propose(it, deadline).await.ok();
+            // The clock never moves back, so the jump can only get shorter than by this status.
+            let Outcome::ClockStatus(status) = propose(Command::ReadClock).await? else {
+                return None;
             };
-            // The clock never moves back, so this only reads it, and the jump can only get shorter.
-            let mut clock = move_to(Time::MIN).await?;
-            if clock > Time::MIN && span.contains(&clock) {
-                let to = span.end;
+            let ClockStatus { time, latest, feeds, .. } = status;
+            let (mut clock, latest) = time.zip(latest)?;
+            let busy = || feeds.iter().filter(|it| it.state != FeedState::Idle);
+            spans.retain(|name, span| {
+                let is_feed = |name: &String| feeds.iter().any(|it| it.name == *name);
+                name.as_ref().map_or(busy().count() == 0, is_feed)
+                    && *span.start() <= latest
+                    && clock < *span.end()
+            });
+            // Before format version 13 the catalog knows only an operator's moves, which pass any feed.
+            let reached = busy()
+                .map(|it| it.reached.max(spans.get(&Some(it.name.clone())).map(|it| *it.end())));
+            let most = reached.min().map_or(Time::MAX, |it| it.unwrap_or(Time::MIN));
+            for (bookmark, span) in spans {
+                let at = *span.end();
                 tracing::warn!(
                     from = clock,
-                    to,
+                    to = at,
                     "moving the clock to the writes that find no room"
                 );
-                clock = move_to(to).await?;
+                let command = match replicas.ports().state().layout.uses(13) {
+                    true => Command::Stalled { bookmark, at },
+                    false => Command::MoveClock(at.min(most)),
+                };
+                let Outcome::Clock(moved) = propose(command).await? else { return None };
+                clock = moved;
             }
             stall.lock().clock = Some(clock);
             Some(())
@@ -140,7 +183,7 @@ mod tests {
 
     #[test]
     fn the_clock_follows_the_earliest_of_lasting_refusals() {
-        let (mut stall, began) = (Stall { clock: Some(10), refusals: None }, Instant::now());
+        let (mut stall, began) = (Stall { clock: Some(10), ..Stall::default() }, Instant::now());
         let mut refuse = |second, earliest, latest| {
             stall
                 .refuse(earliest..=latest, began + Duration::from_secs(second))

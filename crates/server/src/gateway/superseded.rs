@@ -25,6 +25,9 @@ pub(super) struct WrittenRows {
     is_empty: bool,
     /// The earliest `row_time`.
     earliest: Option<Time>,
+    /// Whether some row has none, and whether some row became known after its own.
+    has_undated: bool,
+    has_late: bool,
     /// Whether it writes a group that was backfilled, which may have rows that are later than the clock.
     has_backfilled: bool,
     /// The name of the last attempt to commit it, and the partitions to which that gave rows.
@@ -40,9 +43,18 @@ impl WrittenRows {
         let has_backfilled = schema
             .groups()
             .any(|(_, it)| it.shown.is_some() && it.dropped.is_none() && is_written(&it.name));
-        let times = request.nodes.iter().flat_map(|it| &it.row_time).chain(&request.row_time);
-        let earliest = times.copied().filter(|&time| time != Time::MIN).min();
-        Self { is_empty: request.counts().1 == 0, earliest, has_backfilled, attempt: None }
+        let lists = request.nodes.iter().map(|it| (&it.ids, &it.row_time, &it.row_known_at));
+        let mut lists = lists.chain([(&request.ids, &request.row_time, &request.row_known_at)]);
+        let given = lists.clone().flat_map(|it| it.1).copied().filter(|&time| time != Time::MIN);
+        let rows = lists.clone().map(|it| it.0.len()).sum();
+        Self {
+            is_empty: rows == 0,
+            earliest: given.clone().min(),
+            has_undated: given.count() < rows,
+            has_late: lists.any(|it| !it.2.is_empty()),
+            has_backfilled,
+            attempt: None,
+        }
     }
 
     /// How many were superseded. It goes on asking until a replica of each partition has answered.
@@ -54,9 +66,10 @@ impl WrittenRows {
         ack: Ack,
     ) -> u64 {
         let Some(rules) = schema.timed.filter(|_| !self.is_empty) else { return 0 };
-        if !ack.has_feeds
-            && !self.has_backfilled
-            && self.earliest.or(ack.clock) >= ack.clock.max(rules.last_time)
+        let earliest =
+            self.earliest.into_iter().chain(ack.clock.filter(|_| self.has_undated)).min();
+        if !(ack.has_feeds || self.has_backfilled || self.has_late)
+            && earliest >= ack.clock.max(rules.last_time).max(rules.last_edge_ahead)
         {
             return 0;
         }

@@ -1,9 +1,15 @@
-//! The times of a write's edges and rows. A row that was given none gets one here.
+//! Dates a write's edges and rows, as far as the write itself can.
+//!
+//! What has no time gets that of the write's last edge. If no edge has a time, it gets the latest among the write's
+//! rows, and in a sequence the latest among the records before it. In those two cases the commit raises that to the
+//! latest time that the graph has been given ([`Part::date`](shoal_graph::Part::date)).
 
 use std::collections::{HashMap, HashSet};
+use std::iter::repeat;
 use std::mem::take;
 
 use shoal_catalog::WriteTimes;
+use shoal_graph::RowTraits;
 use shoal_types::{Node, Schema, Time, Timed};
 
 use super::row_order::RowOrder;
@@ -17,44 +23,56 @@ pub(super) const TIMELESS: Time = Time::MAX;
 pub(crate) struct Times {
     /// When each edge became known, or [`TIMELESS`].
     pub edges: Vec<Time>,
+    /// The same, with a time for the edges that have none.
+    pub dates: Vec<Time>,
     /// When each row became known. The commit raises that to the graph's clock.
     pub rows: Vec<Time>,
     /// Those of `rows` that the writer chose, with [`Time::MIN`] for the others. It is empty if it chose none.
     pub given: Vec<Time>,
     /// The write's `row_time`, with [`Time::MIN`] for a row that has none. It is empty if no row has one.
     pub row_time: Vec<Time>,
-    /// The time for a row that was given none, which is that of the write's latest edge. The row's features
-    /// may have been computed from any of those edges, so a batch as of an earlier time must not see it.
-    last_edge: Time,
+    /// The time of each row, if its node is not new. A row without a time may have been computed from any of
+    /// the write's edges, so a batch as of an earlier time must not see it.
+    ordinary: Vec<Time>,
+    /// Whether what has no time is known no earlier than the graph's latest time.
+    pub follows_latest: bool,
     first_row_after_edge: Option<Time>,
 }
 
 impl Times {
-    pub(super) fn take(runs: &mut Runs, schema: &Schema) -> Self {
+    /// `edges_before` is set for a sequence.
+    pub(super) fn take(runs: &mut Runs, edges_before: Option<&[u32]>, schema: &Schema) -> Self {
         let mut edges = Vec::new();
         for run in runs.edges.iter().filter(|_| schema.timed.is_some()) {
             edges.extend(run.data.known());
             edges.resize(run.places.end, TIMELESS);
         }
-        let last_edge =
-            edges.iter().copied().filter(|&it| it != TIMELESS).max().unwrap_or(Time::MIN);
         let rows =
             runs.rows.last().filter(|_| schema.timed.is_some()).map_or(0, |it| it.places.end);
         let (given, row_time) = (take(&mut runs.row_known), take(&mut runs.row_time));
-        let mut times = Self {
+        let (mut dates, mut ordinary) = (edges.clone(), given.clone());
+        ordinary.resize(rows, Time::MIN);
+
+        let latest = |times: &[Time]| times.iter().copied().filter(|&it| Timed::is_valid(it)).max();
+        let last_edge = latest(&edges).filter(|_| edges_before.is_none());
+        let whole = last_edge.or_else(|| latest(&given)).filter(|_| edges_before.is_none());
+        let mut so_far = whole.unwrap_or(Time::MIN);
+        for time in in_order(&mut dates, &mut ordinary, edges_before.unwrap_or_default()) {
+            match Timed::is_valid(*time) {
+                true => so_far = whole.unwrap_or(so_far.max(*time)),
+                false => *time = so_far,
+            }
+        }
+        Self {
             edges,
-            rows: vec![0; rows],
+            dates,
+            rows: ordinary.clone(),
             given,
             row_time,
-            last_edge,
+            ordinary,
+            follows_latest: last_edge.is_none(),
             first_row_after_edge: None,
-        };
-        times.reset_rows();
-        times
-    }
-
-    fn reset_rows(&mut self) {
-        self.rows = (0..self.rows.len()).filter_map(|place| self.of_existing_row(place)).collect();
+        }
     }
 
     /// Makes sure that no edge is earlier than the first row of a node that the write creates. If the
@@ -65,7 +83,7 @@ impl Times {
     pub(super) fn set_created(&mut self, ids: &[Node], created: &[Node], order: &RowOrder) {
         // Start afresh, since an earlier attempt at this write may have found other nodes to be new.
         self.first_row_after_edge = None;
-        self.reset_rows();
+        self.rows.clone_from(&self.ordinary);
         if self.edges.is_empty() || created.is_empty() {
             return;
         }
@@ -92,7 +110,37 @@ impl Times {
 
     /// The time of the row at `place`, if its node is not new.
     pub(super) fn of_existing_row(&self, place: usize) -> Option<Time> {
-        self.rows.get(place).map(|_| self.given_at(place).unwrap_or(self.last_edge))
+        self.ordinary.get(place).copied()
+    }
+
+    /// What the replicas must know of each row to settle its time. `ids` is as for [`Times::set_created`].
+    pub(super) fn traits(&self, ids: &[Node], order: &RowOrder) -> Vec<RowTraits> {
+        let has_time = |place| self.row_time.get(place).is_some_and(|&it| it != Time::MIN);
+        let undated =
+            if self.follows_latest { RowTraits::FOLLOWS_LATEST } else { RowTraits::DATED_BY_EDGES };
+        let places = 0..self.rows.len();
+        let mut all = Vec::from_iter(
+            places.map(|it| if has_time(it) { RowTraits::empty() } else { undated }),
+        );
+        let Some(edges_before) = order.edges_before.as_ref().filter(|_| !all.is_empty()) else {
+            return all;
+        };
+        // For each node so far, whether a record with a time has named it.
+        let (mut named, count) = (HashMap::<_, bool>::new(), self.edges.len());
+        for record in in_order((0..count).map(Err), (0..all.len()).map(Ok), edges_before) {
+            let (nodes, is_dated) = match record {
+                Ok(place) => ([ids[2 * count + place]; 2], has_time(place)),
+                Err(edge) => ([ids[edge], ids[count + edge]], self.edges[edge] != TIMELESS),
+            };
+            if let (Ok(place), Some(&follows_dated)) = (record, named.get(&nodes[0])) {
+                all[place] |= match is_dated && !follows_dated {
+                    true => RowTraits::FOLLOWS_UNDATED,
+                    false => RowTraits::FOLLOWS,
+                };
+            }
+            nodes.into_iter().for_each(|node| *named.entry(node).or_default() |= is_dated);
+        }
+        all
     }
 
     /// The nodes for which the writer gave only rows that are later than one of their edges. Such a row
@@ -125,24 +173,29 @@ impl Times {
 
     /// Refuses a sequence whose records are not in order of time.
     pub(super) fn check_sequence(&self, edges_before: &[u32]) -> Result<(), String> {
-        let (mut in_order, mut next) = (Vec::new(), 0);
-        for (&before, &row) in edges_before.iter().zip(&self.given) {
-            let end = self.edges.len().min(before as usize).max(next);
-            in_order
-                .extend(self.edges[std::mem::replace(&mut next, end)..end].iter().chain([&row]));
-        }
-        in_order.extend(&self.edges[next..]);
-        in_order.retain(|&time: &Time| Timed::is_valid(time));
-        let are_given = (0..self.rows.len()).all(|place| self.given_at(place).is_some());
-        if in_order.is_sorted() && (are_given || self.last_edge == Time::MIN) {
+        let all = in_order(&self.edges, &self.given, edges_before);
+        if all.filter(|&&time| Timed::is_valid(time)).is_sorted() {
             return Ok(());
         }
-        Err("in the order that edges_before gives to the edges and rows, their times must not \
-             fall, and rows among edges need row_time"
+        Err("in the order that edges_before gives to the edges and rows, their times must not fall"
             .into())
     }
 
     fn all_given(&self) -> impl Iterator<Item = Time> {
         self.edges.iter().chain(&self.given).copied().filter(|&time| Timed::is_valid(time))
     }
+}
+
+/// A write's edges and rows in the order that `edges_before` gives them. Rows that it lacks come before any further edge.
+fn in_order<T>(
+    edges: impl IntoIterator<Item = T>,
+    rows: impl IntoIterator<Item = T>,
+    edges_before: &[u32],
+) -> impl Iterator<Item = T> {
+    let mut edges = (0..).zip(edges).peekable();
+    let mut rows = edges_before.iter().copied().chain(repeat(0)).zip(rows).peekable();
+    std::iter::from_fn(move || {
+        let next_edge = edges.peek().map_or(u32::MAX, |it| it.0);
+        rows.next_if(|row| row.0 <= next_edge).or_else(|| edges.next()).map(|it| it.1)
+    })
 }

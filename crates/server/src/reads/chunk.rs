@@ -199,7 +199,8 @@ impl Answer {
             }
             Work::Lists { from, limit } => {
                 counts.clear();
-                view.list_all(nodes, (from, limit), max_edges, counts, handles, Some(edges))?;
+                let nodes = (nodes, subgraphs.until);
+                view.list_as_of(nodes, (from, limit), max_edges, counts, handles, Some(edges))?;
                 reads::put_drawn(out, Fanout(limit), counts, handles);
             }
             Work::Created => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use shoal_catalog::State;
-use shoal_graph::{Damage, Epoch, Replica};
+use shoal_graph::{Damage, Epoch, PartitionId, Replica, Size};
 use tokio::time::{Instant, sleep};
 
 use super::Replicas;
@@ -55,6 +55,15 @@ impl Replicas {
         let replicas = self.clone();
         self.ports.disk.run(move || replicas.evict()).await;
         Instant::now()
+    }
+
+    /// What each replica holds at an epoch, as far as they can tell.
+    pub(crate) async fn sizes_at(&self, epoch: Epoch) -> Vec<(PartitionId, Size)> {
+        let replicas = Vec::from_iter(self.slots().into_iter().filter_map(|it| it.replica()));
+        let count = move || {
+            replicas.iter().filter_map(|it| Some((it.partition(), it.size_at(epoch)?))).collect()
+        };
+        self.ports.disk.run(count).await
     }
 
     /// Brings the replicas' counts of edges up to date.

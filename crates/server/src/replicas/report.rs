@@ -18,7 +18,6 @@ pub(crate) struct ReplicaReport {
     pub lag: Duration,
     /// While it is being copied, the share of its bytes that has arrived.
     pub copied: Option<f64>,
-    /// The nodes that exist at `applied`.
     pub nodes: u64,
     pub entries: u64,
     /// The endpoints of edges that it holds. The sum over all partitions is twice the graph's
@@ -30,10 +29,21 @@ pub(crate) struct ReplicaReport {
     pub held_by_pins: Vec<(Epoch, u64)>,
     /// In a graph with types, the nodes of each type and the entries of each relation.
     pub counts: Vec<(shoal_types::TableId, u64)>,
+    /// Whether those, `nodes` and `edge_ends` are only about those of `applied`. Otherwise they are those of the
+    /// epoch that the report was asked for.
+    pub are_counts_rough: bool,
 }
 shoal_wire::message! {
     ReplicaReport {
         1: graph, 2: partition, 3: serving, 4: trouble, 5: applied, 6: lag, 7: copied, 8: nodes,
-        9: entries, 10: edge_ends, 11: memory_bytes, 12: disk_bytes, 13: held_by_pins, 20: counts
+        9: entries, 10: edge_ends, 11: memory_bytes, 12: disk_bytes, 13: held_by_pins, 20: counts,
+        30: are_counts_rough
+    }
+}
+
+impl ReplicaReport {
+    /// Whether its counts are those of `epoch`, which it was asked for.
+    pub fn has_counted(&self, epoch: Epoch) -> bool {
+        !self.are_counts_rough && self.applied >= epoch
     }
 }

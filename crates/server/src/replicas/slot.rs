@@ -187,6 +187,7 @@ impl Slot {
                 .flat_map(|it| it.counts_by_table())
                 .collect(),
             applied: replica.map(|replica| replica.applied()).unwrap_or_default(),
+            are_counts_rough: true,
             lag: Duration::ZERO,
             nodes: stats.existing_nodes,
             entries: stats.entries,

@@ -211,6 +211,7 @@ fn undo_commits(
                         | Command::SetFeeds { .. }
                         | Command::ChangeFeatures { .. }
                         | Command::ChangeRules { .. }
+                        | Command::Stalled { .. }
                         | Command::Retry { .. }
                         | Pin { .. }
                         | Unpin { .. }

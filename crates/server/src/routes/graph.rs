@@ -80,17 +80,19 @@ impl Graph for Server {
         request: Request<NoteRefusalRequest>,
     ) -> Result<Response<NoteRefusalReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let NoteRefusalRequest { earliest, latest } = request.into_inner();
-        if earliest > latest || ![earliest, latest].into_iter().all(shoal_types::Timed::is_valid) {
+        let NoteRefusalRequest { earliest, latest, bookmark } = request.into_inner();
+        let bookmark = bookmark.map(checked).transpose()?;
+        let is_span =
+            earliest <= latest && [earliest, latest].into_iter().all(shoal_types::Timed::is_valid);
+        if !is_span && (bookmark.is_none() || [earliest, latest] != [i64::MIN; 2]) {
             let problem = format!("{earliest} to {latest} is not a span of time");
             return Err(Error::InvalidArgument(problem).into());
         }
-        self.started()?
-            .graphs
-            .wait_for(graph, deadline)
-            .await?
-            .gateway
-            .note_refusal(earliest..=latest);
+        let gateway = &self.started()?.graphs.wait_for(graph, deadline).await?.gateway;
+        if is_span {
+            gateway.note_refusal(bookmark.as_deref(), earliest..=latest);
+        }
+        gateway.note_waiting(bookmark, deadline).await?;
         Ok(Response::new(NoteRefusalReply {}))
     }
 
@@ -311,15 +313,15 @@ impl Graph for Server {
         // merged, and what has left the window.
         let keeps_all = |it: &Relation| it.repeats == Repeats::Keep && it.window.is_none();
         let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
-        let (nodes, edges) = match schema.relations.iter().all(keeps_all) {
-            _ if request.get_ref().skip_counts => (0, 0),
-            true if !has_window => (state.nodes, state.edges),
+        let (state, (nodes, edges)) = match schema.relations.iter().all(keeps_all) {
+            _ if request.get_ref().skip_counts => (state.clone(), (0, 0)),
+            true if !has_window => (state.clone(), (state.nodes, state.edges)),
             _ => self.count(graph, &state).await.ok_or_else(|| {
                 Error::unavailable("a partition is down or behind, so the graph cannot be counted: see `shoal status`")
             })?,
         };
         let pins = state.layout.pins.iter().map(|(name, epoch)| (name.clone(), epoch.0)).collect();
-        let schema = shoal_wire::encode(schema).into();
+        let schema = shoal_wire::encode(state.schema().unwrap_or(schema)).into();
         Ok(Response::new(DescribeReply {
             epoch: state.newest().0,
             nodes,

@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use shoal_workload::{Graph, Node, Timeline};
 
+use crate::bars::Bars;
 use crate::rule_changes::{Eras, NewRules};
 use crate::{RowHash, row_hashes};
 
@@ -92,14 +93,17 @@ pub struct History {
     pub(super) time: Vec<i64>,
     pub(super) attr: Vec<u8>,
     pub(super) e_id: Vec<i64>,
-    /// Each node's versions are in order of time here.
+    /// In order of commit.
     pub(super) versions: Vec<Version>,
     /// The width of a row.
     pub(super) row_bytes: usize,
     /// Ascending. The first is the import's.
     pub(super) extents: Vec<Extent>,
-    /// By node: the latest `row_time` that it was given, and the time of its newest version.
-    newest: Vec<(i64, i64)>,
+    bars: Bars,
+    /// When each written node was created.
+    created: FxHashMap<u32, i64>,
+    /// The latest time that any write has had.
+    latest: i64,
     /// The latest time that each feed has written.
     feeds: Vec<i64>,
 }
@@ -110,7 +114,7 @@ impl History {
 
     fn empty(rules: Rules) -> Self {
         let (numbers, ids, ends, time, attr, e_id, versions, extents) = Default::default();
-        let (known_at, newest, feeds) = Default::default();
+        let (known_at, bars, created, feeds) = Default::default();
         Self {
             rules,
             eras: Eras::new(vec![rules.window], rules.row_step),
@@ -125,7 +129,9 @@ impl History {
             versions,
             row_bytes: 1,
             extents,
-            newest,
+            bars,
+            created,
+            latest: i64::MIN,
             feeds,
         }
     }
@@ -165,10 +171,7 @@ impl History {
             versions
         }));
         history.known_at = history.time.clone();
-        history.newest = vec![(0, 0); history.ids.len()];
-        for version in &history.versions {
-            history.newest[version.node as usize] = (version.time, version.time);
-        }
+        history.versions.iter().for_each(|it| history.bars.raise(it.node, it.time));
         history.close(Self::IMPORT, history.time.iter().copied().max().unwrap_or(i64::MIN));
         history
     }
@@ -221,6 +224,7 @@ impl History {
     /// Moves the clock as far as a write that has been added allows, and ends that write.
     pub(super) fn advance(&mut self, feed: Option<usize>, epoch: u64, write: &Write) {
         let latest = write.time.iter().chain(write.row_time).copied().fold(i64::MIN, i64::max);
+        self.latest = self.latest.max(latest);
         feed.into_iter().for_each(|feed| self.feeds[feed] = self.feeds[feed].max(latest));
         let reached = self.feeds.iter().copied().min().unwrap_or(latest);
         self.close(epoch, reached.max(self.clock()));
@@ -239,22 +243,27 @@ impl History {
         let mut superseded = 0;
         let row_bytes = write.x.len().checked_div(write.ids.len()).unwrap_or(self.row_bytes);
         self.row_bytes = row_bytes;
+        let (is_import, undated) = (self.extents.is_empty(), write.time.iter().copied().max());
+        let undated =
+            if is_import { i64::MIN } else { undated.unwrap_or(self.latest).max(arrival) };
         for (at, (&id, row)) in write.ids.iter().zip(row_hashes(write.x, row_bytes)).enumerate() {
+            let time = write.row_time.get(at).map_or(undated, |&time| time.max(arrival));
             let node = self.number(id).unwrap_or_else(|| {
-                self.numbers.insert(id, self.ids.len() as u32);
+                let node = self.ids.len() as u32;
+                self.numbers.insert(id, node);
                 self.ids.push(id);
-                self.newest.push((i64::MIN, i64::MIN));
-                self.ids.len() as u32 - 1
+                self.created.extend((!is_import).then_some((node, time)));
+                node
             });
-            let (time, given) =
-                (time_at(write.row_time, at), write.row_time.get(at).filter(|_| are_given));
-            let (latest_given, newest) = &mut self.newest[node as usize];
-            if *given.unwrap_or(&time) < *latest_given {
+            let given = write.row_time.get(at).copied().filter(|_| are_given);
+            if is_import {
+                self.bars.raise(node, time);
+            } else if !self.bars.admit(node, (given.unwrap_or(time), given.is_some()), arrival) {
                 superseded += 1;
                 continue;
             }
-            (*latest_given, *newest) = (*given.unwrap_or(latest_given), time.max(*newest));
-            self.versions.push(Version { node, is_rebirth: false, time: *newest, row });
+            self.create_by(node, time);
+            self.versions.push(Version { node, is_rebirth: false, time, row });
         }
 
         let attr_bytes = write.attr.len().checked_div(write.src.len()).unwrap_or(0);
@@ -264,12 +273,25 @@ impl History {
             let number = |id| self.number(id).expect("every end was found above");
             let ends = [write.src[at], write.dst[at]].map(number);
             self.ends.push(ends);
+            let time = time_at(write.time, at);
+            for node in ends {
+                if self.create_by(node, time) {
+                    let row = row_hashes(&vec![0; row_bytes], row_bytes)[0];
+                    self.versions.push(Version { node, is_rebirth: false, time, row });
+                }
+            }
             self.time.extend(write.time.get(at));
             self.known_at.extend(write.time.get(at).map(|&time| time.max(arrival)));
             self.attr.extend(&write.attr[at * attr_bytes..][..attr_bytes]);
             self.e_id.extend(write.e_id.get(at));
         }
         Ok(superseded)
+    }
+
+    /// Makes a written node exist by a time. Returns whether it did not.
+    fn create_by(&mut self, node: u32, time: i64) -> bool {
+        let later = self.created.get_mut(&node).filter(|created| time < **created);
+        later.map(|created| *created = time).is_some()
     }
 
     /// Gives up the edges and rows that neither `epoch` nor any later one can show, so that a long
@@ -289,7 +311,9 @@ impl History {
         // Of the rows from before the horizon's step, each node needs only its last.
         let start = self.eras.step_start(horizon);
         let mut has_later = vec![false; self.ids.len()];
-        let mut old: Vec<Version> = self.versions.drain(..versions as usize).rev().collect();
+        let mut old: Vec<Version> = self.versions.drain(..versions as usize).collect();
+        old.sort_by_key(|it| it.time);
+        old.reverse();
         old.retain(|it| {
             it.time > start || !std::mem::replace(&mut has_later[it.node as usize], true)
         });

@@ -56,7 +56,7 @@ pub struct Oracle {
     history: History,
     /// Each node's list. An entry is twice its edge's number, plus one if the neighbor is `dst`.
     entries: Lists,
-    /// The numbers of each node's row versions, ascending.
+    /// The numbers of each node's row versions, in order of time and then of commit.
     versions: Lists,
     /// Whether the edges are numbered in order of time, as those of a generated graph are.
     is_in_time_order: bool,
@@ -95,7 +95,7 @@ impl Oracle {
                 let node = history.versions[version as usize].node;
                 entries.push(Entry { node, value: version as u32 });
             },
-            |version| version,
+            |version| (history.versions[version as usize].time, version),
         );
         let only_appends = history.known_at.iter().skip(imported).is_sorted();
         Self {
@@ -260,28 +260,26 @@ impl Oracle {
         &list[list.partition_point(|entry| entry / 2 < expired)..]
     }
 
-    fn versions_of(&self, extent: Extent, node: u32) -> &[u32] {
-        let versions = self.versions.of(node);
-        &versions[..versions.partition_point(|&version| version < extent.versions)]
+    fn first_version(&self, extent: Extent, node: u32) -> Option<u32> {
+        self.versions.of(node).iter().copied().find(|&version| version < extent.versions)
     }
 
     /// The version of a node's row that a read as of `time` gets. That is the last one at or before
     /// `time` rounded down to the row step, or the node's first if it has none so early.
     fn version(&self, extent: Extent, node: u32, time: Option<i64>) -> u32 {
-        let (versions, all) = (self.versions_of(extent, node), &self.history.versions);
-        let known = time.map_or(versions.len(), |time| {
-            let start = self.history.eras.step_start(time);
-            let by = |time| versions.partition_point(|&version| all[version as usize].time <= time);
-            let (in_step, mut later) = (by(start), by(start)..by(time));
-            later.rfind(|&at| all[versions[at] as usize].is_rebirth).map_or(in_step, |at| at + 1)
-        });
-        versions[known.saturating_sub(1)]
+        let (versions, all) = (self.versions.of(node), &self.history.versions);
+        let by = |time| versions.partition_point(|&version| all[version as usize].time <= time);
+        let start = time.map_or(i64::MAX, |time| self.history.eras.step_start(time));
+        let (before, in_step) = versions[..by(time.unwrap_or(i64::MAX))].split_at(by(start));
+        let at_once = in_step.iter().filter(|&&version| all[version as usize].is_rebirth);
+        let last = before.iter().chain(at_once).copied().rfind(|&it| it < extent.versions);
+        last.or_else(|| self.first_version(extent, node)).expect("the node exists")
     }
 
     /// The node with this id, if it had been created by that epoch and that time.
     fn find(&self, extent: Extent, id: i64, time: Option<i64>) -> Result<u32, Refused> {
         let exists = |&node: &u32| {
-            self.versions_of(extent, node).first().is_some_and(|&first| {
+            self.first_version(extent, node).is_some_and(|first| {
                 time.is_none_or(|time| self.history.versions[first as usize].time <= time)
             })
         };

@@ -3,7 +3,8 @@
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Key, Rules};
+use super::{Group, Key, Rules};
+use crate::bars::Bars;
 use crate::rule_changes::{Eras, NewRules};
 use crate::{RowHash, UnknownNode, row_hashes};
 
@@ -54,7 +55,17 @@ pub struct WriteEdges {
 pub(super) struct NodeTable {
     pub numbers: FxHashMap<i64, u32>,
     pub ids: Vec<i64>,
-    pub created: Vec<i64>,
+    created: Vec<i64>,
+    /// For a node that a slower feed has made exist sooner, each epoch that did so, and its time before that.
+    former: FxHashMap<u32, Vec<(u64, i64)>>,
+}
+
+impl NodeTable {
+    /// When a node was created, by the writes up to an epoch.
+    pub fn created(&self, node: u32, epoch: u64) -> i64 {
+        let former = self.former.get(&node).into_iter().flatten().find(|it| it.0 > epoch);
+        former.map_or(self.created[node as usize], |it| it.1)
+    }
 }
 
 /// The edges of a relation: the imported ones, then the written ones, write by write and then in order of time.
@@ -65,17 +76,33 @@ pub(super) struct EdgeTable {
     pub time: Vec<i64>,
     pub attr: Vec<u8>,
     pub e_id: Vec<i64>,
-    /// The edges so far, if repeats are merged.
-    joined: FxHashSet<[u32; 2]>,
+    /// For each written edge of a relation without times, its dates. A merged repeat may give it an earlier one.
+    dates: FxHashMap<u32, Vec<Date>>,
+    /// The number of the edge between each two nodes, if repeats are merged.
+    joined: FxHashMap<[u32; 2], u32>,
+}
+
+/// When an edge without a time became known, how many were dated before it, and in which epoch.
+type Date = (i64, usize, u64);
+
+impl EdgeTable {
+    /// The date of an edge without a time, at an epoch. An imported one has none.
+    pub fn date(&self, edge: u32, epoch: u64) -> Option<Date> {
+        self.dates.get(&edge)?.iter().copied().filter(|it| it.2 <= epoch).min()
+    }
+
+    pub fn attr_of(&self, edge: usize) -> &[u8] {
+        let bytes = self.attr.len() / self.ends.len().max(1);
+        &self.attr[edge * bytes..][..bytes]
+    }
 }
 
 /// The rows of a group. Every node has a version from its creation on, even if the group was added later.
 #[derive(Clone, Default)]
 pub(super) struct RowTable {
-    /// Each node's versions are in order of time here.
+    /// In order of commit.
     pub versions: Vec<Version>,
-    /// By node: the latest `row_time` that it was given, and the time of its newest version.
-    newest: Vec<(i64, i64)>,
+    bars: Bars,
 }
 
 #[derive(Clone, Copy)]
@@ -106,6 +133,10 @@ pub struct History {
     pub(super) extents: Vec<Extent>,
     /// The latest time that each feed has written.
     feeds: Vec<i64>,
+    /// The latest time that any write has had.
+    latest: i64,
+    /// How many edges without times have been written.
+    dated: usize,
 }
 
 impl History {
@@ -128,6 +159,8 @@ impl History {
             rules,
             extents: Vec::new(),
             feeds: Vec::new(),
+            latest: i64::MIN,
+            dated: 0,
         };
         pieces.into_iter().try_for_each(|piece| history.add(Self::IMPORT, &piece).map(drop))?;
         let latest = history.edges.iter().flat_map(|it| &it.time).copied().max();
@@ -168,6 +201,7 @@ impl History {
         let of_rows = write.nodes.iter().flat_map(|it| &it.row_time);
         let times = write.edges.iter().flat_map(|it| &it.time).chain(of_rows);
         let latest = times.copied().fold(i64::MIN, i64::max);
+        self.latest = self.latest.max(latest);
         feed.into_iter().for_each(|feed| self.feeds[feed] = self.feeds[feed].max(latest));
         let reached = self.feeds.iter().copied().min().unwrap_or(latest);
         self.close(epoch, reached.max(self.clock()));
@@ -187,50 +221,103 @@ impl History {
             }
         }
         let superseded = write.nodes.iter().map(|nodes| self.add_nodes(epoch, nodes)).sum();
-        write.edges.iter().for_each(|edges| self.add_edges(edges));
+        let last_edge = write.edges.iter().flat_map(|it| &it.time).copied().max();
+        let of_rows = write.nodes.iter().flat_map(|it| &it.row_time).copied();
+        let undated = last_edge.unwrap_or(of_rows.fold(self.latest, i64::max)).max(self.clock());
+        for edges in &write.edges {
+            self.add_edges(edges, (epoch, undated));
+        }
+        if epoch > Self::IMPORT {
+            self.create_ends(epoch, write, undated);
+        }
         Ok(superseded)
+    }
+
+    /// Makes each node exist by its edges. One without a time does not bring it before a row of the same write.
+    fn create_ends(&mut self, epoch: u64, write: &Write, undated: i64) {
+        let rows = write.nodes.iter().flat_map(|it| it.ids.iter().map(|id| (it.node_type, id)));
+        let (with_rows, mut ends) = (FxHashSet::from_iter(rows), Vec::new());
+        for edges in &write.edges {
+            for (node_type, ids) in [(edges.key[0], &edges.src), (edges.key[2], &edges.dst)] {
+                ends.extend(ids.iter().enumerate().filter_map(|(at, id)| {
+                    let undated = (!with_rows.contains(&(node_type, id))).then_some(undated);
+                    Some((edges.time.get(at).copied().or(undated)?, node_type, *id))
+                }));
+            }
+        }
+        ends.sort_unstable();
+        for (time, node_type, id) in ends {
+            if let (node, true) = self.create_by(epoch, (node_type, id), time.max(self.clock())) {
+                self.add_zeros(node_type, &[node], |_| true);
+            }
+        }
+    }
+
+    /// Makes a node exist by a time, unless it was imported. Returns its number, and whether it did not.
+    fn create_by(&mut self, epoch: u64, (node_type, id): (&str, i64), time: i64) -> (u32, bool) {
+        let place = self.rules.type_named(node_type);
+        let (table, imported) =
+            (&mut self.nodes[place], self.extents.first().map(|it| it.nodes[place]));
+        let node = *table.numbers.entry(id).or_insert(table.ids.len() as u32);
+        let Some(created) = table.created.get_mut(node as usize) else {
+            table.ids.push(id);
+            table.created.push(time);
+            return (node, true);
+        };
+        let is_sooner = time < *created && imported.is_some_and(|it| it <= node);
+        if is_sooner {
+            table.former.entry(node).or_default().push((epoch, std::mem::replace(created, time)));
+        }
+        (node, is_sooner)
+    }
+
+    /// Gives some nodes zeros from their creation on, in each group that `lacks` a row for them.
+    fn add_zeros(&mut self, node_type: &str, nodes: &[u32], lacks: impl Fn(&Group) -> bool) {
+        let created = &self.nodes[self.rules.type_named(node_type)].created;
+        let groups = self.rules.groups.iter().zip(&mut self.rows);
+        for (group, rows) in groups.filter(|it| it.0.node_type == node_type && lacks(it.0)) {
+            let row = row_hashes(&vec![0; group.row_bytes], group.row_bytes)[0];
+            rows.versions.extend(nodes.iter().map(|&node| Version {
+                node,
+                time: created[node as usize],
+                row,
+            }));
+        }
     }
 
     fn add_nodes(&mut self, epoch: u64, write: &WriteNodes) -> u64 {
         let arrival = self.clock();
         let given_at = |at: usize| write.row_time.get(at).copied().unwrap_or(i64::MIN);
-        let table = &mut self.nodes[self.rules.type_named(write.node_type)];
-        let number = |(at, &id): (usize, &i64)| {
-            *table.numbers.entry(id).or_insert_with(|| {
-                table.ids.push(id);
-                table.created.push(given_at(at).max(arrival));
-                table.ids.len() as u32 - 1
-            })
+        let create =
+            |(at, &id)| self.create_by(epoch, (write.node_type, id), given_at(at).max(arrival));
+        let nodes = Vec::from_iter(write.ids.iter().enumerate().map(create));
+        let rows_of = |group: &Group| {
+            write.features.iter().find(|it| it.0 == group.name && group.epochs.contains(&epoch))
         };
-        let nodes = Vec::from_iter(write.ids.iter().enumerate().map(number));
+        let new = Vec::from_iter(nodes.iter().filter(|it| it.1).map(|it| it.0));
+        self.add_zeros(write.node_type, &new, |group| rows_of(group).is_none());
 
         let mut superseded = 0;
         let groups = self.rules.groups.iter().zip(&mut self.rows);
         for (group, rows) in groups.filter(|it| it.0.node_type == write.node_type) {
-            let is_named = |it: &&(_, _)| it.0 == group.name && group.epochs.contains(&epoch);
-            let Some((_, x)) = write.features.iter().find(is_named) else {
-                let row = row_hashes(&vec![0; group.row_bytes], group.row_bytes)[0];
-                for (node, &time) in table.created.iter().enumerate().skip(rows.newest.len()) {
-                    rows.versions.push(Version { node: node as u32, time, row });
-                    rows.newest.push((i64::MIN, time));
-                }
-                continue;
-            };
-            rows.newest.resize(table.ids.len(), (i64::MIN, i64::MIN));
-            for (at, (&node, row)) in nodes.iter().zip(row_hashes(x, group.row_bytes)).enumerate() {
-                let (latest_given, newest) = &mut rows.newest[node as usize];
-                if given_at(at) < *latest_given {
+            let Some((_, x)) = rows_of(group) else { continue };
+            for (at, (&(node, _), row)) in
+                nodes.iter().zip(row_hashes(x, group.row_bytes)).enumerate()
+            {
+                if epoch == Self::IMPORT {
+                    rows.bars.raise(node, given_at(at));
+                } else if !rows.bars.admit(node, (given_at(at), true), arrival) {
                     superseded += 1;
                     continue;
                 }
-                (*latest_given, *newest) = (given_at(at), given_at(at).max(arrival).max(*newest));
-                rows.versions.push(Version { node, time: *newest, row });
+                rows.versions.push(Version { node, time: given_at(at).max(arrival), row });
             }
         }
         superseded
     }
 
-    fn add_edges(&mut self, write: &WriteEdges) {
+    /// Those without times become known at the time `undated`.
+    fn add_edges(&mut self, write: &WriteEdges, (epoch, undated): (u64, i64)) {
         let arrival = self.clock();
         let place = self.rules.relations.iter().position(|it| it.key == write.key);
         let place = place.expect("the rules have the relation");
@@ -244,7 +331,16 @@ impl History {
         let known_at = |at: usize| write.time.get(at).map(|&time| time.max(arrival));
         let mut order = Vec::from_iter(0..ends.len());
         order.sort_by_key(|&at| known_at(at));
-        for at in order.into_iter().filter(|&at| !merge || table.joined.insert(ends[at])) {
+        for at in order {
+            let new = table.ends.len() as u32;
+            let edge = if merge { *table.joined.entry(ends[at]).or_insert(new) } else { new };
+            if write.time.is_empty() && epoch > Self::IMPORT {
+                table.dates.entry(edge).or_default().push((undated, self.dated, epoch));
+                self.dated += 1;
+            }
+            if edge != new {
+                continue;
+            }
             table.ends.push(ends[at]);
             table.time.extend(write.time.get(at));
             table.known_at.extend(known_at(at));
@@ -268,12 +364,5 @@ impl History {
     /// The tables' lengths after every write up to `epoch` had been applied.
     pub(super) fn at(&self, epoch: u64) -> &Extent {
         &self.extents[self.extents.partition_point(|it| it.epoch <= epoch).saturating_sub(1)]
-    }
-}
-
-impl EdgeTable {
-    pub fn attr_of(&self, edge: usize) -> &[u8] {
-        let bytes = self.attr.len() / self.ends.len().max(1);
-        &self.attr[edge * bytes..][..bytes]
     }
 }

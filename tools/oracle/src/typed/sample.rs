@@ -101,7 +101,9 @@ impl Oracle {
             let entry = |at: u64, entries: &mut Vec<Entry>| {
                 entries.push(Entry { node: rows.versions[at as usize].node, value: at as u32 });
             };
-            Lists::new(nodes, rows.versions.len() as u64, entry, |version| version)
+            Lists::new(nodes, rows.versions.len() as u64, entry, |at| {
+                (rows.versions[at as usize].time, at)
+            })
         });
         Self { versions: versions.collect(), directions, history }
     }
@@ -196,12 +198,15 @@ impl Oracle {
                 targets.ids[node as usize],
                 list.len() as u64,
             );
-            // An edge without a time is in a read if its neighbor had been created by then.
+            // An edge without a time is in a read if both its ends had been created by then.
             let created_by = time.filter(|_| !self.relation(direction).timed);
             let exists = |position: u64| {
                 created_by.is_none_or(|time| {
                     let ends = self.edges(direction).ends[list[position as usize] as usize];
-                    sources.created[ends[direction.neighbor] as usize] <= time
+                    sources
+                        .created(ends[direction.neighbor], extent.epoch)
+                        .max(targets.created(node, extent.epoch))
+                        <= time
                 })
             };
             if created_by.is_some() {
@@ -268,12 +273,12 @@ impl Oracle {
             let place = rules.type_named(node_type);
             let zeros = row_hashes(&vec![0; row_bytes], row_bytes)[0];
             let row = |(at, &(subgraph, node)): (usize, &(usize, u32))| {
-                let (time, created) =
-                    (request.time_of(subgraph), &self.history.nodes[place].created);
+                let (time, created) = (
+                    request.time_of(subgraph),
+                    self.history.nodes[place].created(node, extent.epoch),
+                );
                 // A neighbor has zeros before it is created.
-                match at >= reached[place].counts[0]
-                    && time.is_some_and(|it| it < created[node as usize])
-                {
+                match at >= reached[place].counts[0] && time.is_some_and(|it| it < created) {
                     true => zeros,
                     false => self.row(extent, group, node, time),
                 }
@@ -307,6 +312,13 @@ impl Oracle {
             list = &list[list.partition_point(|edge| known_at(edge) < earliest)..];
         }
         let is_held = |edge: &u32| *edge < extent.edges[direction.relation];
+        if let Some((_, latest)) = between.filter(|_| !relation.timed) {
+            let dated = |edge| (self.edges(direction).date(edge, extent.epoch), edge);
+            let mut known = Vec::from_iter(list.iter().copied().filter(is_held).map(dated));
+            known.retain(|(date, _)| date.is_none_or(|it| it.0 <= latest));
+            known.sort_by_key(|it| it.0);
+            return known.into_iter().map(|it| it.1).collect();
+        }
         match direction.only_appends {
             true => list[..list.partition_point(is_held)].into(),
             false => list.iter().copied().filter(is_held).collect(),
@@ -317,18 +329,19 @@ impl Oracle {
     /// step, or the node's first if it has none so early.
     fn row(&self, extent: &Extent, group: usize, node: u32, time: Option<i64>) -> RowHash {
         let (own, all) = (self.versions[group].of(node), &self.history.rows[group].versions);
-        let own = &own[..own.partition_point(|&version| version < extent.versions[group])];
+        let is_held = |version: &&u32| **version < extent.versions[group];
         let known = time.map_or(own.len(), |time| {
             let start = self.history.eras.step_start(time);
             own.partition_point(|&version| all[version as usize].time <= start)
         });
-        all[own[known.saturating_sub(1)] as usize].row
+        let version = own[..known].iter().rfind(is_held).or_else(|| own.iter().find(is_held));
+        all[*version.expect("the node exists") as usize].row
     }
 
     fn find(&self, extent: &Extent, node_type: usize, id: i64, time: Option<i64>) -> Option<u32> {
         let table = &self.history.nodes[node_type];
         let node = table.numbers.get(&id).copied().filter(|&node| node < extent.nodes[node_type]);
-        node.filter(|&node| time.is_none_or(|time| table.created[node as usize] <= time))
+        node.filter(|&node| time.is_none_or(|time| table.created(node, extent.epoch) <= time))
     }
 
     fn relation(&self, direction: &Direction) -> &Relation {

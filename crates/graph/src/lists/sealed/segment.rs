@@ -111,10 +111,13 @@ impl Segment {
         }
     }
 
-    /// Reads what it takes to count its entries from a time on, which is a few pages at most.
-    pub fn prepare_count(&self, time: Time) -> Result<(), StoreError> {
-        let is_within = self.format.first < time && time <= self.format.last;
-        if is_within { self.stored.tally.prepare(&self.stored.dir, time) } else { Ok(()) }
+    /// Counts its entries from a time on, which reads a few pages at most, and keeps those.
+    pub fn prepare_count(&self, time: Time) -> Result<EntryCount, StoreError> {
+        let Stored { count, tally, dir, .. } = &*self.stored;
+        match self.format.first < time && time <= self.format.last {
+            true => Ok(count.without(tally.prepare(dir, time)?)),
+            false => Ok(self.count_since(time)),
+        }
     }
 }
 

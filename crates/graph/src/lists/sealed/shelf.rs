@@ -5,9 +5,12 @@
 //! segments it spans.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+
+use foldhash::quality::FixedState;
 
 use super::cache::PageCache;
 use super::layout::{SegmentLayout, ShelfLayout, shelf_of, slots_of};
@@ -117,7 +120,12 @@ pub(crate) struct Shelves {
     pub earliest: Time,
     /// The memory that they cannot do without.
     pub resident_bytes: u64,
+    edition: Edition,
 }
+
+/// Differs between any two [`Shelves`] of a relation that have other entries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Edition(u64);
 
 impl Shelves {
     pub fn new(shelves: impl IntoIterator<Item = Arc<Shelf>>, cache: Arc<PageCache>) -> Self {
@@ -129,7 +137,13 @@ impl Shelves {
         }
         let firsts = all.iter().flatten().filter_map(|it| it.firsts.first().copied());
         let resident = all.iter().flatten().map(|it| &it.index);
+        let mut hasher = FixedState::default().build_hasher();
+        all.iter().flatten().for_each(|it| {
+            let entries = it.layout.segments.iter().map(|it| it.count.entries);
+            (it.layout.number, it.layout.through, entries.sum::<u64>()).hash(&mut hasher);
+        });
         Self {
+            edition: Edition(hasher.finish()),
             earliest: firsts.min().unwrap_or(Time::MAX),
             resident_bytes: resident.map(|it| it.bytes().len() as u64).sum(),
             all: all.into(),
@@ -180,6 +194,19 @@ impl Shelves {
             later.map(|it| it.count.entries).sum()
         });
         copies.reduce(u64::saturating_add)
+    }
+
+    pub fn edition(&self) -> Edition {
+        self.edition
+    }
+
+    /// Counts the entries from a time on, which reads a few pages at most.
+    pub fn count_exactly_since(&self, time: Time) -> Result<EntryCount, StoreError> {
+        let mut count = EntryCount::default();
+        for segment in self.iter().flat_map(|it| &it.segments) {
+            count += segment.prepare_count(time)?;
+        }
+        Ok(count)
     }
 
     /// Counts the entries from a time on, without reading the disk. Unless the segments have been

@@ -126,10 +126,13 @@ impl Tally {
         count
     }
 
-    /// Reads what it takes to count the entries before a time.
-    pub fn prepare(&self, dir: &Path, time: Time) -> Result<(), StoreError> {
-        let mut lots = (0..self.last.len()).filter(|&lot| self.in_lot(lot, time).is_err());
-        lots.try_for_each(|lot| self.search(dir, lot, time))
+    /// Counts the entries before a time, and reads what that takes.
+    pub fn prepare(&self, dir: &Path, time: Time) -> Result<EntryCount, StoreError> {
+        let mut count = EntryCount::default();
+        for lot in 0..self.last.len() {
+            count += self.in_lot(lot, time).or_else(|_| self.search(dir, lot, time))?;
+        }
+        Ok(count)
     }
 
     /// Counts a lot's entries before a time, if that needs no read. Otherwise it fails with the nearest count that it knows.
@@ -145,7 +148,7 @@ impl Tally {
         }
     }
 
-    fn search(&self, dir: &Path, lot: usize, time: Time) -> Result<(), StoreError> {
+    fn search(&self, dir: &Path, lot: usize, time: Time) -> Result<EntryCount, StoreError> {
         let (file, path) = (self.file.open(dir)?, dir.join(&self.file.name));
         let mut pages = 0..(self.file.bytes / PAGE_BYTES as u64) as u32;
         let mut next = self.last[lot].lock().as_ref().map(|it| it.number + 1);
@@ -167,7 +170,7 @@ impl Tally {
             answer = Some(Answer { time, count, number: at, page });
         }
         *self.last[lot].lock() = answer;
-        Ok(())
+        Ok(count)
     }
 }
 

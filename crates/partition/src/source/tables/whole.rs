@@ -169,7 +169,7 @@ impl Whole<'_> {
                 edges.read_edges(chunk, &mut |run| {
                     let own = [run.src, run.dst].into_iter().zip(ends).filter(|it| it.1 == nodes);
                     for (edge, id) in own.flat_map(|(ids, _)| ids.iter().enumerate()) {
-                        let time = run.data.times.get(edge).copied().unwrap_or(Time::MIN);
+                        let time = run.data.known().get(edge).copied().unwrap_or(Time::MIN);
                         let at = implied.binary_search(id).map_err(|_| Error::changed())?;
                         if time < firsts[at].load(Relaxed) {
                             firsts[at].fetch_min(time, Relaxed);

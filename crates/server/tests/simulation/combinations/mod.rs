@@ -193,22 +193,17 @@ impl<G: Subject> Run<G> {
         }
         accepted.sort_by_key(|(_, ack)| ack.position);
         let mut passed = vec![graph];
-        let mut accepted = accepted.into_iter().peekable();
-        while let Some((write, ack)) = accepted.next() {
+        for (write, ack) in accepted {
             let before = self.graph();
             assert_eq!(ack.clock, before.base().schema.timed.map(|_| before.base().clock));
             let after = before.after(&write);
-            let mut after =
-                after.unwrap_or_else(|why| panic!("{} was taken, but {why}", write.key));
+            let after = after.unwrap_or_else(|why| panic!("{} was taken, but {why}", write.key));
             assert_eq!(
                 self.world.model.lock().superseded[&ack.position],
                 after.base().superseded,
                 "{}",
                 write.key
             );
-            if accepted.peek().is_none_or(|(_, next)| next.epoch > ack.epoch) {
-                after.end_epoch();
-            }
             passed.push(after.clone());
             self.epochs.insert(ack.epoch, after);
             self.acknowledged.push((write, ack));

@@ -3,7 +3,7 @@
 //! It knows nothing of partitions, handles or files. It forgets nothing but idle nodes, and works
 //! out what the window hides when it is asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_protocol::proto::WriteRequest;
 use shoal_types::{Repeats, Schema, Time};
@@ -33,9 +33,25 @@ pub struct Node {
     pub list: Vec<Entry>,
     /// The time of its latest row or edge.
     pub active: Time,
-    /// The latest `row_time` that it was given.
-    pub given: Time,
-    is_undated_newcomer: bool,
+    /// The time of its last imported row, if it was imported.
+    imported: Option<Time>,
+    /// The same rows, in order of commit.
+    written: Vec<Written>,
+}
+
+#[derive(Clone)]
+struct Written {
+    time: Time,
+    given: Option<Time>,
+    row: Vec<u8>,
+    /// Its time if a slower feed turns out to create its node sooner, or `None` if it is then left out.
+    if_existing: Option<Time>,
+}
+
+impl Written {
+    fn zeros(time: Time, width: usize) -> Self {
+        Self { time, given: None, row: vec![0; width], if_existing: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -91,42 +107,65 @@ impl Graph {
             let own = edges.clone().filter(|&edge| write.src[edge] == id || write.dst[edge] == id);
             own.map(edge_time).min()
         };
-        let last_edge = edges.clone().map(edge_time).max().unwrap_or(self.clock);
+        let edges_before =
+            |at: usize| write.sequence.as_ref().map(|it| it.edges_before[at] as usize);
+        let row_time = |at: usize| match (write.row_time.get(at), edges_before(at)) {
+            (Some(&given), _) => self.stamp(given),
+            (None, Some(before)) => (0..before).map(edge_time).fold(self.latest, Time::max),
+            (None, None) => edges.clone().map(edge_time).max().unwrap_or(self.latest),
+        };
 
-        for at in Self::rows_in_order(write)? {
-            let id = write.ids[at];
-            let before = write.sequence.as_ref().map_or(0, |it| it.edges_before[at] as usize);
-            let follows_edge =
-                (0..before).any(|edge| write.src[edge] == id || write.dst[edge] == id);
-            if follows_edge && !next.nodes.contains_key(&id) {
-                if !write.create_missing {
-                    return Err("an end of an edge does not exist yet");
-                }
-                next.write_row(id, first_edge(id).unwrap(), None, vec![0; width]);
+        // A write that names a node before a faster feed created it counts as creating that node.
+        let mut sooner = BTreeSet::new();
+        for (&id, node) in next.nodes.iter_mut().filter(|it| it.1.imported.is_none()) {
+            let rows = (0..write.ids.len()).filter(|&at| write.ids[at] == id && !write.keep_rows);
+            if rows.map(row_time).chain(first_edge(id)).any(|time| time < node.rows[0].0) {
+                node.written.retain_mut(|it| it.if_existing.map(|time| it.time = time).is_some());
+                sooner.insert(id);
             }
-            let first_edge = first_edge(id).filter(|_| !next.nodes.contains_key(&id));
-            let given = write.row_time.get(at).map(|&time| self.stamp(time));
-            let time = given.or(first_edge).unwrap_or(last_edge);
-            if first_edge.is_some_and(|edge| edge < time) {
-                return Err("an edge is earlier than the first row of its end");
+        }
+        for at in Self::rows_in_order(write)? {
+            let (id, given) = (write.ids[at], write.row_time.get(at).copied());
+            let is_missing = !next.nodes.contains_key(&id);
+            let follows_edge = (0..edges_before(at).unwrap_or(0))
+                .any(|edge| write.src[edge] == id || write.dst[edge] == id);
+            if follows_edge && is_missing && !write.create_missing {
+                return Err("an end of an edge does not exist yet");
+            }
+            let mut time = row_time(at);
+            if (sooner.remove(&id) || is_missing)
+                && let Some(edge) = first_edge(id)
+            {
+                if edge < time && given.is_some() && is_missing && !follows_edge {
+                    return Err("an edge is earlier than the first row of its end");
+                } else if given.is_none()
+                    && write.sequence.is_none()
+                    && (is_missing || !write.keep_rows)
+                {
+                    time = edge;
+                } else if follows_edge || edge < time {
+                    next.write_row(id, Written::zeros(edge, width));
+                } else if write.keep_rows && !is_missing {
+                    sooner.insert(id);
+                }
             }
             // Each record of a sequence finds the nodes that the records before it have created.
-            let earlier = if write.sequence.is_some() { &next } else { self };
-            if !(write.keep_rows && earlier.nodes.contains_key(&id)) {
-                next.write_row(
-                    id,
-                    time,
-                    write.row_time.get(at).copied(),
-                    write.x[at * width..][..width].to_vec(),
-                );
+            let exists = match write.sequence {
+                Some(_) => !is_missing || follows_edge,
+                None => self.nodes.contains_key(&id),
+            };
+            if !(write.keep_rows && exists) {
+                let if_existing = (!write.keep_rows).then(|| row_time(at));
+                let row = write.x[at * width..][..width].to_vec();
+                next.write_row(id, Written { time, given, row, if_existing });
             }
         }
         for &id in write.src.iter().chain(&write.dst) {
-            if !next.nodes.contains_key(&id) {
-                if !write.create_missing {
-                    return Err("an end of an edge does not exist");
-                }
-                next.write_row(id, first_edge(id).unwrap(), None, vec![0; width]);
+            if !(next.nodes.contains_key(&id) || write.create_missing) {
+                return Err("an end of an edge does not exist");
+            }
+            if sooner.remove(&id) || !next.nodes.contains_key(&id) {
+                next.write_row(id, Written::zeros(first_edge(id).unwrap(), width));
             }
         }
         if self.schema.names().is_some()
@@ -161,18 +200,6 @@ impl Graph {
         }
         next.move_clock(next.feeds.values().copied().min().unwrap_or(latest));
         Ok(next)
-    }
-
-    /// Ends an epoch. A node that it has created without a `row_time` exists from the clock on, at the latest.
-    pub fn end_epoch(&mut self) {
-        for node in self.nodes.values_mut() {
-            if std::mem::take(&mut node.is_undated_newcomer) {
-                node.rows[0].0 = node.rows[0].0.min(self.clock);
-            }
-            for at in 1..node.rows.len() {
-                node.rows[at].0 = node.rows[at].0.max(node.rows[at - 1].0);
-            }
-        }
     }
 
     /// The records of a sequence on a graph that drops idle nodes, in order. Each is a time and its nodes.
@@ -232,25 +259,30 @@ impl Graph {
 
     /// Adds an imported row.
     pub fn add_row(&mut self, id: i64, time: Time, row: Vec<u8>) {
-        self.write_row(id, time, Some(time), row);
+        self.write_row(id, Written { time, given: Some(time), row, if_existing: Some(time) });
+        self.nodes.get_mut(&id).unwrap().imported = Some(time);
     }
 
-    fn write_row(&mut self, id: i64, time: Time, given: Option<Time>, row: Vec<u8>) {
-        let new = Node {
+    fn write_row(&mut self, id: i64, new: Written) {
+        let empty = Node {
             rows: Vec::new(),
             list: Vec::new(),
-            active: time,
-            given: Time::MIN,
-            is_undated_newcomer: given.is_none(),
+            active: new.time,
+            imported: None,
+            written: Vec::new(),
         };
-        let node = self.nodes.entry(id).or_insert(new);
-        node.active = node.active.max(time);
-        if given.unwrap_or(time) < node.given {
+        let node = self.nodes.entry(id).or_insert(empty);
+        let active = new.if_existing.filter(|_| !self.feeds.is_empty()).unwrap_or(new.time);
+        node.active = node.active.max(active);
+        let earlier = node.written.iter().filter(|it| it.time <= new.time);
+        let bar = earlier.filter_map(|it| it.given).chain(node.imported).max();
+        if Some(new.given.unwrap_or(new.time)) < bar {
             self.superseded += 1;
             return;
         }
-        node.given = given.unwrap_or(node.given);
-        node.rows.push((time, row));
+        node.written.push(new);
+        node.rows = node.written.iter().map(|it| (it.time, it.row.clone())).collect();
+        node.rows.sort_by_key(|it| it.0);
     }
 
     /// Adds an edge from the entry's neighbor to `dst`.
@@ -329,14 +361,17 @@ impl Graph {
 
     fn check_times(&self, write: &WriteRequest) -> Result<(), &'static str> {
         let Some(timed) = self.schema.timed else { return Ok(()) };
+        let is_undated = write.time.is_empty() && write.row_time.is_empty();
+        if timed.drop_idle && self.latest == Time::MIN && is_undated && !write.ids.is_empty() {
+            return Err("a row would be idle as soon as the graph has a time");
+        }
         if let Some(sequence) = &write.sequence {
             let mut times = write.time.clone();
             for (&before, &time) in sequence.edges_before.iter().zip(&write.row_time).rev() {
                 times.insert(before as usize, time);
             }
-            let lacks_times = !write.src.is_empty() && write.row_time.len() < write.ids.len();
-            if lacks_times || !times.is_sorted() {
-                return Err("the records of a sequence lack times, or are out of order");
+            if !times.is_sorted() {
+                return Err("the records of a sequence are out of order");
             }
         }
         for &time in write.time.iter().chain(&write.row_time) {

@@ -11,7 +11,6 @@ pub trait Subject: Clone {
     /// The graph's schema, clock, feeds and count of superseded rows.
     fn base(&self) -> &Graph;
     fn after(&self, write: &WriteRequest) -> Result<Self, &'static str>;
-    fn end_epoch(&mut self) {}
     fn move_clock(&mut self, to: Time);
     fn write_partition(&self, partition: PartitionId, writer: &mut SegmentWriter);
     /// Asserts that one view of each partition, in order, together hold exactly this graph.
@@ -25,10 +24,6 @@ impl Subject for Graph {
 
     fn after(&self, write: &WriteRequest) -> Result<Self, &'static str> {
         self.after(write)
-    }
-
-    fn end_epoch(&mut self) {
-        self.end_epoch();
     }
 
     fn move_clock(&mut self, to: Time) {

@@ -52,7 +52,9 @@ impl Typed {
         let (schema, clock, mut next) = (&self.base.schema, self.base.clock, self.clone());
         let ends = Vec::from_iter(write.edges.iter().flat_map(|it| self.ends(it)));
         let first_edge = |key| ends.iter().filter(|it| it.0 == key).filter_map(|it| it.1).min();
-        let last_edge = ends.iter().filter_map(|it| it.1).max().unwrap_or(clock);
+        let last_edge = ends.iter().filter_map(|it| it.1).max();
+        let of_rows = write.nodes.iter().flat_map(|it| &it.row_time).copied();
+        let undated = last_edge.unwrap_or(of_rows.fold(clock, Time::max));
         next.base.superseded = 0;
         for nodes in &write.nodes {
             let own = schema.type_named(&nodes.r#type).unwrap();
@@ -60,7 +62,7 @@ impl Typed {
                 let (key, given) = ((own.table, id), nodes.row_time.get(at).copied());
                 let is_new = !self.nodes.contains_key(&key);
                 let first_edge = first_edge(key).filter(|_| is_new);
-                let time = given.map(|it| it.max(clock)).or(first_edge).unwrap_or(last_edge);
+                let time = given.map(|it| it.max(clock)).or(first_edge).unwrap_or(undated);
                 if first_edge.is_some_and(|edge| edge < time) {
                     return Err("an edge is earlier than the first row of its end");
                 }
@@ -90,7 +92,8 @@ impl Typed {
             if !write.create_missing && !next.nodes.contains_key(&key) {
                 return Err("an end of an edge does not exist");
             }
-            let node = next.nodes.entry(key).or_insert(Node::new(first_edge(key).unwrap_or(clock)));
+            let node =
+                next.nodes.entry(key).or_insert(Node::new(first_edge(key).unwrap_or(undated)));
             node.active = node.active.max(known_at.unwrap_or(Time::MAX));
         }
         write.edges.iter().for_each(|edges| next.add_edges(edges));

@@ -1,0 +1,163 @@
+//! Decides what becomes of the rows that an epoch commits to a group: each is stored, waits for the clock, or is
+//! superseded.
+//!
+//! The result is that of taking all of a node's rows in the order in which they became known, whichever feed was
+//! faster.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+
+use super::dating::{Arrival, Births};
+use crate::nodes::{Nodes, When};
+use crate::row_times::{self, Claim};
+use crate::state::RowsState;
+use crate::waitlist::{self, Item, Role};
+use crate::{Position, Time};
+
+/// One group, as an epoch finds it.
+pub(super) struct Versions<'a, 'd> {
+    pub group: &'a RowsState,
+    pub held: &'a Nodes,
+    pub before: When,
+    /// The clock at the end of the epoch.
+    pub clock: Time,
+    /// See [`Part::may_wait`](crate::Part::may_wait).
+    pub may_wait: bool,
+    pub births: &'d Births<'a>,
+    /// Whether the epoch has put a new node in a slot, which may still have the rows of an earlier one.
+    pub is_new: &'d dyn Fn(u32) -> bool,
+}
+
+/// What an epoch changes in a group.
+#[derive(Default)]
+pub(super) struct Outcome<'a> {
+    /// The rows to append to the store, with any that have ended their wait.
+    pub stored: Vec<Arrival<'a>>,
+    pub times: row_times::Changes,
+    pub waiting: waitlist::Changes,
+}
+
+impl<'a> Versions<'a, '_> {
+    /// Takes the epoch's rows in order of commit.
+    pub fn sort_out(&self, mut rows: Vec<Arrival<'a>>) -> Outcome<'a> {
+        if self.group.schema.timed.is_none() {
+            return Outcome { stored: rows, ..Outcome::default() };
+        }
+        let due = self.held.waiting[self.group.table()].due(self.before.clock..=self.clock);
+        rows.splice(..0, due.map(Arrival::of));
+        let may_hold = |row: &Arrival| {
+            row.role.holds(|| self.births.of(row.slot))
+                || matches!(row.role, Role::IfOlder(time) if time > self.clock)
+        };
+        rows.retain(may_hold);
+        if self.may_wait && !rows.is_sorted_by_key(|it| it.time) {
+            rows.sort_by_key(|it| it.time);
+        }
+        let are_first = self.find_firsts(&mut rows);
+        let claims = rows.iter().zip(are_first).map(|(row, creates)| {
+            let Arrival { slot, time: known_at, given, write, .. } = *row;
+            let (waits, keeps_order) = (self.waits(row), self.may_wait);
+            Claim { slot, creates, known_at, given, write, waits, keeps_order }
+        });
+        let newest = self.group.store.newest_times(&Vec::from_iter(rows.iter().map(|it| it.slot)));
+        let (are_kept, mut times) =
+            self.held.row_times[self.group.table()].judge(claims.zip(newest));
+        let mut are_kept = are_kept.into_iter();
+        rows.retain(|_| are_kept.next() == Some(true));
+        let ahead = rows.split_off(rows.partition_point(|it| !self.waits(it)));
+        let waiting = self.enlist(ahead, &rows, &mut times);
+        Outcome { stored: rows, times, waiting }
+    }
+
+    fn waits(&self, row: &Arrival) -> bool {
+        self.may_wait && row.time > self.clock
+    }
+
+    /// Says for each row whether the store has none of its node by then. In a group that was added later, a node's
+    /// first version comes after one of zeros, which serves for reads of the past, so those are added.
+    fn find_firsts(&self, rows: &mut Vec<Arrival<'a>>) -> Vec<bool> {
+        if !(self.group.is_sparse() || rows.last().is_some_and(|it| self.waits(it))) {
+            return rows.iter().map(|it| it.role.is_first()).collect();
+        }
+        let have_rows = self.group.store.has_rows(&Vec::from_iter(rows.iter().map(|it| it.slot)));
+        let (mut are_first, mut begun) = (Vec::new(), HashSet::default());
+        for (row, has_rows) in std::mem::take(rows).into_iter().zip(have_rows) {
+            let mut push = |row, is_first| {
+                rows.push(row);
+                are_first.push(is_first);
+            };
+            let had_none = (self.is_new)(row.slot) || !has_rows;
+            if self.waits(&row) {
+                push(row, had_none && !begun.contains(&row.slot));
+            } else if !had_none || !begun.insert(row.slot) || row.role.is_first() {
+                push(row, row.role.is_first());
+            } else if row.time == Time::MIN || (row.given.is_none() && self.clock == Time::MIN) {
+                push(Arrival { time: Time::MIN, ..row }, true);
+            } else {
+                push(
+                    Arrival { time: Time::MIN, given: None, bytes: &self.group.zeros, ..row },
+                    true,
+                );
+                push(row, false);
+            }
+        }
+        are_first
+    }
+
+    /// Puts the rows that are `ahead` on the waitlist. A row there that became known after its `row_time` is
+    /// superseded by any before it that was given a later one. If it has been acknowledged already, it is counted
+    /// for the write that supersedes it.
+    fn enlist(
+        &self,
+        ahead: Vec<Arrival<'a>>,
+        stored: &[Arrival<'a>],
+        times: &mut row_times::Changes,
+    ) -> waitlist::Changes {
+        let (waiting, When { epoch, clock, .. }) =
+            (&self.held.waiting[self.group.table()], self.before);
+        let (mut changes, mut left_out) = (waitlist::Changes::default(), HashSet::default());
+        let is_late = |row: &Arrival| row.given.is_some_and(|given| given < row.time);
+        let mut nodes = BTreeMap::<_, Vec<_>>::new();
+        if waiting.has_late_past(self.clock) || ahead.iter().any(is_late) {
+            for (at, row) in ahead.iter().chain(stored).enumerate() {
+                let earlier = || {
+                    let all = waiting.of_slot(row.slot, (epoch, self.clock.max(clock)), Time::MAX);
+                    let all = all.filter(|it| it.1.role.holds(|| self.births.of(row.slot)));
+                    all.map(|(key, item)| (Arrival::of(item), Err(key))).collect()
+                };
+                nodes.entry(row.slot).or_insert_with(earlier).push((*row, Ok(at)));
+            }
+        }
+        for mut rows in nodes.into_values() {
+            rows.sort_by_key(|it| it.0.time);
+            let mut bar = (Time::MIN, Position::default());
+            for (row, place) in rows {
+                match (row.given, place) {
+                    (None, _) => {}
+                    (Some(given), _) if given >= bar.0 => bar = (given, row.write),
+                    (_, Ok(at)) => {
+                        left_out.insert(at);
+                        times.count_superseded(row.write);
+                    }
+                    (_, Err(key)) => {
+                        changes.withdrawn.push(key);
+                        times.count_superseded(bar.1);
+                    }
+                }
+            }
+        }
+        let kept = ahead.into_iter().enumerate().filter(|it| !left_out.contains(&it.0));
+        changes.items.extend(kept.map(|(_, Arrival { slot, time, given, role, bytes, .. })| {
+            Item { slot, time, given, role, bytes: bytes.to_vec().into() }
+        }));
+        changes
+    }
+}
+
+impl<'a> Arrival<'a> {
+    /// A row that has been waiting. Its write has been acknowledged, and is not named.
+    fn of(&Item { slot, time, given, role, ref bytes }: &'a Item) -> Self {
+        Self { slot, time, given, role, bytes, write: Position::default() }
+    }
+}

@@ -1,0 +1,57 @@
+//! Drawing from a relation without times as of a time, which sees only the entries that were [known](crate::dates).
+
+use std::ops::Range;
+
+use super::View;
+use super::picks::{Picker, Picks};
+use super::spans::Span;
+use crate::dates::Known;
+use crate::{NodeId, TableId, Time};
+
+/// A list as of a time.
+pub(super) struct DatedList<'a> {
+    id: NodeId,
+    pub len: u64,
+    /// It is `None` if no entry has a date, so that the read sees them all.
+    known: Option<Known<'a>>,
+}
+
+impl DatedList<'_> {
+    /// The position of the entry with this number, and its date or else [`Time::MIN`].
+    pub fn entry(&self, number: u64) -> (u64, Time) {
+        self.known.as_ref().map_or((number, Time::MIN), |it| it.entry(number))
+    }
+}
+
+impl View {
+    pub(super) fn dated(
+        &self,
+        table: TableId,
+        slot: u32,
+        whole: &Span,
+        until: Time,
+    ) -> DatedList<'_> {
+        let (nodes, at) = (self.nodes(), (self.when.epoch, self.when.clock));
+        let known = nodes.dates[table].as_of(&nodes.waiting[table], slot, at, until);
+        DatedList { id: whole.id, len: known.as_ref().map_or(whole.len, Known::len), known }
+    }
+}
+
+/// Passes on the picks from such lists, given the whole lists that they are of.
+pub(super) struct DatedPicks<'a, 'p>(pub &'p mut Picks<'a>, pub &'p [Span<'a>]);
+
+impl Picker<DatedList<'_>> for DatedPicks<'_, '_> {
+    fn describe(list: &DatedList) -> (NodeId, u64) {
+        (list.id, list.len)
+    }
+
+    fn pick(
+        &mut self,
+        block: &[DatedList],
+        at: usize,
+        places: Range<usize>,
+        entry: impl Fn(usize) -> u64,
+    ) {
+        self.0.add(self.1, at, places.len(), |pick| block[at].entry(entry(pick)).0);
+    }
+}

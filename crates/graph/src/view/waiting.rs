@@ -1,0 +1,70 @@
+//! Finding the rows that [wait](crate::waitlist) for the clock. A node's waiting rows come after all its stored ones.
+
+use super::View;
+use crate::waitlist::{Item, Waitlist};
+use crate::{RowSteps, Time};
+
+/// The rows of a group that wait at a view's epoch.
+pub(super) struct WaitingRows<'a> {
+    view: &'a View,
+    list: &'a Waitlist,
+    steps: RowSteps,
+}
+
+impl View {
+    /// It is `None` if a read of the newest rows, or one as of these times, can see none.
+    #[inline]
+    pub(super) fn waiting_rows(&self, as_of: Option<&[Time]>) -> Option<WaitingRows<'_>> {
+        let (group, clock) = (&self.state.rows[self.group.as_ref()?.0], self.when.clock);
+        let list = self.nodes().waiting.get(group.table()).filter(|it| it.reaches_past(clock))?;
+        let is_past = as_of.is_some_and(|times| times.iter().all(|&time| time < clock));
+        (!is_past || self.has_unborn()).then(|| WaitingRows {
+            view: self,
+            list,
+            steps: group.schema.row_steps(),
+        })
+    }
+
+    fn has_unborn(&self) -> bool {
+        self.nodes().waiting[self.nodes().of_type].reaches_past(self.when.clock)
+    }
+}
+
+impl<'a> WaitingRows<'a> {
+    /// A slot's rows up to a time, oldest first.
+    pub fn of_slot(&self, slot: u32, until: Time) -> impl DoubleEndedIterator<Item = &'a Item> {
+        let (nodes, when) = (self.view.nodes(), self.view.when);
+        let all = self.list.of_slot(slot, (when.epoch, when.clock), until).map(|it| it.1);
+        all.filter(move |row| row.role.holds(|| nodes.created(slot, &when)))
+    }
+
+    /// The row that a read gets, if that is one of these. A node's first row answers for any earlier time too.
+    #[inline]
+    pub fn find(&self, slot: u32, as_of: Option<Time>) -> Option<&'a Item> {
+        if !self.list.may_have(slot, self.view.when.clock) {
+            return None;
+        }
+        let until = as_of.map_or(Time::MAX, |time| self.steps.floor(time));
+        let first = || self.of_slot(slot, Time::MAX).next().filter(|it| it.role.is_first());
+        self.of_slot(slot, until).next_back().or_else(first)
+    }
+
+    /// The earliest time as of which a read gets a row.
+    pub fn start(&self, row: &Item) -> Time {
+        if row.role.is_first() { row.time } else { self.steps.ceiling(row.time) }
+    }
+
+    /// The last time before a read gets another of these rows than as of `time`.
+    pub fn end(&self, slot: u32, time: Time) -> Time {
+        let later = self.of_slot(slot, Time::MAX).filter(|it| !it.role.is_first());
+        later.map(|it| self.start(it)).find(|&it| it > time).map_or(Time::MAX, |it| it - 1)
+    }
+
+    /// A slot's rows that some read can return, oldest first.
+    pub fn versions(&self, slot: u32) -> Vec<&'a Item> {
+        let mut all = Vec::from_iter(self.of_slot(slot, Time::MAX).rev());
+        all.dedup_by(|row, next| !row.role.is_first() && self.start(row) == self.start(next));
+        all.reverse();
+        all
+    }
+}

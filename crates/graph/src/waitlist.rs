@@ -1,0 +1,272 @@
+//! What has been committed ahead of the clock, for tables that only grow in order of time.
+//!
+//! A node's versions of a row are stored oldest first. With several feeds, a slower one may yet write a row that
+//! belongs before one that is later than the clock. So such a row waits here, and is stored in the epoch in which the
+//! clock reaches it. It belongs to every epoch from its commit on all the same, and is kept for as long as an
+//! epoch at which it waited can be read. [`ahead`](crate::ahead) does the same for the entries of lists with times.
+//!
+//! Each table has a waitlist, and what an item stands for depends on the kind of table:
+//!
+//! | table | item |
+//! | --- | --- |
+//! | a group of features | a row |
+//! | a type of node | the creation of a node, which a slower feed may yet bring forward |
+//! | a relation without times | the [date](crate::dates) of an entry |
+
+use std::hash::BuildHasher;
+use std::ops::{Bound, RangeInclusive};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use foldhash::quality::FixedState;
+use imbl::{OrdMap, Vector};
+
+use crate::price::Cost;
+use crate::{Epoch, Time};
+
+/// The number of words in [`Waitlist::filter`].
+const FILTER_WORDS: usize = 1 << 14;
+
+/// Something that holds for one slot from a time on.
+#[derive(Clone, Hash)]
+pub(crate) struct Item {
+    pub slot: u32,
+    pub time: Time,
+    /// The `row_time` of a row that was given one.
+    pub given: Option<Time>,
+    pub role: Role,
+    pub bytes: Bytes,
+}
+shoal_wire::message! { Item { 1: slot, 2: time, 3: given, 4: role, 5: bytes } }
+
+/// How a row depends on which write creates its node. Each time is that at which the row's own write would.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Role {
+    /// It holds in any case.
+    Plain,
+    /// It holds only if the node is created then, and is its first, which does not wait for the next `--row-step`.
+    First(Time),
+    /// It holds only if the node is created then.
+    IfCreated(Time),
+    /// It holds only if the node is created before then.
+    IfOlder(Time),
+}
+shoal_wire::oneof! {
+    Role { 1: Plain, 2: First(1: time), 3: IfCreated(1: time), 4: IfOlder(1: time) }
+}
+
+impl Role {
+    /// Whether the row holds for a node that is `created` at this time.
+    pub fn holds(self, created: impl FnOnce() -> Time) -> bool {
+        match self {
+            Self::Plain => true,
+            Self::First(time) | Self::IfCreated(time) => created() == time,
+            Self::IfOlder(time) => created() < time,
+        }
+    }
+
+    pub fn is_first(self) -> bool {
+        matches!(self, Self::First(_))
+    }
+}
+
+/// Names an item, and orders those of a slot by time and then by commit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Key {
+    slot: u32,
+    time: Time,
+    epoch: Epoch,
+    /// Its place among the items of that epoch.
+    index: u32,
+}
+shoal_wire::message! { Key { 1: slot, 2: time, 3: epoch, 4: index } }
+
+/// What one epoch changed in a waitlist.
+#[derive(Clone, Default, Hash)]
+pub(crate) struct Changes {
+    /// The items that begin to wait, in order of time and then of commit.
+    pub items: Vec<Item>,
+    /// The earlier items that no longer hold.
+    pub withdrawn: Vec<Key>,
+}
+shoal_wire::message! { Changes { 1: items, 2: withdrawn } }
+
+impl Changes {
+    pub fn count(&self) -> usize {
+        self.items.len() + self.withdrawn.len()
+    }
+
+    /// The memory that they take in a waitlist.
+    pub fn bytes(&self) -> u64 {
+        let width = self.items.first().map_or(0, |it| it.bytes.len());
+        (self.items.len() * width) as u64 + self.count() as u64 * Waitlist::ITEM_BYTES
+    }
+
+    /// Whether they can be those of a table with this many slots, whose items have `width` bytes.
+    pub fn fits(&self, slots: u32, width: usize) -> bool {
+        self.items.iter().all(|it| it.slot < slots && it.bytes.len() == width)
+            && self.items.is_sorted_by_key(|it| it.time)
+    }
+}
+
+#[derive(Clone)]
+struct Run {
+    epoch: Epoch,
+    changes: Arc<Changes>,
+    /// The latest time in this run.
+    latest: Time,
+    /// The latest time in this run or an earlier one.
+    reach: Time,
+    checksum: u64,
+}
+
+impl Run {
+    fn digest(&self) -> u64 {
+        FixedState::default().hash_one((self.epoch, &self.changes, self.latest, self.reach))
+    }
+
+    fn keys(&self) -> impl Iterator<Item = Key> {
+        let items = (0..).zip(&self.changes.items);
+        items.map(|(index, it)| Key { slot: it.slot, time: it.time, epoch: self.epoch, index })
+    }
+}
+
+/// A clone is cheap.
+#[derive(Clone, Default)]
+pub(crate) struct Waitlist {
+    runs: Vector<Run>,
+    /// For each item, the changes that hold it, and the epoch that withdrew it.
+    index: OrdMap<Key, (Arc<Changes>, Option<Epoch>)>,
+    /// For each remainder of a slot, the latest time that any such item has had. It spares most reads the index.
+    filter: Arc<OnceLock<Box<[AtomicI64]>>>,
+    /// The latest time of a row that became known after its `row_time`.
+    last_late: Option<Time>,
+    bytes: u64,
+}
+
+impl Waitlist {
+    /// The memory that an item takes besides its bytes, in a tree whose nodes may be half empty.
+    const ITEM_BYTES: u64 = 192;
+
+    /// The cost of an item of this width.
+    pub fn cost(width: usize) -> Cost {
+        let saved = width as u64 + 40;
+        Cost::new(width as u64 + Self::ITEM_BYTES, 0, saved) + Cost::logged(saved)
+    }
+
+    /// Adds what an epoch changed.
+    pub fn push(&mut self, epoch: Epoch, changes: Arc<Changes>) {
+        let withdrawn = changes.withdrawn.iter().map(|key| key.time);
+        let Some(latest) = withdrawn.chain(changes.items.last().map(|it| it.time)).max() else {
+            return;
+        };
+        let reach = self.runs.back().map_or(latest, |last| last.reach.max(latest));
+        let run = Run { epoch, changes, latest, reach, checksum: 0 };
+        let filter =
+            self.filter.get_or_init(|| (0..FILTER_WORDS).map(|_| Time::MIN.into()).collect());
+        for (key, item) in run.keys().zip(&run.changes.items) {
+            filter[key.slot as usize % FILTER_WORDS].fetch_max(key.time, Relaxed);
+            self.index.insert(key, (run.changes.clone(), None));
+            if item.given.is_some_and(|given| given < item.time) {
+                self.last_late = self.last_late.max(Some(item.time));
+            }
+        }
+        for key in &run.changes.withdrawn {
+            self.index.get_mut(key).into_iter().for_each(|it| it.1 = Some(epoch));
+        }
+        self.bytes += run.changes.bytes();
+        self.runs.push_back(Run { checksum: run.digest(), ..run });
+    }
+
+    /// Whether any item is later than `clock`.
+    #[inline]
+    pub fn reaches_past(&self, clock: Time) -> bool {
+        self.runs.back().is_some_and(|last| last.reach > clock)
+    }
+
+    /// Whether a row that is later than `clock` may have become known after its `row_time`.
+    pub fn has_late_past(&self, clock: Time) -> bool {
+        self.last_late > Some(clock)
+    }
+
+    /// The items of a slot that wait at an epoch with this clock, up to a time, in order.
+    #[inline]
+    pub fn of_slot(
+        &self,
+        slot: u32,
+        (epoch, clock): (Epoch, Time),
+        until: Time,
+    ) -> impl DoubleEndedIterator<Item = (Key, &Item)> {
+        let last_at = |time| Key { slot, time, epoch: Epoch(u64::MAX), index: u32::MAX };
+        let range = (Bound::Excluded(last_at(clock)), Bound::Included(last_at(until)));
+        let found = (clock < until && self.may_have(slot, clock)).then(|| self.index.range(range));
+        found.into_iter().flatten().filter_map(move |(&key, (changes, withdrawn))| {
+            let holds = key.epoch <= epoch && withdrawn.is_none_or(|it| epoch < it);
+            holds.then(|| (key, &changes.items[key.index as usize]))
+        })
+    }
+
+    /// Whether a slot may have an item that is later than `clock`.
+    #[inline]
+    pub fn may_have(&self, slot: u32, clock: Time) -> bool {
+        self.filter.get().is_some_and(|it| it[slot as usize % FILTER_WORDS].load(Relaxed) > clock)
+    }
+
+    /// The items whose wait ends as the newest epoch's clock moves over `span`, in order of commit.
+    pub fn due(&self, span: RangeInclusive<Time>) -> impl Iterator<Item = &Item> {
+        let (before, after) = span.into_inner();
+        let runs = self.beyond(before).take_while(move |_| before < after);
+        runs.flat_map(move |&Run { epoch, ref changes, .. }| {
+            let count_by = |time| changes.items.partition_point(|it| it.time <= time);
+            (count_by(before)..count_by(after)).filter_map(move |index| {
+                let item @ &Item { slot, time, .. } = &changes.items[index];
+                let key = Key { slot, time, epoch, index: index as u32 };
+                self.index.get(&key)?.1.is_none().then_some(item)
+            })
+        })
+    }
+
+    /// Forgets the items that wait at no readable epoch. `clock_from` gives the clock of the first readable
+    /// epoch at or after the one that it is given.
+    pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time) {
+        for run in std::mem::take(&mut self.runs) {
+            if clock_from(run.epoch) < run.latest {
+                self.runs.push_back(run);
+            } else {
+                run.keys().for_each(|key| drop(self.index.remove(&key)));
+                self.bytes -= run.changes.bytes();
+            }
+        }
+    }
+
+    /// Each epoch's changes, as [`Waitlist::push`] took them.
+    pub fn runs(&self) -> impl Iterator<Item = (Epoch, Arc<Changes>)> {
+        self.runs.iter().map(|run| (run.epoch, run.changes.clone()))
+    }
+
+    /// Whether it is unchanged in memory.
+    pub fn is_intact(&self) -> bool {
+        let is_found =
+            |key: Key| self.index.contains_key(&key) && self.may_have(key.slot, key.time - 1);
+        self.runs.iter().all(|run| run.digest() == run.checksum && run.keys().all(is_found))
+    }
+
+    /// The runs that have an item later than `clock`.
+    fn beyond(&self, clock: Time) -> impl Iterator<Item = &Run> {
+        let first = self.runs.binary_search_by(|run| (run.reach, 0).cmp(&(clock, 1)));
+        let places = first.unwrap_or_else(|first| first)..self.runs.len();
+        places.map(|at| &self.runs[at]).filter(move |run| run.latest > clock)
+    }
+
+    /// At least the memory of the items that are later than `clock`.
+    pub fn bytes_after(&self, clock: Time) -> u64 {
+        self.beyond(clock).map(|run| run.changes.bytes()).sum()
+    }
+
+    /// The memory that the items take.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}

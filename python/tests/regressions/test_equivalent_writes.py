@@ -1,0 +1,129 @@
+"""A graph depends on its records alone, and its past never changes.
+
+`SHOAL_SEEDS=100..2100` plays other seeds. Those with the same options share their graphs.
+"""
+
+import os
+
+import numpy as np
+import pytest
+
+import shoal
+import streams
+from streams import PAYS, SENDS, Options, Stream, contents, fit_one_write, write
+
+SEEDS = range(*map(int, os.environ.get("SHOAL_SEEDS", "0..16").split("..")))
+FEEDS = ["a", "b", "c"]
+
+pytestmark = pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+
+
+@pytest.fixture(params=[False, True], ids=["keeping_idle", "dropping_idle"])
+def games(request):
+    """Each seed's stream, with two graphs that have been the same so far."""
+
+    def play(address):
+        pairs = {}
+        for seed in SEEDS:
+            if (options := Options.of(seed)).drops_idle == request.param:
+                if options not in pairs:
+                    pairs[options] = [options.load(address, f"{name}{seed}") for name in "gh"]
+                print(f"seed {seed}: {options}")
+                stream = Stream(seed)
+                for graph in pairs[options]:
+                    write(graph, [streams.Edge(PAYS, 0, 0, stream.start)])
+                yield stream, *pairs[options]
+
+    with shoal.local(1) as cluster:
+        yield play(cluster.address)
+
+
+def writes_of_a_feed(stream, number):
+    """Writes in order of time, each with whether it is a sequence. No two feeds share a time."""
+    times = list(range(stream.start + number, stream.start + 60, len(FEEDS)))
+    while times:
+        own = [times.pop(0) for _ in range(min(len(times), stream.dice.randint(1, 3)))]
+        if is_sequence := stream.chance(0.3):
+            drawn = [stream.record(time) for time in own for _ in range(2)]
+            drawn = [it for it in drawn if it.time] or [stream.edge(own[0], [PAYS])]
+        else:
+            drawn = [stream.edge(own[-1], [PAYS, SENDS]), *(stream.edge(time) for time in own)]
+            drawn += {
+                it.node_type: it for it in (stream.row(own[0], stream.chance(0.5)) for _ in own)
+            }.values()
+        records = []
+        for record in drawn:
+            records += [record] * fit_one_write([*records, record])
+        yield records, FEEDS[number], is_sequence
+
+
+def interleaved(stream, feeds):
+    left, speeds = [list(it) for it in feeds], [stream.dice.random() ** 3 + 0.01 for _ in feeds]
+    while any(left):
+        weights = [speed * bool(own) for speed, own in zip(speeds, left, strict=True)]
+        yield stream.dice.choices(left, weights)[0].pop(0)
+
+
+def test_feeds_give_the_same_graph_in_any_interleaving(games):
+    for stream, *graphs in games:
+        feeds = [list(writes_of_a_feed(stream, number)) for number in range(len(FEEDS))]
+        del feeds[0][stream.dice.randrange(1, len(feeds[0])) :]
+        for graph in graphs:
+            graph.set_feeds(FEEDS, idle_after="1h")
+            assert not np.any([write(graph, *it) for it in interleaved(stream, feeds)])
+        end = stream.start + 66
+        waiting = contents(graphs[0], stream.start, end)
+        assert waiting == contents(graphs[1], stream.start, end)
+
+        for graph in graphs:
+            graph.set_feeds([])
+        stored = contents(graphs[0], stream.start, end)
+        assert stored == contents(graphs[1], stream.start, end)
+        past = [key for key in stored if isinstance(key, tuple) and key[2] is not None]
+        assert {key: waiting[key] for key in past} == {key: stored[key] for key in past}
+
+
+def test_records_give_the_same_graph_together_and_one_by_one(games):
+    for stream, together, alone in games:
+        feed = stream.dice.choice([None, "a"])
+        ahead = [stream.edge(stream.start + stream.dice.randrange(30), [PAYS])]
+        for graph in together, alone:
+            graph.set_feeds(["a", "b"] if feed else [])
+            write(graph, [ahead[0]._replace(time=stream.start)], feed)
+            write(graph, ahead, feed and "b")
+        times = sorted(stream.start + stream.dice.randrange(60) for _ in range(40))
+        sequences = [[]]
+        for record in map(stream.record, times):
+            if not fit_one_write([*sequences[-1], record]):
+                sequences.append([])
+            sequences[-1].append(record)
+        for records in sequences:
+            counts = write(together, records, feed, is_sequence=True)
+            assert all(counts == sum(write(alone, [record], feed) for record in records))
+        end = stream.start + 66
+        assert contents(together, stream.start, end) == contents(alone, stream.start, end)
+        for graph in together, alone:
+            graph.set_feeds([])
+
+
+def test_no_write_changes_a_batch_from_before_the_clock_or_an_earlier_epoch(games):
+    for stream, graph, _ in games:
+        graph.set_feeds(FEEDS[:2], idle_after="1h")
+        reached, past, epochs = dict.fromkeys([*FEEDS[:2], None], stream.start), {}, []
+        for count in range(1, 49):
+            feed = stream.dice.choice(list(reached))
+            reached[feed] += stream.dice.randrange(8)
+            lateness = stream.dice.randrange(12) * stream.chance(0.2)
+            write(graph, [stream.record(max(stream.start, reached[feed] - lateness))], feed)
+            if count % 8 == 0:
+                times = streams.readable(graph, range(stream.start, graph.clock))
+                now = streams.batches(graph, stream.start, times, [2, 2])
+                if past:
+                    seen = {key for key in now if key[2] <= max(it[2] for it in past)}
+                    assert {key: now[key] for key in seen} == {key: past.get(key) for key in seen}
+                past |= now
+            if count % 20 == 0:
+                epochs.append((graph.snapshot(), contents(graph, stream.start, stream.start + 90)))
+        graph.set_feeds([])
+        for snapshot, then in epochs:
+            assert contents(snapshot, stream.start, stream.start + 90) == then
