@@ -128,7 +128,7 @@ impl Clock {
     }
 
     /// The latest time that the graph has been given, with what the graph that it is a copy of had ahead of its clock.
-    pub fn latest_given(&self, rules: &Timed) -> Time {
+    pub fn latest_with_copied(&self, rules: &Timed) -> Time {
         self.latest.max(rules.last_edge_ahead.unwrap_or(Time::MIN))
     }
 

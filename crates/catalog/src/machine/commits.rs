@@ -71,7 +71,7 @@ impl Catalog {
             clock.admit(feed, times.latest, schema.partitions, self.state.now)?;
         }
         let dating = self.clock.as_ref().zip(schema.timed).filter(|_| self.state.layout.uses(13));
-        let latest = dating.map(|(clock, rules)| clock.latest_given(&rules));
+        let latest = dating.map(|(clock, rules)| clock.latest_with_copied(&rules));
         let has_feeds = dating.is_some_and(|(clock, _)| clock.has_feeds());
         let has_undated_rows = commit.times.is_none() && commit.groups.iter().any(|it| !it.1);
         if has_undated_rows && latest == Some(Time::MIN) && schema.drops_idle() {
