@@ -18,7 +18,7 @@ use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use shoal_client::{Call, EdgePage, Names, NodePage};
-use shoal_import::source::{FIRST_ROW, KNOWN_AT, LAST_ACTIVE, ROW_TIME};
+use shoal_import::source::{FIRST_ROW, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS};
 use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit, Timed};
 
 /// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
@@ -55,14 +55,23 @@ pub fn node_page(page: NodePage, schema: &Schema) -> Result<RecordBatch> {
 }
 
 /// Like [`node_page`]. If rows have times, it adds columns that say whether each row is its node's first,
-/// which `row_time` that node was given last and, if it can go idle, when it was last active.
+/// which `row_time` that node was given last, whether the row waits for the clock and, if it can go idle, when it was last active.
 pub fn version_page(mut page: NodePage, schema: &Schema) -> Result<RecordBatch> {
     let Some(timed) = schema.timed else { return node_page(page, schema) };
     let is_first: ArrayRef = Arc::new(BooleanArray::from(std::mem::take(&mut page.is_first)));
     let [row_time, last_active] =
         [&mut page.row_time, &mut page.last_active].map(|it| times(std::mem::take(it), timed.unit));
     let last_active = schema.drops_idle().then_some((LAST_ACTIVE, last_active));
-    let more = [Some((FIRST_ROW, is_first)), Some((ROW_TIME, row_time)), last_active];
+    let waits: ArrayRef =
+        Arc::new(BooleanArray::from_iter(page.waits.iter().map(|it| Some(it.is_some()))));
+    let if_older = times(page.waits.iter().map(|it| it.unwrap_or(Time::MIN)).collect(), timed.unit);
+    let more = [
+        Some((FIRST_ROW, is_first)),
+        Some((ROW_TIME, row_time)),
+        last_active,
+        Some((WAITS, waits)),
+        Some((TIME_IF_OLDER, if_older)),
+    ];
     with_columns(&node_page(page, schema)?, more)
 }
 
@@ -77,10 +86,14 @@ pub fn edge_page(page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
     with_columns(&edges(page.src, page.dst)?, more)
 }
 
-/// Like [`edge_page`]. If edges have times, it adds a column that says when each became known.
-pub fn known_edge_page(mut page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
+/// Like [`edge_page`]. If the graph has `rules` for times, it adds a column that says when each edge became known.
+pub fn known_edge_page(
+    mut page: EdgePage,
+    schema: &Schema,
+    rules: Option<Timed>,
+) -> Result<RecordBatch> {
     let known_at = std::mem::take(&mut page.known_at);
-    let known_at = schema.timed.map(|timed| (KNOWN_AT, times(known_at, timed.unit)));
+    let known_at = rules.map(|timed| (KNOWN_AT, times(known_at, timed.unit)));
     with_columns(&edge_page(page, schema)?, [known_at])
 }
 
@@ -92,7 +105,11 @@ fn with_columns<'a>(
     let own =
         fields.map(|(field, column)| (field.name().clone(), column.clone(), field.is_nullable()));
     let more = more.into_iter().flatten().map(|(name, column)| {
-        (name.to_owned(), column, [TIME, ROW_TIME, LAST_ACTIVE].contains(&name))
+        (
+            name.to_owned(),
+            column,
+            [TIME, KNOWN_AT, ROW_TIME, LAST_ACTIVE, TIME_IF_OLDER].contains(&name),
+        )
     });
     Ok(RecordBatch::try_from_iter_with_nullable(own.chain(more))?)
 }

@@ -30,10 +30,14 @@ pub struct NodePage {
     /// In a graph with times, whether each row is the first that its node has. A node's rows come
     /// oldest first, and only its first two can have the same time.
     pub is_first: Vec<bool>,
-    /// With [`LastWrites`], the latest `row_time` that each row's node was given, or [`Time::MIN`].
+    /// With [`LastWrites`], the `row_time` of each row that waits, and for any other the latest among its node's others.
+    /// It is [`Time::MIN`] if there is none.
     pub row_time: Vec<Time>,
     /// With [`LastWrites`], when each row's node was last active, or [`Time::MAX`] if it is never idle.
     pub last_active: Vec<Time>,
+    /// With [`LastWrites`], this is set for each row that waits for the clock. It is the row's time if a slower feed creates its
+    /// node sooner, or [`Time::MIN`] if the row is then left out.
+    pub waits: Vec<Option<Time>>,
 }
 
 /// Makes a scan of a graph with times also read what decides how its nodes take later writes. The cluster must
@@ -93,9 +97,11 @@ impl Snapshot {
             let created = || Source::Snapshot(self.clone()).created(&ids, &Call::default());
             let time = if has_times { created()? } else { Vec::new() };
             let last = scan.last_writes(&nodes)?.into_iter();
-            let (row_time, last_active) = last.map(|[_, active]| (Time::MIN, active)).unzip();
+            let waits = |until: Time| (until > Time::MIN).then_some(Time::MIN);
+            let (row_time, last_active, waits) =
+                last.map(|[_, active, until]| (Time::MIN, active, waits(until))).collect();
             let is_first = vec![true; time.len()];
-            Ok(Some(NodePage { ids, x: Vec::new(), time, is_first, row_time, last_active }))
+            Ok(Some(NodePage { ids, x: Vec::new(), time, is_first, row_time, last_active, waits }))
         })
     }
 
@@ -185,8 +191,8 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// The latest `row_time` and the last activity of each node. It is empty unless those are wanted.
-    fn last_writes(&self, nodes: &[Handle]) -> Result<Vec<[Time; 2]>, Error> {
+    /// See [`Reader::last_writes`]. It is empty unless those are wanted.
+    fn last_writes(&self, nodes: &[Handle]) -> Result<Vec<[Time; 3]>, Error> {
         let Some(wanted) = self.last_writes else { return Ok(Vec::new()) };
         let (epoch, is_exact) = (self.snapshot.epoch(), wanted.are_exact());
         let read = |is_exact| {
@@ -240,21 +246,30 @@ impl<'a> Scan<'a> {
         let asked = rest.split_off(rest.len().saturating_sub(page_versions / limit));
         open.extend((!rest.is_empty()).then_some(OpenRows { nodes: rest, position }));
         let nodes = Vec::from_iter(asked.iter().map(|&(node, _)| node));
-        let versions =
-            self.reader().versions(epoch, self.partition, &nodes, position as u64, limit as u32)?;
+        let versions = self.reader().versions(
+            epoch,
+            self.partition,
+            &nodes,
+            position as u64,
+            limit as u32,
+            self.last_writes.is_some(),
+        )?;
         let last_writes = self.last_writes(&nodes)?;
 
-        let record_bytes = size_of::<Time>() + self.snapshot.client().schema().row_bytes();
+        let record_bytes = versions.time_bytes + self.snapshot.client().schema().row_bytes();
         let mut records =
-            versions.records.chunks_exact(record_bytes).filter_map(<[u8]>::split_first_chunk);
+            versions.records.chunks_exact(record_bytes).map(|it| it.split_at(versions.time_bytes));
         let (mut page, mut nodes) = (NodePage::default(), Vec::new());
         for (at, (&(node, id), &count)) in asked.iter().zip(&versions.counts).enumerate() {
-            for (place, (time, row)) in (position..).zip(records.by_ref().take(count as usize)) {
+            for (place, (times, row)) in (position..).zip(records.by_ref().take(count as usize)) {
+                let mut times = times.as_chunks().0.iter().copied().map(Time::from_le_bytes);
                 page.ids.push(id);
-                page.time.push(Time::from_le_bytes(*time));
+                page.time.extend(times.next());
+                let wait = times.next().zip(times.next()).filter(|it| it.1 != Time::MAX);
                 page.is_first.push(place == 0);
                 page.x.extend_from_slice(row);
-                page.row_time.extend(last_writes.get(at).map(|it| it[0]));
+                page.row_time.extend(last_writes.get(at).map(|it| wait.map_or(it[0], |own| own.0)));
+                page.waits.extend(last_writes.get(at).map(|_| wait.map(|own| own.1)));
                 page.last_active.extend(last_writes.get(at).map(|it| it[1]));
             }
             nodes.extend((count as usize == limit).then_some((node, id)));

@@ -33,7 +33,7 @@ shoal_wire::message! { Date { 1: time, 2: epoch, 3: position } }
 
 impl Date {
     /// What comes before a list's first date, and says how many undated entries it has.
-    fn head(undated: u64, epoch: Epoch) -> Self {
+    pub fn head(undated: u64, epoch: Epoch) -> Self {
         Self { time: Time::MIN, epoch, position: undated }
     }
 }
@@ -116,8 +116,7 @@ impl Dates {
             if time <= clock {
                 dates.push((slot, Date { time, epoch, position }));
             } else {
-                let bytes = [neighbor.0, position].as_bytes().to_vec().into();
-                changes.items.push(Item { slot, time, given: None, role: Role::Plain, bytes });
+                changes.items.push(Entry::item(slot, time, neighbor, position));
             }
         }
         dates.sort_by_key(|it| it.0);
@@ -195,6 +194,12 @@ fn digest(block: (&(u32, u32), &Arc<[Date]>)) -> u64 {
 }
 
 impl Entry {
+    /// An entry as the waitlist holds it.
+    pub fn item(slot: u32, time: Time, neighbor: Handle, position: u64) -> Item {
+        let bytes = [neighbor.0, position].as_bytes().to_vec().into();
+        Item { slot, time, given: None, role: Role::Plain, bytes }
+    }
+
     fn of(item: &Item) -> Self {
         let [neighbor, position] = <[u64; 2]>::read_from_bytes(&item.bytes).expect("it fits");
         let (neighbor, position) = (Handle(neighbor), Some(position));

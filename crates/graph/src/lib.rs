@@ -18,6 +18,7 @@
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
 //! | `ahead`, `waitlist` | what has been committed ahead of the clock |
 //! | `row_times`, `dates` | the times that rows were given, and when edges without times became known |
+//! | `carried` | what an import takes of those from an export |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
 //! | `part`, `record`, `sections` | what a write or an epoch changes, with a section for each table |
 //! | `price` | the terms in which each table says what it takes |
@@ -31,6 +32,7 @@ compile_error!("Shoal's files are little-endian, and are read in place");
 
 mod ahead;
 mod archive;
+mod carried;
 mod dates;
 mod disk;
 pub mod draw;
@@ -78,3 +80,4 @@ pub use sections::Sections;
 pub use segment::SegmentWriter;
 pub use shoal_types::*;
 pub use view::{Draw, Rows, Subgraphs, View};
+pub use waitlist::Wait;

@@ -7,6 +7,7 @@ use std::{fs, io};
 use zerocopy::IntoBytes;
 
 use crate::ahead::{Ahead, NewEntries};
+use crate::carried::{DatesWriter, WaitlistWriter};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
 use crate::disk::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use crate::lists::count::EntryCount;
@@ -28,7 +29,7 @@ use crate::row_times::RowTimes;
 use crate::rows::RowsWriter;
 use crate::sections::Sections;
 use crate::{
-    EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Repeats, Schema, TableId, Time,
+    EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Repeats, Schema, TableId, Time, Wait,
 };
 
 /// Writes the files of one partition of an import.
@@ -57,6 +58,7 @@ struct NodesStream {
     activity: Vec<(Handle, Time)>,
     /// No node of the type has a greater handle.
     largest: Handle,
+    unborn: WaitlistWriter,
 }
 
 struct RowsStream {
@@ -66,11 +68,20 @@ struct RowsStream {
     /// The latest of the nodes' [bars](crate::row_times), and the file that has the earlier ones.
     bars: RowTimes,
     bars_file: FileWriter,
+    waiting: WaitlistWriter,
 }
 
 impl RowsStream {
     /// The bars of this many slots are written at a time. It is a whole number of words of their bitmap.
     const BARS: u32 = 1 << 14;
+
+    fn begin_node(&mut self) -> io::Result<&mut RowsWriter> {
+        if self.count.is_multiple_of(Self::BARS) {
+            self.write_bars()?;
+        }
+        self.count += 1;
+        Ok(&mut self.writer)
+    }
 
     fn write_bars(&mut self) -> io::Result<()> {
         let bars = std::mem::take(&mut self.bars);
@@ -88,6 +99,7 @@ struct ListsStream {
     entries: EntryCount,
     /// The entries that are later than the clock.
     ahead: NewEntries,
+    dates: DatesWriter,
     partition: PartitionId,
     /// If its lists are sealed, the rule for that. The lists of the present shelf then wait in the spool.
     rule: Option<Rule>,
@@ -193,13 +205,21 @@ impl SegmentWriter {
                 created: CreatedWriter::new(set.create(created)),
                 count: 0,
                 activity: Vec::new(),
+                unborn: WaitlistWriter::default(),
                 largest: Handle::imported(Handle::MAX_INDEX),
             });
         let rows = schema.groups().map(|(_, group)| {
             let writer = RowsWriter::new(&only(group.table)?, set.of_table(group.table));
             let (bars, bars_file) =
                 (RowTimes::default(), set.of_table(group.table).create(Kind::RowTimes));
-            Ok(RowsStream { table: group.table, writer, count: 0, bars, bars_file })
+            Ok(RowsStream {
+                table: group.table,
+                writer,
+                count: 0,
+                bars,
+                bars_file,
+                waiting: WaitlistWriter::default(),
+            })
         });
         let lists = schema.relations.iter().map(|relation| {
             let (own, set) = (only(relation.table)?, set.of_table(relation.table));
@@ -216,6 +236,7 @@ impl SegmentWriter {
             Ok(ListsStream {
                 schema: own,
                 source,
+                dates: DatesWriter::new(&set),
                 set,
                 writer,
                 entries,
@@ -290,6 +311,40 @@ impl SegmentWriter {
         Ok(own.ids.write(if self.schema.drops_idle() { life.as_bytes() } else { id.as_bytes() })?)
     }
 
+    /// Lets a slower feed bring forward the creation of the node that was added last, which is after the clock.
+    pub fn set_unborn_of(&mut self, nodes: TableId, created: Time) -> io::Result<()> {
+        require(created > self.clock(), "a node waits for a time that has passed")?;
+        let at = self.type_index(nodes)?;
+        let slot =
+            self.nodes[at].count.checked_sub(1).ok_or_else(|| invalid("there is no node yet"))?;
+        self.nodes[at].unborn.push_creation(slot, created);
+        Ok(())
+    }
+
+    /// As [`SegmentWriter::push_rows_of`], for a node that also has rows which are `waiting` for the clock. It lacks
+    /// `stored` ones only if it is [unborn](SegmentWriter::set_unborn_of), and the first of the others is then its first.
+    pub fn push_waiting_rows_of<'a>(
+        &mut self,
+        group: TableId,
+        (id, created): (NodeId, Time),
+        stored: impl ExactSizeIterator<Item = (Time, &'a [u8])>,
+        waiting: impl Iterator<Item = (Time, &'a [u8], Wait)>,
+    ) -> io::Result<()> {
+        let (clock, mut is_first) = (self.clock(), stored.len() == 0);
+        let at = self.rows.iter().position(|rows| rows.table == group).ok_or_else(no_table)?;
+        let slot = self.rows[at].count;
+        if is_first {
+            self.rows[at].begin_node()?.skip();
+        } else {
+            self.rows[at].begin_node()?.push(id, stored)?;
+        }
+        for row in waiting {
+            require(row.0 > clock, "a row waits for a time that has passed")?;
+            self.rows[at].waiting.push_row((slot, created), row, std::mem::take(&mut is_first));
+        }
+        require(!is_first, "a node has no row")
+    }
+
     /// Adds the next node's row of a group: each version with its time, oldest first. The first must be no
     /// later than the node's creation.
     pub fn push_rows_of<'a>(
@@ -299,10 +354,7 @@ impl SegmentWriter {
         versions: impl IntoIterator<Item = (Time, &'a [u8])>,
     ) -> io::Result<()> {
         let rows = self.rows.iter_mut().find(|rows| rows.table == group).ok_or_else(no_table)?;
-        if rows.count.is_multiple_of(RowsStream::BARS) {
-            rows.write_bars()?;
-        }
-        rows.writer.push(id, versions).map(|()| rows.count += 1)
+        rows.begin_node()?.push(id, versions)
     }
 
     /// Gives the latest `row_time` of the node whose rows were added last, which is `Time::MIN` if they had none.
@@ -315,7 +367,8 @@ impl SegmentWriter {
     }
 
     /// Adds the list of the next node of a relation's target. `neighbors` has handles of its source, in the
-    /// order of their ids or, with times, in that order. `edges` has their times, attributes and ids.
+    /// order of their ids or, with times, in that order. `edges` has their times, attributes and ids. In a
+    /// relation without times it may have a `known_at` for each entry, in order, which is [`Time::MIN`] for none.
     pub fn push_list_of(
         &mut self,
         relation: TableId,
@@ -340,10 +393,18 @@ impl SegmentWriter {
             (&lists.schema, lists.count(), self.nodes[lists.source].largest);
         let own = schema.owners().handle(self.partition, slot.into());
         require(neighbors.iter().max() <= Some(&largest), "a neighbor's handle is too large")?;
-        require(edges.fits(neighbors.len(), schema), "a list's edge data do not fit the schema")?;
         let last = self.schema.timed.and_then(|it| it.last_edge_ahead).unwrap_or(clock);
         let times = edges.known().iter().copied().chain([last]);
         require(times.is_sorted(), "a list is not in order of time, or is ahead of the clock")?;
+        let undated;
+        let edges = if schema.relation().is_untimed && edges.known_at.len() == neighbors.len() {
+            lists.dates.push(slot, (neighbors, &edges.known_at), clock)?;
+            undated = EdgeData { known_at: Vec::new(), ..edges.clone() };
+            &undated
+        } else {
+            edges
+        };
+        require(edges.fits(neighbors.len(), schema), "a list's edge data do not fit the schema")?;
         let self_loops = neighbors.iter().filter(|&&neighbor| neighbor == own).count() as u64;
         lists.entries += EntryCount { entries: neighbors.len() as u64, self_loops };
         let due = lists.ahead.take_later(clock, (slot, neighbors, edges), schema);
@@ -439,13 +500,16 @@ impl SegmentWriter {
         for (own, stream) in schema.node_types.iter().zip(self.nodes) {
             stream.ids.finish(&mut files)?;
             stream.created.finish(&mut files)?;
+            stream.unborn.finish(&set.of_table(own.table), &mut files)?;
             let first = Moment { epoch, clock, nodes: stream.count.into() };
             save_timeline(&[first], &set.of_table(own.table), &mut files)?;
             nodes[own.table] = NodesLayout { imported: stream.count, slots: stream.count };
         }
         for (own, mut stream) in schema.relations.iter().zip(self.lists) {
             stream.end_shelf(clock, &mut files)?;
-            let ListsStream { schema: only, set, writer, entries, ahead, shelves, .. } = stream;
+            let ListsStream { schema: only, set, writer, entries, ahead, dates, shelves, .. } =
+                stream;
+            dates.finish(&set, &mut files)?;
             let mut expired = EntryCount::default();
             shelves.iter().flat_map(|it| &it.segments).for_each(|it| expired += it.count);
             require(
@@ -468,6 +532,7 @@ impl SegmentWriter {
         for ((own, _), mut stream) in schema.groups().zip(self.rows) {
             stream.write_bars()?;
             stream.bars_file.finish(&mut files)?;
+            stream.waiting.finish(&set.of_table(stream.table), &mut files)?;
             require(nodes[own.table].slots == stream.count, "there are not as many rows as nodes")?;
             serial = serial.max(stream.writer.finish(&mut files)?);
         }

@@ -72,6 +72,15 @@ impl Role {
     }
 }
 
+/// What a copy of the graph must know of a row that waits for the clock, besides its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wait {
+    /// Its `row_time`, if it was given one.
+    pub given: Option<Time>,
+    /// Its time if a slower feed creates its node sooner. Without one, it is then left out.
+    pub if_older: Option<Time>,
+}
+
 /// Names an item, and orders those of a slot by time and then by commit.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Key {

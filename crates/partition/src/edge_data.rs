@@ -42,7 +42,10 @@ impl Summary {
         let known = run.data.known();
         let (edges, attr_bytes) = (run.src.len(), columns.attr_dim as usize * size_of::<f32>());
         let wanted = [columns.time.into(), attr_bytes, columns.ids.into()].map(|each| each * edges);
-        if [times.len(), attrs.len(), ids.len()] != wanted || known.len() != times.len() {
+        let has_known = columns.time || columns.known_at;
+        if [times.len(), attrs.len(), ids.len()] != wanted
+            || known.len() != usize::from(has_known) * edges
+        {
             let problem = "the times, attributes or ids are not as many as the edges";
             return Err(Error::input(run.place, problem, "Give one for each edge"));
         }
@@ -62,10 +65,10 @@ impl Summary {
                 return Err(Error::input(run.place.after(at), problem, remedy));
             }
             self.earliest_time = self.earliest_time.min(time);
-            self.latest_time = self.latest_time.max(known[at]);
         }
+        self.latest_time = known.iter().copied().fold(self.latest_time, Time::max);
         for at in 0..edges {
-            let late = known.get(at).filter(|&&known| known != times[at]);
+            let late = known.get(at).filter(|&known| Some(known) != times.get(at));
             let numbers = [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at), late];
             let seed = numbers.into_iter().flatten().fold(salt, |seed, &it| mix(!seed ^ it as u64));
             let digest = xxh3_64_with_seed(&attrs[at * attr_bytes..][..attr_bytes], seed);
@@ -109,6 +112,11 @@ impl EntryFormat {
         }
     }
 
+    /// Whether entries have a `known_at` and no time.
+    pub fn has_dates(self) -> bool {
+        self.known_bytes > self.time_bytes
+    }
+
     pub fn bytes(self) -> usize {
         self.known_bytes + self.time_bytes + self.neighbor.bytes() + self.id_bytes + self.attr_bytes
     }
@@ -128,7 +136,11 @@ impl EntryFormat {
     /// Appends the data of an entry to `data`, and returns its neighbor.
     pub fn decode(self, entry: &[u8], data: &mut EdgeData) -> Rank {
         let (times, neighbor, id, attrs) = self.take(entry);
-        times.into_iter().for_each(|[known_at, time]| data.push_time(time, known_at));
+        match times {
+            Some([known_at, _]) if self.has_dates() => data.known_at.push(known_at),
+            Some([known_at, time]) => data.push_time(time, known_at),
+            None => {}
+        }
         data.ids.extend(id);
         data.attrs.extend_from_slice(attrs);
         neighbor

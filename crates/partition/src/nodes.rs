@@ -153,6 +153,8 @@ pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
     let last_writes =
         |at| mix(beyond(at, run.row_time_of(at))) ^ beyond(at, run.last_active_of(at));
     let name = |at: usize| name(at) ^ mix(last_writes(at));
+    let wait = |at: usize| run.wait_of(at).map_or(0, |time| mix(mix(!beyond(at, time))));
+    let name = |at: usize| name(at).wrapping_add(wait(at));
     let digests = (0..run.ids.len()).map(|at| xxh3_64_with_seed(row(at), name(at)));
     digests.fold(0, u64::wrapping_add)
 }

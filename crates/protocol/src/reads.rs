@@ -184,13 +184,17 @@ pub enum Work {
         from: u64,
         /// The most to give of each node.
         limit: u32,
+        /// Whether to give every row that waits for the clock, and two more times before each row: its `row_time`, and its
+        /// time if its node is created sooner. Each is the least time if there is none, and the greatest if the
+        /// row does not wait. Only servers that know format version 13 heed it.
+        with_waits: bool,
     },
     /// Returns the epoch's clock. The piece has one placeholder node.
     Clock,
     /// The length of each node's list, as a u64.
     Degrees,
-    /// For each node, the latest `row_time` that its rows were given, and when it was last active. Only servers
-    /// that know format version 13 answer it.
+    /// For each node, the latest `row_time` of its rows that do not wait, when it was last active, and the time for which
+    /// its creation waits. Only servers that know format version 13 answer it.
     LastWrites {
         /// Whether a replica that has forgotten a `row_time` must refuse, and not estimate it.
         is_exact: bool,
@@ -200,7 +204,7 @@ shoal_wire::oneof! {
     Work {
         1: Locate { 1: or_newer }, 2: Draw { 1: seed, 2: fanout }, 3: Ids, 4: Rows, 5: RowsInPlace,
         6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit }, 8: RowStarts,
-        9: Versions { 1: from, 2: limit }, 10: Clock, 11: Degrees, 12: Created,
+        9: Versions { 1: from, 2: limit, 3: with_waits }, 10: Clock, 11: Degrees, 12: Created,
         13: LastWrites { 1: is_exact },
     }
 }

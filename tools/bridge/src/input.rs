@@ -129,6 +129,7 @@ impl Source for NodeTable {
             near: &[],
             row_time: &[],
             last_active: &[],
+            waits: &[],
         })
     }
 

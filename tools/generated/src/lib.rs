@@ -67,6 +67,7 @@ impl Source for Generated {
             near: &[],
             row_time: &[],
             last_active: &[],
+            waits: &[],
         })
     }
 
@@ -162,6 +163,7 @@ impl Source for GeneratedWithTimes {
             near: &[],
             row_time: &[],
             last_active: &[],
+            waits: &[],
         })
     }
 

@@ -270,10 +270,13 @@ fn write(
     let clock = || Source::Snapshot(snapshot.clone()).clock(&Call::default());
     let clock = schema.timed.map(|_| clock()).transpose()?;
     let scans = Scan::all(snapshot, (schema, clock), &parts, last_writes)?;
-    let last_row = AtomicI64::new(Time::MIN);
+    let [last_row, last_waiting] = [Time::MIN; 2].map(AtomicI64::new);
     let note_rows = |page: &Result<NodePage, Error>| {
         let times = page.iter().flat_map(|page| &page.time);
         last_row.fetch_max(times.copied().fold(Time::MIN, Time::max), Relaxed);
+        let rows = page.iter().flat_map(|page| page.time.iter().zip(&page.waits));
+        let waiting = rows.filter_map(|(&time, wait)| wait.map(|_| time));
+        last_waiting.fetch_max(waiting.fold(Time::MIN, Time::max), Relaxed);
     };
     let last_edge = AtomicI64::new(Time::MIN);
     let note_times = |page: &Result<EdgePage, Error>| {
@@ -288,8 +291,9 @@ fn write(
         };
         let has_names = |it: &(&str, _)| schema.type_of(it.1).is_some_and(|it| it.names.is_some());
         let named = columns.into_iter().filter(has_names).map(|it| it.0).collect();
+        let rules = schema.timed;
         let (schema, names) = (own.client().schema().clone(), names.as_ref());
-        let writer = Writer { schema, names, named, collisions: &collisions, bar: &bar };
+        let writer = Writer { schema, rules, names, named, collisions: &collisions, bar: &bar };
         match part.content {
             Content::Nodes(_, Some(_)) => {
                 writer.write(&folder, |it| scan.nodes(it).inspect(note_rows))
@@ -351,7 +355,9 @@ fn write(
     // An imported row may be far ahead, so `--max-jump` counts only from rows that were written.
     let last_row = Some(last_row.into_inner());
     let written = schema.timed.and_then(|it| {
-        if last_row > it.last_time { last_row } else { last_row.min(it.last_edge_ahead) }
+        let latest =
+            feeds.map_or(last_row.filter(|_| last_row > it.last_time), |clock| clock.latest);
+        last_row.min(latest.max(it.last_edge_ahead)).max(Some(last_waiting.into_inner()))
     });
     if written > clock {
         about["last_row_ahead"] = written.into();

@@ -64,12 +64,13 @@ impl<'a> Scan<'a> {
                 .iter_mut()
                 .filter(|it| **it == Time::MAX)
                 .for_each(|it| *it = Time::MIN);
-            let NodePage { ids, x, time, is_first, row_time, last_active } = &page;
+            let NodePage { ids, x, time, is_first, row_time, last_active, waits } = &page;
             let run = NodeRun {
                 time,
                 is_first,
                 row_time,
                 last_active,
+                waits,
                 ..NodeRun::new(self.place(), ids, x)
             };
             self.digest.fetch_add(Contents::digest_rows(&run, x.len() / ids.len().max(1)), Relaxed);

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use arrow_array::RecordBatch;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use shoal_client::{EdgePage, Error, Names, NodePage, PartitionId, Schema, Time};
+use shoal_client::{EdgePage, Error, Names, NodePage, PartitionId, Schema, Time, Timed};
 
 use super::collisions::Collisions;
 use crate::sort::{BUFFER_BYTES, Sorter};
@@ -23,13 +23,16 @@ pub trait Page: Sized {
     fn record_bytes(schema: &Schema) -> usize;
     fn to_records(&self, schema: &Schema) -> Vec<u8>;
     fn from_records(records: &[u8], schema: &Schema) -> Self;
-    fn into_batch(self, schema: &Schema) -> Result<RecordBatch>;
+    /// `rules` are the graph's, which has times even if this table has none.
+    fn into_batch(self, schema: &Schema, rules: Option<Timed>) -> Result<RecordBatch>;
 }
 
 /// What a table of an export is written with.
 pub struct Writer<'a> {
     /// The graph as the table sees it.
     pub schema: Schema,
+    /// The rules of the whole graph, if it has times.
+    pub rules: Option<Timed>,
     pub names: Option<&'a Names>,
     /// The columns that hold string ids.
     pub named: Vec<&'a str>,
@@ -85,7 +88,7 @@ impl Writer<'_> {
         rows: &AtomicU64,
     ) -> Result<()> {
         let batches = pages.map(|page| {
-            let batch = page?.into_batch(&self.schema)?;
+            let batch = page?.into_batch(&self.schema, self.rules)?;
             rows.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
             match self.names.filter(|_| !self.named.is_empty()) {
                 Some(names) => tables::with_names(&batch, &self.named, names)
@@ -104,11 +107,11 @@ pub fn sync(path: &Path) -> Result<()> {
     synced.with_context(|| format!("cannot sync {}", path.display()))
 }
 
-/// A record holds a time, a node's id, its latest `row_time` and its last activity, a flag that says whether this is
-/// the node's first row, and the row.
+/// A record holds a time, a node's id, its latest `row_time` and its last activity, the row's [wait](NodePage::waits) or else
+/// [`Time::MAX`], a flag that says whether this is the node's first row, and the row.
 impl Page for NodePage {
     fn record_bytes(schema: &Schema) -> usize {
-        3 * size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()
+        4 * size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()
     }
 
     fn to_records(&self, schema: &Schema) -> Vec<u8> {
@@ -120,6 +123,8 @@ impl Page for NodePage {
             for times in [&self.row_time, &self.last_active] {
                 records.extend(times.get(at).unwrap_or(&self.time[at]).to_le_bytes());
             }
+            records
+                .extend(self.waits.get(at).copied().flatten().unwrap_or(Time::MAX).to_le_bytes());
             records.push(self.is_first[at].into());
             records.extend_from_slice(&self.x[at * schema.row_bytes()..][..schema.row_bytes()]);
         }
@@ -133,13 +138,14 @@ impl Page for NodePage {
             page.ids.push(take_number(&mut record));
             page.row_time.push(take_number(&mut record));
             page.last_active.push(take_number(&mut record));
+            page.waits.push(Some(take_number(&mut record)).filter(|&it| it != Time::MAX));
             page.is_first.push(record[0] != 0);
             page.x.extend_from_slice(&record[1..]);
         }
         page
     }
 
-    fn into_batch(self, schema: &Schema) -> Result<RecordBatch> {
+    fn into_batch(self, schema: &Schema, _: Option<Timed>) -> Result<RecordBatch> {
         tables::version_page(self, schema)
     }
 }
@@ -176,8 +182,8 @@ impl Page for EdgePage {
         page
     }
 
-    fn into_batch(self, schema: &Schema) -> Result<RecordBatch> {
-        tables::known_edge_page(self, schema)
+    fn into_batch(self, schema: &Schema, rules: Option<Timed>) -> Result<RecordBatch> {
+        tables::known_edge_page(self, schema, rules)
     }
 }
 

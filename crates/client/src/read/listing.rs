@@ -16,8 +16,10 @@ use crate::buffer::Buffer;
 #[derive(Default)]
 pub struct Versions {
     pub counts: Vec<u32>,
-    /// Each version's time and then its row.
+    /// Each version's times and then its row.
     pub records: Vec<u8>,
+    /// The size of those times. See [`Work::Versions`].
+    pub time_bytes: usize,
 }
 
 impl Reader<'_> {
@@ -69,18 +71,20 @@ impl Reader<'_> {
         nodes: &[Handle],
         from: u64,
         limit: u32,
+        with_waits: bool,
     ) -> Result<Versions, Error> {
         let table = self.scanned_rows()?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             steps.session.look_at(table)?;
-            let record_bytes = size_of::<Time>() + steps.session.schema.row_bytes();
-            let mut all = Versions::default();
+            let time_bytes = size_of::<Time>() * if with_waits { 3 } else { 1 };
+            let record_bytes = time_bytes + steps.session.schema.row_bytes();
+            let mut all = Versions { time_bytes, ..Versions::default() };
             steps.session.ask_one(
                 partition,
                 nodes,
-                Work::Versions { from, limit },
+                Work::Versions { from, limit, with_waits },
                 &mut |Chunk { nodes, mut body, .. }| {
-                    let Versions { mut counts, mut records } = Versions::default();
+                    let Versions { mut counts, mut records, .. } = Versions::default();
                     for _ in nodes {
                         let count = u32::from_le_bytes(take_array(&mut body, 1)?[0]);
                         let taken = body.split_off(..count as usize * record_bytes);
@@ -103,7 +107,7 @@ impl Reader<'_> {
         partition: PartitionId,
         nodes: &[Handle],
         is_exact: bool,
-    ) -> Result<Vec<[Time; 2]>, Error> {
+    ) -> Result<Vec<[Time; 3]>, Error> {
         let table = self.scanned_rows()?;
         let is_there = self.focus.schema.group_of(table).is_none_or(|it| it.is_in(epoch));
         let table = if is_there { table } else { self.focus.nodes()? };
@@ -115,7 +119,7 @@ impl Reader<'_> {
                 nodes,
                 work,
                 &mut |Chunk { nodes, mut body, .. }| {
-                    let (pairs, _) = take_array::<8>(&mut body, 2 * nodes.len())?.as_chunks();
+                    let (pairs, _) = take_array::<8>(&mut body, 3 * nodes.len())?.as_chunks();
                     all.extend(pairs.iter().map(|pair| pair.map(Time::from_le_bytes)));
                     Ok(())
                 },

@@ -157,7 +157,7 @@ impl<'a> Task<'a> {
                 (handles(1), handles(1))
             }
             Work::RowStarts | Work::Created => (handles(1), Step::NEIGHBOR_COST),
-            Work::LastWrites { .. } => (handles(2), Step::NEIGHBOR_COST),
+            Work::LastWrites { .. } => (handles(3), Step::NEIGHBOR_COST),
             Work::Versions { .. } => (schema.row_bytes(), Step::NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {
                 let count = fanout.0.min(64);

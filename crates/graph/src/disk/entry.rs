@@ -29,6 +29,7 @@ pub(crate) enum Kind {
     Freed,
     ImportedCreated,
     Created,
+    CreatedSooner,
     Timeline,
     Ahead,
     RowTimes,
@@ -51,7 +52,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 34] = [
+const KINDS: [(Kind, &str); 35] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -66,6 +67,7 @@ const KINDS: [(Kind, &str); 34] = [
     (Kind::Freed, "freed"),
     (Kind::ImportedCreated, "imported-created"),
     (Kind::Created, "created"),
+    (Kind::CreatedSooner, "sooner"),
     (Kind::Timeline, "timeline"),
     (Kind::Ahead, "ahead"),
     (Kind::RowTimes, "row-times"),

@@ -37,9 +37,10 @@ use crate::sections::Sections;
 use crate::{Damage, Manifest, NodeId, NodeType, StoreError, Time, waitlist};
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 8] = [
+pub(crate) const KINDS: [Kind; 9] = [
     Kind::Slots,
     Kind::Created,
+    Kind::CreatedSooner,
     Kind::Names,
     Kind::Timeline,
     Kind::Ahead,
@@ -70,6 +71,7 @@ impl Nodes {
             scanned: Arc::default(),
             ahead: Sections::default(),
             waiting: Sections::default(),
+            created_sooner: Default::default(),
             dates: Sections::default(),
             row_times: Sections::default(),
             loaded_at: manifest.layout.nodes_saved.epoch,
@@ -85,6 +87,10 @@ impl Nodes {
         let is_whole = nodes.slot_count == first
             && created.load(0..first, load(Kind::ImportedCreated)?.numbers())
             && created.load(first..layout.slots, load(Kind::Created)?.numbers());
+        for sooner in items::<(u32, Time)>(load(Kind::CreatedSooner)?.bytes()) {
+            let (slot, time) = sooner.filter(|it| it.0 < first).ok_or_else(nonsense)?;
+            nodes.create_sooner(slot, time);
+        }
         Life::all_in(load(Kind::Slots)?.numbers()).for_each(|it| nodes.put(nodes.slot_count, it));
         Life::all_in(load(Kind::Names)?.numbers()).for_each(|it| nodes.directory.insert(it));
         for table in schema.relations.iter().filter(|it| it.target == own.table).map(|it| it.table)
@@ -159,6 +165,8 @@ impl Nodes {
         }
         slots.finish(files)?;
         created.finish(files)?;
+        let sooner = self.created_sooner.iter().map(|(&slot, &time)| (slot, time));
+        save_items(sooner, set.create(Kind::CreatedSooner), files, pace)?;
 
         let mut names = set.create(Kind::Names);
         for piece in 0..PIECES {
@@ -191,6 +199,14 @@ impl Nodes {
         let lives = 2 * (self.slot_count - self.first_saved_slot()) as usize;
         (lives * Life::BYTES + self.timeline.moments().len() * size_of::<Moment>()) as u64
             + self.times_bytes()
+    }
+
+    /// Brings a node's creation forward.
+    pub(super) fn create_sooner(&mut self, slot: u32, time: Time) {
+        self.slots.created.set(slot, time);
+        if slot < self.first_saved_slot() {
+            self.created_sooner.insert(slot, time);
+        }
     }
 
     /// The slots before this one never change, and their ids are in the import's file.

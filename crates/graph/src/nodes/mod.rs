@@ -72,6 +72,8 @@ pub(crate) struct Nodes {
     pub ahead: Sections<Ahead>,
     /// For the type, its groups and those relations, whatever else is later than such a clock.
     pub waiting: Sections<Waitlist>,
+    /// The creations that a slower feed has brought forward, of the slots whose files never change.
+    created_sooner: imbl::OrdMap<u32, Time>,
     /// For those of the relations that have no times.
     pub dates: Sections<Dates>,
     /// For each of the type's groups.
@@ -223,7 +225,7 @@ impl Nodes {
         }
         let created = changes.created.iter().zip(&changes.created_at);
         created.for_each(|(&(slot, _), &time)| self.slots.created.set(slot, time));
-        changes.created_sooner.iter().for_each(|&(slot, time)| self.slots.created.set(slot, time));
+        changes.created_sooner.iter().for_each(|&(slot, time)| self.create_sooner(slot, time));
         for &(id, handle) in &changes.named {
             self.directory.insert(Life { id, handle, born, active });
         }

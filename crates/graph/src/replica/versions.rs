@@ -44,6 +44,7 @@ impl<'a> Versions<'a, '_> {
         if self.group.schema.timed.is_none() {
             return Outcome { stored: rows, ..Outcome::default() };
         }
+        self.keep_backfills(&mut rows);
         let due = self.held.waiting[self.group.table()].due(self.before.clock..=self.clock);
         rows.splice(..0, due.map(Arrival::of));
         let may_hold = |row: &Arrival| {
@@ -68,6 +69,18 @@ impl<'a> Versions<'a, '_> {
         let ahead = rows.split_off(rows.partition_point(|it| !self.waits(it)));
         let waiting = self.enlist(ahead, &rows, &mut times);
         Outcome { stored: rows, times, waiting }
+    }
+
+    /// A node that has yet to be created may have stored rows, from `import_features`. Its creation then brings no
+    /// first row, which would replace them.
+    fn keep_backfills(&self, rows: &mut Vec<Arrival<'a>>) {
+        let of_unborn = |row: &Arrival| row.role != Role::Plain && !(self.is_new)(row.slot);
+        let slots = Vec::from_iter(rows.iter().filter(|it| of_unborn(it)).map(|it| it.slot));
+        let mut have_rows = self.group.store.has_rows(&slots).into_iter();
+        rows.retain_mut(|row| {
+            !(of_unborn(row) && have_rows.next() == Some(true))
+                || matches!(std::mem::replace(&mut row.role, Role::Plain), Role::IfOlder(_))
+        });
     }
 
     fn waits(&self, row: &Arrival) -> bool {

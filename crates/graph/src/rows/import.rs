@@ -106,6 +106,11 @@ impl RowsWriter {
         Ok(())
     }
 
+    /// Passes over the next node, whose rows all wait for the clock.
+    pub fn skip(&mut self) {
+        self.slot += 1;
+    }
+
     /// Adds its files to `files`, and returns the greatest serial number in their names.
     pub fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<u64, StoreError> {
         let shape = self.older.shape;

@@ -9,6 +9,7 @@ use super::View;
 use super::waiting::WaitingRows;
 use crate::machine::LaterRow;
 use crate::rows::{Gathered, Lease, gathering_bytes};
+use crate::waitlist::{Item, Wait};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
 /// The rows of some nodes, to be read in order, as few at a time as suits the reader.
@@ -293,36 +294,81 @@ impl View {
     ) -> Result<(), ReadError> {
         self.with_slots(&[node], |slots| {
             let waiting = self.waiting_rows(None).map_or(Vec::new(), |it| it.versions(slots[0]));
-            let next = waiting.first();
-            let stored = if self.has_row(slots[0]) {
-                let bounds = (horizon, next.map(|row| row.time));
-                self.lease().versions(slots[0], bounds, wanted.clone(), &mut each)?
-            } else if next.is_some_and(|row| row.role.is_first()) {
-                0
-            } else {
-                // The store will have these zeros from the beginning of time, once it has a row.
-                let created = self.nodes().created(slots[0], &self.when);
-                if wanted.contains(&0) {
-                    each(next.map_or(created, |_| Time::MIN), self.zeros());
-                }
-                1
-            };
-            let waiting = (stored..).zip(waiting).filter(|it| wanted.contains(&it.0));
-            waiting.for_each(|(_, row)| each(row.time, &row.bytes));
-            Ok(())
+            let bounds = (horizon, waiting.first().map(|row| row.time));
+            let waiting = Vec::from_iter(waiting.into_iter().map(|row| (row, None)));
+            self.versions(slots[0], bounds, &waiting, wanted, &mut |time, row, _| each(time, row))
         })
     }
 
-    /// Appends two times for each node, which decide what later writes do to it. One is the latest `row_time` that
-    /// its rows have been given, or `Time::MIN`. The other is when it was last active, as of this epoch or a later
-    /// one, or `Time::MAX` if it is never idle.
+    /// As [`View::some_row_versions`], for an export. It has every row that waits for the clock, and says which do.
+    pub fn exported_versions(
+        &self,
+        node: Handle,
+        wanted: Range<usize>,
+        mut each: impl FnMut(Time, &[u8], Option<Wait>),
+    ) -> Result<(), ReadError> {
+        self.with_slots(&[node], |slots| {
+            let waiting = self.waiting_rows(None).map_or(Vec::new(), |it| it.exported(slots[0]));
+            // No row can get in before one that has the time of a stored version, so the copy may store it too.
+            let newest = self.newest_time(slots[0]).map(|it| it.0);
+            let tie = newest.filter(|&time| waiting.first().is_some_and(|it| it.0.time == time));
+            let waiting = waiting
+                .into_iter()
+                .map(|(row, wait)| (row, (Some(row.time) != tie).then_some(wait)));
+            let unborn = self.nodes().unborn(slots[0], &self.when).filter(|_| newest.is_none());
+            let each = &mut |time, row: &[u8], wait: Option<Wait>| match (wait, unborn) {
+                (None, Some((_, created))) => {
+                    each(created, row, Some(Wait { given: None, if_older: None }))
+                }
+                _ => each(time, row, wait),
+            };
+            self.versions(slots[0], (self.horizon(), tie), &Vec::from_iter(waiting), wanted, each)
+        })
+    }
+
+    /// Passes on a slot's stored versions, within the `bounds` of [`Lease::versions`], and then its `waiting` rows.
+    fn versions(
+        &self,
+        slot: u32,
+        bounds: (Time, Option<Time>),
+        waiting: &[(&Item, Option<Wait>)],
+        wanted: Range<usize>,
+        each: &mut impl FnMut(Time, &[u8], Option<Wait>),
+    ) -> Result<(), ReadError> {
+        let stored = if self.has_row(slot) {
+            self.lease()
+                .versions(slot, bounds, wanted.clone(), |time, row| each(time, row, None))?
+        } else if waiting.first().is_some_and(|it| it.0.role.is_first()) {
+            0
+        } else {
+            // The store will have these zeros from the beginning of time, once it has a row.
+            let created = self.nodes().created(slot, &self.when);
+            if wanted.contains(&0) {
+                each(if waiting.is_empty() { created } else { Time::MIN }, self.zeros(), None);
+            }
+            1
+        };
+        let waiting = (stored..).zip(waiting).filter(|it| wanted.contains(&it.0));
+        waiting.for_each(|(_, &(row, wait))| each(row.time, &row.bytes, wait));
+        Ok(())
+    }
+
+    /// See [`Lease::newest_time`].
+    fn newest_time(&self, slot: u32) -> Option<(Time, bool)> {
+        self.has_row(slot).then(|| self.lease().newest_time(slot)).flatten()
+    }
+
+    /// Appends three times for each node, which decide what later writes do to it. The first is the latest `row_time`
+    /// of its rows that an [export](View::exported_versions) does not mark as waiting, or `Time::MIN`. The second is when it was last active, as
+    /// of this epoch or a later one, or `Time::MAX` if it is never idle. The third is that of its creation if a
+    /// slower feed may yet bring that forward, or `Time::MIN`.
     ///
     /// Unless it `is_exact`, a `row_time` that has been forgotten is replaced by the latest that it can have been.
     pub fn last_writes(
         &self,
         nodes: &[Handle],
         is_exact: bool,
-        times: &mut Vec<[Time; 2]>,
+        times: &mut Vec<[Time; 3]>,
     ) -> Result<(), ReadError> {
         let (own, epoch) = (self.nodes(), self.when.epoch);
         let table = self.group.as_ref().map_or(own.of_type, |it| self.state.rows[it.0].table());
@@ -330,17 +376,17 @@ impl View {
         self.with_slots(nodes, |slots| {
             let former = row_times.former.at(epoch, slots);
             for &slot in slots {
-                let newest = self.has_row(slot).then(|| self.lease().newest_time(slot)).flatten();
-                let (newest, is_replaced) = newest.unwrap_or((Time::MIN, false));
+                let (newest, is_replaced) = self.newest_time(slot).unwrap_or((Time::MIN, false));
                 if is_exact && is_replaced && epoch < own.loaded_at {
                     return Err(ReadError::Forgotten);
                 }
                 let bar = former.get(&slot).copied().unwrap_or_else(|| row_times.bar(slot));
-                let ahead = waiting.iter().flat_map(|it| it.of_slot(slot, Time::MAX));
+                let tied = waiting.iter().flat_map(|it| it.of_slot(slot, newest));
                 let bar = bar.map_or(newest, |bar| bar.min(newest));
                 times.push([
-                    ahead.filter_map(|row| row.given).fold(bar, Time::max),
+                    tied.filter_map(|row| row.given).fold(bar, Time::max),
                     own.last_active(slot),
+                    own.unborn(slot, &self.when).map_or(Time::MIN, |it| it.1),
                 ]);
             }
             Ok(())

@@ -1,7 +1,7 @@
 //! Finding the rows that [wait](crate::waitlist) for the clock. A node's waiting rows come after all its stored ones.
 
 use super::View;
-use crate::waitlist::{Item, Waitlist};
+use crate::waitlist::{Item, Role, Wait, Waitlist};
 use crate::{RowSteps, Time};
 
 /// The rows of a group that wait at a view's epoch.
@@ -58,6 +58,28 @@ impl<'a> WaitingRows<'a> {
     pub fn end(&self, slot: u32, time: Time) -> Time {
         let later = self.of_slot(slot, Time::MAX).filter(|it| !it.role.is_first());
         later.map(|it| self.start(it)).find(|&it| it > time).map_or(Time::MAX, |it| it - 1)
+    }
+
+    /// A slot's rows as an export has them, oldest first. Of those with the same time it has a node's first row and
+    /// the last, which gets the latest `row_time` among them.
+    pub fn exported(&self, slot: u32) -> Vec<(&'a Item, Wait)> {
+        let (when, mut all) = (self.view.when, Vec::<(&Item, Wait)>::new());
+        for row in self.of_slot(slot, Time::MAX) {
+            let if_older = match row.role {
+                Role::Plain | Role::IfOlder(_) => Some(row.time),
+                Role::IfCreated(_) => None,
+                Role::First(created) => {
+                    let mut rows = self.list.of_slot(slot, (when.epoch, when.clock), Time::MAX);
+                    rows.find(|it| it.1.role == Role::IfOlder(created)).map(|it| it.1.time)
+                }
+            };
+            let tied = all.pop_if(|(last, _)| last.time == row.time && !last.role.is_first());
+            all.push((
+                row,
+                Wait { given: row.given.max(tied.and_then(|it| it.1.given)), if_older },
+            ));
+        }
+        all
     }
 
     /// A slot's rows that some read can return, oldest first.

@@ -63,6 +63,7 @@ impl Source for Memory {
             near: &[],
             row_time: &[],
             last_active: &[],
+            waits: &[],
         })
     }
 

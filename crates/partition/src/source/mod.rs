@@ -26,8 +26,8 @@ pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
     Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, ROW_TIME,
-    Role, TableSpec, Tables, TypedTables, checksum, checksums_of_files, folder_value,
-    parse_timestamp, read_small_file, seal_description,
+    Role, TIME_IF_OLDER, TableSpec, Tables, TypedTables, WAITS, checksum, checksums_of_files,
+    folder_value, parse_timestamp, read_small_file, seal_description,
 };
 
 /// Nodes and edges to import.
@@ -131,7 +131,7 @@ impl Features {
 pub struct EdgeColumns {
     /// Whether edges have times. Only then may rows have them too.
     pub time: bool,
-    /// Whether an edge may have become known later than its time.
+    /// Whether an edge may have become known later than its time or, if it has none, than its ends.
     pub known_at: bool,
     /// Set if the times are timestamps.
     pub time_unit: Option<TimeUnit>,
@@ -169,17 +169,34 @@ pub struct NodeRun<'a> {
     pub row_time: &'a [Time],
     /// The same for [`LAST_ACTIVE`].
     pub last_active: &'a [Time],
+    /// The same for [`TIME_IF_OLDER`], with `None` for each row that [`WAITS`] does not mark.
+    pub waits: &'a [Option<Time>],
 }
 
 impl<'a> NodeRun<'a> {
     /// Nodes that have only ids and rows.
     pub fn new(place: Place<'a>, ids: &'a [i64], x: &'a [u8]) -> Self {
-        Self { place, ids, x, time: &[], is_first: &[], near: &[], row_time: &[], last_active: &[] }
+        Self {
+            place,
+            ids,
+            x,
+            time: &[],
+            is_first: &[],
+            near: &[],
+            row_time: &[],
+            last_active: &[],
+            waits: &[],
+        }
     }
 
     /// The latest `row_time` of a row's node, as far as this row tells.
     pub fn row_time_of(&self, at: usize) -> Time {
         self.row_time.get(at).copied().unwrap_or(self.time_of(at))
+    }
+
+    /// See [`NodeRun::waits`].
+    pub fn wait_of(&self, at: usize) -> Option<Time> {
+        self.waits.get(at).copied().flatten()
     }
 
     /// When a row's node was last active, as far as this row tells.

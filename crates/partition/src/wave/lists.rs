@@ -2,6 +2,7 @@
 
 use std::io;
 
+use foldhash::HashSet;
 use shoal_graph::{EdgeData, SegmentWriter};
 use shoal_types::{Handle, PartitionId, Repeats};
 
@@ -153,6 +154,9 @@ impl<'a> ListFiles<'a> {
             let most = PART_BYTES.div_ceil(format.bytes() + size_of::<Handle>());
             let mut write = |neighbors: &mut Vec<_>, data: &mut EdgeData, is_last| {
                 if is_last || neighbors.len() >= most {
+                    if format.has_dates() && self.plan.options.format < 13 {
+                        data.known_at.clear();
+                    }
                     segment
                         .push_part_of_list(relation.table, neighbors, data, is_last)
                         .map_err(failed)?;
@@ -173,10 +177,14 @@ impl<'a> ListFiles<'a> {
                 if !is_last {
                     return Ok(());
                 }
-                let mut last = None;
+                let (mut last, mut seen) = (None, HashSet::default());
                 sorter.finish(|entry| {
                     let rank = format.take(entry).1;
-                    if last.replace(rank) != Some(rank) || relation.repeats == Repeats::Keep {
+                    // Dates come first in the order, so they may part a neighbor's entries.
+                    if relation.repeats == Repeats::Keep
+                        || (last.replace(rank) != Some(rank)
+                            && (!format.has_dates() || seen.insert(rank)))
+                    {
                         neighbors.push(layout.handle(format.decode(entry, &mut data)));
                     }
                     write(&mut neighbors, &mut data, false)

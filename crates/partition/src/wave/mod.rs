@@ -5,6 +5,7 @@ mod directories;
 mod list_sorter;
 mod lists;
 mod nodes;
+mod versions;
 
 use std::fs;
 use std::path::Path;

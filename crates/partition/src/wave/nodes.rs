@@ -4,18 +4,15 @@ use std::io;
 
 use shoal_graph::SegmentWriter;
 use shoal_types::{Group, NodeId, NodeType, PartitionId, Time};
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::IntoBytes;
 
+use super::versions::{Head, Versions};
 use crate::buckets::{Buckets, Records};
 use crate::more_rows::MoreRows;
 use crate::nodes::{self, Ranks};
 use crate::numbers::Rank;
 use crate::source::Source;
 use crate::{Error, Plan, Progress, Result, workers};
-
-/// If rows have times, each row in a temporary file is preceded by this many bytes: its time, a
-/// byte that orders rows with equal times, and its node's latest `row_time`.
-const VERSION_BYTES: usize = 2 * size_of::<Time>() + 1;
 
 pub(super) struct NodeFiles<'a> {
     plan: &'a Plan<'a>,
@@ -53,7 +50,7 @@ impl<'a> NodeFiles<'a> {
             _ => own.iter().any(|it| it.name == group.name && it.row_bytes() > 0),
         };
         let (bytes_each, first) =
-            (row_bytes + if has_times { VERSION_BYTES } else { 0 }, nodes.of_type(at).start);
+            (row_bytes + if has_times { size_of::<Head>() } else { 0 }, nodes.of_type(at).start);
         let count = move |rank: Rank| {
             more.map_or(nodes.versions(rank), |it| it.versions[rank - first] as usize)
         };
@@ -85,14 +82,12 @@ impl<'a> NodeFiles<'a> {
                 handles.clear();
                 handles.extend(ranks.iter().map(|&rank| layout.handle(rank)));
                 for (at, &handle) in handles.iter().enumerate() {
-                    let version_bytes = if run.time.is_empty() { 0 } else { VERSION_BYTES };
+                    let version_bytes = if run.time.is_empty() { 0 } else { size_of::<Head>() };
                     if let Some(record) =
                         self.rows.begin_record(rows, handle, version_bytes + row_bytes)?
                     {
-                        if let Some(time) = run.time.get(at) {
-                            record.extend_from_slice(time.as_bytes());
-                            record.push(run.tie_break(at));
-                            record.extend_from_slice(run.row_time_of(at).as_bytes());
+                        if !run.time.is_empty() {
+                            record.extend_from_slice(Head::of(&run, at).as_bytes());
                         }
                         record.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
                     }
@@ -113,17 +108,20 @@ impl<'a> NodeFiles<'a> {
         }
     }
 
-    /// `creations` says when each of the partition's nodes was created. A type's first table fills it for the others.
+    /// `creations` says when each of the partition's nodes was created, and whether that waits for the clock.
+    /// A type's first table fills it for the others.
     pub fn write_rows(
         &self,
         partition: PartitionId,
-        (buffer, creations): (&mut Vec<u8>, &mut Vec<Time>),
+        (buffer, creations): (&mut Vec<u8>, &mut Vec<(Time, bool)>),
         segment: &mut SegmentWriter,
         failed: &impl Fn(io::Error) -> Error,
     ) -> Result<()> {
         let (nodes, of_type) = (&self.plan.nodes, self.node_type());
         let zeros = vec![0; self.row_bytes];
         let steps = self.plan.outline.schema.row_steps();
+        let rules = self.plan.outline.schema.timed.filter(|_| self.plan.options.format >= 13);
+        let clock = rules.map_or(Time::MAX, |it| it.first_clock);
         let (has_more, mut row, mut pieces) =
             (!self.plan.more_rows[self.at].is_empty(), 0, Vec::new());
         self.rows.drain(partition, buffer, |rank, records, is_last| {
@@ -133,40 +131,38 @@ impl<'a> NodeFiles<'a> {
             }
             let pieces = std::mem::take(&mut pieces);
             let records = if pieces.is_empty() { records } else { &pieces };
-            let timed =
-                records.chunks_exact(VERSION_BYTES + self.row_bytes).filter(|_| self.has_times);
-            let mut sorted = Vec::from_iter(timed.flat_map(Time::read_from_prefix));
-            sorted.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
-            let first_time = sorted.first().map_or(Time::MIN, |first| first.0);
-            let created = if self.more.is_some() { creations[row] } else { first_time };
-            creations.extend((has_more && self.more.is_none()).then_some(created));
+            let timed = if self.has_times { records } else { &[] };
+            let mut versions = Versions::decode(timed, self.row_bytes, clock);
+            let creation @ (created, is_unborn) = match self.more {
+                Some(_) => creations[row],
+                None => versions.first().unwrap_or((Time::MIN, false)),
+            };
+            creations.extend((has_more && self.more.is_none()).then_some(creation));
             row += 1;
             let id = NodeId(nodes.ids[rank]);
-            let only = [(created, if records.is_empty() { &zeros } else { records })];
-            let mut row_time = None;
-            if self.has_times {
-                let given = sorted.iter().flat_map(|(_, rest)| Time::read_from_prefix(&rest[1..]));
-                row_time = given.map(|it| it.0).max();
-                // Of the rows from before the node's first step, a read can see only the last.
-                let early = |row: &(Time, _)| row.0 < created && row.0 <= steps.floor(created);
-                sorted.drain(..sorted.partition_point(early).saturating_sub(1));
-                sorted.iter_mut().for_each(|(time, rest)| {
-                    (*time, *rest) = (created.max(*time), &rest[1 + size_of::<Time>()..])
-                });
-                if sorted.first().is_some_and(|first| first.0 > created) {
-                    sorted.insert(0, (created, &zeros));
-                }
+            if !(self.has_times || records.is_empty()) {
+                versions.stored.push((Time::MIN, records));
             }
-            let (versions, mut start) = (if sorted.is_empty() { &only[..] } else { &sorted }, 0);
-            let newest = versions[versions.len() - 1].0;
-            let row_time = row_time.filter(|&it| it < newest && self.plan.options.format >= 13);
+            versions.begin_at(creation, &steps, &zeros);
+            let Versions { stored, row_time, waiting } = versions;
+            let newest = stored.last().map(|it| it.0);
+            let row_time =
+                row_time.filter(|&it| Some(it) < newest && self.plan.options.format >= 13);
             if self.more.is_none() {
                 segment.push_node_of(of_type.table, id, created).map_err(failed)?;
+                if is_unborn {
+                    segment.set_unborn_of(of_type.table, created).map_err(failed)?;
+                }
             }
+            let mut start = 0;
             for group in &self.groups {
                 let own = start..start + group.row_bytes();
-                let rows = versions.iter().map(|&(time, row)| (time, &row[own.clone()]));
-                segment.push_rows_of(group.table, id, rows).map_err(failed)?;
+                let stored = stored.iter().map(|&(time, row)| (time, &row[own.clone()]));
+                let waiting =
+                    waiting.iter().map(|&(time, row, wait)| (time, &row[own.clone()], wait));
+                segment
+                    .push_waiting_rows_of(group.table, (id, created), stored, waiting)
+                    .map_err(failed)?;
                 if let Some(time) = row_time {
                     segment.set_row_time_of(group.table, time).map_err(failed)?;
                 }

@@ -219,12 +219,13 @@ impl Answer {
                 out.extend(view.clock().to_le_bytes());
                 out.extend(ranges.iter().flat_map(|range| range.start().to_le_bytes()));
             }
-            Work::Versions { from, limit } => {
-                let room = room / weight(size_of::<Time>() + schema.row_bytes());
+            Work::Versions { from, limit, with_waits } => {
+                let times = if with_waits { 3 } else { 1 };
+                let room = room / weight(times * size_of::<Time>() + schema.row_bytes());
                 put_versions(
                     view,
                     nodes,
-                    from..from.saturating_add(limit.into()),
+                    (from..from.saturating_add(limit.into()), with_waits),
                     room,
                     (schema.dtype(), dtype),
                     out,
@@ -244,7 +245,7 @@ impl Answer {
 fn put_versions(
     view: &View,
     nodes: &[Handle],
-    wanted: Range<u64>,
+    (wanted, with_waits): (Range<u64>, bool),
     room: usize,
     (stored, asked): (Dtype, Dtype),
     out: &mut Vec<u8>,
@@ -255,11 +256,20 @@ fn put_versions(
         out.extend(0u32.to_le_bytes());
         let (from, end) = (wanted.start as usize, wanted.end as usize);
         let wanted = from..end.min(from.saturating_add(room - total).saturating_add(1));
-        view.some_row_versions(node, view.horizon(), wanted, |time, row| {
+        let mut put = |times: &[Time], row: &[u8]| {
             total += 1;
-            out.extend(time.to_le_bytes());
+            out.extend_from_slice(times.as_bytes());
             stored.convert_onto(row, asked, out);
-        })?;
+        };
+        if with_waits {
+            view.exported_versions(node, wanted, |time, row, wait| {
+                let wait = wait.map(|it| [it.given, it.if_older].map(|it| it.unwrap_or(Time::MIN)));
+                let [given, if_older] = wait.unwrap_or([Time::MAX; 2]);
+                put(&[time, given, if_older], row);
+            })?;
+        } else {
+            view.some_row_versions(node, view.horizon(), wanted, |time, row| put(&[time], row))?;
+        }
         if total > room {
             return Err(ReadError::TooLarge);
         }

@@ -14,8 +14,15 @@ pub const ROW_TIME: &str = "shoal_row_time";
 /// The same for when each row's node was last active. The edge or the row that made it so may be gone.
 pub const LAST_ACTIVE: &str = "shoal_last_active";
 
+/// The same for whether each row waits for the clock, so that a slower feed may yet write one before it. The [`ROW_TIME`] of
+/// such a row is its own.
+pub const WAITS: &str = "shoal_waits";
+
+/// The same for the time of such a row if a slower feed creates its node sooner. If it is null, the row is then left out.
+pub const TIME_IF_OLDER: &str = "shoal_time_if_older";
+
 /// The name of the column that says when each edge became known. An export writes it, and any table of
-/// edges with times may have it.
+/// edges may have it if the graph has times.
 pub const KNOWN_AT: &str = "known_at";
 
 /// The columns to read, and how.
@@ -43,6 +50,8 @@ pub struct Columns {
     /// The edges' times. If the nodes have this column too, it gives the time from which each row is
     /// valid.
     pub time: Option<String>,
+    /// Whether any table of the graph has times, so that edges without them may have [`KNOWN_AT`].
+    pub graph_has_times: bool,
     /// The unit in which the graph stores timestamps. By default, the finest that a file of edges has.
     pub time_unit: Option<TimeUnit>,
     /// The columns of the edges' attributes. A name may end in `*`, as in `features`.
@@ -96,6 +105,7 @@ impl Default for Columns {
             src: "src".into(),
             dst: "dst".into(),
             time: None,
+            graph_has_times: false,
             time_unit: None,
             edge_attr: Vec::new(),
             edge_id: None,

@@ -30,15 +30,21 @@ impl EdgeTable {
         for end in [&columns.src, &columns.dst] {
             table.require(end, "Name the columns of the edges' ends with --src and --dst")?;
         }
-        let mut has_known_at = false;
+
         if let Some(time) = &columns.time {
             table.require(time, "Check the name given to --time")?;
             table.expect(time, DataType::Int64);
-            has_known_at = time != KNOWN_AT && table.has(KNOWN_AT);
-            if has_known_at {
-                table.require(KNOWN_AT, "Give all of the edges' files that column, or none")?;
-                table.expect(KNOWN_AT, DataType::Int64);
-            }
+        }
+        let is_edge_data =
+            || columns.edge_attr.iter().chain(&columns.edge_id).any(|it| it == KNOWN_AT);
+        let has_known_at = table.has(KNOWN_AT)
+            && match &columns.time {
+                Some(time) => time != KNOWN_AT,
+                None => columns.graph_has_times && !is_edge_data(),
+            };
+        if has_known_at {
+            table.require(KNOWN_AT, "Give all of the edges' files that column, or none")?;
+            table.expect(KNOWN_AT, DataType::Int64);
         }
         if let Some(edge_id) = &columns.edge_id {
             table.require(edge_id, "Check the name given to --edge-id")?;
@@ -75,9 +81,12 @@ impl EdgeTable {
             if self.has_known_at
                 && let Some(column) = rest.next()
             {
-                // A null is the least time, so such an edge became known at its own.
-                let known = times(column, KNOWN_AT)?.into_iter().zip(&data.times);
-                data.known_at = known.map(|(known, &time)| known.max(time)).collect();
+                // A null is the least time, so such an edge became known at its own, or has always been.
+                data.known_at = times(column, KNOWN_AT)?;
+                data.known_at
+                    .iter_mut()
+                    .zip(&data.times)
+                    .for_each(|(known, &time)| *known = time.max(*known));
             }
             for (name, edge_ids) in columns.edge_id.iter().zip(&mut rest) {
                 data.ids = ids::integers(edge_ids, name, place)?.into_owned();

@@ -39,7 +39,9 @@ use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Sour
 use crate::{Error, Result};
 
 pub use checksums::{checksum, checksums_of_files, seal_description};
-pub use columns::{Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME};
+pub use columns::{
+    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS,
+};
 pub use description::{DESCRIPTION, Origin};
 pub use files::read_if_there as read_small_file;
 pub use matching::Role;
@@ -205,7 +207,7 @@ impl Tables {
 
     /// Whether the nodes are those of an export of a graph with times.
     pub fn is_timed_export(&self) -> bool {
-        self.nodes.marks_first_rows
+        self.nodes.marks_first_rows()
     }
 
     /// The columns of the nodes that are not being read.

@@ -4,7 +4,9 @@ use arrow_array::cast::AsArray;
 use arrow_schema::DataType;
 use shoal_types::{ColumnSet, Group, Time, is_same_name};
 
-use super::columns::{Columns, FIRST_ROW, GroupColumns, LAST_ACTIVE, ROW_TIME};
+use super::columns::{
+    Columns, FIRST_ROW, GroupColumns, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS,
+};
 use super::matching::{self, Role};
 use super::naming::Naming;
 use super::numbers::{Numbers, side_by_side};
@@ -18,13 +20,14 @@ use crate::source::{NodeRun, NodeSink, Place};
 const IMPLIED_CHUNK_NODES: usize = 1 << 16;
 
 pub(super) struct NodeTable {
-    /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`], [`ROW_TIME`] and
-    /// [`LAST_ACTIVE`] if they are there, the hints, and the features of each group.
+    /// Its columns are read in this order: the id, the time if rows have one, its `marks` and its
+    /// `last_writes`, the hints, and the features of each group.
     pub table: Table,
     pub has_times: bool,
-    pub marks_first_rows: bool,
-    /// Those of [`ROW_TIME`] and [`LAST_ACTIVE`] that it has.
-    last_writes: [Option<&'static str>; 2],
+    /// Those of [`FIRST_ROW`] and [`WAITS`] that it has.
+    marks: [Option<&'static str>; 2],
+    /// Those of [`ROW_TIME`], [`LAST_ACTIVE`] and [`TIME_IF_OLDER`] that it has.
+    last_writes: [Option<&'static str>; 3],
     /// The name and the columns of each group. The first is `x`, which may have no columns.
     pub groups: Vec<(String, Numbers)>,
     pub naming: Naming,
@@ -39,7 +42,7 @@ impl NodeTable {
     pub fn new(mut table: Table, location: Option<&str>, columns: &Columns) -> Result<Self> {
         const ALL_OR_NONE: &str = "Give all of the nodes' files that column, or none";
         table.require(&columns.id, "Name the column of ids with --id")?;
-        let (mut has_times, mut marks_first_rows) = (false, false);
+        let mut has_times = false;
         if let Some(time) = &columns.time {
             has_times = table.has(time);
             // An ingest knows the graph's clock, and so judges for itself the one folder that it is given.
@@ -51,15 +54,17 @@ impl NodeTable {
                 table.require(time, ALL_OR_NONE)?;
             }
             table.expect(time, DataType::Int64);
-            marks_first_rows =
-                has_times && table.types_of(FIRST_ROW).any(|kind| *kind == DataType::Boolean);
-            if marks_first_rows {
-                table.require(FIRST_ROW, ALL_OR_NONE)?;
-            }
         }
-        let last_writes =
-            [ROW_TIME, LAST_ACTIVE].map(|name| Some(name).filter(|it| has_times && table.has(it)));
-        last_writes.iter().flatten().try_for_each(|name| table.require(name, ALL_OR_NONE))?;
+        let is_mark =
+            |name: &&str| has_times && table.types_of(name).any(|kind| *kind == DataType::Boolean);
+        let marks = [FIRST_ROW, WAITS].map(|name| Some(name).filter(is_mark));
+        let last_writes = [ROW_TIME, LAST_ACTIVE, TIME_IF_OLDER]
+            .map(|name| Some(name).filter(|it| has_times && table.has(it)));
+        marks
+            .iter()
+            .chain(&last_writes)
+            .flatten()
+            .try_for_each(|name| table.require(name, ALL_OR_NONE))?;
         if let Some(near) = &columns.near {
             table.require(near, "Check the name given to --near")?;
         }
@@ -101,16 +106,11 @@ impl NodeTable {
             groups.push((name.clone(), numbers));
         }
         let (naming, implied, implied_times) = Default::default();
-        Ok(Self {
-            table,
-            has_times,
-            marks_first_rows,
-            last_writes,
-            groups,
-            naming,
-            implied,
-            implied_times,
-        })
+        Ok(Self { table, has_times, marks, last_writes, groups, naming, implied, implied_times })
+    }
+
+    pub fn marks_first_rows(&self) -> bool {
+        self.marks.contains(&Some(FIRST_ROW))
     }
 
     pub fn rows(&self) -> u64 {
@@ -134,12 +134,12 @@ impl NodeTable {
                 Some(name) => times(&read[1], name, columns.time_unit, columns.casts.round, place)?,
                 None => Vec::new(),
             };
-            let (marks, rest) =
-                read[1 + usize::from(self.has_times)..].split_at(self.marks_first_rows.into());
-            let marks = marks.iter().filter_map(|column| column.as_boolean_opt()).flatten();
-            let is_first = Vec::from_iter(marks.map(|mark| mark == Some(true)));
-            let mut rest = rest.iter();
-            let [row_time, last_active] = self.last_writes.map(|name| {
+            let mut rest = read[1 + usize::from(self.has_times)..].iter();
+            let [is_first, waits] = self.marks.map(|name| {
+                let marks = name.and_then(|_| rest.next()?.as_boolean_opt()).into_iter().flatten();
+                Vec::from_iter(marks.map(|mark| mark == Some(true)))
+            });
+            let [row_time, last_active, if_older] = self.last_writes.map(|name| {
                 match name.and_then(|name| Some((name, rest.next()?))) {
                     Some((name, it)) => {
                         times(it, name, columns.time_unit, columns.casts.round, place)
@@ -148,6 +148,10 @@ impl NodeTable {
                 }
             });
             let (row_time, last_active) = (&row_time?, &last_active?);
+            let if_older = if_older?.into_iter().chain(std::iter::repeat(Time::MIN));
+            let waits = &Vec::from_iter(
+                waits.into_iter().zip(if_older).map(|(waits, time)| waits.then_some(time)),
+            );
             let near = &self.naming.hints(columns.near.as_ref(), &mut rest, place)?;
             let groups = self.groups.iter().map(|(_, numbers)| numbers.read(&mut rest, place));
             let x = side_by_side(groups.collect::<Result<_>>()?, ids.len());
@@ -160,6 +164,7 @@ impl NodeTable {
                 near,
                 row_time,
                 last_active,
+                waits,
             })
         })
     }

@@ -46,6 +46,8 @@ impl TypedTables {
             .into_iter()
             .flat_map(|(name, specs)| specs.into_iter().map(move |it| (name.clone(), it)));
         let nodes = Vec::from_iter(nodes);
+        let specs = nodes.iter().map(|it| &it.1).chain(edges.iter().map(|it| &it.1));
+        let has_times = specs.into_iter().any(|it| it.columns.time.is_some());
         let node_types = Vec::from_iter(nodes.iter().map(|it| it.0.clone()));
         let relations = Vec::from_iter(edges.iter().map(|it| (it.0.clone(), it.2)));
         let titles = Vec::from_iter(node_types.iter().map(|name| title_of_nodes(name)));
@@ -54,7 +56,8 @@ impl TypedTables {
             edges.into_iter().map(|(key, spec, _)| (title_of_edges(strs(&key)), spec, false));
 
         let (mut tables, mut shared, mut found) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-        for (title, spec, is_of_nodes) in nodes.chain(edges) {
+        for (title, mut spec, is_of_nodes) in nodes.chain(edges) {
+            spec.columns.graph_has_times = has_times;
             shared.extend(spec.shared.clone());
             let opened = spec.open(is_of_nodes, &mut found);
             tables.push(opened.map_err(|error| error.within(&title))?);
