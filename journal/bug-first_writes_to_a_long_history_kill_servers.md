@@ -22,3 +22,7 @@ Small tables have no huge pages. An import that would leave less than the reserv
 The second and third changes have no test of their own.
 
 **Cost.** Such an import writes its old rows twice, as one with long steps already did. Rows leave memory for a merge sooner. A graph that is only read must leave room for writes too.
+
+**Two tests lost their premise.** An import now seals short steps in spans, so the history of `test_row_versions.py` came to fit in memory, and two
+tests that expect a refusal failed. Their versions now lie ahead of the clock, where nothing is sealed. Their
+limits and assertions are unchanged.

@@ -1,6 +1,7 @@
 """Random streams of records for a graph with types and times, and all that such a graph answers."""
 
 import itertools
+import os
 import random
 from typing import NamedTuple
 
@@ -8,6 +9,8 @@ import numpy as np
 
 import shoal
 
+SEEDS = range(*map(int, os.environ.get("SHOAL_SEEDS", "0..16").split("..")))
+FEEDS = ["a", "b", "c"]
 PAYS, SENDS = ("account", "pays", "shop"), ("account", "sends", "account")
 USES = ("account", "uses", "device")
 GROUPS = {"account": ["x", "codes", "score"], "shop": ["x"], "device": []}
@@ -96,6 +99,32 @@ def fit_one_write(records):
     lists = [key for key, _ in itertools.groupby(edges)]
     lists += [key[0] for key, _ in itertools.groupby(rows)]
     return len(lists) == len(set(lists))
+
+
+def writes_of_a_feed(stream, number):
+    """Writes in order of time, each with whether it is a sequence. No two feeds share a time."""
+    times = list(range(stream.start + number, stream.start + 60, len(FEEDS)))
+    while times:
+        own = [times.pop(0) for _ in range(min(len(times), stream.dice.randint(1, 3)))]
+        if is_sequence := stream.chance(0.3):
+            drawn = [stream.record(time) for time in own for _ in range(2)]
+            drawn = [it for it in drawn if it.time] or [stream.edge(own[0], [PAYS])]
+        else:
+            drawn = [stream.edge(own[-1], [PAYS, SENDS]), *(stream.edge(time) for time in own)]
+            drawn += {
+                it.node_type: it for it in (stream.row(own[0], stream.chance(0.5)) for _ in own)
+            }.values()
+        records = []
+        for record in drawn:
+            records += [record] * fit_one_write([*records, record])
+        yield records, FEEDS[number], is_sequence
+
+
+def interleaved(stream, feeds):
+    left, speeds = [list(it) for it in feeds], [stream.dice.random() ** 3 + 0.01 for _ in feeds]
+    while any(left):
+        weights = [speed * bool(own) for speed, own in zip(speeds, left, strict=True)]
+        yield stream.dice.choices(left, weights)[0].pop(0)
 
 
 def write(graph, records, feed=None, is_sequence=False):

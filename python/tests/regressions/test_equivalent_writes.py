@@ -3,17 +3,23 @@
 `SHOAL_SEEDS=100..2100` plays other seeds. Those with the same options share their graphs.
 """
 
-import os
-
 import numpy as np
 import pytest
 
 import shoal
 import streams
-from streams import PAYS, SENDS, Options, Stream, contents, fit_one_write, write
-
-SEEDS = range(*map(int, os.environ.get("SHOAL_SEEDS", "0..16").split("..")))
-FEEDS = ["a", "b", "c"]
+from streams import (
+    FEEDS,
+    PAYS,
+    SEEDS,
+    Options,
+    Stream,
+    contents,
+    fit_one_write,
+    interleaved,
+    write,
+    writes_of_a_feed,
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 
@@ -36,32 +42,6 @@ def games(request):
 
     with shoal.local(1) as cluster:
         yield play(cluster.address)
-
-
-def writes_of_a_feed(stream, number):
-    """Writes in order of time, each with whether it is a sequence. No two feeds share a time."""
-    times = list(range(stream.start + number, stream.start + 60, len(FEEDS)))
-    while times:
-        own = [times.pop(0) for _ in range(min(len(times), stream.dice.randint(1, 3)))]
-        if is_sequence := stream.chance(0.3):
-            drawn = [stream.record(time) for time in own for _ in range(2)]
-            drawn = [it for it in drawn if it.time] or [stream.edge(own[0], [PAYS])]
-        else:
-            drawn = [stream.edge(own[-1], [PAYS, SENDS]), *(stream.edge(time) for time in own)]
-            drawn += {
-                it.node_type: it for it in (stream.row(own[0], stream.chance(0.5)) for _ in own)
-            }.values()
-        records = []
-        for record in drawn:
-            records += [record] * fit_one_write([*records, record])
-        yield records, FEEDS[number], is_sequence
-
-
-def interleaved(stream, feeds):
-    left, speeds = [list(it) for it in feeds], [stream.dice.random() ** 3 + 0.01 for _ in feeds]
-    while any(left):
-        weights = [speed * bool(own) for speed, own in zip(speeds, left, strict=True)]
-        yield stream.dice.choices(left, weights)[0].pop(0)
 
 
 def test_feeds_give_the_same_graph_in_any_interleaving(games):

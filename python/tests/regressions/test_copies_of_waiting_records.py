@@ -1,0 +1,63 @@
+"""A copy has the dates and the waiting rows of its original, and takes a slower feed alike."""
+
+import pytest
+
+import shoal
+import streams
+from copies import copy
+from feeds import PAYS, USES, declare, load, rows, small, writers
+from streams import FEEDS, SEEDS, interleaved, writes_of_a_feed
+
+pytestmark = pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+
+
+def test_a_copy_from_any_moment_ends_as_its_original_does(servers):
+    cluster = servers(1).up()
+    for seed in SEEDS[::5]:
+        print(f"seed {seed}")
+        stream, old = (
+            streams.Stream(seed),
+            streams.Options.of(seed).load(cluster.address, "default"),
+        )
+        span = stream.start, stream.start + 66
+        streams.write(old, [streams.Edge(PAYS, 0, 0, stream.start)])
+        old.set_feeds(FEEDS, idle_after="1h")
+        feeds = [list(writes_of_a_feed(stream, number)) for number in range(len(FEEDS))]
+        writes = list(interleaved(stream, feeds))
+        moment = stream.dice.randrange(1, len(writes))
+        for write in writes[:moment]:
+            streams.write(old, *write)
+
+        new = copy(cluster)
+        assert streams.contents(new, *span) == streams.contents(old, *span)
+        for write in writes[moment:]:
+            assert all(streams.write(new, *write) == streams.write(old, *write))
+        for graph in old, new:
+            graph.set_feeds([])
+            streams.write(graph, [streams.Edge(PAYS, 0, 0, stream.start + 60)])
+        assert streams.contents(new, *span) == streams.contents(old, *span)
+        cluster.must("drop", "next", "--force")
+        cluster.must("drop", "default", "--force")
+
+
+def test_a_slower_feed_replaces_no_imported_feature_of_a_node_that_it_creates_sooner(servers):
+    cluster = servers(1).up()
+    old = small(cluster, name="default")
+    declare(old)[0](src=[9], dst=[1], time=100, create_missing=True)
+    shoal.import_features(cluster.address, {"id": [9], "t": [100], "v": [7.0]}, name="v", time="t")
+    for graph in old, copy(cluster):
+        row = {"ids": [9], "features": {"v": [[2.0]]}}
+        assert writers(graph)[1](src=[9], dst=[1], time=20, **row).superseded == 1
+        graph.set_feeds([])
+        graph.write(src=[1], dst=[2], time=200)
+        assert rows(graph, 9, [19, 20, 100, None], "v") == [None, 0, 7, 7]
+
+
+def test_an_import_merges_repeats_into_the_one_that_was_known_first(servers):
+    logins = {"src": [1] * 4, "dst": [7, 8, 7, 9], "known_at": [5, 6, 7, None]}
+    edges = {PAYS: {"src": [1], "dst": [1], "t": [0]}, USES: logins}
+    graph = load(servers(1).up(), None, edges, repeats={USES: "merge"})
+    for time, devices in (4, [9]), (5, [9, 7]), (7, [9, 7, 8]):
+        batch = graph.sample(("account", [1]), [-1], input_time=time)
+        assert batch["device"].n_id.tolist() == devices
+        assert batch["device", "rev_uses", "account"].edge_index.shape[1] == len(devices)

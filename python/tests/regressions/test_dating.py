@@ -1,0 +1,214 @@
+"""No row is lost to a slower feed, and no batch sees what came later."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import Cluster
+from feeds import PAYS, USES, declare, load, rows, small
+from servers import command
+from shoal.torch import LinkNeighborLoader
+
+pytestmark = pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("dating"), 1) as cluster:
+        yield cluster
+
+
+def devices(graph, time, fanout=-1, seed=0):
+    batch = graph.sample(("account", [1]), [fanout], seed=seed, input_time=time)
+    return sorted(batch["device"].n_id.tolist())
+
+
+def with_logins(cluster, **options):
+    """Account 1 has always had the devices 0 to 5, and the clock is at 10."""
+    table = {"id": [1], "t": [0], "x": np.float32([0])}
+    edges = {PAYS: {"src": [1], "dst": [1], "t": [10]}, USES: {"src": [1] * 6, "dst": [*range(6)]}}
+    return load(cluster, {"account": table, "shop": table}, edges, **options)
+
+
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_a_slower_feeds_row_takes_its_place_before_a_newer_one(cluster, is_dated):
+    graph = small(cluster)
+    for write, time in zip(declare(graph), [100, 50], strict=True):
+        row = {"ids": [1], "x": [[float(time)]], "row_time": time if is_dated else None}
+        ack = write(src=[1], dst=[2], time=time, **row)
+        assert (ack.late, ack.superseded) == (0, 0)
+    assert rows(graph, 1, [49, 50, 99, 100, None]) == [0, 50, 50, 100, 100]
+    graph.set_feeds([])
+    graph.write(src=[2], dst=[3], time=200)
+    assert rows(graph, 1, [49, 50, 99, 100, None]) == [0, 50, 50, 100, 100]
+
+
+def test_a_label_without_a_time_comes_after_every_payment(cluster):
+    graph = small(cluster)
+    fast, slow = declare(graph)
+    fast(src=[1, 2], dst=[2, 3], time=[10, 30])
+    slow(src=[2], dst=[3], time=2)
+    graph.write(ids=[1], x=[[1.0]])
+    assert rows(graph, 1, [10, 29, 30, None]) == [0, 0, 1, 1]
+
+
+def test_a_new_nodes_row_is_never_moved_back(cluster):
+    graph = small(cluster)
+    fast, slow = declare(graph)
+    fast(src=[9], dst=[2], time=100, ids=[9], x=[[100.0]])
+    assert rows(graph, 9, [5, 99, 100]) == [None, None, 100]
+    slow(src=[9], dst=[2], time=20)
+    assert rows(graph, 9, [19, 20, 99, 100]) == [None, 0, 0, 100]
+
+
+def test_feeds_that_write_at_once_create_a_node_at_its_first_edge(cluster):
+    graph, ids = small(cluster), list(range(100, 6100, 100))
+    fast, slow = declare(graph)
+    with ThreadPoolExecutor(2) as pool:
+        for new in ids:
+            times = {fast: [new + 80] * 2, slow: [new + 20, new + 90]}
+            ends = {"src": [new, 2], "dst": [2, 3], "create_missing": True}
+            acks = [pool.submit(write, time=time, **ends) for write, time in times.items()]
+            assert [it.result().late for it in acks] == [0, 0]
+    assert graph.created(ids).tolist() == [new + 20 for new in ids]
+
+
+def test_a_written_edge_without_a_time_changes_no_earlier_batch(cluster):
+    graph = with_logins(cluster)
+    graph.write(edges={USES: {"src": [2], "dst": [6]}}, create_missing=True)
+    before = [devices(graph, 50, 2, seed) for seed in range(10)]
+    payment = {"src": [1], "dst": [1], "time": 100}
+    graph.write(edges={PAYS: payment, USES: {"src": [1, 1], "dst": [6, 7]}}, create_missing=True)
+
+    assert graph.created(("device", [6, 7])).tolist() == [10, 100]
+    assert (devices(graph, 99), devices(graph, 100)) == ([*range(6)], [*range(8)])
+    assert [devices(graph, 50, 2, seed) for seed in range(10)] == before
+
+
+def test_an_end_of_a_pair_has_no_neighbors_before_it_exists(cluster):
+    of, orders = ("order", "of", "product"), np.arange(20)
+    nodes = {"order": {"id": orders, "t": 1000 + orders}, "product": {"id": np.arange(5)}}
+    graph = load(cluster, nodes, {of: {"src": orders, "dst": orders % 5}})
+    pairs = of, np.stack([orders, orders % 5])
+    (batch,) = LinkNeighborLoader(graph, [5], pairs, edge_label_time=1000 + orders, batch_size=20)
+    assert batch["product", "rev_of", "order"].edge_index.shape[1] == 0
+    assert batch[of].edge_index.shape[1] == sum(orders // 5)
+
+
+def test_a_sequence_dates_each_record_after_those_before_it(cluster):
+    graph = with_logins(cluster)
+    nodes = {"account": {"ids": [1], "x": [[5.0]], "row_time": 100}}
+    nodes["shop"] = {"ids": [1], "x": [[1.0]]}
+    login = {USES: {"src": [1], "dst": [7]}}
+    graph.write(nodes=nodes, edges=login, edges_before=[0, 0], create_missing=True)
+    assert graph.created(("device", [7])).tolist() == [100]
+    assert graph.features(("shop", [1, 1]), input_time=[99, 100]).x.tolist() == [[0], [1]]
+
+
+def test_a_row_that_follows_its_nodes_edge_in_a_sequence_is_not_its_first(cluster):
+    nodes = {"id": [1], "t": [0], "age": [1], "bin": [10]}
+    options = {"features": {"x": ["age"], "codes": ["bin"]}, "row_step": 10}
+    graph = load(cluster, nodes, {"src": [1], "dst": [1], "t": [0]}, **options)
+    row = {"ids": [4], "features": {"codes": [[7.0]]}, "row_time": 15}
+    graph.write(src=[4], dst=[1], time=15, create_missing=True, edges_before=[1], **row)
+    assert rows(graph, 4, [17, 20], "codes") == [0, 7]
+
+
+def test_every_row_that_is_left_out_is_counted(cluster):
+    times = {"row_time": [20, 10], "row_known_at": [20, 21], "edges_before": [0, 0]}
+    assert small(cluster).write(ids=[1, 1], x=[[20.0], [10.0]], **times).superseded == 1
+
+    accounts, shops = {"id": [1, 1], "t": [0, 8], "x": [0, 8]}, {"id": [1], "t": [0], "x": [0]}
+    payment = {PAYS: {"src": [1], "dst": [1], "t": [5]}}
+    graph = load(cluster, {"account": accounts, "shop": shops}, payment)
+    row = {"ids": [1], "x": [[77.0]]}
+    assert graph.write(nodes={"account": row, "shop": row | {"row_time": 9}}).superseded == 1
+
+
+def test_imported_features_keep_their_node_from_going_idle(cluster):
+    graph = small(cluster, name="scored", window=100, drop_idle=True, max_jump=100)
+    graph.write(src=[1], dst=[2], time=95)
+    scores = {"id": [3], "t": [95], "v": np.float32([7])}
+    shoal.import_features(cluster.address, scores, name="score", time="t", graph="scored")
+    graph.write(src=[1], dst=[2], time=195)
+    assert rows(graph, 3, [96], "score") == [7]
+    graph.write(src=[1], dst=[2], time=196)
+    assert rows(graph, 3, [96], "score") == [None]
+
+
+def test_imported_features_give_a_new_node_its_first_row_at_once(cluster):
+    nodes = {"id": [1, 3], "t": [0, 55], "x": [3.0, 4.0]}
+    load(cluster, nodes, {"src": [1], "dst": [3], "t": [100]}, name="stepped", row_step=10)
+    graph = shoal.import_features(cluster.address, nodes, name="v", time="t", graph="stepped")
+    assert rows(graph, 3, [54, 55, 59, 60], "v") == [None, 4, 4, 4]
+
+
+def test_rows_that_the_first_edge_would_make_idle_are_refused(cluster):
+    edges = dict.fromkeys(["src", "dst", "t"], np.zeros(0, int))
+    graph = load(cluster, {"id": [1], "x": [1.0]}, edges, window=100, drop_idle=True)
+    with pytest.raises(shoal.InvalidArgument, match="give them a row_time"):
+        graph.write(ids=[7], x=[[7.0]])
+    graph.write(ids=[7], x=[[7.0]], row_time=5000)
+    graph.write(src=[1], dst=[1], time=5001, create_missing=True)
+    assert rows(graph, 7, [None]) == [7]
+
+
+def test_an_import_creates_a_node_when_its_first_edge_became_known(cluster):
+    edges = {"src": [1, 9], "dst": [2, 2], "t": [0, 10], "known_at": [0, 50]}
+    assert load(cluster, None, edges).created([9]).tolist() == [50]
+
+
+def test_a_time_that_no_export_can_hold_is_refused(cluster):
+    now = 1_735_689_600
+    graph = load(cluster, None, {"src": [1], "dst": [2], "t": np.array([now], "M8[s]")})
+    with pytest.raises(shoal.InvalidArgument, match="beyond any date"):
+        graph.write(src=[1], dst=[2], time=[1 - 2**63], known_at=[now])
+
+
+def test_an_ingest_beside_feeds_makes_none_of_its_records_late(cluster):
+    graph = small(cluster, name="ingested")
+    declare(graph)
+    lines = [json.dumps({"src": 1, "dst": 3, "time": time}) for time in [1] * 20 + [100, 50]]
+    place = ["--cluster", cluster.address, "--graph", "ingested", "--name", "corrections"]
+    command("ingest", *place, input="\n".join([*lines, ""]), check=True)
+    graph.write(src=[1], dst=[2], time=200)
+    assert graph.sample([3], [-1], input_time=50).time.tolist() == [1] * 20 + [50]
+
+
+def test_two_groups_are_read_as_of_a_time_in_a_graph_with_a_window(cluster):
+    nodes = {"id": [1], "t": [0], "age": [30], "mcc": [5411]}
+    options = {"features": {"x": ["age"], "codes": ["mcc"]}, "window": 100}
+    graph = load(cluster, nodes, {"src": [1], "dst": [1], "t": [10]}, **options)
+    read = graph.features([1], input_time=5, features=["x", "codes"]).features
+    assert {name: it.item() for name, it in read.items()} == {"x": 30, "codes": 5411}
+
+
+def test_negatives_stay_the_same_as_the_window_moves(cluster):
+    ids = np.arange(100)
+    nodes = {"id": ids, "t": np.random.default_rng(0).permutation(100) + 1, "x": ids}
+    graph = load(cluster, nodes, {"src": [1, 1], "dst": [2, 2], "t": [900, 1000]}, window=1000)
+    options = {"edge_label_time": np.full(50, 950), "time_window": 100, "batch_size": 50, "seed": 7}
+
+    def negatives():
+        pairs = np.array([[1] * 50, [2] * 50])
+        (batch,) = LinkNeighborLoader(
+            graph, [2], pairs, negatives=ids, neg_sampling_ratio=1.0, **options
+        )
+        return batch.n_id[batch.edge_label_index[:, 50:]].tolist()
+
+    before = negatives()
+    graph.write(src=[3], dst=[4], time=1060)
+    assert len(before[0]) == 50
+    assert negatives() == before
+
+
+def test_neighbors_that_do_not_exist_yet_count_against_no_limit(cluster):
+    ids, lives_in = np.arange(40_000), ("account", "in", "country")
+    nodes = {"account": {"id": ids, "t": ids}, "country": {"id": [0], "t": [0]}}
+    graph = load(cluster, nodes, {lives_in: {"src": ids, "dst": 0 * ids}})
+    # Each seed reads the whole list, and together that is more than a batch may have.
+    batch = graph.sample(("country", [0] * 900), [-1], input_time=1, timeout=300)
+    assert sorted(batch["account"].n_id.tolist()) == [0] * 900 + [1] * 900
