@@ -125,7 +125,11 @@ def test_every_row_that_is_left_out_is_counted(cluster):
     payment = {PAYS: {"src": [1], "dst": [1], "t": [5]}}
     graph = load(cluster, {"account": accounts, "shop": shops}, payment)
     row = {"ids": [1], "x": [[77.0]]}
-    assert graph.write(nodes={"account": row, "shop": row | {"row_time": 9}}).superseded == 1
+    nodes = {"account": row, "shop": row | {"row_time": 9}}
+    ack = graph.write(nodes=nodes, edges={PAYS: {"src": [1], "dst": [1], "time": 6}})
+    assert (ack.superseded, graph.features(("account", [1])).x.item()) == (1, 8)
+    ack = graph.write(nodes=nodes)
+    assert (ack.superseded, graph.features(("account", [1])).x.item()) == (0, 77)
 
 
 def test_imported_features_keep_their_node_from_going_idle(cluster):

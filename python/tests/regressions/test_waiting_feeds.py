@@ -9,11 +9,20 @@ import pytest
 import shoal
 from cluster import eventually
 from feeds import PAYS, USES, declare, load, small
+from test_reclaiming import MIB, UNSEALED_NODES, windowed
+
+
+@pytest.fixture
+def cluster(servers):
+    """One server, whose memory is mostly taken by another graph."""
+    cluster = servers(1)
+    windowed(cluster, nodes=UNSEALED_NODES)
+    return cluster
 
 
 def fill(cluster):
-    """Leaves the only server no memory for writes."""
-    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (32 << 20,) * 2)
+    """Leaves the server no memory for writes."""
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (140 * MIB,) * 2)
 
 
 def refusal(write, **fields):
@@ -24,8 +33,7 @@ def refusal(write, **fields):
     return ""
 
 
-def test_a_full_graphs_clock_passes_no_waiting_feed(servers):
-    cluster = servers(1).up()
+def test_a_full_graphs_clock_passes_no_waiting_feed(cluster):
     graph = small(cluster, window=1000)
     fast, slow = declare(graph)
     edge = {"src": [1], "dst": [2], "timeout": 2}
@@ -37,8 +45,8 @@ def test_a_full_graphs_clock_passes_no_waiting_feed(servers):
     assert graph.clock == 20
 
 
-def test_the_clock_follows_refused_writes_if_only_one_relation_has_a_window(servers):
-    cluster, first = servers(1).up(), {"src": [1], "dst": [1], "t": [0]}
+def test_the_clock_follows_refused_writes_if_only_one_relation_has_a_window(cluster):
+    first = {"src": [1], "dst": [1], "t": [0]}
     graph = load(cluster, None, {PAYS: first, USES: first}, window={PAYS: 1000})
 
     def pay(time):
