@@ -23,6 +23,9 @@ is the first is not known until the clock has passed it. So it waits in both for
 Their lists are in order of commit, and must stay so, or batches without a time would change. So their dates are in a table beside the lists, in order of time (`graph/src/dates.rs`). A draw as
 of a time is made among that table's first entries. Entries that were imported without `known_at`, or written before format 13, have no date, so stored graphs give the same bytes.
 
+A client before format 13 sends no times with such a draw, and so got every edge. The test of rolling upgrades found that the two releases' clients disagreed. A server now refuses that draw at an epoch
+that has dates, and serves the old client's other reads as before.
+
 ## Who dates a record
 
 The gateway dates a write's records among themselves (`server/src/gateway/times.rs`). The catalog logs the clock and the latest time before the write, and the replicas settle the rest from those (`graph/src/replica/dating.rs`).

@@ -86,25 +86,32 @@ def advance(number: int) -> dict[str, int]:
     return write(number)
 
 
-def digest(name: str, snapshot: Any) -> str:
+def digest(name: str, snapshot: Any) -> list[str]:
+    """A digest of each batch that this client is not refused."""
     if name in KINDS:
-        return record.digest(snapshot, KINDS[name])
+        return [record.digest(snapshot, KINDS[name])]
     seeds: Any = ("account", np.arange(60)) if name == "typed" else np.arange(60)
     groups = {of: list(own) for of, own in snapshot.feature_names.items()}
     options = {"seed": 1, "features": groups if name == "typed" else True}
     past = {"input_time": snapshot.clock - np.arange(60) // 2, "time_window": 4 * DAY}
-    batches = [snapshot.sample(seeds, [3, 2], **options, **when) for when in ({}, past)]
-    found = hashlib.sha256()
+    batches, digests = [snapshot.sample(seeds, [3, 2], **options)], []
+    try:
+        batches.append(snapshot.sample(seeds, [3, 2], **options, **past))
+    except shoal.InvalidArgument as error:
+        if "upgrade it" not in str(error):
+            raise
     for batch in batches:
+        found = hashlib.sha256()
         for part in [*batch.nodes.values(), *batch.edges.values()] if name == "typed" else [batch]:
             fields = ("n_id", "edge_index", "time", "edge_attr", "e_id")
             arrays = [getattr(part, field, None) for field in fields]
             for array in [*arrays, *getattr(part, "features", {}).values()]:
                 found.update(b"" if array is None else array.tobytes())
-    return found.hexdigest()
+        digests.append(found.hexdigest())
+    return digests
 
 
-def replay(rounds: list[dict[str, int]]) -> list[dict[str, str]]:
+def replay(rounds: list[dict[str, int]]) -> list[dict[str, list[str]]]:
     """A digest of each graph at each round's epoch."""
     graphs = {name: connect(name) for name in GRAPHS}
     return [{name: digest(name, graphs[name].snapshot(at[name])) for name in at} for at in rounds]

@@ -33,7 +33,7 @@ class Rounds:
             "new": dict(os.environ),
         }
         self.epochs: list[Any] = []
-        self.digests: list[Any] = []
+        self.digests: dict[str, list[Any]] = {client: [] for client in CLIENTS}
         self.call("old", "load", str(upgrade.folder))
 
     def words(self, step: str, argument: Any) -> list[str]:
@@ -45,7 +45,12 @@ class Rounds:
 
     def advance(self, client: str) -> None:
         self.epochs.append(self.call(client, "advance", len(self.epochs) + 1))
-        self.digests += self.call(client, "replay", self.epochs[-1:])
+        is_upgraded = self.version() == FORMAT
+        (digests,) = self.call("new" if is_upgraded else client, "replay", self.epochs[-1:])
+        self.digests["new"].append(digests)
+        # An old client cannot leave out the later edges of a relation without times.
+        live, past = digests["typed"]
+        self.digests["old"].append(digests | {"typed": [live] if is_upgraded else [live, past]})
 
     def await_saves(self) -> None:
         """Makes a round, and waits until every replica with sealed rows has been saved."""
@@ -57,7 +62,7 @@ class Rounds:
 
     def check(self) -> None:
         for client in CLIENTS:
-            assert self.call(client, "replay", self.epochs) == self.digests, client
+            assert self.call(client, "replay", self.epochs) == self.digests[client], client
         for number in {1, len(self.epochs)}:
             assert self.call("new", "write", number) == self.epochs[number - 1]
 

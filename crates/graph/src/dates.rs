@@ -57,6 +57,8 @@ pub(crate) struct Dates {
     /// For each slot that has any, a [head](Date::head) and then its dates, in numbered blocks.
     blocks: OrdMap<(u32, u32), Arc<[Date]>>,
     count: u64,
+    /// The first epoch that has any.
+    pub since: Option<Epoch>,
     /// The digests of the blocks, combined by XOR.
     checksum: u64,
 }
@@ -124,6 +126,7 @@ impl Dates {
     }
 
     pub fn extend(&mut self, new: &[(u32, Date)]) {
+        self.since = new.iter().map(|it| it.1.epoch).chain(self.since).min();
         for mut new in new.chunk_by(|a, b| a.0 == b.0) {
             while let Some(&(slot, _)) = new.first() {
                 let key = (slot, (self.len(slot) / BLOCK as u64) as u32);

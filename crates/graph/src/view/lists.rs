@@ -238,7 +238,7 @@ impl View {
         self.read(nodes, (until, None), choice, neighbors, edges)
     }
 
-    fn lists(&self) -> Option<&ListsState> {
+    pub(super) fn lists(&self) -> Option<&ListsState> {
         self.relation.map(|at| &self.state.lists[at])
     }
 

@@ -18,6 +18,8 @@ pub struct Section {
     /// The schema as its table sees it.
     pub schema: Schema,
     pub work: Work,
+    /// Whether it is how a client before format 13 draws as of a time from a relation without times.
+    hides_times: bool,
     /// Where its nodes are in the present piece.
     pub nodes: Range<usize>,
     /// The type that the client wants its rows in, and their width in that type, which is 0 if it wants none.
@@ -51,7 +53,20 @@ pub fn of(read: &Read, schema: &Schema) -> Result<Vec<Section>, Refusal> {
         let has_rows = matches!(work, Work::Rows | Work::RowsInPlace);
         let row_bytes = if has_rows { schema.row_bytes_as(read.dtype) } else { 0 };
         let usual = read.usual_rows.iter().position(|it| it.0 == at && work == Work::Rows);
-        Ok(Section { table, schema, work, nodes: 0..0, dtype, row_bytes, usual, array: None })
+        let hides_times = read.per_node.seeds
+            && !read.per_node.times
+            && matches!(work, Work::Draw { seed: 0, .. });
+        Ok(Section {
+            table,
+            schema,
+            work,
+            hides_times,
+            nodes: 0..0,
+            dtype,
+            row_bytes,
+            usual,
+            array: None,
+        })
     };
     if read.sections.is_empty() {
         let table = match read.work {
@@ -109,7 +124,12 @@ impl Section {
 
     /// The view of its table, given any view of the partition.
     pub fn view(&self, any: &View) -> Result<View, Refusal> {
-        view_of(any, self.table, &self.schema)
+        let view = view_of(any, self.table, &self.schema)?;
+        if self.hides_times && view.has_dates() {
+            // The batch would have edges of its future. Such a client shows the text of no other refusal.
+            return Err(Refusal::NoFeatures("known_at for this client: upgrade it".into()));
+        }
+        Ok(view)
     }
 }
 
