@@ -75,12 +75,14 @@ impl RowsStream {
     /// The bars of this many slots are written at a time. It is a whole number of words of their bitmap.
     const BARS: u32 = 1 << 14;
 
-    fn begin_node(&mut self) -> io::Result<&mut RowsWriter> {
+    fn add_node(
+        &mut self,
+        write: impl FnOnce(&mut RowsWriter) -> io::Result<()>,
+    ) -> io::Result<()> {
         if self.count.is_multiple_of(Self::BARS) {
             self.write_bars()?;
         }
-        self.count += 1;
-        Ok(&mut self.writer)
+        write(&mut self.writer).map(|()| self.count += 1)
     }
 
     fn write_bars(&mut self) -> io::Result<()> {
@@ -333,11 +335,13 @@ impl SegmentWriter {
         let (clock, mut is_first) = (self.clock(), stored.len() == 0);
         let at = self.rows.iter().position(|rows| rows.table == group).ok_or_else(no_table)?;
         let slot = self.rows[at].count;
-        if is_first {
-            self.rows[at].begin_node()?.skip();
-        } else {
-            self.rows[at].begin_node()?.push(id, stored)?;
-        }
+        self.rows[at].add_node(|writer| {
+            if is_first {
+                writer.skip();
+                return Ok(());
+            }
+            writer.push(id, stored)
+        })?;
         for row in waiting {
             require(row.0 > clock, "a row waits for a time that has passed")?;
             self.rows[at].waiting.push_row((slot, created), row, std::mem::take(&mut is_first));
@@ -354,7 +358,7 @@ impl SegmentWriter {
         versions: impl IntoIterator<Item = (Time, &'a [u8])>,
     ) -> io::Result<()> {
         let rows = self.rows.iter_mut().find(|rows| rows.table == group).ok_or_else(no_table)?;
-        rows.begin_node()?.push(id, versions)
+        rows.add_node(|writer| writer.push(id, versions))
     }
 
     /// Gives the latest `row_time` of the node whose rows were added last, which is `Time::MIN` if they had none.
