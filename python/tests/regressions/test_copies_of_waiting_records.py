@@ -1,10 +1,11 @@
 """A copy has the dates and the waiting rows of its original, and takes a slower feed alike."""
 
+import pandas as pd
 import pytest
 
 import shoal
 import streams
-from copies import copy
+from copies import copy, export
 from feeds import PAYS, USES, declare, load, rows, small, writers
 from streams import FEEDS, SEEDS, interleaved, writes_of_a_feed
 
@@ -51,6 +52,16 @@ def test_a_slower_feed_replaces_no_imported_feature_of_a_node_that_it_creates_so
         graph.set_feeds([])
         graph.write(src=[1], dst=[2], time=200)
         assert rows(graph, 9, [19, 20, 100, None], "v") == [None, 0, 7, 7]
+
+
+def test_an_export_that_pandas_has_read_is_still_whole(servers):
+    cluster = servers(1).up()
+    fast, _ = declare(small(cluster, name="default"))
+    fast(src=[9], dst=[1], time=100, ids=[1], x=[[5.0]], create_missing=True)
+    out, _ = export(cluster)
+    tables = [pd.read_parquet(out / name) for name in ("nodes", "edges")]
+    load(cluster, *tables, time="time", bookmarks=out / "export.json", name="next")
+    cluster.must("swap", "default", "next")
 
 
 def test_an_import_merges_repeats_into_the_one_that_was_known_first(servers):

@@ -10,7 +10,7 @@ use super::matching::Role;
 use super::naming::Naming;
 use super::numbers::Numbers;
 use super::table::{RUN_BYTES, Table};
-use super::times::times;
+use super::times::{optional_times, times};
 use crate::source::{EdgeRun, EdgeSink};
 use crate::{Error, Result};
 
@@ -82,7 +82,13 @@ impl EdgeTable {
                 && let Some(column) = rest.next()
             {
                 // A null is the least time, so such an edge became known at its own, or has always been.
-                data.known_at = times(column, KNOWN_AT)?;
+                data.known_at = optional_times(
+                    column,
+                    KNOWN_AT,
+                    columns.time_unit,
+                    columns.casts.round,
+                    place,
+                )?;
                 data.known_at
                     .iter_mut()
                     .zip(&data.times)

@@ -11,7 +11,7 @@ use super::matching::{self, Role};
 use super::naming::Naming;
 use super::numbers::{Numbers, side_by_side};
 use super::table::{RUN_BYTES, Table, folder_value};
-use super::times::times;
+use super::times::{optional_times, times};
 use crate::Result;
 use crate::source::{NodeRun, NodeSink, Place};
 
@@ -142,7 +142,7 @@ impl NodeTable {
             let [row_time, last_active, if_older] = self.last_writes.map(|name| {
                 match name.and_then(|name| Some((name, rest.next()?))) {
                     Some((name, it)) => {
-                        times(it, name, columns.time_unit, columns.casts.round, place)
+                        optional_times(it, name, columns.time_unit, columns.casts.round, place)
                     }
                     None => Ok(Vec::new()),
                 }

@@ -2,7 +2,7 @@
 
 use arrow_array::cast::AsArray;
 use arrow_array::timezone::Tz;
-use arrow_array::types::Int64Type;
+use arrow_array::types::{Float64Type, Int64Type};
 use arrow_array::{Array, ArrayRef};
 use arrow_cast::cast;
 use arrow_cast::parse::string_to_datetime;
@@ -135,6 +135,26 @@ pub(super) fn times(
         scale.map_or(Ok(tick), |(nanos, unit)| convert(i128::from(tick) * nanos, unit, at))
     };
     ticks.as_primitive::<Int64Type>().iter().enumerate().map(time_at).collect()
+}
+
+/// The same for a column that often has nulls, for which pandas turns integers into floats.
+pub(super) fn optional_times(
+    column: &ArrayRef,
+    name: &str,
+    unit: Option<TimeUnit>,
+    may_round: bool,
+    place: Place<'_>,
+) -> Result<Vec<Time>> {
+    let Some(floats) = column.as_primitive_opt::<Float64Type>() else {
+        return times(column, name, unit, may_round, place);
+    };
+    let is_exact = |it: f64| it.fract() == 0.0 && it.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64;
+    let time_at = |(at, float)| match float {
+        None => Ok(Time::MIN),
+        Some(it) if is_exact(it) => Ok(it as Time),
+        Some(_) => Err(invalid(name, place.after(at), "it is a float, and may have been rounded")),
+    };
+    floats.iter().enumerate().map(time_at).collect()
 }
 
 fn invalid(name: &str, place: Place<'_>, cause: &str) -> Error {
