@@ -16,12 +16,8 @@ ROOT = HERE.parents[2]
 LIMIT_S = 420
 # These depend on a race or on the time that a call takes, so some runs do not meet their bug.
 SOMETIMES_RIGHT = {
-    "counts_of_a_windowed_graph_mix_epochs",
-    "feeds_that_share_an_epoch_create_a_node_after_its_edge",
     "large_write_is_refused_late",
     "large_write_of_new_nodes_is_refused_late",
-    "num_edges_counts_expired_edges_of_sealed_lists",
-    "num_edges_lacks_an_acknowledged_write",
 }
 OLD = os.environ.get("SHOAL_OLD_RELEASES")
 RELEASES = {"SHOAL_FORMAT_10": f"{OLD}/0a047371", "SHOAL_FORMAT_11": f"{OLD}/84c61b27"}
