@@ -10,6 +10,9 @@
 
 **Fix.** A read that has spent over a second waiting only for witnesses starts again, once, at the newest epoch offered, if its own may be older than its start and there is time. Restarting any slow read was rejected, since that would double the work under overload.
 
+The test later failed once, with a true lag of 7.3 s. Two ways lead there, and the failure does not say which it took. A read that waited before it chose its epoch still took the oldest one offered, and now takes the newest.
+And a replica that is paused after it has stored a write, but before it has learned of the commit, is a witness that offers nothing newer. No read can know of that write without the catalog, so only `lag` tells. The test now has both replicas apply the write first.
+
 **Test.** `regressions/test_unreachable_servers.py`.
 
 **Cost.** Such a read is made twice.

@@ -9,6 +9,8 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [conversion_makes_a_feeds_next_rows_superseded](bug-conversion_makes_a_feeds_next_rows_superseded.md) | After an upgrade from format 10, a feed's next late rows are superseded | no |
+| [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [copy_of_a_graph_without_x_has_an_empty_x](bug-copy_of_a_graph_without_x_has_an_empty_x.md) | The copy of a graph whose `x` was dropped has an empty `x` | no |
 | [export_of_a_pin_has_wrong_row_times_after_a_restart](bug-export_of_a_pin_has_wrong_row_times_after_a_restart.md) | After restarts, the export of a pin has later row times than the pin had | no |
 | [renewal_of_a_folders_feed_can_never_be_swapped](bug-renewal_of_a_folders_feed_can_never_be_swapped.md) | A copy that reads two runs' files in one run is never proved | no |
@@ -29,6 +31,53 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [batch_lacks_an_x_that_its_epoch_has](bug-batch_lacks_an_x_that_its_epoch_has.md) | A batch lacked an `x` that its epoch had | no |
+| [brief_loops_count_as_looks](bug-brief_loops_count_as_looks.md) | Loops of two or three batches were repeated in silence | no |
+| [cluster_holds_only_64_graphs_with_string_ids](bug-cluster_holds_only_64_graphs_with_string_ids.md) | A cluster held only 64 graphs with string ids | no |
+| [copy_loses_what_waits_for_the_clock](bug-copy_loses_what_waits_for_the_clock.md) | A copy lost the dates of edges without times, and stored rows that still waited | no |
+| [counts_of_a_windowed_graph_mix_epochs](bug-counts_of_a_windowed_graph_mix_epochs.md) | The counts of a graph with a window mixed epochs | no |
+| [device_that_a_payment_creates_exists_before_that_payment](bug-device_that_a_payment_creates_exists_before_that_payment.md) | A node that came with a payment existed before that payment | no |
+| [drop_idle_deletes_imported_features_within_the_window](bug-drop_idle_deletes_imported_features_within_the_window.md) | `--drop-idle` deleted a node whose imported features were in the window | no |
+| [early_batch_through_a_hub_without_times_is_refused](bug-early_batch_through_a_hub_without_times_is_refused.md) | An early batch through a hub without times was refused as too large | no |
+| [edge_with_known_at_and_a_wild_time_spoils_every_backup](bug-edge_with_known_at_and_a_wild_time_spoils_every_backup.md) | One edge with a wild time spoiled every export | no |
+| [edge_without_a_time_changes_the_past](bug-edge_without_a_time_changes_the_past.md) | An edge that was written to a relation without times changed earlier batches | no |
+| [export_read_with_pandas_can_no_longer_be_imported](bug-export_read_with_pandas_can_no_longer_be_imported.md) | An export that pandas had read could no longer be imported | no |
+| [export_that_was_edited_on_purpose_is_refused](bug-export_that_was_edited_on_purpose_is_refused.md) | An export that was edited on purpose was refused as damaged | no |
+| [feed_that_waits_out_an_outage_goes_idle](bug-feed_that_waits_out_an_outage_goes_idle.md) | A feed that waited out an outage went idle | no |
+| [feeds_that_share_an_epoch_create_a_node_after_its_edge](bug-feeds_that_share_an_epoch_create_a_node_after_its_edge.md) | Two feeds in one epoch created a node after its own edge | no |
+| [first_edge_deletes_the_rows_written_before_it](bug-first_edge_deletes_the_rows_written_before_it.md) | A graph's first edge deleted the rows that were written before it | no |
+| [full_disks_move_the_clock_past_a_waiting_feed](bug-full_disks_move_the_clock_past_a_waiting_feed.md) | A full graph moved its clock past a waiting feed | no |
+| [full_window_of_one_relation_never_frees_itself](bug-full_window_of_one_relation_never_frees_itself.md) | A full graph never freed itself if only one relation had a window | no |
+| [import_creates_a_node_before_its_late_edge_was_known](bug-import_creates_a_node_before_its_late_edge_was_known.md) | An import created a node before its first edge was known | no |
+| [import_of_features_hides_a_new_nodes_first_row](bug-import_of_features_hides_a_new_nodes_first_row.md) | `import_features` hid a new node's first row until the next step | no |
+| [inference_fails_on_a_loader_whose_transform_widens_x](bug-inference_fails_on_a_loader_whose_transform_widens_x.md) | Inference failed on a loader whose transform widened `x` | no |
+| [inference_on_a_live_graph_outlives_its_epoch](bug-inference_on_a_live_graph_outlives_its_epoch.md) | Inference on a live graph failed after the retention time | no |
+| [ingest_beside_feeds_depends_on_the_speed_of_its_input](bug-ingest_beside_feeds_depends_on_the_speed_of_its_input.md) | Beside feeds, an ingest's graph depended on the speed of its input | no |
+| [kept_iterator_changes_where_a_state_resumes](bug-kept_iterator_changes_where_a_state_resumes.md) | A kept iterator changed where a state resumed | no |
+| [label_written_beside_a_slow_feed_leaks_into_the_past](bug-label_written_beside_a_slow_feed_leaks_into_the_past.md) | A label without a time appeared in the batch of its own payment | no |
+| [labelled_edge_leaks_through_a_relation_without_times](bug-labelled_edge_leaks_through_a_relation_without_times.md) | Every labelled pair had its own edge in its batch | no |
+| [large_write_panics_when_its_node_is_created_meanwhile](bug-large_write_panics_when_its_node_is_created_meanwhile.md) | A large write made its server panic if one of its nodes was created meanwhile | no |
+| [left_out_rows_are_not_counted](bug-left_out_rows_are_not_counted.md) | A row without a time was left out, and not counted | no |
+| [link_loader_stops_when_any_node_goes_idle](bug-link_loader_stops_when_any_node_goes_idle.md) | A link loader stopped when any node went idle | no |
+| [loader_follows_later_changes_to_its_list_of_features](bug-loader_follows_later_changes_to_its_list_of_features.md) | A loader followed later changes to its list of features | no |
+| [loader_of_all_nodes_cannot_resume_after_a_new_node](bug-loader_of_all_nodes_cannot_resume_after_a_new_node.md) | A loader of all nodes could not resume after any new node | no |
+| [lone_loader_waits_for_ranks_that_wait_for_gpus](bug-lone_loader_waits_for_ranks_that_wait_for_gpus.md) | A loader of one rank waited ten minutes for ranks that waited for their GPUs | no |
+| [negatives_of_a_past_batch_change_as_the_window_moves](bug-negatives_of_a_past_batch_change_as_the_window_moves.md) | The negatives of a past batch changed as the window moved | no |
+| [new_device_changes_batches_of_the_past](bug-new_device_changes_batches_of_the_past.md) | A new neighbor changed which old ones a past batch drew | no |
+| [new_nodes_row_is_dated_back_to_the_slowest_feed](bug-new_nodes_row_is_dated_back_to_the_slowest_feed.md) | A new node's row was dated back to the slowest feed | no |
+| [num_edges_counts_expired_edges_of_sealed_lists](bug-num_edges_counts_expired_edges_of_sealed_lists.md) | `num_edges` counted sealed edges that had left the window | no |
+| [num_edges_lacks_an_acknowledged_write](bug-num_edges_lacks_an_acknowledged_write.md) | `num_edges` lacked the caller's own write | no |
+| [ranks_loader_that_is_first_used_late_fails_for_good](bug-ranks_loader_that_is_first_used_late_fails_for_good.md) | A loader that the ranks first used after the retention time failed for good | no |
+| [ranks_resumed_near_the_end_of_a_pass_are_refused](bug-ranks_resumed_near_the_end_of_a_pass_are_refused.md) | Ranks that resumed near the end of a pass were refused in the next | no |
+| [ranks_with_copies_of_one_graph_are_refused](bug-ranks_with_copies_of_one_graph_are_refused.md) | The manual did not say that ranks on different copies of a graph are refused | no |
+| [repeated_edges_get_each_others_attributes](bug-repeated_edges_get_each_others_attributes.md) | Repeated edges got each other's attributes | no |
+| [row_of_a_slower_feed_is_dropped_or_replaces_a_newer_one](bug-row_of_a_slower_feed_is_dropped_or_replaces_a_newer_one.md) | A slower feed's row was dropped, or replaced a newer one | no |
+| [sampler_made_in_a_worker_is_refused_or_misses_the_trainers_write](bug-sampler_made_in_a_worker_is_refused_or_misses_the_trainers_write.md) | A sampler that a worker made was refused, or missed the trainer's writes | no |
+| [sequence_dates_nodes_and_rows_too_early](bug-sequence_dates_nodes_and_rows_too_early.md) | A sequence dated its records without times too early | no |
+| [sequence_stores_another_first_row_than_its_records](bug-sequence_stores_another_first_row_than_its_records.md) | A sequence stored another first row than its records did one by one | no |
+| [slower_feed_replaces_a_backfilled_row](bug-slower_feed_replaces_a_backfilled_row.md) | A slower feed that created a node sooner replaced its backfilled row | no |
+| [superseded_row_is_not_counted](bug-superseded_row_is_not_counted.md) | A row that its own sequence superseded was not counted | no |
+| [two_groups_cannot_be_read_as_of_a_time_with_a_window](bug-two_groups_cannot_be_read_as_of_a_time_with_a_window.md) | With a window, two groups could not be read as of a time | no |
 | [copy_places_imported_features_by_the_newest_row_step](bug-copy_places_imported_features_by_the_newest_row_step.md) | A copy placed a node's early rows by the newest row step | no |
 | [crosstab_is_written_by_position](bug-crosstab_is_written_by_position.md) | A crosstab was written by position | no |
 | [ingest_backdates_a_row_to_an_edge_of_another_type](bug-ingest_backdates_a_row_to_an_edge_of_another_type.md) | An ingest dated a new node's row by an edge of another type's node | no |

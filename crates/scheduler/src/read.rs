@@ -201,9 +201,13 @@ impl Read {
             self.phase = Phase::Fetching;
             return Next::Fetch;
         }
-        self.round.terms.waited_for_majority = Duration::ZERO;
+        let waited = std::mem::take(&mut self.round.terms.waited_for_majority);
         let evidence = &self.round.terms.evidence;
-        let newest = evidence.widely_held(cx.now, |server| cx.health.strike(server, cx.now));
+        // Servers that have just come back all seem stale, so their lags do not tell which has missed writes.
+        let newest = match waited > LONG_WAIT {
+            true => evidence.newest(),
+            false => evidence.widely_held(cx.now, |server| cx.health.strike(server, cx.now)),
+        };
         self.fetch_at(newest.unwrap_or_default(), cx.now)
     }
 

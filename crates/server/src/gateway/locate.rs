@@ -6,7 +6,7 @@
 //! servers for a while.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
@@ -106,7 +106,7 @@ impl Directory {
         self.clock.load(Ordering::Relaxed)
     }
 
-    /// Looks up each id, at the epoch `at_least` or a later one.
+    /// Looks up each id, at the epoch `at_least` or a later one. An id is missing at all its places or at none.
     pub async fn locate(
         &self,
         schema: &Schema,
@@ -117,6 +117,9 @@ impl Directory {
         let mut answers = Vec::with_capacity(ids.len());
         for ids in ids.chunks(IDS_AT_A_TIME) {
             answers.extend(self.locate_some(schema, ids, at_least, deadline).await?);
+        }
+        if ids.len() > IDS_AT_A_TIME {
+            agree(ids, &mut answers);
         }
         Ok(answers)
     }
@@ -296,6 +299,17 @@ impl Open {
     }
 }
 
+/// Treats an id as missing everywhere if any look-up missed it. Another write may create it between two of them.
+fn agree(ids: &[Node], answers: &mut [Answer]) {
+    let misses = ids.iter().zip(&*answers).filter_map(|(id, answer)| Some((id, answer.err()?)));
+    let misses: HashMap<_, _> = misses.collect();
+    for (id, answer) in ids.iter().zip(answers).filter(|(_, answer)| answer.is_ok()) {
+        if let Some(&miss) = misses.get(id) {
+            *answer = Err(miss);
+        }
+    }
+}
+
 fn by_shard(schema: &Schema, ids: &[Node]) -> BTreeMap<PartitionId, Open> {
     let owners = schema.owners();
     let mut places = vec![Vec::new(); schema.partitions as usize];
@@ -304,4 +318,22 @@ fn by_shard(schema: &Schema, ids: &[Node]) -> BTreeMap<PartitionId, Open> {
     }
     let asked = (0..).map(PartitionId).zip(places).filter(|(_, places)| !places.is_empty());
     asked.map(|(shard, places)| (shard, Open { places, ..Open::default() })).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_types::{NodeId, TableId};
+
+    use super::*;
+
+    #[test]
+    fn an_id_that_one_look_up_missed_is_missing_at_all_its_places() {
+        let ids = [7, 8, 9, 7, 8, 9].map(|id| Node { table: TableId(0), id: NodeId(id) });
+        let found = Ok(Found { handle: Handle(1), active: 0, exact_at: None });
+        let missing = Err(Missing { epoch: Epoch(3), clock: 0 });
+        let mut answers = [found, missing, found, missing, found, found];
+        agree(&ids, &mut answers);
+        let missed_at = answers.map(|it| it.err().map(|it| it.epoch.0));
+        assert_eq!(missed_at, [Some(3), Some(3), None, Some(3), Some(3), None]);
+    }
 }
