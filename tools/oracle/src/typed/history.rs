@@ -334,7 +334,9 @@ impl History {
         for at in order {
             let new = table.ends.len() as u32;
             let edge = if merge { *table.joined.entry(ends[at]).or_insert(new) } else { new };
-            if write.time.is_empty() && epoch > Self::IMPORT {
+            // An imported edge stays in every read when it is written again.
+            let was_imported = edge != new && !table.dates.contains_key(&edge);
+            if write.time.is_empty() && epoch > Self::IMPORT && !was_imported {
                 table.dates.entry(edge).or_default().push((undated, self.dated, epoch));
                 self.dated += 1;
             }
