@@ -27,9 +27,14 @@ def in_order(name: str, value: Any, group: Group) -> Any:
     may_be_listed = not group.columns or (len(wanted) == 1 and group.dim > 1)
     may_be_listed &= set(_native.find_columns(ID_COLUMNS, titles)) == {None}
     if None not in places:
-        rows = _side_by_side(name, [given[at] for at in places if at is not None], group.dtype)
-        if rows.shape[1] == group.dim or not may_be_listed:
-            return rows
+        parts = _converted(name, [given[at] for at in places if at is not None], group.dtype)
+        widths = [part.shape[1] if part.ndim == 2 else 1 for part in parts]
+        if widths == (own := group.widths or [group.dim]) or not len(parts[0]):
+            return np.column_stack(parts)
+        if not may_be_listed:
+            raise InvalidArgument(
+                f"the columns {wanted} of {name} have {widths} values, and in the graph {own}"
+            )
     # A frame without names numbers its columns. But numbers may be names too, as in a crosstab.
     elif not given or (
         all(isinstance(title, Integral) for title, _ in given)
@@ -43,7 +48,7 @@ def in_order(name: str, value: Any, group: Group) -> Any:
             f"{name} has the columns {titles}, and needs one called"
             f" {wanted[places.index(None)]!r}: name them {wanted}, or pass an array"
         )
-    return _side_by_side(name, given, group.dtype)
+    return np.column_stack(_converted(name, given, group.dtype))
 
 
 def used(name: str, value: Any, group: Group) -> set[int]:
@@ -99,8 +104,8 @@ def _of_rows(name: str, rows: Any) -> list[tuple[Any, Any]]:
     return [(title, [row[title] for row in named]) for title in first]
 
 
-def _side_by_side(name: str, columns: list[tuple[Any, Any]], dtype: str) -> NDArray[Any]:
-    """One matrix of the graph's `dtype`. Libraries may round when they make one of mixed types."""
+def _converted(name: str, columns: list[tuple[Any, Any]], dtype: str) -> list[NDArray[Any]]:
+    """Each column as the graph's `dtype`. Libraries may round when they join mixed types."""
     wanted = np.dtype(_checks.NUMPY_DTYPES[dtype])
     parts: list[NDArray[Any]] = []
     for title, column in columns:
@@ -118,4 +123,4 @@ def _side_by_side(name: str, columns: list[tuple[Any, Any]], dtype: str) -> NDAr
         if part.ndim not in (1, 2) or len(part) != len(parts[0] if parts else part):
             raise InvalidArgument(f"{who} must have one number or one list for each row")
         parts.append(_checks.exactly(who, part, dtype))
-    return np.column_stack(parts)
+    return parts

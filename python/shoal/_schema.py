@@ -28,6 +28,8 @@ class Group(NamedTuple):
     columns: list[str]
     added: int | None
     dropped: int | None
+    widths: list[int]
+    """How many values each of the columns has."""
 
     def is_in(self, epoch: int | None) -> bool:
         """Whether an epoch has it. None stands for the newest."""
@@ -88,6 +90,13 @@ class Relation(NamedTuple):
     is_directed: bool
     merges_repeats: bool
     is_reverse: bool
+    widths: list[int]
+
+    def attributes(self) -> Group:
+        """Its attributes, as if they were a group of features."""
+        return Group(
+            self.table, "edge_attr", self.dim, "float32", self.columns, None, None, self.widths
+        )
 
 
 class Schema:

@@ -149,10 +149,7 @@ class Sections:
             ends[end] = read(end, () if ids is None else ids, self._deadline)
             hints |= self._hints(given, f"{end}_near", node_type, len(ends[end]))
         count, e_id = len(ends["src"]), given.get("e_id")
-        like = Group(
-            relation.table, "edge_attr", relation.dim, "float32", relation.columns, None, None
-        )
-        attr = _columns.in_order("edge_attr", given.get("edge_attr"), like)
+        attr = _columns.in_order("edge_attr", given.get("edge_attr"), relation.attributes())
         if count != len(ends["dst"]):
             raise InvalidArgument(
                 f"src has {count} ids and dst {len(ends['dst'])}: they must pair up"

@@ -2,7 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_types::{Group, Repeats, Schema};
+use shoal_types::{ColumnSet, Group, Repeats, Schema};
 
 pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDict>> {
     let node_types = schema.node_types.iter().map(|it| {
@@ -23,6 +23,7 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
             it.directed,
             it.repeats == Repeats::Merge,
             it.reverse_of.is_some(),
+            widths(&it.attributes),
         )
     });
     let (fields, timed) = (PyDict::new(py), schema.timed);
@@ -38,11 +39,25 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
     Ok(fields)
 }
 
-type GroupFields<'a> = (u32, &'a str, u32, String, Vec<&'a str>, Option<u64>, Option<u64>);
+type GroupFields<'a> =
+    (u32, &'a str, u32, String, Vec<&'a str>, Option<u64>, Option<u64>, Vec<u32>);
+
+fn widths(columns: &ColumnSet) -> Vec<u32> {
+    columns.named().iter().map(|it| it.width).collect()
+}
 
 fn group(
     Group { table, name, columns, dtype, added, dropped, shown, .. }: &Group,
 ) -> GroupFields<'_> {
     let [added, dropped] = [shown.or(*added), *dropped].map(|epoch| epoch.map(|it| it.0));
-    (table.0, name, columns.dim(), dtype.to_string(), columns.names().collect(), added, dropped)
+    (
+        table.0,
+        name,
+        columns.dim(),
+        dtype.to_string(),
+        columns.names().collect(),
+        added,
+        dropped,
+        widths(columns),
+    )
 }

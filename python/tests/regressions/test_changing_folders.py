@@ -12,6 +12,7 @@ import pytest
 
 import shoal
 from cluster import BIN
+from copies import export, load
 from servers import Servers
 
 FIRST_SEED, END_SEED = map(int, os.environ.get("SHOAL_SEEDS", "0..10").split(".."))
@@ -398,3 +399,43 @@ def test_an_exports_first_row_leads_wherever_its_file_has_it(server, tmp_path):
     graph = server.connect(graph=copy)
     graph.bookmark("feed")
     assert graph.features([3]).x.item() == 2
+
+
+@pytest.mark.parametrize("is_a_history", [False, True])
+def test_a_null_time_beside_dated_rows_does_not_show_the_future(server, tmp_path, is_a_history):
+    name, tables = next(NAMES), ({"id": [1, 2], "x": [0, 0]}, {"src": [1], "dst": [2], "time": [0]})
+    graph = shoal.import_graph(server.address, *tables, time="time", name=name)
+    (tmp_path / "n.csv").write_text("id,x,time\n1,7,\n2,8,12\n3,9,\n" + "1,6,15\n" * is_a_history)
+    (tmp_path / "e.csv").write_text("src,dst,time\n3,2,10\n1,2,20\n")
+    ingest(server, name, "--nodes", tmp_path / "n.csv", "--edges", tmp_path / "e.csv")
+    graph.bookmark("feed")
+    rows = [graph.features([1, 2, 3], input_time=it).x.ravel().tolist() for it in (11, 19, 20)]
+    own = [7, 6, 6] if is_a_history else [0, 0, 7]
+    assert rows == [[own[0], 0, 9], [own[1], 8, 9], [own[2], 8, 9]]
+
+
+@pytest.mark.parametrize("time", [None, "time"])
+def test_a_copy_reads_the_files_of_several_runs_as_its_parent_did(server, tmp_path, time):
+    old, new = next(NAMES), next(NAMES)
+    tables = {"id": [1], "x": [0]}, {"src": [1], "dst": [1], "time": [0]}
+    shoal.import_graph(server.address, *tables, time=time, name=old)
+
+    def hour(number, *graphs):
+        texts = f"id,x\n{number},1\n1,{number}\n", f"src,dst,time\n{number},1,{number}\n"
+        for folder, text in zip((tmp_path / "n", tmp_path / "e"), texts, strict=True):
+            folder.mkdir(exist_ok=True)
+            (folder / f"{number}.csv").write_text(text)
+        for graph in graphs:
+            ingest(server, graph, "--nodes", tmp_path / "n", "--edges", tmp_path / "e")
+
+    hour(11, old)
+    copy = load(server, *export(server, old)[1], graph=new)
+    hour(12, old)
+    hour(13, old)
+    hour(14, new)
+    server.must("swap", old, new)
+    copy.bookmark("feed")
+    assert [copy.features([1], input_time=time and it).x.item() for it in (12, 14)] == [
+        12 if time else 14,
+        14,
+    ]

@@ -122,3 +122,14 @@ def test_a_group_without_names_is_the_column_of_its_own_name(connect):
     assert stored(graph) == [3, 4]
     write(graph, FRAME[["b", "a"]])
     assert stored(graph) == [2, 1]
+
+
+def test_each_column_of_lists_must_have_its_own_width(server):
+    right, wrong = {"a": [[1, 2]], "b": [[3]]}, {"a": [[1]], "b": [[2, 3]]}
+    tables = pa.table({"id": [1]} | right), pa.table({"src": [1], "dst": [1]} | right)
+    options = {"features": [*right], "edge_attr": [*right], "name": next(NAMES)}
+    graph = shoal.import_graph(server.address, *tables, **options)
+    graph.write(ids=[1], x=right, src=[1], dst=[1], edge_attr=right)
+    for x, edge_attr in (wrong, right), (right, wrong):
+        with pytest.raises(shoal.InvalidArgument, match=r"have \[1, 2\] values"):
+            graph.write(ids=[1], x=x, src=[1], dst=[1], edge_attr=edge_attr)

@@ -8,11 +8,13 @@ use std::ops::Range;
 
 use anyhow::{Result, anyhow, ensure};
 use shoal_import::source::Tables;
+use zerocopy::IntoBytes;
 
 use super::contents::Contents;
-use super::input::read_piece;
+use super::input::{Record, read_piece};
 use super::order::{File, Group, Order, Piece, PieceSource, Placed, Standing, Table};
 use super::progress::{Progress, differs};
+use super::scratch::Scratch;
 use super::target::Target;
 
 pub struct Arranger<'a> {
@@ -22,11 +24,11 @@ pub struct Arranger<'a> {
 }
 
 impl Arranger<'_> {
-    /// Orders the `files` for reading. The groups that hold written records come first, and all else follows
-    /// as one new group, whose rows may [come last](Group::rows_come_last).
+    /// Orders the `files` for reading. The groups that hold written records come first, then those that only
+    /// the graph's parent has read, and then all else as one new group, whose rows may [come last](Group::rows_come_last).
     pub fn arrange(
         &self,
-        order: &Order,
+        [order, parents]: [&Order; 2],
         files: &[File],
         rows_may_come_last: bool,
     ) -> Result<Vec<Placed>> {
@@ -84,15 +86,12 @@ impl Arranger<'_> {
             );
             groups.push(placed);
         }
-        let digest_before = if records == 0 {
-            Some(0)
-        } else {
-            (records == written).then_some(self.written.digest)
-        };
+        groups.extend(self.follow(parents, files, &mut taken, records)?);
+        let records = groups.last().map_or(0, Placed::end);
         let group = Group {
             is_sorted: has_times,
             first_rows_lead: has_times,
-            digest_before,
+            digest_before: self.digest_before(records),
             ..Group::default()
         };
         let mut new = Placed::new(group, records);
@@ -104,13 +103,86 @@ impl Arranger<'_> {
                 Piece::default(),
             );
         }
-        let mut of_nodes = new.sources.iter().filter(|it| it.is_of(Table::Nodes)).peekable();
-        new.group.rows_come_last = rows_may_come_last
-            && of_nodes.peek().is_some()
-            && of_nodes.all(|it| !it.contents.has_times);
+        new.group.rows_come_last = rows_may_come_last && self.has_rows_to_date(&new)?;
         groups.push(new);
         groups.retain(|it| !it.sources.is_empty());
         Ok(groups)
+    }
+
+    fn digest_before(&self, records: u64) -> Option<u64> {
+        (records == self.written.records)
+            .then_some(self.written.digest)
+            .or((records == 0).then_some(0))
+    }
+
+    /// The groups that the `parents` order has after so many `records`, for as long as their files are the same here.
+    /// A copy so gets the records in its parent's order, however they fell into runs there.
+    fn follow(
+        &self,
+        parents: &Order,
+        files: &[File],
+        taken: &mut [Option<u64>],
+        mut records: u64,
+    ) -> Result<Vec<Placed>> {
+        let places = HashMap::<_, _>::from_iter(files.iter().map(|it| parents.tag_of(it)).zip(0..));
+        let (mut groups, mut position) = (Vec::new(), 0);
+        for saved in &parents.groups {
+            let digest_before = self.digest_before(records);
+            let group = Group { pieces: Vec::new(), digest_before, latest: None, ..*saved };
+            let (mut placed, mut ends) = (Placed::new(group, records), Vec::new());
+            for piece in &saved.pieces {
+                let start = position;
+                position += piece.records;
+                if position <= records && start < records {
+                    continue;
+                }
+                let Some(&place) = places.get(&piece.tag).filter(|_| start >= records) else {
+                    return Ok(groups);
+                };
+                let (file, first) = (&files[place], taken[place].unwrap_or(0));
+                let from =
+                    self.read(file, first..file.records.min(first + piece.records), Standing::New)?;
+                if !piece.has(&from.contents) {
+                    return Ok(groups);
+                }
+                ends.push((place, from.rows.end));
+                placed.push(from, Piece::default());
+            }
+            if position > records {
+                ends.into_iter().for_each(|(place, end)| taken[place] = Some(end));
+                groups.push(placed);
+                records = position;
+            }
+        }
+        Ok(groups)
+    }
+
+    /// Whether a group has rows without a time that may reflect its edges. If a node has such a row and a dated one
+    /// too, the table is a history, as in an import, and rows without a time are the oldest.
+    fn has_rows_to_date(&self, placed: &Placed) -> Result<bool> {
+        let of_nodes = || placed.sources.iter().filter(|it| it.is_of(Table::Nodes));
+        if of_nodes().all(|it| !it.contents.has_times) {
+            return Ok(of_nodes().next().is_some());
+        } else if of_nodes().all(|it| !it.contents.lacks_times) {
+            return Ok(false);
+        }
+        let mut rows = Scratch::new(2 * size_of::<i64>())?;
+        for from in of_nodes().filter(|it| it.fault.is_none()) {
+            read_piece(self.source, from, self.schema, |record| {
+                if let Record::Row { id, .. } = record {
+                    rows.add(&[[id, record.time().is_some().into()].as_bytes()], false);
+                }
+            })?;
+        }
+        let rows = rows.finish()?;
+        let (mut rows, mut previous) = (rows.cursor()?, None);
+        while let Some(row) = rows.integer(0).zip(rows.integer(1)) {
+            if previous.replace(row) == Some((row.0, 1 - row.1)) {
+                return Ok(false);
+            }
+            rows.advance()?;
+        }
+        Ok(true)
     }
 
     /// Looks for a saved piece in the file that has its name, from some row on. Returns `None` if the piece is
@@ -125,7 +197,7 @@ impl Arranger<'_> {
         let Some((file, first)) = file else { return gone() };
         let found =
             self.read(file, first..file.records.min(first + piece.records), Standing::Same)?;
-        if (piece.records, piece.digest) == (found.contents.records, Some(found.contents.digest)) {
+        if piece.has(&found.contents) {
             // A run finds all files of rows gone if it is given only the edges, or their folder is away. So the same
             // rows under the same name are the old file.
             let is_another = piece.is_gone
@@ -196,9 +268,11 @@ impl Arranger<'_> {
     /// Which piece of a group has the earliest fault, and how many records of each piece come before that.
     /// That is known only of files which are each in order of time.
     fn cut_in_time(&self, placed: &Placed) -> Option<(usize, Vec<u64>)> {
-        let has_edges = placed.ends_with_edges();
+        let has_times =
+            placed.ends_with_edges() || placed.sources.iter().any(|it| it.contents.has_times);
         let comes_last = |from: &PieceSource| {
-            placed.group.rows_come_last && has_edges && from.is_of(Table::Nodes)
+            let is_undated = from.contents.lacks_times || !from.contents.has_times;
+            placed.group.rows_come_last && has_times && from.is_of(Table::Nodes) && is_undated
         };
         // Records are ordered by their time, and then by the number of their piece.
         let (mut faults, mut is_in_order) = (Vec::new(), placed.group.is_sorted);
@@ -208,7 +282,7 @@ impl Arranger<'_> {
                 is_in_order &= std::mem::replace(&mut last, record.known_at()) <= record.known_at();
             });
             // An edge may need any of the rows that come last, to create its node.
-            is_in_order &= read.is_ok() || !comes_last(from);
+            is_in_order &= (read.is_ok() && !from.contents.has_times) || !comes_last(from);
             faults.extend(from.fault.is_some().then_some((last, number)));
         }
         let end = faults.into_iter().min().filter(|_| is_in_order)?;

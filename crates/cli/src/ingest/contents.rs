@@ -34,6 +34,8 @@ pub struct Contents {
     pub changes: u64,
     /// Whether any of them has a time.
     pub has_times: bool,
+    /// Whether any has none.
+    pub lacks_times: bool,
     /// The least of their [`Record::known_at`].
     pub earliest: Option<Time>,
     /// The first record and the two with the least hashes, each with its hash.
@@ -61,6 +63,7 @@ impl Contents {
     pub fn add(&mut self, hash: u64, record: Record, salt: u64) {
         self.records += 1;
         self.has_times |= record.time().is_some();
+        self.lacks_times |= record.time().is_none();
         self.earliest = self.earliest.into_iter().chain(record.known_at()).min();
         self.digest = record.chain(self.digest ^ salt);
         self.sum = self.sum.wrapping_add(hash);

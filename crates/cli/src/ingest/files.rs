@@ -36,12 +36,13 @@ pub struct Files {
 
 impl Files {
     /// Opens the tables, and checks that what is `written` of them, in the `saved` order, has not changed.
+    /// A copy of a graph reads the rest in its `parents` order, as far as that goes.
     /// `has_a_past` says whether the graph has been given any time.
     pub fn open(
         [nodes, edges]: [Option<&str>; 2],
         columns: Columns,
         schema: Target,
-        (written, saved): (Progress, &Order),
+        (written, [saved, parents]): (Progress, [&Order; 2]),
         registrar: Option<Arc<Registrar>>,
         lookup: &Lookup,
         has_a_past: bool,
@@ -67,7 +68,7 @@ impl Files {
         let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
         let rows_may_come_last = has_a_past && !source.is_timed_export();
         let arranger = Arranger { source: &source, schema: &schema, written };
-        let mut groups = arranger.arrange(saved, &files, rows_may_come_last)?;
+        let mut groups = arranger.arrange([saved, parents], &files, rows_may_come_last)?;
         let fault = arranger.stop_at_fault(&mut groups)?;
         repeats::check(&source, &schema, &groups)?;
         lookup.check(&source, &schema, &groups, written.records)?;

@@ -276,7 +276,8 @@ impl Ingest {
         let (lookup, mut listings) =
             (Lookup { client: &self.client, patience: self.patience }, 0..MORE_LISTINGS);
         loop {
-            let (written, registrar) = ((*progress, &saved.order()?), self.registrar.clone());
+            let orders = [&saved.order()?, &self.parents_order(progress.records)?];
+            let (written, registrar) = ((*progress, orders), self.registrar.clone());
             let error = match Files::open(
                 tables,
                 columns.clone(),
@@ -476,12 +477,11 @@ impl Ingest {
     }
 
     fn progress(&self) -> Result<Progress> {
-        let foreign = || format!("another program uses the name {:?}", self.name);
-        Progress::decode(&self.bookmark(&self.name)?).with_context(foreign)
+        self.progress_of(None)
     }
 
     fn bookmark(&self, name: &str) -> Result<Vec<u8>, Error> {
-        patiently(self.patience, || self.client.bookmark(name, &Call::default()))
+        self.bookmark_of(None, name)
     }
 
     fn clock(&self) -> Result<Time, Error> {

@@ -85,7 +85,7 @@ pub struct Group {
     pub latest: Option<Time>,
     /// Whether the first rows of an export come before other rows of their time.
     pub first_rows_lead: bool,
-    /// Whether its rows have no times, and so follow its edges, since they may reflect any of them.
+    /// Whether its rows without times follow its other records, since they may reflect any of them.
     pub rows_come_last: bool,
 }
 
@@ -138,8 +138,10 @@ impl Order {
         }
         let count: usize = groups.iter().map(|it| it.pieces.len()).sum();
         let first_sketched = first_sketched(count);
+        let is_new = |it: &&Placed| it.sources.iter().any(|it| it.standing == Standing::New);
+        let unfinished = 1 + placed.iter().filter(is_new).count().max(1);
         let first_unfinished =
-            count - groups.iter().rev().take(2).map(|it| it.pieces.len()).sum::<usize>();
+            count - groups.iter().rev().take(unfinished).map(|it| it.pieces.len()).sum::<usize>();
         let (mut gone_changes_at, mut sums) = (Vec::new(), Vec::new());
         for (at, piece) in groups.iter_mut().flat_map(|it| &mut it.pieces).enumerate() {
             piece.sketch.take_if(|_| at < first_sketched);
@@ -221,6 +223,11 @@ impl Piece {
     pub fn is_sent_again(&self, file: &File, contents: &Contents) -> bool {
         let times = self.modified.zip(file.modified);
         contents.may_recur() && times.map_or(!contents.is_of_edges(), |(old, new)| old != new)
+    }
+
+    /// Whether these are its records.
+    pub fn has(&self, contents: &Contents) -> bool {
+        (self.records, self.digest) == (contents.records, Some(contents.digest))
     }
 
     /// Whether it is known to lie within the first so many records of its group.

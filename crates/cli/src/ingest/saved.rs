@@ -14,7 +14,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use shoal_client::{Bookmark, Call, Error, Write};
-use shoal_protocol::bookmarks::FILES_PREFIX;
+use shoal_protocol::bookmarks::{FILES_PREFIX, PARENT, Parent};
+use shoal_types::GraphId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Ingest;
@@ -57,11 +58,40 @@ impl Saved {
 impl Ingest {
     /// The progress, and the order that it names.
     pub(super) fn load(&self) -> Result<(Progress, Saved)> {
+        self.load_of(None)
+    }
+
+    /// The order of this input in the graph that this one is a copy of, if more than so many `records` are written there.
+    pub(super) fn parents_order(&self, records: u64) -> Result<Order> {
+        let Some(Parent(parent, _)) = Parent::decode(&self.bookmark(PARENT)?) else {
+            return Ok(Order::default());
+        };
+        let read = || match self.progress_of(Some(parent))?.records > records {
+            true => self.load_of(Some(parent))?.1.order(),
+            false => Ok(Order::default()),
+        };
+        read().or_else(|error: anyhow::Error| match error.downcast_ref() {
+            // The cluster does not have that graph.
+            Some(Error::InvalidArgument(_)) => Ok(Order::default()),
+            _ => Err(error),
+        })
+    }
+
+    pub(super) fn progress_of(&self, graph: Option<GraphId>) -> Result<Progress> {
+        let foreign = || format!("another program uses the name {:?}", self.name);
+        Progress::decode(&self.bookmark_of(graph, &self.name)?).with_context(foreign)
+    }
+
+    pub(super) fn bookmark_of(&self, graph: Option<GraphId>, name: &str) -> Result<Vec<u8>, Error> {
+        patiently(self.patience, || self.client.bookmark_of(graph, name, &Call::default()))
+    }
+
+    fn load_of(&self, graph: Option<GraphId>) -> Result<(Progress, Saved)> {
         loop {
-            let (progress, mut saved) = (self.progress()?, Saved::default());
+            let (progress, mut saved) = (self.progress_of(graph)?, Saved::default());
             let mut number = progress.last_page;
             while number != 0 {
-                let page = self.bookmark(&self.page_name(number))?;
+                let page = self.bookmark_of(graph, &self.page_name(number))?;
                 let Some((before, piece)) = page.split_first_chunk() else { break };
                 saved.pages.push((number, piece.to_vec()));
                 number = u64::from_le_bytes(*before);
@@ -70,14 +100,14 @@ impl Ingest {
             while progress.last_page == 0
                 && saved.old_pages.last().is_none_or(|it| it.len() == BOOKMARK_BYTES)
             {
-                let page = self.bookmark(&self.old_page_name(saved.old_pages.len()))?;
+                let page = self.bookmark_of(graph, &self.old_page_name(saved.old_pages.len()))?;
                 if page.is_empty() {
                     break;
                 }
                 saved.old_pages.push(page);
             }
             // If another run has switched orders meanwhile, it may have deleted some of those pages.
-            if self.progress()?.last_page == progress.last_page {
+            if self.progress_of(graph)?.last_page == progress.last_page {
                 // An order that has lost a page is of no use, and must not be built upon.
                 return Ok((progress, if number == 0 { saved } else { Saved::default() }));
             }

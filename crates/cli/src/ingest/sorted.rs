@@ -4,7 +4,7 @@
 //! the same in every run. To correct a time moves its record, which it must not do among those that are
 //! written. Times that are plainly wrong are therefore refused here, before any of the group is written.
 //!
-//! Rows from a table without times are dated as in one write with the edges. They come after the last edge, and
+//! Rows without times are dated as in one write with the edges. They come after the last edge, and
 //! the first edge of each node brings that node's row along, in case the node is new.
 
 use std::time::SystemTime;
@@ -167,8 +167,7 @@ impl SortedGroup {
             let next =
                 |table| Some((table, Head::read_from_prefix(tables[table as usize].item()?).ok()?));
             let heads = [Table::Nodes, Table::Edges].into_iter().filter_map(next);
-            let comes_last = |table| self.first_rows.is_some() && table == Table::Nodes;
-            let first = heads.min_by_key(|(table, (head, _))| (comes_last(*table), head.known_at));
+            let first = heads.min_by_key(|(_, (head, _))| (head.key == Time::MAX, head.known_at));
             let Some((table, (head, rest))) = first else { return Ok(()) };
             each(table, head, rest)?;
             tables[table as usize].advance()?;
@@ -186,6 +185,8 @@ fn sort(source: &Tables, schema: &Target, placed: &Placed, table: Table) -> Resu
                 [record.time(), record.known_at()].map(|it| it.unwrap_or(Time::MIN));
             let (key, known_at) =
                 if placed.group.is_sorted { (known_at, known_at) } else { (0, time) };
+            let key =
+                if placed.group.rows_come_last && known_at == Time::MIN { Time::MAX } else { key };
             let row = rows.next().unwrap_or(0);
             let head = Head { key, known_at, time, piece, row, ..Head::default() };
             let (head, rest, leads) = match record {
@@ -218,7 +219,7 @@ fn first_rows(
         let end = if from.rows.is_empty() { file.records } else { from.rows.end };
         let from = PieceSource::unread(file, from.rows.start..end, from.standing);
         read_piece(source, &from, schema, |record| {
-            let Record::Row { id, x, near, .. } = record else { return };
+            let Record::Row { id, x, near, known_at: None, .. } = record else { return };
             match node_of(id) {
                 Ok(node) => rows.add(&[[node, near].as_bytes(), &x], false),
                 Err(error) => named = Err(error),
