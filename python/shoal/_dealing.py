@@ -97,6 +97,18 @@ def arranged(shares: list[Share], order: NDArray[np.int64]) -> list[Share]:
     return [Share(np.append(order[np.sort(place[own])], last), len(last)) for own, last in split]
 
 
+def extended(share: Share, count: int, added: NDArray[np.int64], rank: int, ranks: int) -> Share:
+    """A share of `count` seeds, followed by the rank's part of those that have been `added`."""
+    own = share.positions[: len(share.positions) - share.padding]
+    return Share(np.append(own, added[(rank - count) % ranks :: ranks]), 0)
+
+
+def padded(share: Share, count: int, rank: int, ranks: int) -> Share:
+    """Gives a share of all `count` seeds the padding that `extended` leaves out."""
+    every = np.arange(count)
+    return _padded(share.positions, every, rank, ranks, np.delete(every, share.positions))
+
+
 def by_community(
     share: Share,
     communities: NDArray[np.integer],

@@ -119,8 +119,8 @@ class Plan:
         # If a pass is resumed part of the way through, the state that it is resumed from. The pass
         # must go on with the same shares, even if the ranks are now on other hosts.
         self._resumed: Mapping[str, Any] = {}
-        # The seeds of that pass, if they were all the nodes of a graph that may have grown since.
-        self._resumed_seeds: Ids | None = None
+        # If its seeds are all nodes, those that the graph had as it began, and at each resume.
+        self._listings: list[Ids] = []
         self._managed_epoch: int | None = None
 
     def join(self, job: Job) -> None:
@@ -158,7 +158,8 @@ class Plan:
     def next_pass(self) -> "Pass":
         """The pass of the next loop, which has not begun until it is given to `Course.begin`."""
         start, job = self.course.next, self.job
-        order = self.order(start.number, self._resumed_among(start))
+        among, *added = self._resumed_parts(start) or [None]
+        order = self.order(start.number, among)
         drawn = None if self.sampler is None else digest(order)
         if not self.has_sampler_with_epochs:
             self.check_resumed_order(start, drawn)
@@ -166,6 +167,8 @@ class Plan:
         is_drawn = self.sampler is not None and not _seeds.needs_no_agreement(self.sampler)
         is_reordered = self.shuffle or (is_drawn and _dealing.is_whole(order, len(self.inputs)))
         shares = self._shares(order, start, ranks, is_reordered and self.is_shared)
+        if added:
+            shares = self._extended(shares, ranks, start.number, len(order), added)
         if job.balance is None:
             planned = Pass(self, start, shares[0])
         else:
@@ -189,8 +192,8 @@ class Plan:
             "batch": place.step,
             "is_sure": is_sure,
             "seed": self.seed,
-            "deal": resumed.get("deal") or self._describe_deal(),
-            "listed": resumed.get("listed") or self._describe_listing(),
+            "deal": self._describe_deal(),
+            "listed": self._describe_listing(resumed),
             "hosts": self._hosts_at(start),
             "drawn": drawn,
             "managed_epoch": self._managed_epoch,
@@ -198,17 +201,21 @@ class Plan:
 
     def restore(self, state: Mapping[str, Any]) -> None:
         place, listed = Place(state["pass"], state["batch"]), state.get("listed")
-        seeds, deal = self.inputs.seeds, self._describe_deal()
-        ours = self._describe_listing()
-        if listed and ours and listed["type"] == ours["type"] and state["deal"] != deal:
-            count, ranks = sum(listed["counts"]), self.job.world_size
-            if 0 < place.step < self.steps_for(-(-count // ranks)):
-                seeds = _seeds.list_nodes(self.inputs.nodes, listed["counts"])[0]
-                deal = self._describe_deal(np.flatnonzero(np.isin(self.inputs.seeds, seeds)))
-            else:  # No part of a pass is left, so it does not matter which nodes the pass had.
+        deal, ours, listings = self._describe_deal(), self._describe_listing({}), []
+        if listed and ours and listed["type"] == ours["type"]:
+            count, ranks = sum(listed["counts"][-1]), self.job.world_size
+            if not 0 < place.step < self.steps_for(-(-count // ranks)):
+                # No part of a pass is left, so it does not matter which nodes the pass had.
                 place = place._replace(step=len(self) if place.step else 0)
                 settings = {name: state["deal"].get(name) for name in SETTINGS}
                 state = {**state, "deal": deal | settings, "listed": ours}
+            elif state["deal"] == deal and len(listed["counts"]) == 1:
+                state, listings = {**state, "listed": ours}, [self.inputs.seeds]
+            else:
+                listings = [_seeds.list_nodes(self.inputs.nodes, it)[0] for it in listed["counts"]]
+                deal = self._describe_deal(np.flatnonzero(np.isin(self.inputs.seeds, listings[-1])))
+        elif listed and len(listed["counts"]) > 1:
+            raise InvalidArgument("the state is of a loader of all nodes: leave input_nodes out")
         for name, own in deal.items():
             if (theirs := state["deal"].get(name, own if name == "inputs" else None)) != own:
                 advice = LOST_NODES if listed and ours and name == "input_nodes" else ""
@@ -217,7 +224,7 @@ class Plan:
                     f" {own}): build this one alike, or start a whole pass with set_epoch(){advice}"
                 )
         self.seed, self._resumed = state["seed"], dict(state) if place.step else {}
-        self._resumed_seeds = seeds if ours else None
+        self._listings = listings
         self.course.resume(place, state.get("is_sure", True))
 
     def layout(self) -> list[str | None]:
@@ -328,15 +335,33 @@ class Plan:
     def _resumed_at(self, start: Place) -> Mapping[str, Any]:
         return self._resumed if start.step else {}
 
-    def _resumed_among(self, start: Place) -> Ids | None:
-        """The positions of the inputs that a resumed pass has, unless it has all."""
-        seeds = self._resumed_seeds
-        if not start.step or seeds is None or seeds is self.inputs.seeds:
-            return None
-        among = np.flatnonzero(np.isin(self.inputs.seeds, seeds))
-        if len(among) < len(seeds):
-            raise InvalidArgument(f"some nodes of the resumed pass have been dropped{LOST_NODES}")
-        return among
+    def _resumed_parts(self, start: Place) -> Sequence[Ids | None]:
+        """If the graph has grown within a resumed pass, its first inputs and each addition."""
+        seeds, parts = self.inputs.seeds, []
+        if not start.step or all(it is seeds for it in self._listings):
+            return []
+        is_new = np.ones(len(seeds), np.bool_)
+        for listing in self._listings:
+            if (is_listed := np.isin(seeds, listing)).sum() < len(listing):
+                raise InvalidArgument(f"nodes of the resumed pass have been dropped{LOST_NODES}")
+            parts.append(np.flatnonzero(is_listed & is_new))
+            is_new &= ~is_listed
+        return [*parts, np.flatnonzero(is_new)]
+
+    def _extended(
+        self,
+        shares: list[_dealing.Share],
+        ranks: Sequence[int],
+        number: int,
+        count: int,
+        added: Sequence[Ids | None],
+    ) -> list[_dealing.Share]:
+        """Puts new inputs after the shares of `count` old ones, whose steps thus stay the same."""
+        size, own = self.job.world_size, dict(zip(ranks, shares, strict=True))
+        for order in (self.order(number, it) for it in added):
+            own = {at: _dealing.extended(it, count, order, at, size) for at, it in own.items()}
+            count += len(order)
+        return [_dealing.padded(it, count, rank, size) for rank, it in own.items()]
 
     def check_resumed_order(self, start: Place, drawn: str | None) -> None:
         """Raises if a pass is resumed at `start` in another order than it began in."""
@@ -362,11 +387,13 @@ class Plan:
         )
         return int(digest(np.frombuffer(facts.encode(), np.uint8)), 16)
 
-    def _describe_listing(self) -> dict[str, Any] | None:
+    def _describe_listing(self, resumed: Mapping[str, Any]) -> dict[str, Any] | None:
         """If a pass is over all the nodes that the live graph had, what finds those again."""
         if not self.inputs.are_listed or self.sampler is not None or not self.job.shares_inputs:
             return None
-        return {"type": self.inputs.nodes.node_type, "counts": self.inputs.counts}
+        now, earlier = self.inputs.counts, (resumed.get("listed") or {}).get("counts", [])
+        counts = [*(it for it in earlier if it != now), now]
+        return {"type": self.inputs.nodes.node_type, "counts": counts}
 
     def _describe_deal(self, among: Ids | slice = ALL) -> dict[str, Any]:
         """The settings that decide which inputs a step holds, except the random seed."""

@@ -102,6 +102,28 @@ def test_one_process(cluster, reference, tmp_path):
     check_every_checkpoint(cluster.address, reference.ids[:STEPS].tolist(), tmp_path)
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_a_run_over_all_nodes_resumes_after_new_ones(start_cluster, tmp_path):
+    graph = shoal.import_graph(start_cluster(1).address, {"id": range(4)}, {"src": [0], "dst": [1]})
+
+    def fit(name: str, resume: Path | None = None, every: int | None = 1) -> list[Any]:
+        saver = ModelCheckpoint(tmp_path / name, "{step}", save_top_k=-1, every_n_train_steps=every)
+        trainer = lightning.Trainer(max_epochs=PASSES, callbacks=[saver], **settings(1))
+        trainer.fit(model := Model(), NeighborLoader(graph, [1], shuffle=True), ckpt_path=resume)
+        return model.steps
+
+    def check(steps: list[Any], first: int) -> None:
+        passes = [sorted(at for number, at in steps if number == it) for it in range(PASSES)]
+        assert passes == [[*range(first)], [*range(6)], [*range(6)]]
+
+    whole = fit("whole")
+    assert fit("ends", every=None) == whole
+    graph.write(src=[4], dst=[5], create_missing=True)
+    for step, first in enumerate([6, 6, 6, 4], 1):
+        check(whole[:step] + fit(str(step), tmp_path / "whole" / f"step={step}.ckpt"), first)
+    check(whole[:4] + fit("rest", tmp_path / "ends" / "step=4.ckpt"), 4)
+
+
 @pytest.mark.parametrize("kind", ["plain", "balanced", "uneven"])
 def test_two_ranks(cluster, reference, tmp_path, kind):
     given = [cluster.address, reference.ids[: 2 * STEPS].tolist(), str(tmp_path), kind]

@@ -170,10 +170,10 @@ class BaseLoader:
 
     def set_epoch(self, number: int) -> None:
         """Sets the number of the next pass, as `DistributedSampler.set_epoch` does."""
-        if (goes_on := _lightning.is_in_mid_epoch()) is None:
+        if (trainer := _lightning.fit_loop()) is None:
             self._loader.set_epoch(number)
         else:
-            self._ready().plan.set_managed_epoch(number, goes_on)
+            self._ready().plan.set_managed_epoch(number, _lightning.begin_epoch(trainer))
 
     def state_dict(self) -> dict[str, Any]:
         """The loader's position, in plain values. One rank's state can be loaded on every rank."""
@@ -196,6 +196,9 @@ class BaseLoader:
         if _presence.job()[1] == 1:
             _early[id(self)] = self
             return
+        if self._is_on_its_own:
+            _presence.Presence.show()  # Another rank's loader may be waiting to hear from this one.
+            return
         if set(_early) - {id(self)}:
             gc.collect()  # Else a loader that the script has dropped may be left on some ranks.
         for key, loader in list(_early.items()):
@@ -205,8 +208,6 @@ class BaseLoader:
         self._publish_own()
 
     def _publish_own(self) -> None:
-        if self._is_on_its_own:
-            _presence.Presence.show()  # Another rank's loader may be waiting to hear from this one.
         if self._is_on_its_own or self._comparison is not None:
             return
         plan, graph = self._loader.plan, live_graph(self.graph)

@@ -6,15 +6,27 @@ the trainer knows which it is, and it passes itself to no loader, so it is read 
 """
 
 import inspect
+from typing import Any
 
 
-def is_in_mid_epoch() -> bool | None:
-    """Whether the calling `Trainer`, if any, has made only some of its epoch's steps."""
+def fit_loop() -> Any:
+    """The loop of the calling `Trainer`, or None."""
     frame = inspect.currentframe()
     while frame is not None:
         loop = frame.f_locals.get("self")
         if frame.f_globals.get("__name__", "").endswith(".loops.fit_loop") and loop is not None:
-            steps = loop.epoch_loop.batch_progress.current.ready
-            return bool(0 < steps < loop.trainer.num_training_batches)
+            return loop
         frame = frame.f_back
     return None
+
+
+def begin_epoch(loop: Any) -> bool:
+    """Returns whether the trainer has made only some of its epoch's steps."""
+    progress, length = loop.epoch_loop.batch_progress, loop.trainer.num_training_batches
+    is_short = bool(0 < progress.current.ready < length)
+    if is_short and progress.is_last_batch:
+        # The loader has grown since the last step of an epoch. Lightning would begin the next one
+        # with that epoch's count of steps, and so make only as many as the loader has gained.
+        progress.current.completed = length
+        return False
+    return is_short

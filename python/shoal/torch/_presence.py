@@ -91,7 +91,7 @@ class Presence:
         self.reached: dict[str, int] = {}  # How far this rank is in what others may wait for.
         self.awaits: tuple[str, int] | None = None
         self._fetchers = weakref.WeakValueDictionary[str, Fetcher]()
-        self._lock = threading.Lock()
+        self._lock, self._publishing = threading.Lock(), threading.RLock()
         # A strong reference would keep the group's threads and sockets after it is destroyed.
         self._group = weakref.ref(dist.group.WORLD)
         shared = _group_store()
@@ -146,9 +146,10 @@ class Presence:
 
     def publish(self) -> Status:
         """Gives the other ranks a sign of life."""
-        self._beat += 1
-        status = self.status()
-        store().set(_key(self.rank), json.dumps(status))
+        with self._publishing:  # An older status must not replace a newer one.
+            self._beat += 1
+            status = self.status()
+            store().set(_key(self.rank), json.dumps(status))
         return status
 
     def _run(self) -> None:

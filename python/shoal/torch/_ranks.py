@@ -304,6 +304,8 @@ class Comparison:
         finally:
             if is_main:
                 presence.awaits = None
+                with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
+                    presence.publish()
 
 
 def _are_same(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) -> bool:

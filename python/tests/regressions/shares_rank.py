@@ -541,6 +541,13 @@ def a_loader_of_one_rank_while_the_other_ends_a_pass():
     return [steps]
 
 
+def a_new_loader_right_after_a_refused_pass():
+    refusal_of_a_lone_pass(loader_of(batch_size=10))
+    dist.barrier()
+    time.sleep(0.5 if rank == 0 else 0)
+    return [train(loader_of())]
+
+
 def passes_over_different_loaders():
     loaders = [loader_of(batch_size=size) for size in (5, 10)]
     return len(list(loaders[rank]))
@@ -559,6 +566,19 @@ def turns(**options):
 
 def turns_with_given_ranks():
     return turns(rank=rank, world_size=ranks)
+
+
+def all_nodes_resumed_twice_after_new_ones():
+    steps, state = [], None
+    for first, new, limit in [(COUNT, 1, 3), (COUNT + 1, 4, 2), (COUNT + 5, 3, None)]:
+        graph.write(ids=np.arange(first, first + new), x=np.ones((new, 4), "f4"))
+        loader = NeighborLoader(graph, [], batch_size=BATCH, shuffle=True, locality=True)
+        if state:
+            loader.load_state_dict(state)
+        steps += train(itertools.islice(in_step(loader), limit))
+        state = loader.state_dict()
+    assert len(steps) == len(loader)
+    return steps
 
 
 def all_nodes_long_after_they_were_listed(is_measured_early=False):

@@ -57,7 +57,10 @@ def test_a_loader_of_all_nodes_resumes_after_new_ones(upload, options, done):
     rest = seeds_of(second, 5) if done == 3 else []
     third = resume(second, [3])
     if done:
-        assert rest + seeds_of(third) == seeds_of(batches)
+        rest, old = rest + seeds_of(third), seeds_of(batches)
+        assert rest[: len(old)] == old
+        added = sorted(seed for step in rest[len(old) :] for seed in step)
+        assert added == ([1, 3, 31, 41, 51, 61] if old else [])
     assert sorted(np.concatenate(seeds_of(third))) == sorted([*IDS, 1, 3, 31, 41, 51, 61])
     with pytest.raises(shoal.InvalidArgument, match="other batch_size"):
         shoal.Loader(graph, [], batch_size=5, **options).load_state_dict(first.state_dict())

@@ -77,6 +77,7 @@ def assert_whole(ranks, count=COUNT):
         ("own_seeds_beside_a_loader_of_one_rank", 2),
         ("a_loader_of_one_rank_while_the_other_ends_a_pass", 2),
         ("turns_with_given_ranks", 2),
+        ("a_new_loader_right_after_a_refused_pass", 2),
     ],
 )
 def test_every_pass_is_whole(server, case, ranks):
@@ -136,6 +137,10 @@ def test_ranks_deal_by_one_epoch_of_the_graph(server):
     listed, placed = zip(*job(server, "nodes_written_between_the_ranks"), strict=True)
     assert_whole(listed, COUNT + 30)
     assert_whole(placed, COUNT + 60)
+
+
+def test_ranks_take_new_nodes_into_a_resumed_pass(server):
+    assert_whole(job(server, "all_nodes_resumed_twice_after_new_ones", 3), COUNT + 8)
 
 
 def test_ranks_that_cannot_compare_refuse_a_deal_that_may_change(server):
