@@ -15,6 +15,7 @@ import torch
 import torch_geometric.loader
 from torch_geometric.data import Data
 from torch_geometric.nn.models.basic_gnn import BasicGNN
+from torch_geometric.utils import to_edge_index, to_torch_csr_tensor
 
 from .. import _seeds
 from .._checks import Ids
@@ -25,10 +26,9 @@ from .loader import NeighborLoader
 
 
 class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
-    """Batches of the nodes `ids`, wherever the user's `loader` stands. Each loop is one layer.
+    """Batches of the nodes `ids`, in that order, wherever the user's `loader` stands.
 
-    `x` has their features in that order. Each batch's `n_id` has positions in the last layer's
-    output, which is in the order of that layer's seeds.
+    `x` has their features in that order, and each batch's `n_id` has positions in it.
 
     If `reader` is an epoch of the live graph and expires, the rest is read from the live graph.
     Nodes that are newer than `ids` are then left out, and one that has gone idle has no neighbors.
@@ -40,28 +40,21 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
         self._given, self._reader, self._ids = loader, reader, ids
         self.data, self.dataset = Data(x=x), range(len(ids))
         self.node_sampler = SimpleNamespace(num_neighbors=loader._loader.fanouts)
-        self.places = np.arange(len(ids))  # Where each of `ids` is in the last layer's output.
 
     def __len__(self) -> int:
         return -(-len(self._ids) // self._given.batch_size)
 
     def __iter__(self) -> Iterator[Data]:
-        transform, places, done = self._given.transform, np.full(len(self._ids), -1), 0
-        for sampled in self._sample():
+        transform, size = self._given.transform, self._given.batch_size
+        for step, sampled in enumerate(self._sample()):
             at = np.searchsorted(self._ids, n_id := sampled.n_id.cpu().numpy())
-            places[at[: sampled.batch_size]] = np.arange(done, done + sampled.batch_size)
-            done += sampled.batch_size
             is_known = torch.from_numpy(self._ids.take(at, mode="clip") == n_id)
+            count = sampled.batch_size + sampled.skipped
             data = sampled if is_known.all() else sampled.subgraph(is_known)
-            data = data if transform is None else transform(data)
-            at = np.searchsorted(self._ids, data.n_id.cpu().numpy())
-            data.n_id = torch.from_numpy(self.places[at])
-            yield data
-        if len(idle := np.flatnonzero(places < 0)):
-            places[idle], no_edges = np.arange(done, len(places)), torch.empty(2, 0).long()
-            n_id = torch.from_numpy(self.places[idle])
-            yield Data(n_id=n_id, edge_index=no_edges, batch_size=len(idle))
-        self.places = places
+            data = data if transform is None or not len(n_id) else transform(data)
+            data.n_id = torch.from_numpy(np.searchsorted(self._ids, data.n_id.cpu().numpy()))
+            seeds = torch.arange(count) + step * size
+            yield data if data.batch_size == count else _with_seeds(data, seeds)
 
     def _sample(self) -> Iterator[Data]:
         left = self._ids
@@ -96,6 +89,19 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
         # with the graph again, which may have been written since.
         batches._local = loader._local if has_transform else None
         return batches
+
+
+def _with_seeds(data: Data, seeds: torch.Tensor) -> Data:
+    """A batch of all these seeds, from one that lacks some. Those get no edges."""
+    n_id = torch.cat([seeds, data.n_id[data.batch_size :]])
+    places = torch.cat(
+        [data.n_id[: data.batch_size] - seeds[0], torch.arange(len(seeds), len(n_id))]
+    )
+    if "adj_t" not in data:
+        return Data(n_id=n_id, batch_size=len(seeds), edge_index=places[data.edge_index.cpu()])
+    ends, weights = to_edge_index(data.adj_t.cpu())
+    adj_t = to_torch_csr_tensor(places[ends], weights, len(n_id))
+    return Data(n_id=n_id, batch_size=len(seeds), adj_t=adj_t)
 
 
 def _reading(loader: NeighborLoader) -> dict[str, Any]:
@@ -167,8 +173,7 @@ def _inference(self: Any, loader: Any, *args: Any, **kwargs: Any) -> Any:
         # As in PyG, the first layer's input does not pass the transform, which may have widened it.
         batches.data.x = batches.data.x.to(weight.dtype)
     out = _plain_inference(self, batches, *args, **kwargs)
-    places = batches.places[places]
-    return out if np.array_equal(places, np.arange(len(out))) else out[places]
+    return out if len(places) == len(out) else out[places]
 
 
 BasicGNN.inference = _inference

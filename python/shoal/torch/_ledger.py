@@ -32,10 +32,12 @@ class Entry:
     verdict: Verdict | None = None
     partners: dict[int, int] = field(default_factory=dict)
     """Unless it is shared, the number of the loader that it was compared with, by rank."""
+    has_met: bool = False
+    """Whether another rank has found it waiting, and has gone on with a loader of its own."""
 
     @property
     def may_be_shared(self) -> bool:
-        return self.verdict != "alone" and not self.partners
+        return self.verdict != "alone" and not self.partners and not self.has_met
 
 
 class Book:
@@ -63,13 +65,16 @@ class Book:
         return next((theirs for ours, theirs in pairs if ours is entry), None)
 
     def without_twin_in(self, other: "Book") -> list[Entry]:
-        """In order, the loaders that have no twin there and have not gone alone."""
+        """In order, the loaders that have no twin there and may be parts of a split."""
         paired = {
-            ours
+            entry
             for first, *_ in self.by_digest.values()
-            for ours, _ in zip(self._equals(first), other._equals(first), strict=False)
+            for pair in zip(self._equals(first), other._equals(first), strict=False)
+            for entry in pair
         }
-        return [it for it in self.entries if it not in paired and it.verdict != "alone"]
+        shared = {it.number for it in other.entries if it in paired}
+        rest = (it for it in self.entries if it not in paired and it.verdict != "alone")
+        return [it for it in rest if it.partners.get(other.rank) not in shared]
 
     def _equals(self, entry: Entry) -> list[Entry]:
         return [it for it in self.by_digest.get(entry.digest, []) if it.may_be_shared]
@@ -106,8 +111,18 @@ class Ledger:
         own, event = self.own, {"number": number, **changes}
         with self._lock:
             store().set(own.key(f"event-{own.events}"), json.dumps(event))
+            event.pop("met", None)
             own.apply(event)
             store().set(own.key("events"), str(own.events))
+
+    def settle(self, entry: Entry, verdict: Verdict | None, partners: dict[int, Entry]) -> None:
+        """Ends a loader's wait. Without a verdict, it has raised."""
+        partners = {} if verdict == "shared" else partners
+        met = [rank for rank, it in partners.items() if it.is_waiting]
+        for rank in met:
+            partners[rank].has_met = True
+        named = {rank: it.number for rank, it in partners.items()}
+        self.log(entry.number, is_waiting=False, verdict=verdict, partners=named, met=met)
 
     def catch_up(self, lives: dict[int, str]) -> None:
         """Reads the logs of these ranks."""
@@ -125,13 +140,15 @@ class Ledger:
             texts = store().multi_get([key for _, key in unread]) if unread else []
             for (book, _), event in zip(unread, map(json.loads, texts), strict=True):
                 named = event.pop("partners", {}).get(str(rank))
+                if rank in event.pop("met", []):
+                    self.own.entries[named].has_met = True
                 book.apply(event if named is None else event | {"partners": {rank: named}})
 
     def partner(self, entry: Entry, theirs: Book) -> Entry | None:
         """The loader of another rank that goes with `entry`, if its log shows one.
 
-        Without a twin, that is a loader at which the other rank waits for this one. Neither could
-        then go on to make the other's twin, so each has been given seeds of its own.
+        If both ranks wait at loaders without twins, one must go on: the one that has made fewer
+        such loaders before, since the other has already passed that point. On a tie both do.
         """
         own, twin = self.own, self.own.twin_in(theirs, entry)
         naming = [it for it in theirs.entries if it.partners.get(own.rank) == entry.number]
@@ -140,14 +157,23 @@ class Ledger:
         if twin is not None:
             return twin
         answered = {it.partners.get(theirs.rank) for it in own.entries if it is not entry}
-        waiting = (it for it in theirs.entries if it.is_waiting and it.number not in answered)
-        return next((it for it in waiting if theirs.twin_in(own, it) is None), None)
+        waiting = {it for it in theirs.entries if it.is_waiting and it.number not in answered}
+        spares = self._spares(entry, theirs) if waiting else []
+        return spares[0] if waiting.intersection(spares) else None
+
+    def are_used_together(self, entry: Entry, partner: Entry) -> bool:
+        """Whether the ranks have come to both loaders at the same point of the script."""
+        return partner.is_waiting or partner.partners.get(self.own.rank) == entry.number
 
     def spare(self, entry: Entry, theirs: Book) -> Entry | None:
         """The loader that a rank has in place of `entry`, once it is known to make no twin."""
+        return next(iter(self._spares(entry, theirs)), None)
+
+    def _spares(self, entry: Entry, theirs: Book) -> list[Entry]:
+        """A rank's loaders without twins, from the place on that `entry` has among this rank's."""
         with self._lock:
             ours, spares = self.own.without_twin_in(theirs), theirs.without_twin_in(self.own)
-        return next((spare for it, spare in zip(ours, spares, strict=False) if it is entry), None)
+        return spares[ours.index(entry) :] if entry in ours else []
 
     def near_twin(self, entry: Entry, theirs: Book) -> Entry | None:
         """A loader without a twin that has the same seeds as `entry`, but other arguments."""

@@ -97,14 +97,13 @@ class Comparison:
     def verdict(self) -> Verdict:
         """Waits until every other rank has this loader, or is known not to."""
         if self._verdict is None:
-            ledger, number, partners = self._ledger, self._entry.number, dict[int, Entry]()
-            ledger.log(number, is_waiting=True)
+            partners: dict[int, Entry] = {}
+            self._ledger.log(self._entry.number, is_waiting=True)
             try:
                 partners, absent = self._find_partners()
                 self._verdict = self._judge(partners, absent)
             finally:
-                named = {r: it.number for r, it in partners.items() if self._verdict != "shared"}
-                ledger.log(number, is_waiting=False, verdict=self._verdict, partners=named)
+                self._ledger.settle(self._entry, self._verdict, partners)
         return self._verdict
 
     def deal_alike(self, graph: Graph, deal: Callable[[Snapshot], None], *, surely: bool) -> None:
@@ -227,6 +226,8 @@ class Comparison:
         ledger, entry, own_rank = self._ledger, self._entry, self.presence.rank
         for rank, book in list(ledger.others.items()):
             partner = partners.get(rank)
+            if partner and ledger.are_used_together(entry, partner):
+                continue  # The ranks may well have had each other's parts in earlier passes.
             if ledger.has_missed(entry, book, partner):
                 raise InvalidArgument(
                     f"rank {rank} has a loader like this one, but one of the two was used before"

@@ -38,6 +38,8 @@ class Round(NamedTuple):
     delays: list[float]
     has_barrier: bool
     """Whether the ranks meet between making their loaders and using them."""
+    is_measured_at_once: bool
+    """Whether the ranks keep one order, and ask for each length before the next loader."""
 
 
 class Script(NamedTuple):
@@ -60,9 +62,11 @@ def make(seed: int, ranks: int) -> Script:
             uses.append(Use(kind, first, owners, kind != "lone" and r.random() < 0.5))
         own = [[at for at, use in enumerate(uses) if rank in use.ranks] for rank in everyone]
         orders = [r.sample(it, len(it)) for it in own]
+        is_in_order = all(use.kind != "lone" for use in uses) and r.random() < 0.5
+        orders = own if is_in_order else orders
         measured = [r.sample(it, r.randint(0, len(it))) for it in own]
         delays = [r.choice([0, 0, 0.05, 0.3]) for _ in everyone]
-        rounds.append(Round(uses, orders, measured, delays, r.random() < 0.7))
+        rounds.append(Round(uses, orders, measured, delays, r.random() < 0.7, is_in_order))
     return Script(rounds)
 
 
@@ -77,11 +81,13 @@ def _loader(use: Use, graph: shoal.Graph) -> NeighborLoader:
 def play(script: Script, graph: shoal.Graph, passes: list[list[list[int]]]) -> None:
     """Adds the steps of each pass to `passes`."""
     rank = dist.get_rank()
-    for uses, orders, measured, delays, has_barrier in script.rounds:
+    for uses, orders, measured, delays, has_barrier, is_measured_at_once in script.rounds:
         loaders = {}
         for at in orders[rank]:
             time.sleep(delays[rank])
             loaders[at] = _loader(uses[at], graph)
+            if is_measured_at_once and at in measured[rank]:
+                len(loaders[at])
         if has_barrier:
             dist.barrier()
         for at in measured[rank]:

@@ -548,6 +548,23 @@ def a_new_loader_right_after_a_refused_pass():
     return [train(loader_of())]
 
 
+def parts_that_go_round():
+    parts = [np.arange((rank + number) % ranks, COUNT, ranks) for number in range(5)]
+    return [[it.n_id[: it.batch_size].tolist() for it in loader_of(part)] for part in parts]
+
+
+def a_lone_loader_while_the_other_rank_waits_at_the_next():
+    assert rank or len(list(loader_of(np.arange(5)))) == 1
+    loader, _ = loader_of(np.arange(5, COUNT)), loader_of(np.arange(10))
+    return len(loader)
+
+
+def the_length_of_a_part_on_one_rank_before_a_shared_loader():
+    part = loader_of(np.arange(rank, 20, ranks))
+    assert rank or len(part) == 2
+    return [train(loader_of())]
+
+
 def passes_over_different_loaders():
     loaders = [loader_of(batch_size=size) for size in (5, 10)]
     return len(list(loaders[rank]))

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import torch
 from torch_geometric.nn import GraphSAGE
+from torch_geometric.utils import to_torch_csr_tensor
 
 import shoal
 from cluster import Cluster, eventually
@@ -87,7 +88,9 @@ def test_default_negatives_that_have_gone_idle_are_drawn_again(fading, time):
             list(names_an_idle_node)
 
 
-def test_inference_outlives_its_epoch(fading):
+@pytest.mark.parametrize(("cache", "is_sparse"), [(False, True), (True, False)])
+def test_inference_outlives_its_epoch(fading, cache, is_sparse):
+    fading.write(src=[301], dst=[391], time=90)
     began, model = fading.snapshot(), GraphSAGE(1, 4, 2).eval()
     x = torch.arange(400.0)[:, None]
 
@@ -100,11 +103,17 @@ def test_inference_outlives_its_epoch(fading):
 
     def transform(data):
         eventually(has_expired)
+        if is_sparse:
+            data.adj_t = to_torch_csr_tensor(data.pop("edge_index").flip(0), size=data.num_nodes)
         return data
 
-    out = model.inference(NeighborLoader(fading, [-1], batch_size=4, transform=transform))
+    out = model.inference(
+        NeighborLoader(fading, [-1], batch_size=4, transform=transform), cache=cache
+    )
     # Those of the batches that had been fetched by then may have the edge of the nodes 8 and 9.
-    same = torch.isclose(out, model(x, torch.tensor([[1, 2], [2, 1]])), atol=1e-3).all(1)
+    same = torch.isclose(
+        out, model(x, torch.tensor([[1, 2, 301, 391], [2, 1, 391, 301]])), atol=1e-3
+    ).all(1)
     assert set((~same).nonzero().flatten().tolist()) <= {8, 9}
     with pytest.raises(shoal.EpochExpired):
         model.inference(NeighborLoader(began, [-1], np.arange(400)))

@@ -77,6 +77,9 @@ def assert_whole(ranks, count=COUNT):
         ("own_seeds_beside_a_loader_of_one_rank", 2),
         ("a_loader_of_one_rank_while_the_other_ends_a_pass", 2),
         ("turns_with_given_ranks", 2),
+        ("the_length_of_a_part_on_one_rank_before_a_shared_loader", 3),
+        ("parts_that_go_round", 2),
+        ("parts_that_go_round", 3),
         ("a_new_loader_right_after_a_refused_pass", 2),
     ],
 )
@@ -187,6 +190,11 @@ def test_a_loader_raises_if_it_cannot_know_that_it_is_alone(server, case):
 
 def test_ranks_that_wait_for_each_other_in_different_loaders_raise(server):
     assert all("only one rank's share" in it for it in job(server, "passes_over_different_loaders"))
+
+
+def test_a_lone_loader_that_has_passed_for_a_part_is_found_out(server):
+    refusal, _ = job(server, "a_lone_loader_while_the_other_rank_waits_at_the_next")
+    assert "rank=0, world_size=1" in refusal
 
 
 def test_ranks_that_take_turns_are_told_what_to_pass(server):
