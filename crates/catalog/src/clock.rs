@@ -82,6 +82,8 @@ pub(crate) struct Clock {
     backfilled: Option<Time>,
     /// That covers the groups which were hidden from this epoch on. Version 11 kept no such record.
     pub backfills_from: Option<shoal_types::Epoch>,
+    /// The latest time in each hidden group that is filled in order.
+    pub filled_until: BTreeMap<shoal_types::TableId, Time>,
     /// Whether the graph is a copy that has had no write yet. Until then none of its feeds goes idle.
     is_paused: bool,
 }
@@ -89,7 +91,7 @@ shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
-        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused
+        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until
     }
 }
 

@@ -371,6 +371,8 @@ pub enum GroupChange {
     Add(ColumnSet, Dtype),
     /// It is added, but hidden until it has been backfilled. It replaces any hidden group of its name.
     Hide(ColumnSet, Dtype),
+    /// The same, and no write may give it a row that is earlier than one of the writes before. It needs format 13.
+    HideInOrder(ColumnSet, Dtype),
     /// The hidden group in this table is shown.
     Show(TableId),
     /// It is dropped. If no group that is shown has the name, a hidden one is.
@@ -378,7 +380,12 @@ pub enum GroupChange {
     /// The hidden group in this table is dropped.
     Abandon(TableId),
 }
-shoal_wire::oneof! { GroupChange { 1: Add(1: a, 2: b), 2: Hide(1: a, 2: b), 3: Show(1: it), 4: Drop, 5: Abandon(1: it) } }
+shoal_wire::oneof! {
+    GroupChange {
+        1: Add(1: a, 2: b), 2: Hide(1: a, 2: b), 3: Show(1: it), 4: Drop, 5: Abandon(1: it),
+        6: HideInOrder(1: a, 2: b)
+    }
+}
 
 impl Command {
     /// The write that this command commits, if any.
@@ -424,11 +431,13 @@ pub struct Commit {
     /// The groups of features that it writes, each with whether it is being [backfilled](shoal_types::Group::shown).
     /// The write is refused if that has changed, or the group has been dropped.
     pub groups: Vec<(TableId, bool)>,
+    /// The earliest and the latest time of its rows, if it is a backfill.
+    pub backfilled: Option<(shoal_types::Time, shoal_types::Time)>,
 }
 shoal_wire::message! {
     Commit {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
-        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups
+        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups, 25: backfilled
     }
 }
 

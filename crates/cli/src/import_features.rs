@@ -4,7 +4,7 @@
 //! filled, and then appears in one epoch. A run that fails shows nothing, and the next one begins again.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use shoal_client::{Call, Client, Error, FeatureImport, Names, Options, Time};
@@ -17,6 +17,7 @@ use crate::sort::{BUFFER_BYTES, Sorted, Sorter};
 
 /// A record is a time, an id and a row.
 const HEAD_BYTES: usize = 2 * size_of::<i64>();
+const SEND_AGAIN: Duration = Duration::from_millis(200);
 const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 #[derive(clap::Args)]
@@ -102,8 +103,9 @@ fn import(args: &Args) -> Result<(u64, u64)> {
     check_unit(&client, latest)?;
 
     let Features { columns, dtype, .. } = source.groups().remove(0);
-    let job = client.import_features(&args.node_type, &args.name, columns, dtype, &call)?;
-    if let Err(error) = send(&sorted, source.row_bytes(), &job) {
+    let job =
+        client.import_features_in_order(&args.node_type, &args.name, columns, dtype, &call)?;
+    if let Err(error) = send(&sorted, source.row_bytes(), &job, *args.patience) {
         // If this fails too, the group stays hidden until the next run replaces it.
         let _ = job.abandon(&call);
         return Err(match (error.downcast_ref(), names) {
@@ -194,7 +196,7 @@ fn sort(source: &Tables) -> Result<(Sorted, Time)> {
     Ok((sorter.finish(1), latest))
 }
 
-fn send(sorted: &Sorted, row_bytes: usize, job: &FeatureImport) -> Result<()> {
+fn send(sorted: &Sorted, row_bytes: usize, job: &FeatureImport, patience: Duration) -> Result<()> {
     let number = |record: &[u8], at: usize| i64::from_le_bytes(record.as_chunks().0[at]);
     for page in sorted.share(0)? {
         let page = page?;
@@ -207,7 +209,13 @@ fn send(sorted: &Sorted, row_bytes: usize, job: &FeatureImport) -> Result<()> {
                 Vec::from_iter(alike.iter().map(|it| number(it, 0)).filter(|&it| it != Time::MIN));
             let ids = Vec::from_iter(alike.iter().map(|it| number(it, 1)));
             let rows = Vec::from_iter(alike.iter().map(|it| &it[HEAD_BYTES..])).concat();
-            job.write(&ids, &rows, &times, &Call::default())?;
+            // Servers that are full make room as they seal what has been sent. A refused write has left nothing.
+            let began = Instant::now();
+            while let Err(error) = job.write(&ids, &rows, &times, &Call::default()) {
+                let is_short = matches!(error, Error::Unavailable { lack: Some(_), .. });
+                ensure!(is_short && began.elapsed() < patience, error);
+                std::thread::sleep(SEND_AGAIN);
+            }
         }
     }
     Ok(())

@@ -8,6 +8,13 @@ use crate::{Call, Client, Write, WriteNodes};
 
 const REMEDY: &str = "Look at the graph's features to see whether the change was made";
 
+/// How far the rows of a group's past come in order of time.
+#[derive(Clone, Copy, PartialEq)]
+enum Order {
+    WithinNodes,
+    AcrossNodes,
+}
+
 impl Client {
     /// Adds a group to a type of node, which is "" in a graph without types. Its rows are zeros until they are
     /// written. Returns the first epoch that has it.
@@ -19,7 +26,7 @@ impl Client {
         dtype: Dtype,
         call: &Call,
     ) -> Result<Epoch, Error> {
-        let reply = self.add_group((node_type, name), (columns, dtype), false, call)?;
+        let reply = self.add_group((node_type, name), (columns, dtype), None, call)?;
         Ok(Epoch(reply.epoch))
     }
 
@@ -33,7 +40,30 @@ impl Client {
         dtype: Dtype,
         call: &Call,
     ) -> Result<FeatureImport, Error> {
-        let table = self.add_group((node_type, name), (columns, dtype), true, call)?.table;
+        self.begin_import((node_type, name), (columns, dtype), Order::WithinNodes, call)
+    }
+
+    /// The same, if no call will have a row that is earlier than any of the calls before it. The servers then need
+    /// no memory for the past, however long it is.
+    pub fn import_features_in_order(
+        &self,
+        node_type: &str,
+        name: &str,
+        columns: ColumnSet,
+        dtype: Dtype,
+        call: &Call,
+    ) -> Result<FeatureImport, Error> {
+        self.begin_import((node_type, name), (columns, dtype), Order::AcrossNodes, call)
+    }
+
+    fn begin_import(
+        &self,
+        (node_type, name): (&str, &str),
+        shape: (ColumnSet, Dtype),
+        order: Order,
+        call: &Call,
+    ) -> Result<FeatureImport, Error> {
+        let table = self.add_group((node_type, name), shape, Some(order), call)?.table;
         Ok(FeatureImport {
             client: self.clone(),
             node_type: node_type.into(),
@@ -46,7 +76,7 @@ impl Client {
         &self,
         (node_type, name): (&str, &str),
         (columns, dtype): (ColumnSet, Dtype),
-        hidden: bool,
+        past: Option<Order>,
         call: &Call,
     ) -> Result<proto::ChangeFeaturesReply, Error> {
         let column = |it: &Column| proto::Column { name: it.name.clone(), width: it.width };
@@ -57,8 +87,9 @@ impl Client {
             dtype: dtype.to_string(),
             columns: columns.named().iter().map(column).collect(),
             nonce: getrandom::u64().ok(),
-            hidden,
+            hidden: past.is_some(),
             known_version,
+            in_order: past == Some(Order::AcrossNodes),
         };
         let send =
             async |mut graph: GraphClient<Channel>, request| graph.add_features(request).await;

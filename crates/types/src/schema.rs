@@ -96,7 +96,7 @@ impl Schema {
     }
 }
 
-static NO_GROUP: LazyLock<Group> = LazyLock::new(|| Group {
+pub(crate) static NO_GROUP: LazyLock<Group> = LazyLock::new(|| Group {
     table: TableId(u32::MAX),
     name: String::new(),
     columns: ColumnSet::default(),
@@ -105,6 +105,7 @@ static NO_GROUP: LazyLock<Group> = LazyLock::new(|| Group {
     dropped: None,
     shown: None,
     columns_digest: None,
+    is_filled_in_order: false,
 });
 static NO_RELATION: LazyLock<Relation> = LazyLock::new(|| Relation {
     table: TableId(u32::MAX),

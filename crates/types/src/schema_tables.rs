@@ -39,8 +39,7 @@ impl Schema {
         dtype: Dtype,
     ) -> TableId {
         let (table, name) = (self.next_table(), name.into());
-        let (added, dropped, shown, columns_digest) = Default::default();
-        let group = Group { table, name, columns, dtype, added, dropped, shown, columns_digest };
+        let group = Group { table, name, columns, dtype, ..crate::schema::NO_GROUP.clone() };
         self.type_mut(nodes).groups.push(group);
         table
     }

@@ -131,6 +131,9 @@ pub struct Group {
     /// [forget their names](Group::forget_names).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub columns_digest: Option<u64>,
+    /// Whether the catalog keeps its backfill in order of time, so that replicas can seal its past as it arrives.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_filled_in_order: bool,
 }
 
 impl Group {
@@ -298,7 +301,10 @@ shoal_wire::newtype! { TableId(u32) }
 shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
 shoal_wire::message! {
     NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups }
-    Group { 1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped, 7: shown, 8: columns_digest }
+    Group {
+        1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped, 7: shown, 8: columns_digest,
+        9: is_filled_in_order
+    }
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
         9: window, 10: reverse_of, 11: is_untimed,

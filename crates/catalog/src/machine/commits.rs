@@ -57,6 +57,7 @@ impl Catalog {
         for (&nodes, births) in &ruling.types {
             self.register.check_room(nodes, &births.counts, &schema)?;
         }
+        let filled = self.check_backfill(commit, &schema)?;
         for &(table, is_backfill) in &commit.groups {
             let has_changed = |it: &&Group| it.dropped.is_some() || it.is_hidden() != is_backfill;
             if let Some(group) = schema.group_of(table).filter(has_changed) {
@@ -86,6 +87,7 @@ impl Catalog {
             self.bookmarks.apply(bookmark)?;
         }
 
+        self.clock.iter_mut().for_each(|clock| clock.filled_until.extend(filled));
         self.note_given_time(commit);
         self.position.0 += 1;
         self.extend_history(record.epoch);

@@ -1,9 +1,9 @@
 //! Adds and drops groups of features. Each change is an epoch, which the schema records.
 
-use shoal_types::{Dtype, Epoch, Group, Schema, TableId};
+use shoal_types::{Dtype, Epoch, Group, Schema, TableId, Time};
 
 use super::{Catalog, invalid};
-use crate::{GroupChange, Outcome, Refusal, Verdict};
+use crate::{Commit, GroupChange, Outcome, Refusal, Verdict};
 
 /// Every server and client gets the schema. Once it is larger than this, the groups that can no longer be read
 /// forget the names of their columns.
@@ -47,6 +47,26 @@ impl Catalog {
         }
     }
 
+    /// If a write backfills a group that is filled in order, that group and the time that it will have reached.
+    /// Replicas may have sealed the time before, so a write that goes back is refused.
+    pub(super) fn check_backfill(
+        &self,
+        commit: &Commit,
+        schema: &Schema,
+    ) -> Result<Option<(TableId, Time)>, Refusal> {
+        let mut groups = commit.groups.iter().filter_map(|it| schema.group_of(it.0));
+        let group = groups.find(|it| it.is_hidden() && it.is_filled_in_order);
+        let Some((group, clock)) = group.zip(self.clock.as_ref()) else { return Ok(None) };
+        let (earliest, latest) = commit.backfilled.unwrap_or((Time::MIN, Time::MAX));
+        if clock.filled_until.get(&group.table).is_some_and(|&reached| earliest < reached) {
+            return Err(Refusal::Time(format!(
+                "the past of {:?} is written in order of time, and has later rows already",
+                group.name
+            )));
+        }
+        Ok(Some((group.table, latest)))
+    }
+
     /// Changes a group in `epoch`.
     pub(super) fn change_features(
         &mut self,
@@ -79,10 +99,12 @@ impl Catalog {
                     "the import of {name:?} was dropped, or replaced by another"
                 ));
             }
-            GroupChange::Add(columns, _) | GroupChange::Hide(columns, _) if columns.dim() == 0 => {
-                return invalid("a group needs at least one feature");
-            }
-            GroupChange::Add(columns, dtype) | GroupChange::Hide(columns, dtype) => {
+            GroupChange::Add(columns, dtype)
+            | GroupChange::Hide(columns, dtype)
+            | GroupChange::HideInOrder(columns, dtype) => {
+                if columns.dim() == 0 {
+                    return invalid("a group needs at least one feature");
+                }
                 let table = schema.add_group(nodes, name, columns.clone(), *dtype);
                 if self.state.layout.uses(13) {
                     self.forget_names(&mut schema, table);
@@ -90,28 +112,30 @@ impl Catalog {
                 table
             }
         };
+        let hides = matches!(change, GroupChange::Hide(..) | GroupChange::HideInOrder(..));
+        let adds = hides || matches!(change, GroupChange::Add(..));
         for group in &mut schema.type_mut(nodes).groups {
             match change {
-                GroupChange::Add(..) | GroupChange::Hide(..) if Some(group.table) == hidden => {
-                    group.dropped = Some(epoch);
-                }
+                _ if adds && Some(group.table) == hidden => group.dropped = Some(epoch),
                 _ if group.table != table => {}
                 GroupChange::Add(..) => group.added = Some(epoch),
-                GroupChange::Hide(..) => {
-                    (group.added, group.shown) = (Some(epoch), Some(Group::NOT_YET))
+                GroupChange::Hide(..) | GroupChange::HideInOrder(..) => {
+                    (group.added, group.shown) = (Some(epoch), Some(Group::NOT_YET));
+                    group.is_filled_in_order = matches!(change, GroupChange::HideInOrder(..));
                 }
                 GroupChange::Show(_) => group.shown = Some(epoch),
                 GroupChange::Drop | GroupChange::Abandon(_) => group.dropped = Some(epoch),
             }
         }
         self.check_schema(&schema)?;
-        if matches!(change, GroupChange::Add(..) | GroupChange::Hide(..)) {
+        if adds {
             self.check_growth(&schema)?;
         }
-        if let (GroupChange::Hide(..), Some(clock)) = (change, &mut self.clock)
-            && self.state.layout.uses(12)
-        {
-            clock.backfills_from.get_or_insert(epoch);
+        if let Some(clock) = &mut self.clock {
+            clock.filled_until.retain(|&it, _| schema.group_of(it).is_some_and(Group::is_hidden));
+            if hides && self.state.layout.uses(12) {
+                clock.backfills_from.get_or_insert(epoch);
+            }
         }
         if schema.group_of(table).is_some_and(|it| it.added.is_none() && it.dropped.is_some()) {
             self.lose_origin();

@@ -186,6 +186,7 @@ impl StoreThenCommit {
             edges: 1,
             rows: 0,
             groups: Vec::new(),
+            backfilled: None,
             urgent: false,
             bookmark: None,
             times: None,

@@ -119,6 +119,7 @@ impl Rig {
             bookmark: None,
             times: None,
             groups: Vec::new(),
+            backfilled: None,
         }
     }
 

@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use crate::{FileEntry, Manifest, Schema, TableId};
+use crate::retention::Retention;
+use crate::{FileEntry, Group, Manifest, Schema, TableId};
 
 /// A manifest whose files have been sorted by group once, so that a group's turn costs nothing for the others' files.
 pub(crate) struct ByGroup {
@@ -47,6 +48,17 @@ impl ByGroup {
         let Self { mut common, groups } = self;
         common.files.extend(groups.into_values().flatten());
         common
+    }
+}
+
+impl Manifest {
+    /// The epochs for which a group keeps its rows. Nobody can read one at an epoch in which it is hidden, so a group
+    /// that is filled in order keeps nothing for those.
+    pub(crate) fn kept_by(&self, group: &Group) -> Retention {
+        match group.shown.filter(|_| group.is_filled_in_order) {
+            Some(shown) => self.layout.kept.narrowed(&Retention::new(shown, []), self.epoch),
+            None => self.layout.kept.clone(),
+        }
     }
 }
 

@@ -78,12 +78,12 @@ impl Replica {
             let next_set =
                 &mut || first.take().unwrap_or_else(|| saver.next_files()).of_table(table);
             let save = |own: &mut _| rows.store.save(next_set, own, &mut |bytes| pacer.add(bytes));
-            saved.push((&rows.store, manifest.change(&rows.schema, save)?));
+            saved.push((rows, manifest.change(&rows.schema, save)?));
         }
         self.commit(saver, manifest.finish())?;
-        for (store, files) in saved {
-            store.adopt(files);
-            store.expire(&readable.epochs);
+        for (rows, files) in saved {
+            rows.store.adopt(files);
+            rows.store.expire(&self.manifest.load().kept_by(rows.schema.group()));
         }
 
         groups

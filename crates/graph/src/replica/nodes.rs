@@ -23,10 +23,10 @@ impl Replica {
         order: &Pending,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        let kept = match self.schema.drops_idle() {
-            true => self.epochs_in_use(order, || self.oldest_readable().epochs.clone())?,
-            false => self.manifest.load().layout.kept.clone(),
-        };
+        let mut kept = self.manifest.load().layout.kept.clone();
+        if self.schema.drops_idle() {
+            kept = self.epochs_in_use(order, &kept, || self.oldest_readable().epochs.clone())?;
+        }
         let readable = Readable::new(kept, order.timeline(), &self.state.load().schema);
         let (set, mut files) = (saver.next_files(), Vec::new());
         for (at, (nodes, frozen)) in order.nodes.iter().zip(&*order.frozen).enumerate() {

@@ -102,11 +102,15 @@ impl Replica {
     }
 
     fn sealing_job(&self, rows: &RowsState, bytes: u64, policy: RowPolicy) -> Option<RowJob> {
-        // A sealed step takes no more rows, and a hidden group's past may still be coming.
-        if policy.is_disk_short || !rows.schema.group().is_in(self.checkpointed()) {
+        let (group, mut clock) = (rows.schema.group(), self.state.load().timeline().last().clock);
+        if policy.is_disk_short || !group.is_stored_in(self.checkpointed()) {
             return None;
         }
-        let clock = self.state.load().timeline().last().clock;
+        // A sealed step takes no more rows, and a hidden group's past may still be coming.
+        if !group.is_in(self.checkpointed()) {
+            let reached = rows.store.last_unsealed_step().filter(|_| group.is_filled_in_order)?;
+            clock = clock.min(reached);
+        }
         let steps = rows.store.due_sealing(bytes, clock);
         let through = steps.or_else(|| rows.store.due_span(clock).filter(|_| policy.has_spans))?;
         Some(RowJob::Seal { through, is_span: steps.is_none() })

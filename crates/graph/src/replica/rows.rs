@@ -147,7 +147,8 @@ impl Replica {
             let next_set = &mut || saver.next_files().of_table(rows.table());
             match *job {
                 RowJob::Rewrite { ref files } => {
-                    self.epochs_in_use(order, || store.epochs_in_use())?;
+                    let kept = self.manifest.load().kept_by(rows.schema.group());
+                    self.epochs_in_use(order, &kept, || store.epochs_in_use())?;
                     if order.number.is_some() && !store.await_readers_of_steps() {
                         return Err(StoreError::InUse);
                     }

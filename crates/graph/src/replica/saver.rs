@@ -129,15 +129,16 @@ impl Replica {
     }
 
     /// The epochs that an order's work must leave readable, given those that readers may be using. Peers must get
-    /// the same answer, so unless the replica saves alone it waits until they are those of the checkpoint.
+    /// the same answer, so unless the replica saves alone it waits until they are those that the checkpoint has `kept`.
     pub(super) fn epochs_in_use(
         &self,
         order: &Pending,
+        kept: &Retention,
         in_use: impl Fn() -> Retention,
     ) -> Result<Retention, StoreError> {
         for _ in 0..READERS_PATIENCE_MS {
             let in_use = in_use();
-            if order.number.is_none() || in_use == self.manifest.load().layout.kept {
+            if order.number.is_none() || in_use == *kept {
                 return Ok(in_use);
             }
             std::thread::sleep(Duration::from_millis(1));

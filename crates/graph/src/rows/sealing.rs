@@ -67,6 +67,11 @@ impl RowStore {
         ledger.backlog.due_span(clock, least)
     }
 
+    /// The end of the latest step in which a version has been replaced, and that has not been sealed.
+    pub fn last_unsealed_step(&self) -> Option<Time> {
+        self.ledger.lock().backlog.last_end()
+    }
+
     /// Whether sealing would delete a step, even if it sealed none.
     pub fn has_needless_steps(&self, kept: &Retention, horizon_at: HorizonAt) -> bool {
         self.sealed().held().any(|step| first_reader(step, kept, horizon_at).is_none())
@@ -98,7 +103,7 @@ impl RowStore {
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<NewSteps, StoreError> {
-        let (sealed, kept) = (self.sealed(), manifest.layout.kept.clone());
+        let (sealed, kept) = (self.sealed(), manifest.kept_by(manifest.schema.group()));
         let (mut listing, mut needless) = (sealed.listing(), HashSet::new());
         for step in sealed.held().filter(|step| first_reader(step, &kept, horizon_at).is_none()) {
             step.files.iter().for_each(|it| self.files.folder.keep_while_used(&it.entry, it));

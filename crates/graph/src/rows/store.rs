@@ -83,7 +83,7 @@ impl RowStore {
     /// Opens the rows of a replica that has this many nodes. It reads only which versions each file
     /// holds, and no row.
     pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
-        let (schema, kept) = (&manifest.schema, &manifest.layout.kept);
+        let (schema, kept) = (&manifest.schema, manifest.kept_by(manifest.schema.group()));
         let (row_bytes, step, imported) =
             (schema.row_bytes(), Step::of(schema), manifest.imported_rows());
         let store = Self {
@@ -101,7 +101,7 @@ impl RowStore {
             has_evicted_rows: false.into(),
             cold: ColdBlocks::new(step.is_some()),
             packing: Mutex::default(),
-            ledger: Mutex::new(Ledger::new(nodes, manifest.epoch, kept.clone())),
+            ledger: Mutex::new(Ledger::new(nodes, manifest.epoch, kept)),
         };
         open_files(&store.files, manifest)?;
         for entry in manifest.files_of(Kind::Versions) {

@@ -177,6 +177,7 @@ mod tests {
             bookmark: None,
             times: None,
             groups: Vec::new(),
+            backfilled: None,
         }))
     }
 

@@ -50,6 +50,7 @@ impl Gateway {
             bookmark: name.bookmark.clone(),
             times: name.times,
             groups: split.row_tables.clone(),
+            backfilled: name.backfilled,
         };
         let command = self.list(commit, split, deadline).await?;
         job.rows.attempt = Some((attempt.write, split.with_rows.clone()));

@@ -57,6 +57,8 @@ pub(crate) struct Name {
     pub contents: Digest,
     pub bookmark: Option<BookmarkMove>,
     pub times: Option<WriteTimes>,
+    /// See [`Commit::backfilled`](shoal_catalog::Commit::backfilled).
+    pub backfilled: Option<(Time, Time)>,
 }
 
 impl Name {
@@ -175,12 +177,14 @@ impl Write {
     }
 
     pub fn name(&self) -> Name {
+        let times = || self.times.rows.iter().copied().take_while(|_| self.is_backfill);
         Name {
             key: self.key.clone(),
             call: self.call,
             contents: *self.contents.get_or_init(|| self.digest()),
             bookmark: self.bookmark.clone(),
             times: self.times.summary().filter(|_| !self.is_backfill),
+            backfilled: times().min().zip(times().max()),
         }
     }
 

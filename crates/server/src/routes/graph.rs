@@ -204,9 +204,17 @@ impl Graph for Server {
             nonce,
             hidden,
             known_version,
+            in_order,
         } = request.into_inner();
         let (columns, dtype) = features::shape(dim, &dtype, columns)?;
-        let change = if hidden { GroupChange::Hide } else { GroupChange::Add }(columns, dtype);
+        let catalog = self.proposer.for_graph(graph);
+        let change = match hidden {
+            true if in_order && catalog.newest_state(deadline).await?.layout.uses(13) => {
+                GroupChange::HideInOrder(columns, dtype)
+            }
+            true => GroupChange::Hide(columns, dtype),
+            false => GroupChange::Add(columns, dtype),
+        };
         self.change_features(graph, (node_type, name, change, nonce), known_version, deadline).await
     }
 

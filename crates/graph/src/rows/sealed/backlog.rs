@@ -55,7 +55,7 @@ impl Backlog {
         }
         if self.counts.len() > MOST_STEPS {
             let (full, mut run) = (self.versions_through(Time::MAX) / RUNS, 0);
-            self.joined = self.counts.keys().next_back().copied();
+            self.joined = self.last_end();
             self.counts.retain(|&end, count| {
                 *count += std::mem::take(&mut run);
                 let stays = *count >= full || Some(end) == self.joined;
@@ -63,6 +63,10 @@ impl Backlog {
                 stays
             });
         }
+    }
+
+    pub fn last_end(&self) -> Option<Time> {
+        self.counts.keys().next_back().copied()
     }
 
     /// Forgets the steps that end at or before a time.
