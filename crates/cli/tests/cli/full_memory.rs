@@ -27,8 +27,9 @@ struct SmallServers {
     cluster: Cluster,
     limits: Vec<MemoryLimit>,
     client: Client,
-    /// The time of the next write, which is also its key.
+    /// The time of every write. Edges that the clock has passed would be sealed, and leave memory.
     time: i64,
+    key: u64,
     acknowledged: i64,
     _dir: TempDir,
 }
@@ -56,7 +57,7 @@ impl SmallServers {
         let options = Options { timeout: PATIENCE, ..Options::default() };
         let client = Client::connect(cluster.address(), options).unwrap();
         let limits = limit(&cluster);
-        Self { cluster, limits, client, time: 1, acknowledged: 0, _dir: dir }
+        Self { cluster, limits, client, time: 1, key: 0, acknowledged: 0, _dir: dir }
     }
 
     /// Writes edges all over the graph, and sends them again until the outcome is known.
@@ -65,7 +66,7 @@ impl SmallServers {
     }
 
     fn write_through(&mut self, client: &Client, call: &Call) -> Result<(), Error> {
-        self.time += 1;
+        self.key += 1;
         let mut outcome = self.send(client, WRITE_EDGES, call);
         if matches!(outcome, Err(Error::WriteInDoubt { .. })) {
             self.assert_none_was_killed();
@@ -75,7 +76,7 @@ impl SmallServers {
         outcome.map(|()| self.acknowledged += 1)
     }
 
-    /// Sends the write of the present time once.
+    /// Sends the write with the present key once.
     fn send(&self, client: &Client, edges: i64, call: &Call) -> Result<(), Error> {
         let ends = |step| Vec::from_iter((0..edges).map(|edge| (edge + step) % NODES));
         let write = Write {
@@ -83,7 +84,7 @@ impl SmallServers {
             dst: &ends(1),
             time: &vec![self.time; edges as usize],
             edge_attr: &vec![1; edges as usize * ATTRIBUTES * 4],
-            key: Some(&self.time.to_string()),
+            key: Some(&self.key.to_string()),
             ..Default::default()
         };
         client.write(&write, call).map(drop)
@@ -175,14 +176,14 @@ fn writes_are_refused_before_memory_is_full_and_go_on_once_edges_expire() {
 
 #[test]
 fn a_paused_server_that_was_not_sent_the_write_leaves_no_doubt_about_its_refusal() {
-    // Sealed lists leave memory. These nodes do not, and take more than what is never refused.
+    // These nodes alone take more than what is never refused.
     let mut servers = SmallServers::with_nodes(200_000);
     servers.fill_memory();
     servers.take_all_room();
     // A new client's first small write always goes to the same server. Only a pause of that one leaves doubt.
     let outcomes = [0, 1, 2].map(|paused| {
         let client = servers.client_with(PATIENCE);
-        servers.time += 1;
+        servers.key += 1;
         servers.cluster.pause(paused);
         let began = Instant::now();
         let error = servers.send(&client, 100, &CALL).unwrap_err();
