@@ -202,7 +202,12 @@ impl Copier<'_> {
         self.replicas.budget.measure(&ports.disk).await;
         self.replicas.warm(&replica, warm_until, Replica::is_too_cold_to_serve).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
-        ports.disk.run(move || slot.fill(replica, start_epoch)).await;
+        let fill = move || {
+            // The first reads must already know whether the rows fit, or they would fill the page cache.
+            replica.evict(Epoch(0));
+            slot.fill(replica, start_epoch)
+        };
+        ports.disk.run(fill).await;
         ports.disk.run(self.turn.admit(move || home.keep_only(&dir)).await).await;
         Ok(())
     }
