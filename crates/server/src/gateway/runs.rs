@@ -168,8 +168,8 @@ impl Runs {
 /// Says which of the groups in these tables has been replaced by one of another shape, if any.
 fn reshaped(tables: &[u32], schema: &Schema) -> Option<String> {
     schema.groups().filter(|it| tables.contains(&it.1.table.0)).find_map(|(nodes, old)| {
-        let Group { name, dtype, columns, .. } = nodes.group_named(&old.name).ok()?;
-        ((dtype, columns) != (&old.dtype, &old.columns)).then(|| {
+        let new @ Group { name, dtype, columns, .. } = nodes.group_named(&old.name).ok()?;
+        ((*dtype, new.digest_of_columns()) != (old.dtype, old.digest_of_columns())).then(|| {
             among(nodes, format!(
                 "the features named {name:?} were dropped and added again with another type or other columns: \
                  connect again, and give rows of {} {dtype}", columns.dim()
