@@ -6,7 +6,8 @@
 //! copying, and to swap the new stripes in. The old and the new are in memory together, so it first asks
 //! for [room](super::room).
 
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::ops::{Add, Range};
 use std::sync::Arc;
 
 use parking_lot::MutexGuard;
@@ -28,7 +29,7 @@ use crate::lists::{Lists, LiveStripe};
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
 use crate::state::{ListsState, State};
-use crate::{Epoch, FileEntry, Handle, Schema, StoreError, TableId};
+use crate::{Epoch, FileEntry, Handle, Manifest, Schema, StoreError, TableId};
 
 /// The new tails catch up with recent writes at most this many times while applying goes on. Then
 /// applying is paused for the rest.
@@ -104,86 +105,133 @@ impl Merger for Writing<'_, '_> {
     }
 }
 
+/// Some stripes of one relation that are merged together.
+struct Run {
+    table: TableId,
+    /// The relation's place in the state.
+    at: usize,
+    stripes: Range<usize>,
+    source: Source,
+    readable: Readable,
+}
+
+impl Run {
+    fn old(&self) -> &[LiveStripe] {
+        &self.source.lists.stripes[self.stripes.clone()]
+    }
+
+    /// Whether merging would only write the same stripe again.
+    fn is_unchanged(&self) -> bool {
+        let (Self { source, stripes, readable, .. }, [only]) = (self, self.old()) else {
+            return false;
+        };
+        let StripeLayout { files, first, .. } = only.stripe.layout;
+        source.filled[stripes.start].entries == 0
+            && !only.stripe.has_needless(readable)
+            && source.shelves.copies_in(files, first..source.end_of(stripes.start)).is_none()
+    }
+
+    fn merged_bytes(&self) -> u64 {
+        self.source.merged_bytes(self.stripes.clone(), &self.readable, &self.source.schema)
+    }
+}
+
 impl Replica {
-    /// Merges the stripe that has this slot, with those after it that are small enough to be joined to it.
+    /// In each of these relations, merges the stripe that has the slot, with those after it that are small enough to
+    /// be joined to it.
     pub(super) fn merge_stripes(
         &self,
         saver: &mut Saver,
         order: &Pending,
-        (table, slot): (TableId, u32),
+        slots: &BTreeMap<TableId, u32>,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        let Some(at) = self.state.load().lists_index(table) else {
-            return self.commit(saver, self.manifest_after(order));
-        };
-        let run = self.schedule(|it| it.run_from(at, slot));
+        let mut manifest = self.manifest_after(order);
+        let runs = slots.iter().filter_map(|(&table, &slot)| self.run_of(order, table, slot));
+        let (unchanged, runs): (Vec<_>, Vec<_>) = runs.partition(Run::is_unchanged);
+        for Run { table, stripes, .. } in unchanged {
+            manifest.layout.lists[table].stripes[stripes.start].1 = order.progress();
+        }
+        // The room is not held while the files are written, which takes long. It is asked for beforehand
+        // too, so that they are not written in vain.
+        let bytes = runs.iter().map(Run::merged_bytes).reduce(u64::add);
+        let room = || bytes.map(|bytes| self.room(bytes)).transpose();
+        drop(room()?);
+        let write = |run| self.write_run(saver, run, &mut manifest, pacer);
+        let written: Vec<_> = runs.iter().map(write).collect::<Result<_, _>>()?;
+        let room = room()?;
+        let take = &|bytes| room.iter().for_each(|it| it.take(bytes));
+        let mut appenders = Vec::new();
+        for (Run { source: Source { schema, lists, .. }, stripes, .. }, (layouts, files)) in
+            runs.iter().zip(written)
+        {
+            let load = |layout| Stripe::load(&self.folder.dir, schema, layout, &files, take);
+            let end = lists.stripes.get(stripes.end).map(|next| next.stripe.layout.first);
+            let stripes = layouts.iter().map(load).collect::<Result<_, _>>()?;
+            appenders.push(Appender::new(schema, stripes, end));
+        }
+        room.iter().for_each(|it| it.take_all());
+
+        let layout = self.commit_layout(saver, manifest)?;
+        for (run, appender) in runs.iter().zip(appenders) {
+            self.switch_to(run, appender, &layout);
+            for (live, room) in run.old().iter().zip(room.iter().cycle()) {
+                live.stripe.successor.get_or_init(|| room.clone());
+                self.leave(live.stripe.clone());
+                self.leave(live.tails.clone());
+            }
+        }
+        self.publish(&mut self.applier.lock(), |state| state.layout = layout);
+        Ok(())
+    }
+
+    fn run_of(&self, order: &Pending, table: TableId, slot: u32) -> Option<Run> {
+        let at = self.state.load().lists_index(table)?;
         let ListsState { schema, of_type, lists, shelves, .. } =
             self.state.load().lists[at].clone();
         let (filled, nodes) = (order.filled[at].clone(), order.nodes[of_type].clone());
-        let source = &Source {
-            schema,
-            progress: order.progress(),
-            lists,
-            shelves: shelves.without_memory(),
-            filled,
-            nodes,
-        };
-        let schema = &source.schema;
-        let mut manifest = self.manifest_after(order);
-        let (old, epoch) = (&source.lists.stripes[run.clone()], source.progress.epoch);
-        let kept = manifest.layout.kept.clone();
-        let readable = Readable::new(kept, &source.nodes.timeline, schema);
-        if let [only] = old
-            && source.filled[run.start].entries == 0
-            && !only.stripe.has_needless(&readable)
-            && let StripeLayout { files, first, .. } = only.stripe.layout
-            && source.shelves.copies_in(files, first..source.end_of(run.start)).is_none()
-        {
-            manifest.layout.lists[table].stripes[run.start].1 = source.progress;
-            let layout = self.commit_layout(saver, manifest)?;
-            self.publish(&mut self.applier.lock(), |state| state.layout = layout);
-            return Ok(());
-        }
+        let kept = self.manifest.load().layout.kept.clone();
+        let readable = Readable::new(kept, &nodes.timeline, &schema);
+        let (progress, shelves) = (order.progress(), shelves.without_memory());
+        let source = Source { schema, progress, lists, shelves, filled, nodes };
+        Some(Run {
+            table,
+            at,
+            stripes: self.schedule(|it| it.run_from(at, slot)),
+            source,
+            readable,
+        })
+    }
 
-        let end = source.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
-        let mut files = Vec::new();
+    /// Writes a run's new stripes, and puts them in the place of the old ones in `manifest`.
+    fn write_run(
+        &self,
+        saver: &mut Saver,
+        run @ &Run { table, ref stripes, ref source, ref readable, .. }: &Run,
+        manifest: &mut Manifest,
+        pacer: &mut Pacer,
+    ) -> Result<(Vec<StripeLayout>, Vec<FileEntry>), StoreError> {
+        let (epoch, slots, mut files) =
+            (source.progress.epoch, source.nodes.slot_count, Vec::new());
         let work = &mut Writing { saver, table, nodes: &source.nodes, epoch, pacer };
         // The first check keeps the merge from following damaged positions. The second finds what was
         // damaged while it ran.
-        let slots = source.nodes.slot_count;
-        let check = || self.check_lists(&source.lists, run.clone(), &source.filled, epoch, slots);
+        let check =
+            || self.check_lists(&source.lists, stripes.clone(), &source.filled, epoch, slots);
         check()?;
-        // The room is not held while the files are written, which takes long. It is asked for beforehand
-        // too, so that they are not written in vain.
-        let bytes = source.merged_bytes(run.clone(), &readable, schema);
-        drop(self.room(bytes)?);
-        let (new_layouts, expired) =
-            self.write_stripes(source, run.clone(), &readable, work, &mut files)?;
+        let (layouts, expired) =
+            self.write_stripes(source, stripes.clone(), readable, work, &mut files)?;
         check()?;
-        let room = self.room(bytes)?;
-        let load = |layout| {
-            Stripe::load(&self.folder.dir, schema, layout, &files, &|bytes| room.take(bytes))
-        };
-        let stripes = new_layouts.iter().map(load).collect::<Result<_, _>>()?;
-        let appender = Appender::new(schema, stripes, end);
-        room.take_all();
 
         let names =
             |live: &LiveStripe| Kind::OF_STRIPE.map(|kind| live.stripe.layout.files.of(kind));
-        let names = Vec::from_iter(old.iter().flat_map(names));
+        let names = Vec::from_iter(run.old().iter().flat_map(names));
         manifest.files.retain(|file| !names.contains(&file.name));
-        manifest.files.extend(files);
-        let new = new_layouts.into_iter().map(|stripe| (stripe, source.progress));
-        manifest.layout.lists[table].stripes.splice(run.clone(), new);
+        manifest.files.extend_from_slice(&files);
+        let new = layouts.iter().map(|stripe| (stripe.clone(), source.progress));
+        manifest.layout.lists[table].stripes.splice(stripes.clone(), new);
         manifest.layout.lists[table].expired += expired;
-        let layout = self.commit_layout(saver, manifest)?;
-        self.switch_to((at, run), appender, layout);
-        for live in old {
-            live.stripe.successor.get_or_init(|| room.clone());
-            self.leave(live.stripe.clone());
-            self.leave(live.tails.clone());
-        }
-        Ok(())
+        Ok((layouts, files))
     }
 
     /// Writes a run of stripes afresh.
@@ -220,7 +268,8 @@ impl Replica {
 
     /// Brings the empty tails of new stripes up to the last epoch applied, and publishes them. The records
     /// that they lack are exactly those that are unsaved.
-    fn switch_to(&self, (at, old): (usize, Range<usize>), mut new: Appender, layout: Arc<Layout>) {
+    fn switch_to(&self, run: &Run, mut new: Appender, layout: &Layout) {
+        let (table, at, old) = (run.table, run.at, run.stripes.clone());
         let (mut applier, mut filled) = (self.applier.lock(), vec![new.filled()]);
         for round in 0..=CATCH_UP_ROUNDS {
             let behind = applier.unsaved[filled.len() - 1..].to_vec();
@@ -245,7 +294,9 @@ impl Replica {
             later.filled[at].splice(old.clone(), filled[records].iter().copied());
         }
         let dropped = applier.lists[at].0.replace(old, new);
-        self.publish(&mut applier, |state| state.layout = layout);
+        self.publish(&mut applier, |state| {
+            Arc::make_mut(&mut state.layout).lists[table] = layout.lists[table].clone();
+        });
         drop(applier);
         drop(dropped);
     }

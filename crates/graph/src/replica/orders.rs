@@ -125,8 +125,9 @@ impl Replica {
         let taken = self.begin_step(saver, &order).and_then(|()| match &order.work {
             _ if !order.is_saved => self.save(saver, &order, pacer),
             Some(Work::Stripes { table, slot }) => {
-                self.merge_stripes(saver, &order, (*table, *slot), pacer)
+                self.merge_stripes(saver, &order, &[(*table, *slot)].into(), pacer)
             }
+            Some(Work::Relations { slots }) => self.merge_stripes(saver, &order, slots, pacer),
             Some(Work::Shelf { table, shelf }) => {
                 self.seal_shelf(saver, &order, (*table, *shelf), pacer)
             }

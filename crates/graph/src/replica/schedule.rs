@@ -10,6 +10,7 @@
 //! A stripe is also rewritten when much of it has left the window, has been sealed, or was needed only by a pin that has
 //! been removed.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -23,7 +24,7 @@ use crate::lists::stripe::entry_bytes;
 use crate::lists::tails::{MOST_ENTRIES, MOST_EPOCHS};
 use crate::retention::Retention;
 use crate::state::{ListsState, State};
-use crate::{Epoch, Schema, Time};
+use crate::{Epoch, Schema, TableId, Time};
 
 /// During one round, a large partition grows by its size divided by this.
 const LARGE_SHARE: u64 = 14;
@@ -87,6 +88,15 @@ impl Replica {
         })
     }
 
+    /// Adds to the merge of a small stripe those of other relations that are nearly as old, up to a quarter of a full
+    /// stripe. The log is cut only once every relation has been merged, which would otherwise take an order for each.
+    /// The result needs format 13.
+    pub fn with_other_relations(&self, work: Work) -> Work {
+        let Work::Stripes { table, slot } = work else { return work };
+        let slots = self.schedule(|it| it.beside(table, slot));
+        if slots.len() > 1 { Work::Relations { slots } } else { work }
+    }
+
     /// Whether merging is so late that the tails take too much memory, and applying should wait for it.
     pub fn is_merge_overdue(&self) -> bool {
         self.schedule(|it| it.since(it.oldest().progress) > MOST_ROUNDS * it.round())
@@ -96,15 +106,9 @@ impl Replica {
     pub(super) fn bytes_of(&self, work: &Work) -> u64 {
         let (state, manifest) = (self.state.load(), self.manifest.load());
         match work {
-            Work::Stripes { table, slot } => state.lists_index(*table).map_or(0, |relation| {
-                let ListsState { schema, lists, filled, .. } = &state.lists[relation];
-                let bytes = |at: usize| {
-                    lists.stripes[at].stripe.bytes + filled[at].entries * entry_bytes(schema, 4)
-                };
-                Schedule::new(&state, &self.wanted.load())
-                    .run_from(relation, *slot)
-                    .map(bytes)
-                    .sum()
+            Work::Stripes { table, slot } => self.schedule(|it| it.merged_bytes(*table, *slot)),
+            Work::Relations { slots } => self.schedule(|it| {
+                slots.iter().map(|(&table, &slot)| it.merged_bytes(table, slot)).sum()
             }),
             Work::Shelf { .. } => manifest.layout.stripe_bytes.min(manifest.bytes()) / 4,
             Work::Nodes => state.nodes.iter().map(|nodes| nodes.saved_bytes()).sum(),
@@ -181,6 +185,40 @@ impl<'a> Schedule<'a> {
     pub fn slot_after(&self, relation: usize, slot: u32) -> Option<u32> {
         let next = self.state.lists[relation].lists.stripes.get(self.run_from(relation, slot).end);
         next.map(|next| next.stripe.layout.first)
+    }
+
+    /// About how much it writes to merge a relation's stripe for a slot.
+    fn merged_bytes(&self, table: TableId, slot: u32) -> u64 {
+        let Some(relation) = self.state.lists_index(table) else { return 0 };
+        let ListsState { schema, lists, filled, .. } = &self.state.lists[relation];
+        let bytes = |at: usize| {
+            lists.stripes[at].stripe.bytes + filled[at].entries * entry_bytes(schema, 4)
+        };
+        self.run_from(relation, slot).map(bytes).sum()
+    }
+
+    /// A slot for each relation that is merged in one order with this one.
+    fn beside(&self, table: TableId, slot: u32) -> BTreeMap<TableId, u32> {
+        let (mut slots, mut bytes) =
+            (BTreeMap::from([(table, slot)]), self.merged_bytes(table, slot));
+        let is_old = {
+            let age = self.since(self.oldest().progress);
+            move |turn: &Turn| 2 * self.since(turn.progress) > age
+        };
+        let mut turns = Vec::from_iter(self.turns().filter(is_old));
+        turns.sort_by_key(|turn| turn.progress.logged);
+        for turn in turns {
+            if let Work::Stripes { table, slot } = self.step(turn.stripe)
+                && !slots.contains_key(&table)
+            {
+                bytes += self.merged_bytes(table, slot);
+                if bytes > self.state.layout.stripe_bytes / 4 {
+                    break;
+                }
+                slots.insert(table, slot);
+            }
+        }
+        slots
     }
 
     /// Finds a stripe whose tails have used at least `1 / share` of the entries or epochs that they

@@ -50,12 +50,17 @@ pub enum Work {
         /// Each group, with what is done to it.
         jobs: Vec<(TableId, RowJob)>,
     },
+    /// Merging the tails of a stripe in each of several relations. It needs format 13.
+    Relations {
+        /// A slot of each relation's stripe.
+        slots: BTreeMap<TableId, u32>,
+    },
 }
 shoal_wire::oneof! {
     Work {
         1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
         9: Seal { 1: through, 2: table }, 12: Shelf { 1: shelf, 2: table }, 19: SealSpan { 1: through, 2: table },
-        20: Groups { 1: jobs },
+        20: Groups { 1: jobs }, 21: Relations { 1: slots },
     }
 }
 
@@ -100,9 +105,11 @@ impl Work {
             Self::Seal { table, through } => seal(*table, *through, false),
             Self::SealSpan { table, through } => seal(*table, *through, true),
             Self::Groups { jobs } => jobs.iter().cloned().collect(),
-            Self::Stripes { .. } | Self::Shelf { .. } | Self::Nodes | Self::Strings => {
-                BTreeMap::new()
-            }
+            Self::Stripes { .. }
+            | Self::Relations { .. }
+            | Self::Shelf { .. }
+            | Self::Nodes
+            | Self::Strings => BTreeMap::new(),
         }
     }
 }

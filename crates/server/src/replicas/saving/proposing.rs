@@ -89,9 +89,13 @@ impl Replicas {
             || saving.of_peers > replica.last_order()
             || self.holds_wanted_memory(&replica)
             || self.has_old_writes(state, slot, &replica);
+        let widen = |work| match state.layout.uses(13) {
+            true => replica.with_other_relations(work),
+            false => work,
+        };
         // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
         let mut due = [
-            replica.due_merge(self.headroom.is_memory_short()),
+            replica.due_merge(self.headroom.is_memory_short()).map(widen),
             replica.due_rewrite(self.row_policy(state, saves_anyway)),
         ];
         due.rotate_left(number as usize % 2);
