@@ -16,7 +16,7 @@ pub enum Shortage {
          is short: send it again later, or split it"
     )]
     Queue,
-    /// Feature rows have it, and must be evicted first.
+    /// Feature rows have it, and must be evicted first. Or recent writes do, until they have been compacted.
     #[error("this server is overloaded, and is freeing memory: send the write again later")]
     Rows,
     /// The replicas have it. The text says how much is free and how much is needed.

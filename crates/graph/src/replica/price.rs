@@ -135,6 +135,12 @@ impl Manifest {
             + log
     }
 
+    /// A restart reads the whole log, and decodes one large record at a time.
+    fn replaying_bytes(&self) -> u64 {
+        let largest = self.files_of(Kind::Log).map(|file| file.bytes).max().unwrap_or(0);
+        self.bytes_of(&[Kind::Log]) + 2 * largest
+    }
+
     fn bytes_of(&self, kinds: &[Kind]) -> u64 {
         self.bytes_in(None, kinds)
     }
@@ -163,15 +169,25 @@ impl Replica {
         held.cost_of(part, &state.schema) + waiting.sum()
     }
 
+    /// About how much of the memory that it holds or [owes](Replica::owed) the compaction that is due will free.
+    pub fn passing_bytes(&self) -> u64 {
+        let state = self.state.load_full();
+        let of_rows: u64 = state.rows.iter().map(|it| it.store.passing_bytes()).sum();
+        let of_tails = state.lists.iter().map(|it| {
+            it.lists.owed(&it.schema, &it.filled, state.nodes[it.of_type].slot_count).memory
+        });
+        let of_lists = self.due_merge(true).map_or(0, |_| {
+            of_tails.sum::<u64>() + state.unsaved_bytes + self.manifest.load().replaying_bytes()
+        });
+        self.unsaved_bytes() + of_rows + of_lists
+    }
+
     /// What it has yet to take for the writes that it has applied, besides its
     /// [largest merge](Replica::largest_merge_bytes).
     pub fn owed(&self) -> Owed {
         let (state, manifest, unsaved) =
             (self.state.load(), self.manifest.load(), self.unsaved_bytes());
-        // A restart reads the whole log, and decodes one large record at a time.
-        let largest = manifest.files_of(Kind::Log).map(|file| file.bytes).max().unwrap_or(0);
-        let log =
-            Owed { memory: unsaved + manifest.bytes_of(&[Kind::Log]) + 2 * largest, disk: unsaved };
+        let log = Owed { memory: unsaved + manifest.replaying_bytes(), disk: unsaved };
         // A run of string ids is deleted only once all of it has been merged into the archive's stripes.
         let archive = Owed { memory: 0, disk: manifest.bytes_of(&[Kind::NewStrings]) };
         let of_nodes = state.nodes.iter().map(|nodes| {

@@ -54,6 +54,13 @@ impl RowStore {
         if is_worth { names(&chosen) } else { Vec::new() }
     }
 
+    /// How much less memory is [owed](RowStore::owed) once the files that are mostly pruned have been rewritten.
+    pub fn passing_bytes(&self) -> u64 {
+        let ledger = self.ledger.lock();
+        let sparse = ledger.files.values().filter(|it| it.file.has_keys() && dead(it) > it.live);
+        2 * sparse.map(|it| u64::from(dead(it))).sum::<u64>() * self.index.record_bytes()
+    }
+
     /// The small files of which several have about the same size, in a replica of this size.
     pub fn files_to_join(&self, replica_bytes: u64) -> Vec<String> {
         let (ledger, full) = (self.ledger.lock(), file_bytes(replica_bytes));

@@ -9,6 +9,7 @@
 //! [`headroom`] refuses what would fill the disk or the memory. A message is charged to it by [`intake`].
 //! Large writes for which there is no room together take [`turns`].
 
+mod backlog;
 mod division;
 pub(crate) mod headroom;
 pub(crate) mod intake;
@@ -29,6 +30,7 @@ use shoal_protocol::Resource;
 use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
 
+use self::backlog::Backlog;
 use self::division::Wish;
 use self::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
 use self::merging::Merges;
@@ -69,7 +71,9 @@ fn gauge(
     // A write is refused for good only if it would not fit after a compaction either.
     let least_reserve = reserve.min(memory.write_reserve_bytes(settled_bytes));
     let held = settled_bytes + 2 * PROCESS_BYTES;
-    Gauge { reserve, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
+    let taken = fixed_bytes + owed_bytes + PROCESS_BYTES / 2;
+    let at_rest = memory.total_bytes.saturating_sub(taken).max(free);
+    Gauge { reserve, at_rest, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
 }
 
 /// The most memory that this server's replicas can have.
@@ -98,6 +102,7 @@ pub struct Budget {
     pub(crate) log_bytes: AtomicU64,
     pub(crate) turns: Mutex<Turns>,
     merges: Merges,
+    backlog: Backlog,
     pub(crate) small_checkpoints: SmallJobs,
     pub(crate) earlier_checkpoints: SmallJobs,
     /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
@@ -112,7 +117,7 @@ pub struct Budget {
 impl Default for Budget {
     fn default() -> Self {
         let (replicas, headroom, log_bytes, turns, measurements, measuring) = Default::default();
-        let (small_checkpoints, earlier_checkpoints, merges) = Default::default();
+        let (small_checkpoints, earlier_checkpoints, merges, backlog) = Default::default();
         let unsaved_bytes = UNSAVED_BYTES.start.into();
         Self {
             replicas,
@@ -122,6 +127,7 @@ impl Default for Budget {
             log_bytes,
             turns,
             merges,
+            backlog,
             small_checkpoints,
             earlier_checkpoints,
             measurements,
@@ -231,12 +237,45 @@ impl Budget {
                 return answer;
             }
             let (budget, own_disk) = (self.clone(), disk.clone());
-            match disk.run(move || budget.make_room(purpose, &*own_disk, need)).await {
+            let ask = move || {
+                let answer = budget.make_room(purpose, &*own_disk, need);
+                answer.map_err(|shortage| budget.unless_passing(shortage, need.memory, purpose))
+            };
+            match disk.run(ask).await {
                 Err(Shortage::Busy | Shortage::Rows) if Instant::now() + ASK_AGAIN < until => {}
                 answer => return answer,
             }
             sleep(ASK_AGAIN).await;
         }
+    }
+
+    /// Turns a refusal of so many `bytes` into a reason to wait, if compaction is about to make room for them. Blocks.
+    fn unless_passing(&self, shortage: Shortage, bytes: u64, purpose: Purpose) -> Shortage {
+        let is_passing = shortage.full() == Some(Resource::Memory)
+            && self.headroom.would_fit(bytes, purpose, self.expected_bytes());
+        if is_passing {
+            self.headroom.await_compaction(bytes);
+        }
+        if is_passing { Shortage::Rows } else { shortage }
+    }
+
+    /// The memory that compaction is about to free. Blocks.
+    fn expected_bytes(&self) -> u64 {
+        let bytes = self.replicas().iter().map(|it| it.passing_bytes()).sum();
+        self.backlog.expected(bytes, Instant::now())
+    }
+
+    /// Fails if the replicas leave too little memory for so many `bytes`, whatever other requests hold for now.
+    pub(crate) async fn check_at_rest(
+        self: &Arc<Self>,
+        disk: &Arc<dyn Disk>,
+        bytes: u64,
+        purpose: Purpose,
+    ) -> Result<(), Shortage> {
+        let Err(shortage) = self.headroom.check_at_rest(bytes, purpose, 0) else { return Ok(()) };
+        let budget = self.clone();
+        let expected = disk.run(move || budget.expected_bytes()).await;
+        self.headroom.check_at_rest(bytes, purpose, expected).or(Err(shortage))
     }
 
     /// Promises the memory to apply committed parts now. Blocks, but waits for no other request.

@@ -251,7 +251,9 @@ impl Gateway {
         others.sort_by_key(|id| id.0.wrapping_sub(me.0));
         others.truncate(most);
         let Some(&Schema { graph, .. }) = state.schema() else { return (others.len(), Vec::new()) };
-        let ask = |&id| timeout(patience, self.replicas.ask(graph, id, Fits { bytes }));
+        let ask = |&id| {
+            timeout(patience, self.replicas.ask(graph, id, Fits { bytes, is_for_parts: false }))
+        };
         let answers = join_all(Vec::from_iter(others.iter().map(ask))).await;
         let of_room = |answer: Result<(), Problem>| match answer {
             Ok(()) => Some(Ok(())),

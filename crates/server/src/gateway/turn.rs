@@ -4,28 +4,36 @@
 //! are given by the first server that is running. If that one does not answer, the write goes ahead.
 //!
 //! A write that is going to be refused must not keep the others waiting while it is read and looked up. So
-//! once it has its turn, it is refused at once if its [`Outline`] shows that it cannot fit. That cannot be
-//! told any earlier, since the write ahead of it may have the memory.
+//! once it has its turn, it is refused at once if its [`Outline`] shows that it cannot fit. Nor does it wait for
+//! that turn, if it could not fit even with all the memory that the writes ahead of it hold.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use shoal_protocol::ServerId;
 use shoal_protocol::limits::LONGEST_WRITE;
-use shoal_types::GraphId;
+use shoal_protocol::{Resource, ServerId};
+use shoal_types::{GraphId, Schema};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::room::ANSWER_TIME;
 use super::{Counts, Gateway};
-use crate::budget::headroom::Shortage;
+use crate::budget::headroom::{Purpose, Shortage};
 use crate::budget::turns::{LEASE, Turn};
+use crate::peers::messages::Fits;
 use crate::replicas::Replicas;
 
 /// A write stops waiting when its time divided by this is left, in which it can be told so.
 const LAST_SHARE: u32 = 6;
 /// That a write with no more time than this gets no turn says nothing about the server's memory.
 const HASTY: Duration = Duration::from_secs(2);
+/// How often a waiting write looks whether it could still fit. It asks other servers too once it has waited for
+/// longer than a shared refusal takes.
+const LOOK_EVERY: Duration = Duration::from_millis(350);
+const ASK_REPLICAS_AFTER: Duration = Duration::from_millis(1300);
 const ASK_EVERY: Duration = Duration::from_millis(25);
 
 /// A write's place in the queue, and then its turn. Dropping this ends either.
@@ -67,12 +75,17 @@ impl Gateway {
         // Without a length, a write is never refused for another's sake.
         let patient = (0, size.1);
         let Some(outline) = outline else { return self.queue(patient, deadline).await };
-        let shortage = match self.queue(size, deadline).await {
+        let queued = tokio::select! {
+            biased;
+            queued = self.queue(size, deadline) => queued,
+            shortage = self.lose_hope(outline) => Err(shortage),
+        };
+        let shortage = match queued {
             Ok(place) => match self.lack_of_room(outline).await {
                 Some(shortage) => shortage,
                 None => return Ok(place),
             },
-            Err(Shortage::AsBefore) => Shortage::AsBefore,
+            Err(shortage) if shortage.full().is_some() => shortage,
             Err(shortage) => return Err(shortage),
         };
         match self.is_committed(&outline.key, deadline).await {
@@ -97,6 +110,46 @@ impl Gateway {
         let bytes = self.least_bytes(outline)?;
         let room = self.replicas.budget().promise(&self.ports().disk, bytes, Instant::now()).await;
         room.err().filter(|shortage| matches!(shortage, Shortage::Full(..)))
+    }
+
+    /// Ends once the graphs leave no room for a write, here or on the servers that would store it.
+    async fn lose_hope(&self, outline: &Outline) -> Shortage {
+        let (budget, began) = (self.replicas.budget(), Instant::now());
+        loop {
+            sleep(LOOK_EVERY).await;
+            let bytes = self.least_bytes(outline).unwrap_or(0);
+            let here = budget.check_at_rest(&self.ports().disk, bytes, Purpose::Request).await;
+            if let Err(shortage @ Shortage::Full(..)) = here {
+                return shortage;
+            }
+            if began.elapsed() > ASK_REPLICAS_AFTER
+                && let Some(shortage) = self.full_replicas(outline.counts.bytes as u64).await
+            {
+                return shortage;
+            }
+        }
+    }
+
+    /// The shortage of a server, if it is among too many that could not store a partition's share of a write of this
+    /// `length`. Only the servers that the catalog knows to be short are asked.
+    async fn full_replicas(&self, length: u64) -> Option<Shortage> {
+        let state = self.ports().state();
+        let &Schema { graph, partitions, .. } = state.schema()?;
+        let ask = |server| async move {
+            let question = Fits { bytes: length / u64::from(partitions), is_for_parts: true };
+            let answer = timeout(ANSWER_TIME, self.replicas.ask(graph, server, question)).await;
+            match answer.ok()?.err()?.shortage()? {
+                Shortage::Full(_, figures) => Some((server, figures.clone())),
+                _ => None,
+            }
+        };
+        let short = state.layout.roster().filter(|(_, it)| it.short_of_space && it.is_available());
+        let answers = join_all(Vec::from_iter(short.map(|(id, _)| ask(id)))).await;
+        let full = BTreeMap::from_iter(answers.into_iter().flatten());
+        let mut placements = state.layout.placements().iter();
+        let starved = placements.find(|it| !it.is_durable(|server| !full.contains_key(&server)))?;
+        let (server, figures) = starved.holders().find_map(|it| full.get_key_value(&it))?;
+        Some(Shortage::Full(Resource::Memory, format!("on server {server}, {figures}")))
     }
 
     async fn queue(

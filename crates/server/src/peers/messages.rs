@@ -176,8 +176,10 @@ shoal_wire::message! { Releases { 1: attempts } }
 /// Asks whether the server could now give this much memory to a write, as its gateway. It keeps none.
 pub(crate) struct Fits {
     pub bytes: u64,
+    /// Asks instead whether its replicas leave room to store that much, once the writes under way have ended.
+    pub is_for_parts: bool,
 }
-shoal_wire::message! { Fits { 1: bytes } }
+shoal_wire::message! { Fits { 1: bytes, 2: is_for_parts } }
 
 /// Asks a member of the catalog to keep memory for settling a write's nodes, until the [`Release`].
 /// A server that does not answer is taken to have the room. With

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::Replicas;
 use super::slot::Slot;
 use super::staging::{distinct, import_digest};
-use crate::budget::headroom::Promise;
+use crate::budget::headroom::{Promise, Purpose};
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{
     Activity, Addressed, Compare, EndLoans, Fetch, Fetched, Fits, FoundPages, HoldLog, Lend,
@@ -132,7 +132,13 @@ impl Replicas {
             Request::Reserve(question) => self.reply(self.reserve_to_settle(question).await?),
             Request::RealTime(_) => self.reply(crate::ports::real_time()),
             Request::Superseded(question) => self.reply(self.superseded(question).await),
-            Request::Fits(Fits { bytes }) => self.reply(self.room(bytes as usize).await.map(drop)?),
+            Request::Fits(Fits { bytes, is_for_parts: true }) => {
+                let check = self.budget.check_at_rest(&self.ports.disk, bytes, Purpose::Stored);
+                self.reply(check.await?)
+            }
+            Request::Fits(Fits { bytes, .. }) => {
+                self.reply(self.room(bytes as usize).await.map(drop)?)
+            }
             Request::Turn(question) => {
                 self.reply(self.budget.turns.lock().ask(graph, question, Instant::now())?)
             }

@@ -50,6 +50,17 @@ impl Replicas {
         }
     }
 
+    /// Measures memory whenever nothing else has lately. Evicting or loading rows can take many seconds, in which
+    /// writes must not be taken or refused by what was free before.
+    pub(super) async fn keep_measuring(self: Arc<Self>) {
+        loop {
+            self.tick(TICK).await;
+            if self.headroom.age_of_measurement() > TICK + TICK / 2 {
+                self.budget.measure(&self.ports.disk).await;
+            }
+        }
+    }
+
     /// Returns the time at which it has finished.
     async fn evict_now(self: &Arc<Self>) -> Instant {
         let replicas = self.clone();

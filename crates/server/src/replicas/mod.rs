@@ -255,6 +255,7 @@ impl Replicas {
         tasks.spawn(self.clone().return_loans());
         tasks.spawn(self.clone().retry_parts());
         tasks.spawn(self.clone().manage_memory());
+        tasks.spawn(self.clone().keep_measuring());
         tasks.spawn(self.clone().scrub_memory());
         tasks.spawn(self.clone().report());
         tasks.spawn(self.clone().offer_places());

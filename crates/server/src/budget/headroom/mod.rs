@@ -40,6 +40,8 @@ pub(crate) const AFTER_MISFIT: Duration = Duration::from_secs(300);
 pub(crate) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
 /// A write that found too little room counts as a shortage for this long.
 const AFTER_REFUSAL: Duration = Duration::from_secs(10);
+/// So do writes that are put off again and again for this long.
+const LASTING: Duration = Duration::from_secs(3);
 /// What a write of ordinary size may need.
 const ORDINARY_BYTES: u64 = 64 << 20;
 
@@ -47,7 +49,9 @@ const ORDINARY_BYTES: u64 = 64 << 20;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Gauge {
     pub free: u64,
-    /// How much of that must stay free.
+    /// At most this much would be free if no request were under way.
+    pub at_rest: u64,
+    /// How much must stay free.
     pub reserve: u64,
     /// No write that needs more than this will ever fit.
     pub most: u64,
@@ -124,6 +128,10 @@ struct Estimate {
     pinched: Option<Instant>,
     /// The last refusal of a write for lack of room, and when it was.
     refusal: Option<(Trouble, Instant)>,
+    /// When a request last had to wait for compaction.
+    awaited: Option<Instant>,
+    /// The first and the last of the latest run of writes that were put off for lack of memory.
+    put_off: Option<(Instant, Instant)>,
 }
 
 /// How much of the reserves an arriving replica must leave free.
@@ -137,8 +145,8 @@ pub(crate) enum Margin {
 
 impl Default for Headroom {
     fn default() -> Self {
-        let ample = Gauge { free: 1 << 60, reserve: 0, most: u64::MAX, for_merging: 0 };
-        let (claims, ledger, misfit, pinched, refusal) = Default::default();
+        let ample = Gauge::new(u64::MAX, 0, 1 << 60, 0);
+        let (claims, ledger, misfit, pinched, refusal, awaited, put_off) = Default::default();
         Self(Mutex::new(Estimate {
             disk: ample,
             memory: ample,
@@ -147,6 +155,8 @@ impl Default for Headroom {
             misfit,
             pinched,
             refusal,
+            awaited,
+            put_off,
         }))
     }
 }
@@ -182,9 +192,25 @@ impl Headroom {
                     .with(format!("it has lately refused a write, since {shortage}")),
                 Shortage::Queue => Cause::Memory
                     .with("the memory is too short for the large writes that are waiting"),
+                Shortage::Busy | Shortage::Rows if self.keeps_putting_off() => Cause::Memory
+                    .with("writes arrive faster than its memory can take them, and must wait"),
                 _ => return,
             };
         self.0.lock().refusal = Some((why, Instant::now()));
+    }
+
+    /// Notes that a write must be sent again, and says whether that has been so for long enough to make some fail.
+    fn keeps_putting_off(&self) -> bool {
+        let (put_off, now) = (&mut self.0.lock().put_off, Instant::now());
+        let first = put_off.filter(|it| now < it.1 + LASTING / 2).map_or(now, |it| it.0);
+        *put_off = Some((first, now));
+        now >= first + LASTING
+    }
+
+    /// Has the replicas save and compact at once, since a request waits for so many of the bytes that this frees.
+    pub(crate) fn await_compaction(&self, bytes: u64) {
+        self.0.lock().awaited = Some(Instant::now());
+        self.note_wanted(bytes);
     }
 
     /// Whether disk is so short that the server should delete the parts that it keeps only for a peer
@@ -195,7 +221,8 @@ impl Headroom {
 
     /// Whether memory is so short that the replicas should compact their lists early.
     pub(crate) fn is_memory_short(&self) -> bool {
-        self.0.lock().memory.is_short()
+        let Estimate { memory, awaited, .. } = *self.0.lock();
+        memory.is_short() || awaited.is_some_and(|when| when.elapsed() < AFTER_REFUSAL)
     }
 
     /// The memory that writes may still take before they are refused.
@@ -316,7 +343,7 @@ impl Gauge {
     /// finds the server full.
     pub fn new(size: u64, held: u64, free: u64, reserve: u64) -> Self {
         let most = size.saturating_sub(held + reserve).max(size / 2).max(ORDINARY_BYTES);
-        Self { free, reserve, most, for_merging: 0 }
+        Self { free, at_rest: free, reserve, most, for_merging: 0 }
     }
 
     fn is_short(self) -> bool {
@@ -336,7 +363,7 @@ impl Gauge {
 
     /// The gauge in which the memory that is kept for merging counts as free.
     fn unkept(self) -> Self {
-        Self { free: self.free + self.for_merging, for_merging: 0, ..self }
+        Self { free: self.free.saturating_add(self.for_merging), for_merging: 0, ..self }
     }
 
     fn require(self, resource: Resource, bytes: u64) -> Result<(), Shortage> {

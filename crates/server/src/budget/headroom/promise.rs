@@ -69,6 +69,7 @@ pub(super) struct Ledger {
     /// The memory of all the steps that have ever ended, and of those that the last measurement saw.
     ended: u64,
     measured: u64,
+    measured_at: Option<Instant>,
     /// The memory that could be had at the last measurement without evicting a row.
     at_hand: u64,
     /// The largest step that rows were in the way of lately, and when.
@@ -85,6 +86,7 @@ impl Default for Ledger {
             overdrawn: 0,
             ended: 0,
             measured: 0,
+            measured_at: None,
             at_hand: u64::MAX,
             wanted: None,
         }
@@ -128,6 +130,7 @@ impl Headroom {
         let Some((gauge, at_hand)) = measure() else { return };
         let Estimate { memory, ledger, .. } = &mut *self.0.lock();
         (*memory, ledger.at_hand, ledger.measured) = (gauge, at_hand, ended);
+        ledger.measured_at = Some(Instant::now());
         if gauge.free >= gauge.reserve / 2 {
             ledger.overdrawn = 0;
         }
@@ -174,6 +177,30 @@ impl Headroom {
     /// No write that needs more memory than this will ever fit.
     pub(crate) fn most_memory(&self) -> u64 {
         self.0.lock().memory.most
+    }
+
+    /// Whether so many `bytes` would fit with some to spare, once this much has been `freed`.
+    pub(crate) fn would_fit(&self, bytes: u64, purpose: Purpose, freed: u64) -> bool {
+        let (memory, kept) = self.0.lock().memory.seen_by(purpose);
+        memory.free.saturating_add(freed) >= bytes + kept + memory.reserve / 4
+    }
+
+    /// Fails unless so many `bytes` would fit if no other request were under way, and this much had been `freed`.
+    pub(crate) fn check_at_rest(
+        &self,
+        bytes: u64,
+        purpose: Purpose,
+        freed: u64,
+    ) -> Result<(), Shortage> {
+        let memory = self.0.lock().memory;
+        let free = memory.at_rest.saturating_add(freed);
+        let (memory, kept) = Gauge { free, ..memory }.seen_by(purpose);
+        memory.check(Memory, bytes, kept)
+    }
+
+    /// How long ago memory was last measured.
+    pub(crate) fn age_of_measurement(&self) -> Duration {
+        self.0.lock().ledger.measured_at.map_or(Duration::MAX, |when| when.elapsed())
     }
 
     /// Gives the answer if it is beyond doubt without a fresh measurement of memory.
@@ -280,12 +307,11 @@ impl Estimate {
 
     fn check_memory(&self, bytes: u64, purpose: Purpose) -> Result<Account, Shortage> {
         let (ledger, unmeasured) = (&self.ledger, self.ledger.unmeasured());
-        let memory = if purpose == Purpose::Stored { self.memory } else { self.memory.unkept() };
-        let opening = self.claimed().opening_memory;
-        let (kept, taken) = match purpose {
-            Purpose::Request => (memory.reserve / 2, ledger.stored.memory + opening),
-            Purpose::Stored => (memory.reserve, ledger.stored.memory),
-            Purpose::Committed => (memory.reserve / 2, 0),
+        let (memory, kept) = self.memory.seen_by(purpose);
+        let taken = match purpose {
+            Purpose::Request => ledger.stored.memory + self.claimed().opening_memory,
+            Purpose::Stored => ledger.stored.memory,
+            Purpose::Committed => 0,
         };
         // What the steps under way have allocated so far is missing from the measurement, and will be
         // free again.
@@ -303,6 +329,14 @@ impl Estimate {
 }
 
 impl Gauge {
+    /// The memory that there is for a purpose, and how much of it must stay free.
+    fn seen_by(self, purpose: Purpose) -> (Self, u64) {
+        match purpose {
+            Purpose::Stored => (self, self.reserve),
+            Purpose::Request | Purpose::Committed => (self.unkept(), self.reserve / 2),
+        }
+    }
+
     fn check(self, resource: Resource, bytes: u64, kept: u64) -> Result<(), Shortage> {
         self.require(resource, bytes + kept).map_err(|full| match bytes > self.most {
             true => Shortage::Never { resource, needed: bytes, most: self.most },
@@ -398,6 +432,18 @@ mod tests {
         assert!(headroom.shortage().is_some_and(|it| it.cause == crate::vitals::Cause::Memory));
         tokio::time::advance(super::super::AFTER_REFUSAL).await;
         assert_eq!(headroom.shortage(), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writes_that_are_put_off_count_as_a_shortage_only_if_that_lasts() {
+        for (pause_ms, counts) in [(2000, false), (500, true)] {
+            let headroom = Headroom::default();
+            for _ in 0..8 {
+                headroom.note_refusal(&Shortage::Busy);
+                tokio::time::advance(Duration::from_millis(pause_ms)).await;
+            }
+            assert_eq!(headroom.shortage().is_some(), counts);
+        }
     }
 
     #[test]
