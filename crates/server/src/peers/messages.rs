@@ -213,11 +213,18 @@ pub(crate) struct Fetch {
     pub writes: Vec<WriteId>,
     /// The server first waits for [`Fetch::WAIT`] at most, until it has them or its replica has applied this epoch.
     pub after: Epoch,
+    /// See [`Fetch::enough_bytes`].
+    pub enough: Option<u64>,
 }
-shoal_wire::message! { Fetch { 1: partition, 2: writes, 10: after } }
+shoal_wire::message! { Fetch { 1: partition, 2: writes, 10: after, 11: enough } }
 
 impl Fetch {
     pub const WAIT: Duration = Duration::from_millis(250);
+
+    /// No further part is added to an answer of this size. A server with little memory asks for less than others.
+    pub fn enough_bytes(&self) -> usize {
+        self.enough.unwrap_or(u64::MAX).clamp(1, 4 << 20) as usize
+    }
 
     pub fn names(&self) -> impl Iterator<Item = PartName> {
         self.writes.iter().map(|&write| PartName { write, partition: self.partition })

@@ -33,8 +33,6 @@ const MAX_BACKLOG: Duration = Duration::from_secs(2);
 const INLINE_IDS: usize = 4096;
 /// The memory that the answer takes for each id that is looked up.
 const LOCATED_BYTES: usize = 48;
-/// No further part is added to an answer of this size.
-const FETCH_BYTES: usize = 4 << 20;
 
 impl Replicas {
     /// Asks any server, this one included. It may never return: callers set their own limits.
@@ -187,7 +185,7 @@ impl Replicas {
     /// The parts are read, encoded, and copied to the connection.
     async fn room_to_fetch(&self, question: &Fetch) -> Result<Promise, Shortage> {
         let size = |name| self.parts.size(name);
-        let add = |sum, size| if sum < FETCH_BYTES { sum + size } else { sum };
+        let add = |sum, size| if sum < question.enough_bytes() { sum + size } else { sum };
         self.room(3 * question.names().filter_map(size).fold(0, add)).await
     }
 
@@ -321,7 +319,7 @@ fn gather(
 ) -> Vec<(WriteId, SealedPart)> {
     let (mut parts, mut bytes) = (Vec::new(), 0);
     for name in question.names() {
-        if bytes < FETCH_BYTES
+        if bytes < question.enough_bytes()
             && let Some(part) = get(name)
         {
             bytes += part.bytes().len();

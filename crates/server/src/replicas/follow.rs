@@ -42,6 +42,9 @@ const DETOUR: Duration = Duration::from_secs(3);
 /// A reader keeps to a parent that is behind for this long, and for as long again for each reader above it. So
 /// when a replica is slow, only those just below it turn to another, and not the whole branch.
 const LOYALTY: Duration = Duration::from_millis(400);
+/// Fetched parts are in about this many buffers at once, if two peers answer. No promise covers those, so together
+/// they may take only as much as the replica may leave unsaved.
+const FETCHED_COPIES: u64 = 6;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(100);
 /// The pause after a part did not fit in memory. Each attempt reads or fetches it again.
@@ -284,7 +287,8 @@ impl<'a> Follower<'a> {
             false => (Epoch(0), FETCH_HEDGE),
         };
         let writes = writes.filter(|&w| !self.has(w)).collect();
-        let question = Fetch { partition, writes, after };
+        let enough = Some(replicas.budget.unsaved_bytes() / FETCHED_COPIES);
+        let question = Fetch { partition, writes, after, enough };
         let first = *question.writes.first()?;
         self.sources.take_if(|it| it.0 != state.layout.version);
         let find = || (state.layout.version, replicas.sources_of(state, partition));

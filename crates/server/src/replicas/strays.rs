@@ -47,7 +47,11 @@ impl Replicas {
             return true;
         };
         let ask = |&peer| {
-            self.ask(schema.graph, peer, Fetch { partition, writes: Vec::new(), after: Epoch(0) })
+            self.ask(
+                schema.graph,
+                peer,
+                Fetch { partition, writes: Vec::new(), after: Epoch(0), enough: None },
+            )
         };
         let answers = FuturesUnordered::from_iter(placed.replicas.iter().map(ask));
         let holders = answers.filter_map(|answer| ready(answer.ok().and_then(|it| it.checkpoint)));
