@@ -211,6 +211,41 @@ fn many_tables_survive_compaction_and_opening_while_groups_come_and_go() {
 }
 
 #[test]
+fn one_order_merges_every_small_relation_while_writes_go_on() {
+    let (schema, mut random, mut written) = (typed_schema(false), Random(1), Written::new());
+    let ((plain, _plain_dir), dir) = (empty_replica(&schema), TempDir::new().unwrap());
+    let writer = SegmentWriter::create(dir.path(), &schema, PartitionId(0)).unwrap();
+    writer.finish().unwrap().install(dir.path()).unwrap();
+    let saved = Replica::open(dir.path()).unwrap();
+    let mut write = |epochs| {
+        for _ in 0..epochs {
+            let (view, epoch) = (plain.view(plain.applied()).unwrap(), plain.applied().next());
+            let part = random_part(&schema, &view, epoch.0 as Time, &mut random, &mut written);
+            for replica in [&plain, &saved] {
+                replica.apply_at(epoch, epoch.0 as Time, [&part]).unwrap();
+            }
+        }
+    };
+    let first = Work::Stripes { table: schema.relations[0].table, slot: 0 };
+    for _ in 0..4 {
+        write(20);
+        let horizon = saved.applied();
+        for work in [saved.with_other_relations(first.clone()), Work::Nodes].map(Some) {
+            saved.order(Order { number: saved.last_order() + 1, horizon, pins: Vec::new(), work });
+        }
+        write(3);
+        while saved.take_step(&mut |_| ()).unwrap() {}
+        let checkpoint = saved.checkpoint();
+        assert!(!checkpoint.manifest().files.iter().any(|it| it.name.starts_with("log.")));
+        let copied = crate::model::copy(&checkpoint);
+        for replica in [&saved, &Replica::open(copied.path()).unwrap()] {
+            let at = |it: &Replica| contents(&it.view(replica.applied()).unwrap(), &schema);
+            assert_eq!(at(replica), at(&plain));
+        }
+    }
+}
+
+#[test]
 fn the_past_of_one_group_leaves_another_room_to_grow() {
     let (schema, mut random, mut written) = (typed_schema(false), Random(1), Written::new());
     let (replica, _dir) = empty_replica(&schema);
