@@ -234,6 +234,19 @@ def test_writes_are_refused_before_an_allocation_fails_under_ulimit_d(servers):
     assert graph.features([0]).x == 0
 
 
+def test_a_few_rows_in_many_groups_fit_under_ulimit_d(servers):
+    cluster = limited(servers(1), 2000, limit="data").load(1000, 1000, 1, "--partitions", 12)
+    graph, ids, names = cluster.connect(), np.arange(0, 1000, 5), [f"g{it}" for it in range(64)]
+    for name in names:
+        graph.add_features(name, dim=4)
+    graph.write(ids=ids, features=dict.fromkeys(names, np.ones((len(ids), 4), np.float32)))
+    for _ in range(2):
+        found = cluster.connect().features(ids, features=names).features
+        assert all((found[name] == 1).all() for name in names)
+        cluster.kill(0)
+        cluster.up()
+
+
 def test_a_large_write_commits_with_one_server_dead(servers):
     """Its gateway must then store it too, in the memory that sending it to the others has freed."""
     cluster = limited(servers(3), 550, 550, 550).load(1000, 1000, 1022)

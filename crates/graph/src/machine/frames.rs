@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use super::HUGE_PAGE_BYTES;
 use super::huge_pages::HugePages;
 
-/// The first mapping is at most this large, so that a small graph takes no huge page.
-const FIRST_BYTES: usize = 1 << 20;
+/// The first mapping is at most this large, since `ulimit -d` and `-v` count all that is mapped.
+const FIRST_BYTES: usize = 16 << 10;
 
 /// The number of a frame that has been filled, counted from one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,12 +158,14 @@ impl Frames {
 
     #[cold]
     fn map(&self, size: usize) -> MmapRaw {
-        let mut bytes = self.row_bytes.max(1) << size;
-        if bytes > FIRST_BYTES {
+        let (mut bytes, mut options) = (self.row_bytes.max(1) << size, MmapOptions::new());
+        // Small mappings have the flags of all other tables, so that the kernel can count neighboring ones as one.
+        if bytes > HUGE_PAGE_BYTES / 2 {
+            options.no_reserve_swap();
             // Linux aligns a mapping to huge pages only if its length is a multiple of them.
             bytes = bytes.next_multiple_of(HUGE_PAGE_BYTES);
         }
-        let memory = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
+        let memory = options.len(bytes).map_anon();
         // The message must include the system's error, by which a server recognizes that it is out of
         // memory and stops at once.
         let memory = memory.unwrap_or_else(|error| panic!("cannot map memory for rows: {error}"));

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use super::huge_pages::HugePages;
 use super::prefetch;
 
-/// The first mapping holds this many words. That is 1 MiB, so a small graph takes no huge page.
-const FIRST_WORDS: u64 = 1 << 17;
+/// The first mapping holds this many words. It is small, since a server may have many thousands of tables, and
+/// `ulimit -d` and `-v` count all that is mapped.
+const FIRST_WORDS: u64 = 1 << 11;
 /// Every machine's ordinary page size divides this.
 const LARGEST_PAGE_BYTES: u64 = 64 << 10;
 const SMALLEST_PAGE_WORDS: usize = 512;
