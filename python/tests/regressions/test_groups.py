@@ -1,8 +1,10 @@
 """Groups of features that are replaced, or are given a past, beside writers, exports and swaps."""
 
 import itertools
+import json
 import signal
 import subprocess
+import time
 from typing import Any
 
 import numpy as np
@@ -88,6 +90,25 @@ def test_rows_are_never_taken_for_another_type(cluster, group):
     graph.add_features(group, 1, "float32")
     writer.write(ids=[1], features={group: [[3.0]]})
     assert writer.features([1], features=group).features[group].tolist() == [[3]]
+
+
+def test_a_writer_goes_on_once_the_names_of_its_first_group_are_forgotten(servers: Any) -> None:
+    cluster = servers(1, "--retention", "1s").up()
+    name, columns = load(cluster), [f"spend_in_category_{it}_last_30_days" for it in range(700)]
+    graph = cluster.connect(graph=name)
+    graph.add_features("v", columns=columns)
+    ingest = command(cluster, name, "ingest", "--name", "feed", "--group", "v")
+    line = json.dumps({"id": 1, "time": 100, **dict.fromkeys(columns, 7)}) + "\n"
+    with subprocess.Popen(ingest, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as feed:
+        print(line, end="", file=feed.stdin, flush=True)
+        eventually(lambda: graph.bookmark("feed"))
+        for _ in range(4):
+            graph.drop_features("v")
+            time.sleep(1.5)
+            graph.add_features("v", columns=columns)
+        said = feed.communicate(line, timeout=PATIENCE)[1]
+    assert feed.returncode == 0, said
+    assert (cluster.connect(graph=name).features([1], features="v").features["v"] == 7).all()
 
 
 def test_an_ingest_stops_when_its_group_gets_other_columns(cluster):
