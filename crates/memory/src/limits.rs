@@ -34,7 +34,7 @@ impl Memory {
     }
 
     /// Whether half of what feature rows leave free has been taken.
-    pub(crate) fn is_nearly_gone(self) -> bool {
+    pub fn is_nearly_gone(self) -> bool {
         self.available_bytes.is_some_and(|bytes| bytes < self.row_reserve_bytes() / 2)
     }
 

@@ -418,13 +418,20 @@ fn apply(
 /// unsaved or unmerged, it carries out its orders here first. That bounds the memory of catching up. Blocks.
 fn make_room(replicas: &Replicas, slot: &Slot, replica: &Replica) -> Result<(), StoreError> {
     let is_full = || replica.unsaved_bytes() >= replicas.budget.unsaved_bytes();
+    // A replica that is catching up meets orders that were spaced for its peers' memory, and can ask for no other.
+    let cannot_reach_order = || {
+        is_full()
+            && replicas.ports.state().saves.after(slot.partition, replica.last_order()).is_some()
+            && replicas.ports.disk.memory().is_nearly_gone()
+    };
     // If merges fail, as on a full disk, applying goes on in memory.
     while is_full() || (replica.is_merge_overdue() && slot.saving.lock().failures == 0) {
         replicas.wakers.to_propose.notify_one();
         match replica.next_step().map_or(Ok(false), |_| replica.take_step(&mut |_| ())) {
             Ok(true) => free_saved(replica)?,
-            Ok(false) if replica.unsaved_bytes() >= MOST_UNSAVED_BYTES => {
-                replica.save_alone(None, &mut |_| ())?
+            Ok(false) if replica.unsaved_bytes() >= MOST_UNSAVED_BYTES || cannot_reach_order() => {
+                replica.save_alone(None, &mut |_| ())?;
+                free_saved(replica)?
             }
             Err(error) if is_full() => return Err(error),
             _ => break,
