@@ -116,7 +116,15 @@ def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
                 raise
             return False
 
-    time.sleep(8)
+    def await_compaction():
+        """Sealing the past changes the free memory by far more than a restart may."""
+        files, since = None, time.monotonic()
+        while time.monotonic() < since + 8:
+            time.sleep(0.5)
+            if files != (files := set(cluster.data(0).glob("graphs/*/replicas/*/*/*"))):
+                since = time.monotonic()
+
+    await_compaction()
     restart(6000)
     low, high = peak_mib(cluster, 0) - 300, peak_mib(cluster, 0) + 900
     while high - low > 12:
