@@ -59,9 +59,9 @@ def is_compacted(cluster):
     return max(sizes, default=0) > EDGES * ATTRS * 4
 
 
-def set_limit(cluster, mebibytes):
+def set_limit(cluster, mebibytes, server=0):
     limits = (mebibytes * MIB, resource.RLIM_INFINITY)
-    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, limits)
+    resource.prlimit(cluster.processes[server].pid, resource.RLIMIT_RSS, limits)
 
 
 def test_writes_are_refused_until_the_second_copy_fits(servers, tmp_path):

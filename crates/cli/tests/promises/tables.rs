@@ -243,6 +243,16 @@ fn an_imported_group_appears_in_one_epoch_with_its_true_times() {
             .import_features("", "velocity", ColumnSet::unnamed(1), Dtype::Float32, &CALL)
             .unwrap()
     };
+    let ordered = client
+        .import_features_in_order("", "ordered", ColumnSet::unnamed(1), Dtype::Float32, &CALL)
+        .unwrap();
+    ordered.write(&[1, 1], &[0; 8], &[20, 10], &CALL).unwrap();
+    for earlier in [&[19][..], &[]] {
+        let refusal = ordered.write(&[2], &[0; 4], earlier, &CALL).unwrap_err().to_string();
+        assert!(refusal.contains("in order of time"), "{refusal}");
+    }
+    ordered.write(&[2], &[0; 4], &[20], &CALL).unwrap();
+
     let (abandoned, import) = (begin(), begin());
     assert!(
         abandoned.write(&[1], [9.0_f32].as_bytes(), &[5], &CALL).is_err()

@@ -13,6 +13,8 @@ use crate::Epoch;
 const LEAST_GAIN_BYTES: u64 = 4 << 20;
 /// Files of which nothing is needed cost less to be rid of.
 const LEAST_UNUSED_BYTES: u64 = 1 << 20;
+/// A thorough rewrite takes a file that has one pruned version for this many live ones.
+const THOROUGH: u32 = 16;
 /// Files are joined once this many have about the same size, so a version is copied a logarithmic number of times.
 const JOINED_FILES: usize = 4;
 /// Files are joined if they are smaller than this, or if there are more than `MANY_FILES`.
@@ -44,7 +46,8 @@ impl RowStore {
     /// `is_thorough`, it is enough that about a sixteenth of a file has been pruned.
     pub fn files_to_free(&self, replica_bytes: u64, is_thorough: bool) -> Vec<String> {
         let ledger = self.ledger.lock();
-        let is_sparse = |it: &&FileUse| dead(it) > if is_thorough { it.live / 16 } else { it.live };
+        let is_sparse =
+            |it: &&FileUse| dead(it) > if is_thorough { it.live / THOROUGH } else { it.live };
         let sparse = by_size(&ledger).into_iter().filter(is_sparse);
         let chosen = self.first_of(sparse, file_bytes(replica_bytes) / 2);
         let gain = |usage: &&FileUse| self.bytes_of(dead(usage));
@@ -54,10 +57,11 @@ impl RowStore {
         if is_worth { names(&chosen) } else { Vec::new() }
     }
 
-    /// How much less memory is [owed](RowStore::owed) once the files that are mostly pruned have been rewritten.
+    /// How much less memory is [owed](RowStore::owed) after a thorough rewrite, which a full server makes.
     pub fn passing_bytes(&self) -> u64 {
         let ledger = self.ledger.lock();
-        let sparse = ledger.files.values().filter(|it| it.file.has_keys() && dead(it) > it.live);
+        let sparse =
+            ledger.files.values().filter(|it| it.file.has_keys() && dead(it) > it.live / THOROUGH);
         2 * sparse.map(|it| u64::from(dead(it))).sum::<u64>() * self.index.record_bytes()
     }
 

@@ -117,7 +117,7 @@ impl Gateway {
         let (budget, began) = (self.replicas.budget(), Instant::now());
         loop {
             sleep(LOOK_EVERY).await;
-            let bytes = self.least_bytes(outline).unwrap_or(0);
+            let bytes = self.least_bytes(outline).unwrap_or(0).min(budget.headroom.most_memory());
             let here = budget.check_at_rest(&self.ports().disk, bytes, Purpose::Request).await;
             if let Err(shortage @ Shortage::Full(..)) = here {
                 return shortage;
@@ -130,8 +130,8 @@ impl Gateway {
         }
     }
 
-    /// The shortage of a server, if it is among too many that could not store a partition's share of a write of this
-    /// `length`. Only the servers that the catalog knows to be short are asked.
+    /// The shortage of a server, if no partition could store its share of a write of this `length`.
+    /// Only the servers that the catalog knows to be short are asked.
     async fn full_replicas(&self, length: u64) -> Option<Shortage> {
         let state = self.ports().state();
         let &Schema { graph, partitions, .. } = state.schema()?;
@@ -147,8 +147,8 @@ impl Gateway {
         let answers = join_all(Vec::from_iter(short.map(|(id, _)| ask(id)))).await;
         let full = BTreeMap::from_iter(answers.into_iter().flatten());
         let mut placements = state.layout.placements().iter();
-        let starved = placements.find(|it| !it.is_durable(|server| !full.contains_key(&server)))?;
-        let (server, figures) = starved.holders().find_map(|it| full.get_key_value(&it))?;
+        let may_fit = placements.any(|it| it.is_durable(|server| !full.contains_key(&server)));
+        let (server, figures) = full.first_key_value().filter(|_| !may_fit)?;
         Some(Shortage::Full(Resource::Memory, format!("on server {server}, {figures}")))
     }
 
