@@ -3,11 +3,13 @@
 //!
 //! A server gives a receipt only for parts whose [cost](Cost) it can promise. It keeps the promise until
 //! they have been applied, until their gateway says that they will not be, or until they are too old to
-//! be committed. The follower asks for the memory again when it applies a part. So a promise that was
+//! be committed. A gateway may be paused, or its word may be lost, so while other writes need the room a promise ends
+//! much sooner. The follower asks for the memory again when it applies a part. So a promise that was
 //! lost in a restart, or never made because the part was fetched, can delay a replica but not kill it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_catalog::{State, Time, WriteId};
@@ -23,6 +25,9 @@ use crate::peers::messages::{Release, Reserve};
 
 /// Counting the items of more bytes of parts than this would hold up the other tasks of the thread.
 const INLINE_BYTES: usize = 1 << 20;
+/// A write is *overdue* after this much catalog time, and the second for each MiB that it was promised.
+const OVERDUE_AFTER: Duration = Duration::from_millis(1500);
+const TIME_PER_MIB: Duration = Duration::from_millis(200);
 
 /// The promises for the parts of each write. The parts that came in one call share one.
 #[derive(Default)]
@@ -138,6 +143,22 @@ impl Replicas {
             costs.collect()
         };
         if bytes <= INLINE_BYTES { job() } else { self.ports.disk.run(job).await }
+    }
+
+    /// Ends the promises for the writes that should have been committed by now, but for those that wait to be applied.
+    pub(super) fn end_overdue_promises(&self, state: &State) {
+        let applied = self.held().into_iter().map(|it| it.1).min().unwrap_or(state.newest());
+        let unapplied = state.log.after(applied).flat_map(|record| &record.writes);
+        let unapplied = BTreeSet::from_iter(unapplied.map(|it| it.write));
+        for (write, parts) in self.reserved.0.lock().iter_mut() {
+            let promises = parts.promises.values().map(|it| &**it).chain(&parts.settling);
+            let mebibytes = promises.map(Promise::memory).max().unwrap_or(0) >> 20;
+            if state.now.since(write.begun) > OVERDUE_AFTER + TIME_PER_MIB * mebibytes as u32
+                && !unapplied.contains(write)
+            {
+                (parts.promises, parts.settling) = Default::default();
+            }
+        }
     }
 
     /// Ends the promises for a write, but for those of its parts that are committed and not yet applied.

@@ -41,6 +41,9 @@ impl Replicas {
             let state = self.ports.state();
             commits.follow(&state);
             self.reserved.expire(state.fence);
+            if self.headroom.has_just_put_off() {
+                self.end_overdue_promises(&state);
+            }
             let is_short = self.headroom.is_disk_short();
             if is_short || swept.elapsed() >= SWEEP_EVERY {
                 self.sweep_parts(state, commits.0.clone(), is_short).await;

@@ -327,6 +327,25 @@ fn a_replica_that_moves_away_and_back_does_not_share_its_predecessors_folder() {
 }
 
 #[test]
+fn the_room_for_the_write_of_a_dead_gateway_soon_goes_to_others() {
+    scenario(3, async |world| {
+        // Such servers have room for one of these writes at a time.
+        [B, C].into_iter().for_each(|id| world.set_memory(id, 96 << 20, 40 << 20));
+        sleep(SECOND).await;
+        let [lost, next] = [(); 2].map(|()| world.compose(&vec![(1, 2); 60_000], &[]));
+        [B, C].into_iter().for_each(|id| world.cut(id, A));
+        let kill = async {
+            sleep(SECOND / 2).await;
+            world.kill(A);
+        };
+        assert!(tokio::join!(world.write(A, &lost), kill).0.is_err());
+        let refusal = world.write_within(B, &next, SECOND).await.unwrap_err();
+        assert!(refusal.to_string().contains("overloaded"), "{refusal}");
+        world.write_within(B, &next, 6 * SECOND).await.unwrap();
+    });
+}
+
+#[test]
 fn replicas_that_are_opened_together_share_their_measurements_of_memory() {
     simulate(0, 1, schema(256), async |world| {
         world.import(None).await;

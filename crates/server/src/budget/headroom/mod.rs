@@ -207,6 +207,11 @@ impl Headroom {
         now >= first + LASTING
     }
 
+    /// Whether a write has just had to wait for memory that others have.
+    pub(crate) fn has_just_put_off(&self) -> bool {
+        self.0.lock().put_off.is_some_and(|(_, last)| last.elapsed() < LASTING / 2)
+    }
+
     /// Has the replicas save and compact at once, since a request waits for so many of the bytes that this frees.
     pub(crate) fn await_compaction(&self, bytes: u64) {
         self.0.lock().awaited = Some(Instant::now());
