@@ -332,16 +332,21 @@ fn the_room_for_the_write_of_a_dead_gateway_soon_goes_to_others() {
         // Such servers have room for one of these writes at a time.
         [B, C].into_iter().for_each(|id| world.set_memory(id, 96 << 20, 40 << 20));
         sleep(SECOND).await;
-        let [lost, next] = [(); 2].map(|()| world.compose(&vec![(1, 2); 60_000], &[]));
-        [B, C].into_iter().for_each(|id| world.cut(id, A));
+        let [lost, next] = [45_000, 45_001].map(|edges| world.compose(&vec![(1, 2); edges], &[]));
+        world.consensus.hold(|command| command.commit().is_some_and(|it| it.edges == 45_000));
         let kill = async {
-            sleep(SECOND / 2).await;
+            world.until("it is stored", || world.consensus.is_holding()).await;
             world.kill(A);
         };
         assert!(tokio::join!(world.write(A, &lost), kill).0.is_err());
         let refusal = world.write_within(B, &next, SECOND).await.unwrap_err();
         assert!(refusal.to_string().contains("overloaded"), "{refusal}");
-        world.write_within(B, &next, 6 * SECOND).await.unwrap();
+        let until = Instant::now() + 6 * SECOND;
+        while let Err(refusal) = world.write_within(B, &next, SECOND).await {
+            assert!(Instant::now() < until, "{refusal}");
+        }
+        // The first is committed after all, and must be applied without its promise.
+        world.consensus.release();
     });
 }
 
