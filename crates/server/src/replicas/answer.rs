@@ -179,7 +179,11 @@ impl Replicas {
     }
 
     async fn room_to_locate(&self, Locate { shards }: &Locate) -> Result<Promise, Shortage> {
-        self.room(shards.iter().map(|(_, ids)| ids.len() * LOCATED_BYTES).sum()).await
+        let room = self.room(shards.iter().map(|(_, ids)| ids.len() * LOCATED_BYTES).sum()).await;
+        if let Err(shortage @ Shortage::Busy) = &room {
+            self.headroom.note_refusal(shortage);
+        }
+        room
     }
 
     /// The parts are read, encoded, and copied to the connection.
