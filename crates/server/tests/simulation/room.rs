@@ -329,13 +329,14 @@ fn a_replica_that_moves_away_and_back_does_not_share_its_predecessors_folder() {
 #[test]
 fn the_room_for_the_write_of_a_dead_gateway_soon_goes_to_others() {
     scenario(3, async |world| {
-        // Such servers have room for one of these writes at a time.
-        [B, C].into_iter().for_each(|id| world.set_memory(id, 96 << 20, 40 << 20));
+        // Such a server has room for one of these writes at a time.
+        world.set_memory(C, 96 << 20, 40 << 20);
         sleep(SECOND).await;
-        let [lost, next] = [45_000, 45_001].map(|edges| world.compose(&vec![(1, 2); edges], &[]));
-        world.consensus.hold(|command| command.commit().is_some_and(|it| it.edges == 45_000));
+        let [lost, next] = [50_000, 50_001].map(|edges| world.compose(&vec![(1, 2); edges], &[]));
+        world.consensus.hold(|command| command.commit().is_some_and(|it| it.edges == 50_000));
         let kill = async {
             world.until("it is stored", || world.consensus.is_holding()).await;
+            sleep(SECOND / 4).await;
             world.kill(A);
         };
         assert!(tokio::join!(world.write(A, &lost), kill).0.is_err());
