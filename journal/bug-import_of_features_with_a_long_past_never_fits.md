@@ -1,13 +1,17 @@
-# `import_features` needs memory for every version of its past
+# `import_features` needed memory for every version of its past
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
 **How it showed.** 3 million versions of 20,000 nodes filled a server of 256 MiB, which imports the same table as part of a graph.
 
-**Cause.** A hidden group is never sealed, so each version takes about 28 bytes of the index until the group is shown.
+**Cause.** A hidden group was never sealed, since the protocol asked for order only within a node, and a row that ended in a sealed step would have been lost. Sealing alone would not have helped:
+each retained epoch also kept its newest versions in the index, though nobody can read a hidden group. And the command gave up at the first refusal.
 
-**Fix.** None yet. The command sends its rows in order of time, but the protocol asks for that only within a node. A row that ended in a step which was already sealed would be lost without a word. So the writer must first declare the order, and the catalog must enforce it.
+**Fix.** The command declares that it writes in order of time, and from format 13 the catalog refuses a write that goes back (`Catalog::check_backfill`). Replicas seal such a group up to the last step that they have seen,
+and keep nothing for the epochs in which it is hidden (`Manifest::kept_by`). The command sends a refused write again for as long as its `--patience`.
 
-**Test.** None.
+**Test.** `test_passing_shortages.py::test_import_features_takes_a_past_whose_index_would_not_fit`. The test of a backfill in `cli/tests/promises/tables.rs` covers the refusal.
+
+**Cost.** A group has one more field, and a backfill's commit two more times. Before `shoal upgrade` the past still needs the memory. So does any part of it that is later than the graph's clock.

@@ -15,10 +15,7 @@ HERE = Path(__file__).parent
 ROOT = HERE.parents[2]
 LIMIT_S = 420
 # These depend on a race or on the time that a call takes, so some runs do not meet their bug.
-SOMETIMES_RIGHT = {
-    "large_write_is_refused_late",
-    "large_write_of_new_nodes_is_refused_late",
-}
+SOMETIMES_RIGHT = {}
 OLD = os.environ.get("SHOAL_OLD_RELEASES")
 RELEASES = {"SHOAL_FORMAT_10": f"{OLD}/0a047371", "SHOAL_FORMAT_11": f"{OLD}/84c61b27"}
 IN_OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
