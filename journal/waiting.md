@@ -50,4 +50,5 @@ These follow from the code, and were not measured.
 
 - A waiting row takes its bytes and 192 more, for as long as an epoch at which it waited can be read.
 - A written entry without a time takes 24 bytes for good, and 88 for each list that has any.
+- A feed that writes only edges without times must pause during a renewal, since a copy would date them by how the feeds happen to interleave there.
 - A directed edge adds 16 bytes to the part of its source's partition, which must learn that the node exists.

@@ -64,6 +64,19 @@ def test_an_export_that_pandas_has_read_is_still_whole(servers):
     cluster.must("swap", "default", "next")
 
 
+def test_a_feeds_own_label_gets_the_same_time_in_a_copy_where_another_feed_is_behind(servers):
+    cluster = servers(1).up()
+    old = small(cluster, name="default")
+    declare(old)
+    new = copy(cluster)
+    writers(old)[1](src=[3], dst=[2], time=30)
+    for graph in old, new:
+        fast, _ = writers(graph)
+        fast(src=[1, 1], dst=[2, 2], time=[10, 30])
+        fast(ids=[1], x=[[1.0]])
+        assert rows(graph, 1, [10, 29, 30]) == [0, 0, 1]
+
+
 def test_an_import_merges_repeats_into_the_one_that_was_known_first(servers):
     logins = {"src": [1] * 4, "dst": [7, 8, 7, 9], "known_at": [5, 6, 7, None]}
     edges = {PAYS: {"src": [1], "dst": [1], "t": [0]}, USES: logins}
