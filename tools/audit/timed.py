@@ -277,7 +277,7 @@ class TimedChecker(Checker):
             for node in {*intent["ids"], *intent["src"], *intent["dst"]}:
                 if not model.exists(node):
                     births[node].append(write["epoch"])
-            model.apply(intent, write["epoch"])
+            model.apply(intent)
         return births
 
     @cached_property
@@ -408,7 +408,7 @@ class TimedChecker(Checker):
                         self.counts["races to create a node"] += 1
                 back = [n for n in {*intent["src"], *intent["dst"]} if n in model.rows]
                 self.counts["idle nodes created anew"] += sum(not model.exists(n) for n in back)
-                if missing := model.apply(intent, write["epoch"]):
+                if missing := model.apply(intent):
                     self.note(self.wrong, "6 an edge was committed without its end", write, missing)
                 self.counts["superseded rows"] += model.superseded
                 self.counts["edges ahead"] += sum(time > model.clock for time in intent["time"])

@@ -1,8 +1,9 @@
 """A graph with times, from docs/time.md, docs/clock.md, docs/window.md and docs/draw.md alone."""
 
 from bisect import bisect_left, bisect_right, insort
-from itertools import accumulate
+from itertools import count
 from operator import itemgetter
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -82,6 +83,13 @@ def row_digest(x, dtype):
     return digest(np.where(bits & 0x7FFF > infinity, np.uint16(0x7FFF), bits))
 
 
+class Version(NamedTuple):
+    time: int
+    commit: int  # It orders rows with the same time, and is 0 for an imported one.
+    given: int
+    row: bytes
+
+
 class TimedModel:
     """The graph after some number of writes.
 
@@ -90,10 +98,10 @@ class TimedModel:
 
     def __init__(self, spec):
         self.spec, self.lists, self.rows, self.active = spec, {}, {}, {}
-        # Each node's latest `row_time`, and the time that each feed has reached.
-        self.given, self.reached = {}, [-NEVER] * spec.feeds
-        # The nodes that this epoch has created without a `row_time`, with the times of their rows.
-        self.epoch, self.undated, self.superseded = None, {}, 0
+        # The time that each feed has reached.
+        self.reached, self.commits, self.superseded = [-NEVER] * spec.feeds, count(1), 0
+        # For each written node, what its first row becomes if a slower feed creates it sooner.
+        self.first_rows = {}
         # The window, and the horizon when that last changed.
         self.window, self.floor = spec.window, -NEVER
         # Each row step with the time from which it holds, and the latest time that was written.
@@ -102,13 +110,13 @@ class TimedModel:
         self.unborn = 0
         versions, edges = imported(spec)
         for (node, time), row in zip(versions, spec.rows(0, len(versions)), strict=True):
-            self.version(node, time, row.tobytes())
-            self.given[node] = time
+            self.rows.setdefault(node, []).append(Version(time, 0, time, row.tobytes()))
+            self.note(node, time)
         for edge in edges:
             self.edge(*edge, edge[2])
         for entries in self.lists.values():
             entries.sort()
-        self.clock = max(edge[2] for edge in edges)
+        self.clock = self.written = max(edge[2] for edge in edges)
 
     @property
     def horizon(self):
@@ -132,10 +140,17 @@ class TimedModel:
             return False
         return not self.spec.idle or self.active[node] >= self.horizon
 
-    def version(self, node, time, row):
-        versions = self.rows.setdefault(node, [])
-        versions.append((max(time, versions[-1][0]) if versions else time, row))
-        self.undated.get(node, []).append(time)
+    def version(self, node: int, new: Version) -> None:
+        """Gives a row its place, unless one before it or an imported one was given a later time."""
+        versions = self.rows[node]
+        bar = max(it.given for it in versions if it.time <= new.time or it.commit == 0)
+        if (new.given if new.given > -NEVER else new.time) < bar:
+            self.superseded += 1
+        else:
+            insort(versions, new)
+        self.note(node, new.time)
+
+    def note(self, node: int, time: int) -> None:
         self.lists.setdefault(node, [])
         self.latest = max(self.latest, time)
         self.active[node] = max(self.active.get(node, time), time)
@@ -149,64 +164,71 @@ class TimedModel:
         for node in src, dst:
             self.active[node] = max(self.active.get(node, time), time)
 
-    def apply(self, write, epoch=None):
+    def apply(self, write):
         """Applies a write, and returns any missing nodes for which it should have been refused."""
-        if epoch != self.epoch:
-            self.epoch, self.undated = epoch, {}
         self.superseded = 0
         times = [max(time, self.clock) for time in write["time"]]
         edges = zip(write["src"], write["dst"], times, write["e_id"], write["time"], strict=True)
         edges, first = sorted(edges, key=itemgetter(2)), {}
         for src, dst, time, *_ in reversed(edges):
             first[src] = first[dst] = time
-        last, rows = max(times, default=self.clock), self.spec.rows(write["tag"], len(write["ids"]))
+        last = max(times, default=self.written)
         absent = {node for node in [*first, *write["ids"]] if not self.exists(node)}
-        given = write.get("row_time")
         for node in absent:
-            self.rows.pop(node, None)
-            self.given[node] = -NEVER
-            if self.spec.feeds and not (given and node in write["ids"]):
-                self.undated[node] = []
-        for at, node in sorted(
-            enumerate(write["ids"]), key=lambda row: given[row[0]] if given else 0
-        ):
-            if write.get("keep_rows") and node not in absent:
-                continue
-            default = first.get(node, last) if node in absent else last
-            time = max(given[at], self.clock) if given else default
-            if (given[at] if given else time) < self.given[node]:
-                self.superseded += 1
-                self.active[node] = max(self.active[node], time)
-                continue
-            self.given[node] = given[at] if given else self.given[node]
-            self.version(node, time, rows[at].tobytes())
-        missing = absent - set(write["ids"])
-        for node in missing:
-            self.version(node, first[node], bytes(self.spec.dim * 4))
+            self.rows[node], self.first_rows[node] = [], None
+        given = write.get("row_time") or [-NEVER] * len(write["ids"])
+        rows = zip(given, write["ids"], self.spec.rows(write["tag"], len(given)), strict=True)
+        for row_time, node, row in sorted(rows, key=TIME):
+            is_dated = row_time > -NEVER
+            time = max(row_time, self.clock) if is_dated else last
+            version = Version(time, next(self.commits), row_time, row.tobytes())
+            later = None if write.get("keep_rows") else version
+            start = time if is_dated else first.get(node, last)
+            if first.get(node, start) < start:
+                self.create(node, first[node])
+            if not self.create(node, start, version, later) and later:
+                self.version(node, later)
+        for node, time in first.items():
+            self.create(node, time)
         for edge in edges:
             self.edge(*edge)
-        self.move_clock(write.get("feed"), max([last, *(given or [])]))
-        return set() if write.get("create_missing") else missing
+        self.move_clock(write.get("feed"), max([self.clock, *times, *given]))
+        return set() if write.get("create_missing") else absent - set(write["ids"])
+
+    def create(
+        self, node: int, time: int, row: Version | None = None, later: Version | None = None
+    ) -> bool:
+        """Makes a written node exist from a time on, with a row or zeros, unless it does by then.
+
+        That row becomes the `later` one if a slower feed creates the node sooner.
+        """
+        versions = self.rows[node]
+        if node not in self.first_rows or (versions and versions[0].time <= time):
+            return False
+        row = row or Version(time, 0, -NEVER, bytes(self.spec.dim * 4))
+        versions[:1] = [row._replace(time=time, commit=-1)]
+        if former := self.first_rows[node]:
+            insort(versions, former)
+        self.first_rows[node] = later
+        self.note(node, later.time if later and self.spec.feeds else time)
+        return True
 
     def move_clock(self, feed: int | None, latest: int) -> None:
-        """Moves the clock after a write. A new node without a `row_time` is no later than that."""
         if feed is not None:
             self.reached[feed] = max(self.reached[feed], latest)
         self.clock = max(self.clock, min(self.reached, default=latest))
-        for node, (first, *rest) in self.undated.items():
-            times = accumulate([min(first, self.clock), *rest], max)
-            self.rows[node] = [(t, row) for t, (_, row) in zip(times, self.rows[node], strict=True)]
+        self.written = max(self.written, latest)
 
     def x(self, ids, times=None, dtype=None, seeds=NEVER):
         """The rows' digest. Each node after the `seeds` has zeros until its first row."""
-        found, zeros = [], [(0, bytes(self.spec.dim * 4))]
+        found, zeros = [], [Version(0, 0, 0, bytes(self.spec.dim * 4))]
         for at, node in enumerate(ids):
             versions = self.rows.get(node) or zeros
             if times and at >= seeds and times[at] < versions[0][0]:
                 versions = zeros
                 self.unborn += 1
             start = self.start(times[at]) if times else NEVER
-            found.append(versions[max(bisect_right(versions, start, key=TIME) - 1, 0)][1])
+            found.append(versions[max(bisect_right(versions, start, key=TIME) - 1, 0)].row)
         x = np.frombuffer(b"".join(found), np.float32)
         return row_digest(rounded(x, dtype) if dtype else x, dtype)
 

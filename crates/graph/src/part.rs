@@ -106,6 +106,8 @@ bitflags::bitflags! {
         const FOLLOWS = 1 << 3;
         /// The same, unless it is before the graph's latest time, since it has a time and those records have none.
         const FOLLOWS_UNDATED = 1 << 4;
+        /// It is the zeros of a node that an edge creates, and is left out unless it is that node's first row.
+        const ONLY_IF_FIRST = 1 << 5;
     }
 }
 

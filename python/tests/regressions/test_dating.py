@@ -117,6 +117,15 @@ def test_a_row_that_follows_its_nodes_edge_in_a_sequence_is_not_its_first(cluste
     assert rows(graph, 4, [17, 20], "codes") == [0, 7]
 
 
+def test_the_zeros_of_a_new_node_replace_no_row_of_its_sequence(cluster):
+    graph = with_logins(cluster)
+    nodes = {"account": {"ids": [6], "x": [[14.0]], "row_time": 28}}
+    edges = {USES: {"src": [6], "dst": [1]}, PAYS: {"src": [6], "dst": [1], "time": 30}}
+    graph.write(nodes=nodes, edges=edges, edges_before=[1], create_missing=True)
+    read = graph.features(("account", [6] * 3), input_time=[10, 28, 30])
+    assert read.x.tolist() == [[0], [14], [14]]
+
+
 def test_every_row_that_is_left_out_is_counted(cluster):
     times = {"row_time": [20, 10], "row_known_at": [20, 21], "edges_before": [0, 0]}
     assert small(cluster).write(ids=[1, 1], x=[[20.0], [10.0]], **times).superseded == 1

@@ -187,7 +187,9 @@ impl<'a> Births<'a> {
                 rows.extend(zeros(slot, created));
             }
             let role = if is_for_new { Role::IfCreated(created) } else { Role::Plain };
-            rows.push(Arrival { role, ..row });
+            if !traits.contains(RowTraits::ONLY_IF_FIRST) {
+                rows.push(Arrival { role, ..row });
+            }
         }
         rows.extend(self.created.iter().filter_map(|&slot| zeros(slot, *owed.get(&slot)?)));
     }

@@ -185,7 +185,7 @@ fn add_zeros(
     for (id, (time, date)) in nodes.iter().zip(firsts) {
         let (table, width) = zero_row(schema, id.table);
         let part = &mut parts[schema.owners().of(unborn[id]).index()].rows[table];
-        let mut traits = RowTraits::ONLY_IF_NEW;
+        let mut traits = RowTraits::ONLY_IF_NEW | RowTraits::ONLY_IF_FIRST;
         traits.set(RowTraits::FOLLOWS_LATEST, time == TIMELESS && times.follows_latest);
         part.nodes.push(unborn[id]);
         part.row_times.extend(schema.timed.map(|_| date));
