@@ -87,6 +87,14 @@ impl RowTimes {
     /// What a written row may take: a bar, and the note of the one before it.
     pub const ROW_BYTES: u64 = Self::ITEM_BYTES + FormerBars::ITEM_BYTES;
 
+    /// Keeps only the counts of superseded rows, which a write that is sent again still needs.
+    pub fn forget_bars(&mut self) {
+        if !(self.bars.is_empty() && self.unbarred.is_empty()) {
+            let superseded = std::mem::take(self).superseded.into_iter().collect();
+            self.apply(&Changes { superseded, ..Changes::default() });
+        }
+    }
+
     /// Says for each of an epoch's rows whether it is kept, and what that changes. Each comes with the time of
     /// its slot's newest version before the epoch.
     pub fn judge(&self, rows: impl Iterator<Item = (Claim, Time)>) -> (Vec<bool>, Changes) {

@@ -13,6 +13,7 @@
 //! Compaction rewrites these from time to time, as it does the stripes. What came later is in the
 //! replica's log.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -118,6 +119,7 @@ impl Nodes {
                 nodes.row_times[table].apply(&changes.ok_or_else(nonsense)?);
             }
         }
+        nodes.forget_needless_bars(manifest);
         let last = nodes.timeline.last();
         let is_sound = is_whole
             && last.epoch <= manifest.layout.nodes_saved.epoch
@@ -191,6 +193,13 @@ impl Nodes {
             save_items(times.pieces(), set.of_table(table).create(Kind::RowTimes), files, pace)?;
         }
         save_timeline(&Vec::from_iter(self.timeline.moments()), set, files)
+    }
+
+    /// Forgets the bars of the groups that none of a manifest's epochs has.
+    pub fn forget_needless_bars(&mut self, manifest: &Manifest) {
+        let needless = BTreeSet::from_iter(manifest.groups_without_bars());
+        let groups = self.row_times.iter_mut().filter(|(table, _)| needless.contains(table));
+        groups.for_each(|(_, times)| times.forget_bars());
     }
 
     /// About how much [`Nodes::save`] writes, assuming that the partition's share of the directory has

@@ -96,7 +96,10 @@ impl Replica {
         applier.unsaved.drain(..unsaved.len());
         self.publish(&mut applier, |state| {
             state.unsaved_bytes -= order.unsaved_bytes;
-            state.nodes.iter_mut().for_each(|nodes| nodes.keep_ahead(&readable.epochs));
+            for nodes in &mut state.nodes {
+                nodes.keep_ahead(&readable.epochs);
+                nodes.forget_needless_bars(&self.manifest.load());
+            }
             state.rows.retain(|rows| !gone.contains(&rows.table()));
             state.readable = readable;
             state.archive.adopt(archive_files, epoch);

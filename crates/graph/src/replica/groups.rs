@@ -50,11 +50,39 @@ impl Replica {
         });
         Ok(())
     }
+
+    /// Each dropped group that is kept only for pins, as one of those and the size of its files.
+    pub(super) fn groups_for_pins(&self) -> Vec<(Epoch, u64)> {
+        let (manifest, mut held) = (self.manifest.load(), Vec::new());
+        let kept = &manifest.layout.kept;
+        for (_, group) in manifest.schema.groups() {
+            if group.dropped.is_some_and(|end| end <= kept.horizon()) && is_needed(group, kept) {
+                let files = manifest.files.iter().filter(|it| it.group() == Some(group.table));
+                let bytes: u64 = files.map(|it| it.bytes).sum();
+                held.extend(
+                    kept.pins().iter().filter(|&&it| group.is_in(it)).map(|&it| (it, bytes)),
+                );
+            }
+        }
+        held
+    }
+}
+
+impl Manifest {
+    /// The groups whose [bars](crate::row_times) nothing needs any more. Those from before format 13 keep theirs,
+    /// as they do in earlier releases.
+    pub(crate) fn groups_without_bars(&self) -> impl Iterator<Item = TableId> {
+        let groups = self.schema.groups().map(|it| it.1).filter(|it| it.columns_digest.is_some());
+        groups.filter(|it| !is_needed(it, &self.layout.kept)).map(|it| it.table)
+    }
 }
 
 /// Whether any of the `kept` epochs has a group, or a later one will.
 pub(super) fn is_needed(group: &Group, kept: &Retention) -> bool {
-    group.dropped.is_none_or(|end| kept.first_from(group.added.unwrap_or(Epoch::IMPORT)) < end)
+    // From format 13 on, a pin does not keep a group that was hidden in its epoch.
+    let shown = group.columns_digest.and(group.shown).map(|it| it.min(kept.horizon()));
+    let first = group.added.max(shown).unwrap_or(Epoch::IMPORT);
+    group.dropped.is_none_or(|end| kept.first_from(first) < end)
 }
 
 pub(super) fn open_all(folder: &Folder, manifest: &Manifest) -> Result<Vec<RowsState>, StoreError> {

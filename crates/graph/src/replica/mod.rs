@@ -323,7 +323,7 @@ impl Replica {
         self.settled_bytes()
             + state.lists.iter().map(|it| it.tail_bytes).sum::<u64>()
             + state.unsaved_bytes
-            + state.rows.iter().map(|it| it.recent.bytes()).sum::<u64>()
+            + state.rows.iter().map(|it| it.recent.bytes() + it.store.least_bytes()).sum::<u64>()
             + self.row_memory().index_bytes
     }
 
@@ -353,6 +353,7 @@ impl Replica {
         of_rows
             .chain(of_lists)
             .chain(self.segments_for_pins(&state))
+            .chain(self.groups_for_pins())
             .for_each(|(pin, bytes)| *held.entry(pin).or_default() += bytes);
         held.into_iter().collect()
     }

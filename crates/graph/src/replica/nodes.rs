@@ -33,6 +33,7 @@ impl Replica {
             let mut nodes = nodes.clone();
             let freed = self.drop_idle((at, &nodes), &readable, order.epoch)?;
             nodes.keep(&readable.epochs);
+            nodes.forget_needless_bars(&self.manifest.load());
             nodes.save((&readable, frozen), &set, &mut files, &mut |bytes| pacer.add(bytes))?;
             let mut file = set.of_table(nodes.of_type).create(Kind::Freed);
             file.write(freed.as_bytes())?;

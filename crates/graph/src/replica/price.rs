@@ -166,7 +166,17 @@ impl Replica {
             }
             _ => None,
         });
-        held.cost_of(part, &state.schema) + waiting.sum()
+        let least = Part::outline(part).filter(|it| matches!(it.1, Outline::Rows(1..)));
+        let least = least.filter_map(|(table, _)| match state.rows_index(table) {
+            Some(at) => Some(state.rows[at].store.least_cost()),
+            None => state
+                .schema
+                .node_types
+                .iter()
+                .all(|it| it.table != table)
+                .then_some(RowStore::FIRST_COST),
+        });
+        held.cost_of(part, &state.schema) + waiting.sum() + least.sum()
     }
 
     /// About how much of the memory that it holds or [owes](Replica::owed) the compaction that is due will free.

@@ -1,6 +1,7 @@
 //! Lists every piece of work in turn, due or not, for a server that must free all that it can.
 
 use super::Replica;
+use super::row_schedule::RowPolicy;
 use super::saver::Pacer;
 use super::work::Work;
 
@@ -10,7 +11,7 @@ const MOST_SHELVES: usize = 1024;
 /// A place in a full compaction. Afterwards the only data of expired epochs on disk are the imported rows of a
 /// graph without times, and the segments in which a window begins. Each piece needs spare room for only one stripe, or one file of rows.
 #[derive(Clone, Copy, Default)]
-pub struct Round(Stage);
+pub struct Round(Stage, RowPolicy);
 
 #[derive(Clone, Copy, Default)]
 enum Stage {
@@ -36,6 +37,11 @@ enum Stage {
 }
 
 impl Round {
+    /// A round that may order whatever the replicas know. The default serves one group at a time.
+    pub fn new(policy: RowPolicy) -> Self {
+        Self(Stage::Begun, policy)
+    }
+
     /// The next piece of work. Call it after a checkpoint, and then whenever the last piece is done. Blocks.
     pub fn next(&mut self, replica: &Replica, pace: &mut dyn FnMut(u64)) -> Option<Work> {
         loop {
@@ -46,7 +52,7 @@ impl Round {
                     let left = replica.manifest.load().files.len();
                     (None, Stage::Rows { left, is_last: matches!(self.0, Stage::DroppedNodes) })
                 }
-                Stage::Rows { left, is_last } => match replica.thorough_rewrite() {
+                Stage::Rows { left, is_last } => match replica.thorough_rewrite(self.1) {
                     Some(work) if left > 0 => (Some(work), Stage::Rows { left: left - 1, is_last }),
                     _ if is_last => (None, Stage::Done),
                     _ => (replica.due_strings(), Stage::Shelves { left: MOST_SHELVES }),

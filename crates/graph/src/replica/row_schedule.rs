@@ -81,12 +81,11 @@ impl Replica {
         work_of(self.fitting(jobs.into_iter(), policy))
     }
 
-    /// Any work that would free some of one group's disk, however little.
-    pub(super) fn thorough_rewrite(&self) -> Option<Work> {
-        let size = by_group::sizes(&self.manifest.load());
-        self.saved_groups().iter().find_map(|rows| {
-            work_of(vec![(rows, self.freeing_job(rows, size(rows.table()), true)?)])
-        })
+    /// Any work that would free some of the groups' disk, however little.
+    pub(super) fn thorough_rewrite(&self, policy: RowPolicy) -> Option<Work> {
+        let (groups, size) = (self.saved_groups(), by_group::sizes(&self.manifest.load()));
+        let job = |rows: &RowsState| self.freeing_job(rows, size(rows.table()), true);
+        work_of(self.fitting(groups.iter().filter_map(|it| Some((it, job(it)?))), policy))
     }
 
     /// The job that would free a useful amount of a group's disk or memory. It sees a replica of so many `bytes`.

@@ -63,7 +63,12 @@ impl Replica {
     ///
     /// Each group gets a share in proportion to what it wants. Sealed versions get only what the others leave.
     pub fn limit_row_memory(&self, bytes: u64) {
-        let stores = Vec::from_iter(self.stores().map(|store| (store.memory(), store)));
+        let mut stores = Vec::from_iter(self.stores().map(|store| (store.memory(), store)));
+        // A group that had exactly its size would count as crowded, and evict rows for the sake of another's past.
+        if stores.iter().any(|it| it.0.wanted_past_bytes > 0) {
+            let others = stores.iter_mut().filter(|it| it.0.wanted_past_bytes == 0);
+            others.for_each(|(own, _)| own.wanted_bytes += own.wanted_bytes / 8);
+        }
         let all: RowMemory = stores.iter().map(|it| it.0).sum();
         let first = bytes.min(all.wanted_bytes);
         let share = |bytes: u64, own: u64, all: u64| {

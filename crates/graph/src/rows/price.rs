@@ -12,6 +12,12 @@ use crate::{Group, Schema};
 /// Each row in memory has a checksum.
 pub(super) const CHECKSUM_BYTES: u64 = 8;
 
+/// What a group's store takes without any row, and what the first pages of its tables add to that.
+pub(super) const STORE_BYTES: u64 = 16 << 10;
+pub(super) const FIRST_PAGES_BYTES: u64 = 40 << 10;
+/// However few rows a checkpoint saves, their file and its two companions take a block each.
+pub(super) const LEAST_FILE_BYTES: u64 = 12 << 10;
+
 /// A further version is charged this many records. It takes little more than one on average, but nodes that are
 /// rewritten together all begin a page in the same write. If they all begin a page of branches too, what that
 /// takes beyond this is under an eighth of their histories, which a server keeps in reserve.

@@ -17,12 +17,12 @@ use super::file::{Cell, Key};
 use super::history::records_for;
 use super::lease::Lease;
 use super::ledger::{GROUP, Ledger};
-use super::price::CHECKSUM_BYTES;
+use super::price::{CHECKSUM_BYTES, FIRST_PAGES_BYTES, LEAST_FILE_BYTES, STORE_BYTES};
 use super::sealed::FrameTable;
 use super::store::RowStore;
 use super::version::{Stamp, Version};
 use crate::machine::{HUGE_PAGE_BYTES, Vacant};
-use crate::price::Owed;
+use crate::price::{Cost, Owed};
 use crate::retention::Retention;
 use crate::{Damage, Epoch, mix};
 
@@ -128,9 +128,24 @@ impl RowStore {
         let records = records_for(ledger.longest) + 2 * ledger.dropped_versions();
         Owed {
             memory: records * self.index.record_bytes() + self.index.owed_bytes(ledger.nodes),
-            disk: 0,
+            disk: if ledger.unsaved.is_empty() { 0 } else { LEAST_FILE_BYTES },
         }
     }
+
+    /// The memory that it takes however few rows it has.
+    pub fn least_bytes(&self) -> u64 {
+        STORE_BYTES + if self.versions() > 0 { FIRST_PAGES_BYTES } else { 0 }
+    }
+
+    /// What a write costs it however few rows that has.
+    pub fn least_cost(&self) -> Cost {
+        let ledger = self.ledger.lock();
+        let memory = if ledger.versions > 0 { 0 } else { FIRST_PAGES_BYTES };
+        Cost::new(memory, 0, if ledger.unsaved.is_empty() { LEAST_FILE_BYTES } else { 0 })
+    }
+
+    /// The same for a group that has no store yet.
+    pub const FIRST_COST: Cost = Cost::new(STORE_BYTES + FIRST_PAGES_BYTES, 0, LEAST_FILE_BYTES);
 
     /// Sets how much memory the rows may take. [`RowStore::evict`] gives back what is over.
     pub fn limit(&self, bytes: u64) {

@@ -107,6 +107,106 @@ impl Subject {
     }
 }
 
+impl Subject {
+    /// Changes the group that was added last, in the next epoch, and returns that.
+    fn change_last_group(&mut self, change: impl FnOnce(&mut Group, Epoch)) -> Epoch {
+        let (account, epoch) = (self.schema.node_type().table, self.replica.applied().next());
+        let group = self.schema.type_mut(account).groups.last_mut().unwrap();
+        group.columns_digest = Some(1);
+        change(group, epoch);
+        self.replica.learn(&self.schema).unwrap();
+        self.apply(&Part::default());
+        epoch
+    }
+}
+
+#[test]
+fn the_first_row_of_each_group_is_charged_its_pages_and_its_files() {
+    let mut subject = Subject::new(None);
+    subject.add_groups(100, 1);
+    let (part, before) = (subject.rows(1), subject.replica.fixed_bytes());
+    let first = subject.replica.cost_of(&part.encode());
+    assert!(first.lasting_memory >= 100 * 7 * 4096 && first.disk >= 100 * 3 * 4096, "{first:?}");
+    subject.apply(&part);
+    assert!(subject.replica.fixed_bytes() >= before + 100 * 7 * 4096);
+    assert!(subject.replica.cost_of(&part.encode()).lasting_memory < 100 * 4096);
+}
+
+#[test]
+fn a_full_compaction_frees_many_groups_with_one_order() {
+    let mut subject = Subject::new(None);
+    subject.add_groups(20, 1);
+    for _ in 0..2 {
+        subject.apply(&subject.rows(NODES));
+        subject.save(None);
+    }
+    subject.save(Round::new(NEWEST).next(&subject.replica, &mut |_| ()));
+    assert_eq!(subject.files("versions"), 22);
+    subject.check_saved();
+}
+
+#[test]
+fn a_dropped_group_does_not_keep_the_times_of_its_late_rows() {
+    let mut subject = Subject::new(Some(Timed { row_step: 1, ..Timed::default() }));
+    subject.save(Some(Work::Nodes));
+    let before = subject.files("row-times");
+    subject.add_groups(1, 1);
+    subject.apply(&subject.rows(NODES));
+    subject.save(Some(Work::Nodes));
+    assert_eq!(subject.files("row-times"), before + 1);
+    let held = subject.replica.settled_bytes();
+    subject.change_last_group(|group, epoch| group.dropped = Some(epoch));
+    subject.save(None);
+    assert!(subject.replica.settled_bytes() < held);
+    subject.save(Some(Work::Nodes));
+    assert_eq!(subject.files("row-times"), before);
+}
+
+#[test]
+fn a_pin_keeps_a_dropped_group_only_if_it_shows_it_and_then_says_so() {
+    for shown in [None, Some(Group::NOT_YET)] {
+        let mut subject = Subject::new(None);
+        subject.add_groups(1, 1);
+        subject.apply(&subject.rows(NODES));
+        let pin = subject.replica.applied();
+        let horizon =
+            subject.change_last_group(|it, epoch| (it.shown, it.dropped) = (shown, Some(epoch)));
+        subject.replica.order(Order { number: 1, horizon, pins: vec![pin], work: None });
+        subject.replica.take_step(&mut |_| ()).unwrap();
+        let kept = usize::from(shown.is_none());
+        assert_eq!(
+            (subject.files("versions"), subject.replica.held_by_pins().len()),
+            (2 + kept, kept)
+        );
+    }
+}
+
+#[test]
+fn a_past_that_does_not_fit_evicts_no_row_of_a_group_without_one() {
+    let subject = Subject::new(Some(Timed { row_step: 1, ..Timed::default() }));
+    let [long, other] = [0, 1].map(|at| subject.schema.node_types[at].groups[0].table);
+    for _ in 0..100 {
+        let mut part = subject.rows(NODES);
+        part.rows[other] = RowsPart::default();
+        subject.apply(&part);
+    }
+    subject.save(Some(Work::SealSpan { table: long, through: 101 }));
+    let (replica, nodes) = (&subject.replica, Vec::from_iter((0..NODES).map(Handle)));
+    replica.tidy(&mut |_| ()).unwrap();
+    for _ in 0..3 {
+        let memory = replica.row_memory();
+        replica.limit_row_memory(memory.wanted_bytes + memory.wanted_past_bytes / 2);
+        replica.evict(replica.applied());
+    }
+    // Only rows that are in memory can be read from now on.
+    let checkpoint = replica.checkpoint();
+    for file in checkpoint.manifest().files.iter().filter(|it| it.name.starts_with("versions.")) {
+        std::fs::write(checkpoint.path(file), []).unwrap();
+    }
+    let view = replica.view(replica.applied()).unwrap().of(other).unwrap().unwrap();
+    view.append_rows(&nodes, &mut Vec::new()).unwrap();
+}
+
 #[test]
 fn steady_writes_to_many_groups_take_few_orders_and_leave_few_files() {
     for (has_groups, most_files) in [(true, 8), (false, 12)] {

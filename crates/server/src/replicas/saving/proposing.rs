@@ -110,7 +110,7 @@ impl Replicas {
         self.headroom.wants_rows_gone() && replica.row_memory().unsaved_bytes > 0
     }
 
-    fn row_policy(&self, state: &State, saves_anyway: bool) -> RowPolicy {
+    pub(super) fn row_policy(&self, state: &State, saves_anyway: bool) -> RowPolicy {
         RowPolicy {
             has_spans: state.layout.uses(12),
             has_groups: state.layout.uses(13),
