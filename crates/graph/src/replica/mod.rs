@@ -323,8 +323,13 @@ impl Replica {
         self.settled_bytes()
             + state.lists.iter().map(|it| it.tail_bytes).sum::<u64>()
             + state.unsaved_bytes
-            + state.rows.iter().map(|it| it.recent.bytes() + it.store.least_bytes()).sum::<u64>()
+            + state.rows.iter().map(|it| it.recent.bytes()).sum::<u64>()
             + self.row_memory().index_bytes
+    }
+
+    /// The further memory that its groups of features take, however few rows they have.
+    pub fn overhead_bytes(&self) -> u64 {
+        self.stores().map(|store| store.least_bytes()).sum()
     }
 
     /// The part of [`Replica::fixed_bytes`] that does not shrink by itself, as recent writes do when they are

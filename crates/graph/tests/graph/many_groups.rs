@@ -124,11 +124,11 @@ impl Subject {
 fn the_first_row_of_each_group_is_charged_its_pages_and_its_files() {
     let mut subject = Subject::new(None);
     subject.add_groups(100, 1);
-    let (part, before) = (subject.rows(1), subject.replica.fixed_bytes());
+    let (part, before) = (subject.rows(1), subject.replica.overhead_bytes());
     let first = subject.replica.cost_of(&part.encode());
     assert!(first.lasting_memory >= 100 * 7 * 4096 && first.disk >= 100 * 3 * 4096, "{first:?}");
     subject.apply(&part);
-    assert!(subject.replica.fixed_bytes() >= before + 100 * 7 * 4096);
+    assert!(subject.replica.overhead_bytes() >= before + 100 * 7 * 4096);
     assert!(subject.replica.cost_of(&part.encode()).lasting_memory < 100 * 4096);
 }
 

@@ -421,7 +421,8 @@ impl Budget {
                 .saturating_sub((reserve / 3).max(UNPROMISED_BYTES.min(reserve)) + merging.pending),
             false => u64::MAX,
         };
-        let fixed = u64::saturating_sub(sum(Replica::fixed_bytes), checksums);
+        let fixed =
+            u64::saturating_sub(sum(|it| it.fixed_bytes() + it.overhead_bytes()), checksums);
         let settled = sum(Replica::settled_bytes);
         let largest = replicas.iter().map(|it| it.largest_merge_bytes()).max().unwrap_or(0);
         let owed = owed + merging.pending;
