@@ -8,8 +8,9 @@
 
 **Cause.** Only the ends were compared.
 
-**Fix.** A batch's `edge_attr` and times are compared with the `Data`'s. At the first difference the loader reads that edge's repeats, and raises if they have the same values in another order. Otherwise the script has changed the
+**Fix.** A batch's `edge_attr` and times are compared with the `Data`'s. At the first difference the loader reads the edges around, and raises if only repeats differ, with the same values in another order. Otherwise the script has changed the
 values, as by scaling them, and they are compared no more. So a `Data` that was both reordered and rescaled is not noticed. Repeats that the graph cannot tell apart may change places without harm.
+A tester found that the first version overlooked `edge_time`, and refused `1 - flag` if one pair of repeats had both values. Times under any other name are compared only if the loader is given `time_attr`.
 
 **Test.** `regressions/test_pyg_batches.py::test_repeated_edges_do_not_get_each_others_attributes`.
 

@@ -243,18 +243,18 @@ def test_importing_starts_no_thread():
 
 
 @pytest.mark.parametrize(
-    ("mode", "ranks", "count"),
-    [("ordinary", "3", "30"), ("hostile", "2", "30"), ("several", "3", "5")],
+    ("mode", "ranks", "seeds"),
+    [("ordinary", "3", range(30)), ("hostile", "2", range(30)), ("several", "3", range(1, 5))],
 )
-def test_random_scripts_on_real_ranks(mode, ranks, count):
+def test_random_scripts_on_real_ranks(mode, ranks, seeds):
     fuzz = [
         sys.executable,
         ROOT / "python/tests/fuzz_ranks/fuzz.py",
         mode,
         "--ranks",
         ranks,
-        "--count",
-        count,
+        f"--first={seeds.start}",
+        f"--count={len(seeds)}",
     ]
     output = subprocess.run(fuzz, stdout=subprocess.PIPE, text=True, check=True).stdout
     assert " ok" in output

@@ -17,6 +17,9 @@ from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
 from ._stores import Local, edge_stores, has_edges, node_stores, store, title
 
+# How many edges with other values are looked into, to tell whether they were moved or changed.
+EDGES_TO_TRACE = 32
+
 
 def check(data: Local, graph: Graph | Snapshot) -> None:
     """Raises unless both have the same nodes, with the same number of neighbors.
@@ -97,7 +100,8 @@ class RepeatedEdges:
 
     def __init__(self, local: Local, graph: Graph | Snapshot, time_attr: str | None) -> None:
         self._local, self._graph = local, graph
-        names = [("edge_attr", "edge_attr"), ("time", time_attr or "time")]
+        times = [time_attr] if time_attr else ["time", "edge_time"]
+        names = [("edge_attr", "edge_attr"), *(("time", it) for it in times)]
         # Each relation, with a field of its batches and the attribute of `local` that equals it.
         self._compared = [
             (key, field, name)
@@ -118,7 +122,7 @@ class RepeatedEdges:
             e_id, stored = ours.e_id.numpy(), ours[field].numpy()
             if not (differing := e_id[_differ(stored, _rows(theirs[name], e_id))]).size:
                 continue
-            if self._has_moved(key, field, theirs[name], int(differing[0])):
+            if self._has_moved(key, field, theirs[name], differing[:EDGES_TO_TRACE]):
                 raise InvalidArgument(
                     f"the edges of {title(key)} are not in the graph's order: by its {name}, the"
                     f" edge {differing[0]} has changed places with another between the same nodes."
@@ -126,17 +130,17 @@ class RepeatedEdges:
                 )
             self._compared.remove((key, field, name))  # The script has changed its values.
 
-    def _has_moved(self, key: EdgeType, field: str, values: Any, e_id: int) -> bool:
-        """Whether an edge and its repeats have the graph's values, in some order."""
-        src, dst = store(self._local, key).edge_index[:, e_id].tolist()
-        seed, fanouts = (key[2], [dst]), {key: [-1]} if key[1] else [-1]
-        nodes, edges = self._graph.sample(seed, fanouts, features=False)._parts()
-        is_repeat = nodes[key[0]].n_id[edges[key].edge_index[0]] == src
-        stored, ids = (getattr(edges[key], it)[is_repeat] for it in (field, "e_id"))
-        if not len(ids) or ids.max() >= len(values):
+    def _has_moved(self, key: EdgeType, field: str, values: Any, e_id: Ids) -> bool:
+        """Whether the edges into the same nodes as these differ only in the order of repeats."""
+        dst = np.unique(store(self._local, key).edge_index[1, e_id.tolist()].tolist())
+        fanouts = {key: [-1]} if key[1] else [-1]
+        edges: Any = self._graph.sample((key[2], dst), fanouts, features=False)._parts()[1][key]
+        stored, ends = getattr(edges, field), edges.edge_index.T.tolist()
+        if not ends or edges.e_id.max() >= len(values):
             return False
-        local = _rows(values, ids).astype(stored.dtype)
-        return bool(sorted(stored.tolist()) == sorted(local.tolist()))
+        local = _rows(values, edges.e_id).astype(stored.dtype)
+        ours, theirs = (sorted(zip(ends, it.tolist(), strict=True)) for it in (stored, local))
+        return ours == theirs
 
 
 def _rows(values: Any, e_id: Ids) -> NDArray[Any]:

@@ -122,22 +122,23 @@ def test_a_loader_keeps_the_groups_that_it_was_given(upload):
 
 
 @pytest.mark.parametrize("is_typed", [False, True])
-@pytest.mark.parametrize("name", ["edge_attr", "time"])
+@pytest.mark.parametrize("name", ["edge_attr", "time", "edge_time"])
 def test_repeated_edges_do_not_get_each_others_attributes(upload, name, is_typed):
-    def make(order, factor=1):
-        values = factor * torch.tensor([1, 2, 4])[order]
-        own = {name: values if name == "time" else values.float()[:, None]}
+    def make(order, values=(1, 2, 4)):
+        values = torch.tensor(values)[order]
+        own = {name: values if "time" in name else values.float()[:, None]}
         pairs, labels = torch.tensor([[0, 0, 2], [1, 1, 1]]), torch.tensor(order)
         data = Data(x=torch.zeros(4, 1), edge_index=pairs, edge_y=labels, **own)
         return data.to_heterogeneous(node_type_names=["a"]) if is_typed else data
 
-    graph = upload(make([0, 1, 2]), time_attr="time" if name == "time" else None)
+    graph = upload(make([0, 1, 2]), time_attr=name if "time" in name else None)
 
     def labels_of(data):
         [batch] = NeighborLoader(data, [-1], ("a", [1]) if is_typed else [1], graph=graph)
         return sorted(batch.edge_stores[0].edge_y.tolist())
 
-    assert labels_of(make([0, 1, 2])) == labels_of(make([0, 1, 2], factor=2)) == [0, 1, 2]
+    for recoded in [(1, 2, 4), (2, 4, 8), (2, 1, -1)]:
+        assert labels_of(make([0, 1, 2], recoded)) == [0, 1, 2]
     with pytest.raises(shoal.InvalidArgument, match="changed places"):
         labels_of(make([1, 0, 2]))
 
