@@ -10,4 +10,4 @@
 
 **Fix.** It prefers a member that is in another zone, and is not the one from which it got the lead. A minority of five members is two, so the second rule also covers servers without zones.
 
-**Test.** `failover::a_leader_hands_over_to_a_last_resort_only_if_there_is_no_other`, in the simulation of the Raft group. The tester's script was run by hand, since it judges by the time that writes take.
+**Test.** `failover::a_leader_hands_over_to_a_last_resort_only_if_there_is_no_other`, in the simulation of the Raft group, and the test in `catalog/member.rs`. The tester's script was run by hand, since it judges by the time that writes take.

@@ -36,6 +36,13 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items[:] = filter(None, itertools.chain(*itertools.zip_longest(long, short)))
 
 
+def pytest_runtest_logreport(report: pytest.TestReport) -> None:
+    """Says at once why a test has failed, since a run is long and may be cut short."""
+    if report.failed and "PYTEST_XDIST_WORKER" not in os.environ:
+        errors = [line for line in report.longreprtext.splitlines() if line.startswith("E ")]
+        print(f"\n{report.nodeid} has failed:", *errors[:20], sep="\n", flush=True)
+
+
 def pytest_terminal_summary(terminalreporter: Any, config: pytest.Config) -> None:
     if config.getoption("--record-long-tests"):
         reports = itertools.chain(*terminalreporter.stats.values())

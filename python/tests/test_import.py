@@ -88,14 +88,14 @@ def test_a_server_with_more_data_than_memory(start_cluster, files, reference):
 
     def bytes_read():
         counts = Path(f"/proc/{cluster.servers[0]['pid']}/io").read_text()
-        return sum(map(int, re.findall(r"^(?:rchar|read_bytes): (\d+)", counts, re.M)))
+        return np.array(re.findall(r"^(?:rchar|read_bytes): (\d+)", counts, re.M), int)
 
     # No row fits in memory, so each is read from its file every time.
     def sample_from_files():
         before = bytes_read()
         batch = graph.sample(seeds, [5, 5], seed=1)
         reference.check(batch, seeds, [5, 5])
-        assert bytes_read() - before >= batch.x.nbytes + batch.n_id.nbytes
+        assert max(bytes_read() - before) >= batch.x.nbytes + batch.n_id.nbytes
         return batch.stats["disk_reads"]
 
     # Once the server has noticed its shortage, it reads neighboring rows together.

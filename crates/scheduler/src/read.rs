@@ -82,6 +82,8 @@ pub struct Read {
     wants_newest: bool,
     /// Whether it has started again because of a [missed epoch](Self::missed_epoch).
     has_caught_up: bool,
+    /// Whether it waited long for a majority before it last chose its epoch.
+    has_waited_long: bool,
     round: Round,
 }
 
@@ -108,6 +110,7 @@ impl Read {
             phase: Phase::Starting,
             wants_newest: matches!(wanted, Wanted::Newest(_)),
             has_caught_up: false,
+            has_waited_long: false,
             round: Round::new(terms, now),
         }
     }
@@ -125,6 +128,15 @@ impl Read {
     /// How long its rounds have waited for servers.
     pub fn waited(&self) -> Duration {
         self.round.terms.waited
+    }
+
+    /// Whether it has waited long for a majority, and its epoch may still lack writes from before it began. Replicas
+    /// that have just come back may not know of those yet, so only the catalog can tell.
+    pub fn may_lack_earlier_writes(&self, now: Instant) -> bool {
+        let Terms { began, waited_for_majority, evidence, .. } = &self.round.terms;
+        self.wants_newest
+            && (self.has_waited_long || *waited_for_majority > LONG_WAIT)
+            && evidence.lag.at(now) > now - *began
     }
 
     /// Reads this epoch in place of the one just chosen. If it is older than the read allows, the
@@ -202,6 +214,7 @@ impl Read {
             return Next::Fetch;
         }
         let waited = std::mem::take(&mut self.round.terms.waited_for_majority);
+        self.has_waited_long |= waited > LONG_WAIT;
         let evidence = &self.round.terms.evidence;
         // Servers that have just come back all seem stale, so their lags do not tell which has missed writes.
         let newest = match waited > LONG_WAIT {
@@ -243,10 +256,8 @@ impl Read {
     fn missed_epoch(&self, now: Instant) -> Option<Epoch> {
         let Terms { began, waited_for_majority, evidence, epoch, .. } = &self.round.terms;
         let work = (now - *began).saturating_sub(*waited_for_majority);
-        let is_due = self.wants_newest
-            && !self.has_caught_up
-            && *waited_for_majority > LONG_WAIT
-            && evidence.lag.at(now) > now - *began
+        let is_due = !self.has_caught_up
+            && self.may_lack_earlier_writes(now)
             && self.round.time_left(now) > 2 * work + REPLACEMENT_WAIT;
         evidence.newest().filter(|newest| is_due && newest > epoch)
     }

@@ -82,10 +82,7 @@ def test_a_read_that_waits_for_a_majority_has_the_writes_from_before_it_began(se
     links = Links(cluster)
     reader = cluster.up().load(30, 30, 1, "--partitions", 1).connect(same_host=False)
     links.cut([0], [1, 2])
-    writer = shoal.connect(cluster.addresses[1], 60)
-    writer.write(ids=[1], x=[[-1.0]])
-    # A write is acknowledged before it is applied. After this read, both others hold it.
-    assert writer.features([1]).x.item() == -1
+    shoal.connect(cluster.addresses[1], 60).write(ids=[1], x=[[-1.0]])
     cluster.pause(1, 2)
     with ThreadPoolExecutor() as pool:
         rows = pool.submit(reader.features, [1])

@@ -36,6 +36,17 @@ const LIKELY_DEGREE: u32 = 25;
 
 /// A read has stalled if it waited for servers for no more than its time divided by this.
 const STALLED: u32 = 4;
+/// A read that has waited for a majority gives the catalog this long, which is enough for an election.
+const CATALOG_WAIT: Duration = Duration::from_secs(5);
+
+/// How one try at a read went.
+#[derive(Default)]
+struct Tried {
+    /// How long it waited for servers.
+    waited: Duration,
+    /// See [`Session::doubtful_epoch`].
+    doubtful_epoch: Option<Epoch>,
+}
 
 /// The working memory of past reads, kept for the next ones.
 #[derive(Default)]
@@ -217,11 +228,27 @@ impl<'a> Reader<'a> {
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
     ) -> Result<T, Error> {
-        let (allowed, mut waited) = (self.deadline.left(), Duration::ZERO);
-        let result = self.attempt(ids, wanted, &fetch, &mut waited);
+        let (allowed, mut tried) = (self.deadline.left(), Tried::default());
+        let result = self.attempt(ids, wanted, &fetch, &mut tried);
+        if let (Some(epoch), Ok(_) | Err(Error::UnknownNode { .. })) =
+            (tried.doubtful_epoch, &result)
+        {
+            let fresher =
+                match self.cluster.resolve(None, self.deadline.share(2).within(CATALOG_WAIT)) {
+                    Ok(newest) if newest <= epoch => return result,
+                    newest => newest
+                        .and_then(|it| self.attempt(ids, Wanted::Newest(it), &fetch, &mut tried)),
+                };
+            // Reads do not depend on the catalog, and the first result's lag is true.
+            return if matches!(fresher, Err(Error::Unavailable { .. })) {
+                result
+            } else {
+                fresher
+            };
+        }
         // A loader's batch gets a second try if its own process has used up its time. That happens when the process
         // is paused, and when a new virtual machine first touches its memory.
-        let has_stalled = self.deadline.passed() && waited <= allowed / STALLED;
+        let has_stalled = self.deadline.passed() && tried.waited <= allowed / STALLED;
         if !(self.deadline.is_patient
             && has_stalled
             && matches!(result, Err(Error::Unavailable { .. })))
@@ -229,16 +256,16 @@ impl<'a> Reader<'a> {
             return result;
         }
         self.deadline = self.deadline.counted_from(Instant::now());
-        self.attempt(ids, wanted, &fetch, &mut waited)
+        self.attempt(ids, wanted, &fetch, &mut tried)
     }
 
-    /// One try at a read. It sets how long it has `waited` for servers.
+    /// One try at a read. It notes in `tried` how that went.
     fn attempt<T>(
         &mut self,
         ids: &Given,
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
-        waited: &mut Duration,
+        tried: &mut Tried,
     ) -> Result<T, Error> {
         let workspaces = self.workspaces.idle.get();
         let mut scratch = lock(&workspaces).pop().unwrap_or_default();
@@ -274,7 +301,10 @@ impl<'a> Reader<'a> {
             };
         };
         let result = result.map_err(|error| steps.name_unknown(error));
-        *waited = steps.session.waited();
+        *tried = Tried {
+            waited: steps.session.waited(),
+            doubtful_epoch: steps.session.doubtful_epoch(),
+        };
         let is_worth_keeping = steps.session.most_drawn_bytes <= MAX_KEPT_DRAW_BYTES;
         let mut idle = lock(&workspaces);
         if is_worth_keeping && idle.len() < MAX_IDLE_WORKSPACES {

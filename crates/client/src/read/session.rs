@@ -229,6 +229,11 @@ impl<'a> Session<'a> {
         self.read.waited()
     }
 
+    /// Its epoch, if only the catalog can tell whether that has the writes from before the read began.
+    pub fn doubtful_epoch(&self) -> Option<Epoch> {
+        self.read.may_lack_earlier_writes(Instant::now()).then_some(self.epoch)
+    }
+
     pub fn lag(&self) -> Lag {
         Lag { measured: self.read.lag(), suspended: self.suspended }
     }

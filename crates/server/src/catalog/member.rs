@@ -168,7 +168,7 @@ impl Member {
     async fn keep_confirming(self, peers: Peers) {
         let mut statuses = self.group.watch();
         let (mut unasked, mut next_hand_over) = (0_u32, Instant::now());
-        let mut predecessor = None;
+        let mut predecessor = None::<String>;
         loop {
             let (began, asked, status) = (Instant::now(), Moment::now(), self.group.status());
             let round = async {
@@ -197,23 +197,18 @@ impl Member {
             }
             if unasked >= UNASKED_ROUNDS && Instant::now() >= next_hand_over {
                 tracing::warn!("the other members cannot call this one, so it passes on the lead");
-                self.group
-                    .hand_over(&self.likely_cut_off(status.leader, predecessor.clone()))
-                    .await;
+                let state = self.state();
+                let servers = state.root.layout.servers.values();
+                let zones = Vec::from_iter(
+                    servers.filter_map(|it| Some((&*it.address, it.zone.as_deref()?))),
+                );
+                let avoided =
+                    likely_cut_off(&zones, status.leader.as_deref(), predecessor.as_deref());
+                self.group.hand_over(&avoided).await;
                 next_hand_over = Instant::now() + HAND_OVER_RETRY;
             }
             sleep_until(began + if follows { ROUND / 2 } else { ROUND }).await;
         }
-    }
-
-    /// The servers that may be behind the same cut as this one, which is at the address `own`: those of its zone,
-    /// and the last leader, which may have passed on the lead for the same reason.
-    fn likely_cut_off(&self, own: Option<String>, predecessor: Option<String>) -> Vec<String> {
-        let state = self.state();
-        let servers = state.root.layout.servers.values();
-        let zone = own.and_then(|own| servers.clone().rfind(|it| it.address == own)?.zone.as_ref());
-        let beside = servers.filter(|it| zone.is_some() && it.zone.as_ref() == zone);
-        beside.map(|it| it.address.clone()).chain(predecessor).collect()
     }
 
     async fn follow_round(&self, peers: &Peers, leader: &str) -> Option<(Newest, Moment)> {
@@ -235,5 +230,30 @@ impl Member {
         }
         let asked = confirmed.asked(sent)?;
         Some((confirmed.newest, asked))
+    }
+}
+
+/// The addresses that may be behind the same cut as the server at `own`: those of its zone, and that of the last
+/// leader, which may have passed on the lead for the same reason. `zones` has the zone of each address.
+fn likely_cut_off(
+    zones: &[(&str, &str)],
+    own: Option<&str>,
+    predecessor: Option<&str>,
+) -> Vec<String> {
+    let zone = zones.iter().rfind(|it| Some(it.0) == own).map(|it| it.1);
+    let beside = zones.iter().filter(|it| Some(it.1) == zone).map(|it| it.0);
+    beside.chain(predecessor).map(String::from).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::likely_cut_off;
+
+    #[test]
+    fn a_leader_that_nobody_can_call_avoids_its_zone_and_its_predecessor() {
+        let zones = [("a", "east"), ("b", "west"), ("c", "east")];
+        assert_eq!(likely_cut_off(&zones, Some("a"), None), ["a", "c"]);
+        assert_eq!(likely_cut_off(&zones, Some("b"), Some("d")), ["b", "d"]);
+        assert_eq!(likely_cut_off(&zones, Some("d"), Some("e")), ["e"]);
     }
 }
