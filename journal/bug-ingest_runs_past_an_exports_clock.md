@@ -13,4 +13,4 @@ Holding the clock with a feed of its own was rejected on paper: only so many edg
 
 **Test.** `regressions/test_copies_of_late_and_early_records.py`: `test_an_ingest_does_not_run_past_a_held_clock` and `test_an_ingest_says_how_to_pass_an_edge_before_its_node`.
 
-**Cost.** Such an export cannot be ingested. With `--create-missing`, the node is created at its edge, with zeros until its first row.
+**Cost.** Such an export could not be ingested until [the catalog held the clock](bug-ingested_export_lacks_activity_feeds_and_horizon.md). With `--create-missing`, the node is created at its edge, with zeros until its first row.

@@ -26,6 +26,6 @@ A whole copy inherits the bookmark `origin`. A proved swap leaves a bookmark in 
 
 ## Limits
 
-- `shoal ingest` of an export does not carry activity, feeds or horizons, and still refuses typed exports and those with records ahead of their clock. It scans the graph at its end, and gives no proof if anything differs.
+- `shoal ingest` of an export [carries activity, feeds and horizons](bug-ingested_export_lacks_activity_feeds_and_horizon.md), but still refuses typed exports. It scans the graph at its end, and gives no proof if anything differs.
 - The proof does not cover when a late record became known. Writers that are not declared as feeds may be late by other amounts in the copy.
 - A node's last activity is that of the moment when it is read, which may be after the exported epoch. A restored node may so live slightly longer.

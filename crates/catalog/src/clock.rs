@@ -86,12 +86,15 @@ pub(crate) struct Clock {
     pub filled_until: BTreeMap<shoal_types::TableId, Time>,
     /// Whether the graph is a copy that has had no write yet. Until then none of its feeds goes idle.
     is_paused: bool,
+    /// While an export is ingested into this graph, which began empty: its clock, and its latest time. The feeds hold
+    /// nothing back before that clock, and the ingest's writes leave the graph paused.
+    replayed: Option<(Time, Time)>,
 }
 shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
-        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until
+        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed
     }
 }
 
@@ -100,11 +103,19 @@ impl Clock {
         Self { now, latest: now, ..Self::default() }
     }
 
-    /// Goes on with the feeds of the graph that was exported. Their times count only if this has its clock.
+    /// Goes on with the feeds of the graph that was exported. Their times count only if this has its clock, or
+    /// is empty, and so is yet to be given its records.
     pub fn resume(&mut self, exported: &ClockStatus) {
         let is_same = exported.time.unwrap_or(Time::MIN) == self.now;
+        let is_empty = self.now == Time::MIN && !exported.feeds.is_empty();
+        let held = exported.time.unwrap_or(Time::MIN);
+        self.replayed =
+            exported.latest.filter(|_| is_empty && !is_same).map(|latest| (held, latest));
         let feed = |it: &FeedStatus| {
-            (it.name.clone(), Feed { reached: it.reached.filter(|_| is_same), active: PAUSED })
+            (
+                it.name.clone(),
+                Feed { reached: it.reached.filter(|_| is_same || is_empty), active: PAUSED },
+            )
         };
         self.feeds = exported.feeds.iter().map(feed).collect();
         self.idle_after = Duration::from_millis(exported.idle_after_ms);
@@ -163,7 +174,8 @@ impl Clock {
                 "the time {earliest} is more than --max-late ({limit}) before the graph's clock \
                  ({clock}): check its unit, or give it the time at which it became known"
             )
-        } else if let Err(problem) = rules.check_jump(latest, self.now, self.latest) {
+        } else if let Err(problem) = rules.check_jump(latest, self.now, self.latest_with_replayed())
+        {
             problem
         } else {
             return Ok(());
@@ -179,7 +191,14 @@ impl Clock {
         partitions: u32,
         at: crate::Time,
     ) -> Result<(), Refusal> {
-        if std::mem::take(&mut self.is_paused) {
+        let is_feed = name.is_some_and(|it| self.feeds.contains_key(it));
+        if is_feed || self.replayed.is_some_and(|it| it.1 < latest) {
+            self.end_replay();
+        }
+        if self.replayed.is_some() {
+            // The exported graph had room for all of it.
+            return Ok(());
+        } else if std::mem::take(&mut self.is_paused) {
             self.feeds.values_mut().filter(|it| it.active == PAUSED).for_each(|it| it.active = at);
         }
         let most_edges = LEAST_AHEAD_EDGES.max(AHEAD_EDGES_PER_PARTITION * u64::from(partitions));
@@ -187,7 +206,20 @@ impl Clock {
         self.admit_if(has_room, name, latest, at)
     }
 
-    /// The same for a write's rows.
+    /// The latest time. Once an ingest has reached its export's clock, that is the export's.
+    fn latest_with_replayed(&self) -> Time {
+        self.replayed.filter(|it| it.0 <= self.now).map_or(self.latest, |it| it.1.max(self.latest))
+    }
+
+    /// If the graph has been put to another use than the export's, its feeds have reached nothing.
+    fn end_replay(&mut self) {
+        self.latest = self.latest_with_replayed();
+        if self.replayed.take().is_some_and(|(held, _)| self.now < held) {
+            self.feeds.values_mut().for_each(|it| it.reached = None);
+        }
+    }
+
+    /// Like [`Self::admit`], for a write's rows.
     pub fn admit_rows(
         &mut self,
         name: Option<&str>,
@@ -197,7 +229,7 @@ impl Clock {
     ) -> Result<(), Refusal> {
         let most = LEAST_AHEAD_BYTES.max(AHEAD_BYTES_PER_PARTITION * u64::from(partitions));
         let has_room = self.ahead_bytes < most && self.ahead_rows.len() < MOST_AHEAD_WRITES;
-        self.admit_if(has_room, name, latest, at)
+        self.admit_if(has_room || self.replayed.is_some(), name, latest, at)
     }
 
     /// Notes the rows of a committed write, which end at `latest`.
@@ -264,6 +296,7 @@ impl Clock {
 
     /// Replaces the feeds. One that was declared before keeps the time that it has reached.
     pub fn set_feeds(&mut self, names: &[String], idle_after: Duration, at: crate::Time) {
+        self.end_replay();
         let feed =
             |name| Feed { reached: self.feeds.get(name).and_then(|it| it.reached), active: at };
         self.feeds = names.iter().map(|name| (name.clone(), feed(name))).collect();
@@ -313,7 +346,8 @@ impl Clock {
 
     fn follow(&mut self, at: crate::Time) {
         let reached = self.slowest(at).map(|(_, feed)| feed.reached.unwrap_or(Time::MIN));
-        self.move_to(reached.unwrap_or(self.latest));
+        let replayed = self.replayed.map(|(held, _)| self.latest.min(held));
+        self.move_to(replayed.or(reached).unwrap_or(self.latest));
     }
 
     /// The feed that holds the clock back.

@@ -17,6 +17,7 @@ use shoal_client::{Bookmark, Call, Client, Options, Write};
 use shoal_import::partition::Contents;
 use shoal_import::source::{DESCRIPTION, Origin};
 use shoal_protocol::bookmarks::{EXPORTED_ORIGIN, ORIGIN, PARENT, writes_of};
+use shoal_protocol::status::ClockStatus;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::export;
@@ -24,7 +25,7 @@ use crate::patience::patiently;
 
 const AGAIN: &str = "the graph lacks some of its bookmarks: run this again before you write to it";
 /// The name of the bookmark that says which export's bookmarks an empty graph is waiting for.
-const AWAITED: &str = "the bookmarks of an export, once it is ingested";
+pub const AWAITED: &str = "the bookmarks of an export, once it is ingested";
 
 /// The value of each bookmark, by its name.
 #[derive(Default)]
@@ -104,16 +105,22 @@ impl Export {
     pub fn hand_over(&self, options: &mut shoal_import::Options, is_empty: bool) -> Result<()> {
         let past = self.origin.past_rules.clone();
         options.past_rules = past.map(|it| if self.is_whole { it } else { it.without_horizons() });
+        options.feeds = self.feeds()?;
         if is_empty && self.origin.nodes != Some(0) {
+            options.feeds.take_if(|it| !self.is_whole || it.feeds.is_empty() || it.time.is_none());
             options
                 .bookmarks
                 .extend(self.is_awaited().then(|| (AWAITED.to_owned(), self.digest())));
             return Ok(());
         }
-        let feeds = self.origin.feeds.clone().map(serde_json::from_value).transpose();
-        options.feeds = feeds.context("the export's feeds are damaged")?;
         (options.bookmarks, options.proof) = (self.bookmarks()?.0, self.proof()?);
         Ok(())
+    }
+
+    /// Its clock and its feeds, if it has recorded them.
+    pub fn feeds(&self) -> Result<Option<ClockStatus>> {
+        let feeds = self.origin.feeds.clone().map(serde_json::from_value).transpose();
+        feeds.context("the export's feeds are damaged")
     }
 
     /// Whether an empty graph that is made for it takes no other ingest until it has been loaded.

@@ -77,7 +77,20 @@ def test_a_feed_of_rows_goes_on_ahead_of_the_clock(renewal: Renewal) -> None:
 def test_an_ingest_does_not_run_past_a_held_clock(renewal: Renewal, record: Any) -> None:
     renewal.graph.set_feeds(FEEDS, "1h")
     renewal.graph.write(**record, bookmark=("fast", "", "1"))
-    renewal.copy("--empty")
+    copy = renewal.copy("--empty")
+    run(*renewal.command(*renewal.ingest))
+    copy.bookmark("export")
+    assert (copy.clock, copy.num_edges) == (100, renewal.graph.num_edges)
+    run(*renewal.command("swap", "default", "next"))
+    assert copy.write(**edge(2, 110), bookmark=("slow", "", "1")).late == 0
+    assert copy.clock == 110
+
+
+@pytest.mark.parametrize("record", [edge(2, 125), row(1, 1, 125)], ids=["edge", "row"])
+def test_an_ingest_is_refused_if_no_feed_would_hold_the_clock(renewal: Renewal, record: Any) -> None:
+    renewal.graph.set_feeds(FEEDS, "1h")
+    renewal.graph.write(**record, bookmark=("fast", "", "1"))
+    renewal.copy("--empty").set_feeds([], "1h")
     assert "ahead of its clock" in renewal.refusal(*renewal.ingest)
     assert renewal.cluster.connect(graph="next").num_nodes == 0
 

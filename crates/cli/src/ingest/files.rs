@@ -7,6 +7,7 @@ use shoal_client::Time;
 use shoal_import::source::{Columns, Source as _, Tables};
 use shoal_types::{Group, names};
 
+use super::activity::Reminders;
 use super::arrange::Arranger;
 use super::input::{Record, read_piece};
 use super::lookup::Lookup;
@@ -14,6 +15,7 @@ use super::names::Registrar;
 use super::order::{self, Order, Placed, Standing};
 use super::progress::{Check, Progress, Start};
 use super::repeats;
+use super::replay::Replay;
 use super::sorted::SortedGroup;
 use super::target::Target;
 use crate::columns;
@@ -30,6 +32,7 @@ pub struct Files {
     check: Check,
     /// In a graph with times, the records of each of the other groups.
     sorted: Vec<SortedGroup>,
+    reminders: Option<Reminders>,
     /// Why the groups stop short of the input's end, if they do.
     fault: Option<anyhow::Error>,
 }
@@ -88,12 +91,24 @@ impl Files {
             skipped,
             check,
             sorted: Vec::new(),
+            reminders: None,
             fault,
         })
     }
 
     /// In a graph with times, sorts the groups that are to be read. `clock` is the graph's.
-    pub fn sort(&mut self, clock: Time) -> Result<()> {
+    pub fn sort(&mut self, clock: Time, replay: Option<&Replay>) -> Result<()> {
+        if let (Some(replay), [export]) = (replay, &self.groups[..])
+            && self.schema.drops_idle()
+            && self.fault.is_none()
+            && export.files().count() == export.sources.len()
+        {
+            let (registrar, due) = (self.registrar.as_deref(), [clock, replay.latest]);
+            self.reminders =
+                Some(Reminders::of(&self.source, &self.schema, export, registrar, due)?);
+            // Some may follow the last record, so even a finished export is read again.
+            (self.skipped, self.check) = (0, Check::Digest(0));
+        }
         for group in &mut self.groups[self.skipped..] {
             self.sorted.push(SortedGroup::new(
                 &self.source,
@@ -103,19 +118,19 @@ impl Files {
                 self.registrar.as_deref(),
             )?);
         }
-        self.check_export_clock(clock)
+        self.check_export_clock(replay.map_or(clock, |it| it.latest.max(clock)))
     }
 
-    /// Refuses an export whose records would move the graph's `clock` past its own, if that does harm. Edges
-    /// would leave the window, and the feeds that held the clock back would be late.
-    fn check_export_clock(&self, clock: Time) -> Result<()> {
+    /// Refuses an export whose records would move the graph's clock past its own, if that does harm. Edges would leave
+    /// the window, and the feeds that held the clock back would be late. Records up to `harmless` do not move it so.
+    fn check_export_clock(&self, harmless: Time) -> Result<()> {
         let Self { source, schema, .. } = self;
         let Some(exported) = source.clock() else { return Ok(()) };
         let latest = self.groups[self.skipped..].iter().filter_map(|it| it.group.latest).max();
         let was_held = source.last_edge_ahead().or(source.last_row_ahead()).is_some();
         let has_window = schema.timed.is_some_and(|it| it.window.is_some());
         ensure!(
-            latest <= Some(exported.max(clock)) || !(was_held || has_window),
+            latest <= Some(exported.max(harmless)) || !(was_held || has_window),
             "nothing was written: this export has records that are ahead of its clock. An ingest would move \
              the clock to them, which expires edges and makes slower feeds late. Load it with the `shoal \
              import` command that the export printed, without --empty"
@@ -145,7 +160,13 @@ impl Files {
     /// Passes on the records, group after group.
     pub fn read(self, mut each: impl FnMut(Record)) -> Result<()> {
         if self.schema.timed.is_some() {
-            self.sorted.iter().try_for_each(|group| group.read(&self.schema, &mut each))?;
+            let read = |each: &mut dyn FnMut(Record)| {
+                self.sorted.iter().try_for_each(|group| group.read(&self.schema, &mut *each))
+            };
+            match &self.reminders {
+                Some(reminders) => reminders.merge(read, each)?,
+                None => read(&mut each)?,
+            }
         } else {
             let mut pieces = self.groups[self.skipped..].iter().flat_map(|it| &it.sources);
             pieces

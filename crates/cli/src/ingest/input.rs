@@ -36,6 +36,10 @@ pub enum Record {
         near: i64,
         /// Whether an export marks it as its node's first.
         is_first: bool,
+        /// When its node was last active, if an export says so.
+        last_active: Option<Time>,
+        /// Whether it is a [reminder](super::activity), and so is not counted.
+        is_reminder: bool,
     },
 }
 
@@ -125,6 +129,8 @@ pub fn read_piece(
                     known_at,
                     near: hint(run.near, at),
                     is_first,
+                    last_active: run.last_active.get(at).copied(),
+                    is_reminder: false,
                 });
             }
             Ok(())

@@ -252,6 +252,8 @@ impl<'a> Parser<'a> {
             known_at: None,
             near,
             is_first: false,
+            last_active: None,
+            is_reminder: false,
         })
     }
 

@@ -6,6 +6,7 @@
 //! write commits only if the bookmark still holds the value that the write expects. No record can
 //! therefore be written twice, whether by a write that timed out or by another copy of this command.
 
+mod activity;
 mod arrange;
 mod batch;
 mod contents;
@@ -19,6 +20,7 @@ mod order;
 mod passing;
 mod progress;
 mod repeats;
+mod replay;
 mod saved;
 mod scratch;
 mod sorted;
@@ -32,7 +34,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{Ack, Bookmark, Call, Client, Dtype, Error, Options, Source, Time, Write};
 use shoal_import::source::{Columns, Origin, Source as _, Tables, folder_value};
-use shoal_types::{Group, format_time};
+use shoal_types::Group;
 
 use self::batch::{Batch, Rules};
 use self::files::Files;
@@ -41,6 +43,7 @@ use self::lookup::Lookup;
 use self::names::Registrar;
 use self::passing::Passing;
 use self::progress::{Backlog, Progress, Start};
+use self::replay::Replay;
 use self::saved::Saved;
 use self::target::Target;
 use crate::bookmarks::{Bookmarks, Export};
@@ -143,8 +146,15 @@ pub fn run(args: Args) -> Result<()> {
     let (patience, options) =
         (patience.into(), Options { graph: graph.name(), ..Options::default() });
     let client = patiently(patience, || Client::connect(&cluster.addresses, options.clone()))?;
-    let mut ingest =
-        Ingest { client, name, patience, registrar: None, is_export: false, rounds_once: false };
+    let mut ingest = Ingest {
+        client,
+        name,
+        patience,
+        registrar: None,
+        is_export: false,
+        replay: None,
+        rounds_once: false,
+    };
     if count {
         println!("{}", ingest.progress()?.records);
         return Ok(());
@@ -200,8 +210,11 @@ pub fn run(args: Args) -> Result<()> {
     // The graph of an export may have had a later clock than any of its records.
     let is_whole = nodes.is_some() && edges.is_some() && target.timed.is_some();
     let last_clock = files.as_ref().filter(|_| is_whole).and_then(|files| files.source.clock());
+    if let Some((export, clock)) = export.as_ref().zip(last_clock) {
+        ingest.replay = ingest.replay_of(export, clock)?;
+    }
     if let Some(files) = files.as_mut().filter(|_| target.timed.is_some()) {
-        files.sort(ingest.clock()?)?;
+        files.sort(ingest.clock()?, ingest.replay.as_ref())?;
     }
     let order = files.as_ref().map(Files::order);
     let start = files.as_ref().map_or(Start::after(after), Files::start);
@@ -239,8 +252,8 @@ pub fn run(args: Args) -> Result<()> {
         ingest.move_clock(last, clock)?;
     }
     if let Some(export) = export {
-        let is_own = |name: &str| name == ingest.name || name.starts_with(&ingest.prefix());
-        export.finish_ingest(&ingest.client, is_own, patience)?;
+        ingest.restore_horizon(&export)?;
+        export.finish_ingest(&ingest.client, |name| ingest.is_own(name), patience)?;
     }
     println!(
         "{all} records of {:?} are in the graph, {} of them new.",
@@ -258,6 +271,7 @@ struct Ingest {
     registrar: Option<Arc<Registrar>>,
     /// Whether the input is an export of a graph with times.
     is_export: bool,
+    replay: Option<Replay>,
     /// See [`Progress::rounds_once`].
     rounds_once: bool,
 }
@@ -386,7 +400,8 @@ impl Ingest {
             let error = match batch.send(target, |write| self.send(write, progress, after)) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
-                    superseded += ack.superseded;
+                    superseded += if self.replay.is_none() { ack.superseded } else { 0 };
+                    backlog.acknowledged = batch.records();
                     (rules.clock, rules.has_feeds) = (ack.clock.max(batch.latest()), ack.has_feeds);
                     rules.most_records =
                         rules.most_records.saturating_add(rules.most_records.div_ceil(4));
@@ -441,34 +456,9 @@ impl Ingest {
         }
     }
 
-    /// Moves the graph's clock from `last` to `next`, if these are the times of consecutive records of
-    /// an export and are further apart than `max_jump` lets a write move it. That limit guards against
-    /// mistaken times, but these are known to be good, since the exported graph held both records.
-    /// Returns whether it moved the clock.
-    fn cross_gap(&self, last: Option<Time>, next: Option<Time>) -> Result<bool> {
-        let max_jump = self.client.schema().timed.and_then(|timed| timed.max_jump);
-        match (self.is_export, last, next, max_jump) {
-            (true, Some(last), Some(next), Some(most)) if next.saturating_sub(last) > most => {
-                self.move_clock(last, next)
-            }
-            _ => Ok(false),
-        }
-    }
-
-    /// Moves the graph's clock from `last`, the time of the last record that was written, on to `next`.
-    /// Returns whether it did.
-    fn move_clock(&self, last: Time, next: Time) -> Result<bool> {
-        // If the clock is not at `last`, another writer is using the graph. Leave the clock alone then,
-        // since a jump could push that writer's edges out of the window.
-        if self.clock()? != last {
-            return Ok(false);
-        }
-        let unit = self.client.schema().timed.and_then(|timed| timed.unit);
-        let [from, to] = [last, next].map(|time| format_time(time, unit));
-        let gap = || format!("cannot move the clock over the export's gap from {from} to {to}");
-        patiently(self.patience, || self.client.move_clock(next, &Call::default()))
-            .with_context(gap)?;
-        Ok(true)
+    /// Whether this is the name of one of the ingest's bookmarks.
+    fn is_own(&self, name: &str) -> bool {
+        name == self.name || name.starts_with(&self.prefix())
     }
 
     fn send(&self, write: &Write, from: Progress, to: Progress) -> Result<Ack, Error> {

@@ -62,7 +62,9 @@ impl Progress {
     }
 
     fn add(&mut self, record: &Record, salt: u64, group_ends: &[u64]) {
-        if !group_ends.is_empty() {
+        if matches!(record, Record::Row { is_reminder: true, .. }) {
+            return;
+        } else if !group_ends.is_empty() {
             let before = if group_ends.contains(&self.records) { 0 } else { self.sum };
             self.sum = before.wrapping_add(record.hash());
         }
@@ -123,6 +125,8 @@ pub struct Backlog {
     /// What in `passed` can be compared with the bookmark. Its digest can, once the bookmark's has been adopted.
     check: Check,
     group_ends: Vec<u64>,
+    /// How many of the first records the last write has had. The progress does not count reminders.
+    pub acknowledged: usize,
     /// The latest time among the records that `passed` counts.
     pub latest: Option<Time>,
     /// It is told of the records that are passed, if the graph is a copy of another in the cluster.
@@ -147,6 +151,7 @@ impl Backlog {
             check,
             group_ends,
             latest,
+            acknowledged: 0,
             passing: None,
         }
     }
@@ -182,7 +187,8 @@ impl Backlog {
             .as_ref()
             .filter(|_| matches!(self.check, Check::Digest(_)))
             .map(|it| it.trail());
-        while self.passed.records < count {
+        while self.passed.records < count || self.acknowledged > 0 {
+            self.acknowledged = self.acknowledged.saturating_sub(1);
             trail.iter_mut().for_each(|it| it.push(self.passed.records, self.passed.digest));
             self.wait_for_next(count - self.passed.records, true)?;
             let short =

@@ -132,6 +132,8 @@ impl SortedGroup {
                         known_at,
                         near: near[0],
                         is_first: false,
+                        last_active: None,
+                        is_reminder: false,
                     }
                 }
                 Table::Edges => {

@@ -14,7 +14,7 @@ pub struct PastRules {
     /// Each run of steps that reads can still reach, as the time at which it ends and its `--row-step`.
     steps: Vec<(Time, i64)>,
     /// The horizon of rows and idle nodes.
-    horizon: Option<Time>,
+    pub horizon: Option<Time>,
     /// That of each relation that has one.
     horizons: Vec<([String; 3], Time)>,
 }

@@ -40,7 +40,10 @@ impl Whole<'_> {
             tables.nodes.table.clear();
             tables.edges.table.clear();
             // The clock is left to the ingest of the export's records, if it has any.
-            tables.description.clock = tables.description.clock.filter(|_| has_no_rows);
+            let about = &mut tables.description;
+            for time in [&mut about.clock, &mut about.last_edge_ahead, &mut about.last_row_ahead] {
+                time.take_if(|_| !has_no_rows);
+            }
         }
         Ok(())
     }
