@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections import Counter
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
@@ -439,3 +440,28 @@ def test_a_copy_reads_the_files_of_several_runs_as_its_parent_did(server, tmp_pa
         12 if time else 14,
         14,
     ]
+
+
+def test_a_growing_file_goes_on_after_it_was_away(feed):
+    feed = feed(KINDS[0])
+    for payments in 10, 12, 0, 13:
+        feed.put("log.csv", range(payments)) if payments else feed.delete("log.csv")
+        assert not feed.run()
+    assert feed.written() == Counter(range(13))
+
+
+@pytest.mark.parametrize("again", ["5,1,5\n", "5,1,5\n5,2,5\n6,1,6\n"], ids=["one", "with a fee"])
+def test_an_old_edge_of_a_hub_is_found(server, tmp_path, again):
+    name, degree = next(NAMES), 400_000
+    edges = {
+        "src": np.arange(degree) % 100,
+        "dst": np.ones(degree, int),
+        "e_id": -np.arange(degree),
+    }
+    shoal.import_graph(server.address, edges=edges, edge_id="e_id", directed=True, name=name)
+    head = "src,dst,e_id\n"
+    (tmp_path / "1.csv").write_text(head + "".join(f"{it},1,{it}\n" for it in range(1, 100)))
+    ingest(server, name, "--edges", tmp_path)
+    (tmp_path / "2.csv").write_text(head + again)
+    done = server.command("ingest", "--graph", name, "--name", "feed", "--edges", tmp_path)
+    assert "2.csv has records" in done.stderr

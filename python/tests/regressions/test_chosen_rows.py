@@ -93,3 +93,18 @@ def test_a_file_of_rows_that_grew_and_comes_back_is_not_written_again(server, tm
     file.write_text(text)
     server.must(*ingest)
     assert row(server) == [3, 4]
+
+
+@pytest.mark.parametrize("is_deleted", [True, False])
+def test_a_longer_file_of_rows_is_new_only_if_its_name_was_free(server, tmp_path, is_deleted):
+    ingest, file = ("ingest", "--name", "feed"), tmp_path / "nodes.csv"
+    file.write_text(text := "id,age,spend\n1,1,2\n")
+    server.must(*ingest, "--nodes", file)
+    server.connect().write(ids=[1], x=[[3, 4]])
+    if is_deleted:
+        file.unlink()
+    (edges := tmp_path / "edges.csv").write_text("src,dst\n1,1\n")
+    server.must(*ingest, "--edges", edges, *["--nodes", file] * is_deleted)
+    file.write_text(text + "2,5,6\n")
+    server.must(*ingest, "--nodes", file)
+    assert row(server) == ([1, 2] if is_deleted else [3, 4])

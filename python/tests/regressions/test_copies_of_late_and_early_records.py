@@ -87,7 +87,9 @@ def test_an_ingest_does_not_run_past_a_held_clock(renewal: Renewal, record: Any)
 
 
 @pytest.mark.parametrize("record", [edge(2, 125), row(1, 1, 125)], ids=["edge", "row"])
-def test_an_ingest_is_refused_if_no_feed_would_hold_the_clock(renewal: Renewal, record: Any) -> None:
+def test_an_ingest_is_refused_if_no_feed_would_hold_the_clock(
+    renewal: Renewal, record: Any
+) -> None:
     renewal.graph.set_feeds(FEEDS, "1h")
     renewal.graph.write(**record, bookmark=("fast", "", "1"))
     renewal.copy("--empty").set_feeds([], "1h")

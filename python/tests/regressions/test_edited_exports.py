@@ -2,6 +2,8 @@
 
 import json
 
+import numpy as np
+import pandas as pd
 import pyarrow.parquet as pq
 import pytest
 
@@ -54,3 +56,22 @@ def test_damage_does_not_pass_for_an_edit(exported):
     for harmed in damaged.replace(b"parquet-rs", b"parquet-mr"), longer:
         file.write_bytes(harmed)
         assert f"{file.name}: it is damaged" in refusal(one, "import", "--graph", "next", *options)
+
+
+def test_null_times_survive_pandas(exported):
+    one, out, options = exported
+    for file in out.glob("*/*.parquet"):
+        pd.read_parquet(file).to_parquet(file)
+    load(one, *options)
+    one.must("swap", "default", "next")
+
+
+def test_timestamps_in_another_unit_leave_the_window_as_long(servers):
+    one, days = servers(1).up(), np.array(["2025-01-01", "2025-01-09"], "M8[ms]")
+    edges = {"src": [1, 1], "dst": [2, 2], "time": days}
+    shoal.import_graph(one.address, {"id": [1, 2], "x": [3, 4]}, edges, time="time", window="30d")
+    out, options = export(one)
+    for file in out.glob("*/*.parquet"):
+        pq.write_table(pq.read_table(file), file, store_schema=False, flavor="spark")
+    assert load(one, *options).num_edges == 2
+    one.must("swap", "default", "next")

@@ -21,6 +21,17 @@ pub struct Arranger<'a> {
     pub source: &'a Tables,
     pub schema: &'a Target,
     pub written: Progress,
+    /// Whether the run was given nodes, and whether edges.
+    pub is_given: [bool; 2],
+}
+
+/// The last file that has had some name.
+#[derive(Clone, Copy, Default)]
+struct Namesake {
+    /// The numbers of its first piece's group, and of that piece in it.
+    first: (usize, usize),
+    records: u64,
+    is_gone: bool,
 }
 
 impl Arranger<'_> {
@@ -37,11 +48,15 @@ impl Arranger<'_> {
         for (place, file) in files.iter().enumerate() {
             places.entry(order.tag_of(file)).or_default().push(place);
         }
-        // For each name, the first piece of the last file that has had it.
-        let mut last_files = HashMap::new();
+        let mut namesakes = HashMap::<_, Namesake>::new();
         for (group, saved) in order.groups.iter().enumerate() {
-            let firsts = saved.pieces.iter().enumerate().filter(|it| it.1.begins_file);
-            last_files.extend(firsts.map(|(at, piece)| (piece.tag, (group, at))));
+            for (at, piece) in saved.pieces.iter().enumerate() {
+                let last = namesakes.entry(piece.tag).or_default();
+                if piece.begins_file {
+                    *last = Namesake { first: (group, at), ..Namesake::default() };
+                }
+                (last.records, last.is_gone) = (last.records + piece.records, piece.is_gone);
+            }
         }
         // How many records of each file are in a group, if the file is in any.
         let mut taken = vec![None; files.len()];
@@ -54,7 +69,7 @@ impl Arranger<'_> {
                 if (if has_times { start } else { records }) >= written {
                     break;
                 }
-                let has_the_name = last_files.get(&piece.tag).is_none_or(|&it| it <= (group, at));
+                let has_the_name = namesakes[&piece.tag].first <= (group, at);
                 let found = places.get(&piece.tag).filter(|_| has_the_name).into_iter().flatten();
                 let place = found.copied().min_by_key(|&place| taken[place]);
                 let file = place.map(|place| (&files[place], taken[place].unwrap_or(0)));
@@ -65,7 +80,13 @@ impl Arranger<'_> {
                         Placed::new(Group::default(), records),
                     ));
                 }
-                let Some(from) = self.find(piece, piece.is_within(written - start), file)? else {
+                let Some(from) = self.find(
+                    piece,
+                    piece.is_within(written - start),
+                    namesakes[&piece.tag],
+                    file,
+                )?
+                else {
                     placed.lacks_a_file = true;
                     continue;
                 };
@@ -76,7 +97,9 @@ impl Arranger<'_> {
                     None => {}
                 }
                 records += from.records();
-                placed.push(from, piece.clone());
+                let table = piece.sketch.as_ref().map(|it| usize::from(it.is_of_edges));
+                let is_unlisted = !piece.is_gone && table.is_some_and(|it| !self.is_given[it]);
+                placed.push(from, Piece { is_unlisted, ..piece.clone() });
             }
             // The count of written records would otherwise reach into the next group, whose first ones would be skipped.
             ensure!(
@@ -191,6 +214,7 @@ impl Arranger<'_> {
         &self,
         piece: &Piece,
         is_written: bool,
+        old: Namesake,
         file: Option<(&File, u64)>,
     ) -> Result<Option<PieceSource>> {
         let gone = || Ok(is_written.then(|| PieceSource::gone(piece.records)));
@@ -198,11 +222,16 @@ impl Arranger<'_> {
         let found =
             self.read(file, first..file.records.min(first + piece.records), Standing::Same)?;
         if piece.has(&found.contents) {
-            // A run finds all files of rows gone if it is given only the edges, or their folder is away. So the same
-            // rows under the same name are the old file.
-            let is_another = piece.is_gone
-                && found.contents.is_of_edges()
-                && piece.is_sent_again(file, &found.contents);
+            // A file that was gone may have come back, as when its folder was away. Its first piece decides that.
+            let is_another = old.is_gone
+                && first == 0
+                && match found.contents.is_of_edges() {
+                    true => {
+                        (old.records == piece.records || file.records < old.records)
+                            && piece.is_sent_again(file, &found.contents)
+                    }
+                    false => piece.records > 0 && file.records != old.records,
+                };
             return if is_another { gone() } else { Ok(Some(found)) };
         }
         if !is_written {

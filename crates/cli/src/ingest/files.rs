@@ -70,7 +70,12 @@ impl Files {
         }
         let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
         let rows_may_come_last = has_a_past && !source.is_timed_export();
-        let arranger = Arranger { source: &source, schema: &schema, written };
+        let arranger = Arranger {
+            source: &source,
+            schema: &schema,
+            written,
+            is_given: [nodes.is_some(), edges.is_some()],
+        };
         let mut groups = arranger.arrange([saved, parents], &files, rows_may_come_last)?;
         let fault = arranger.stop_at_fault(&mut groups)?;
         repeats::check(&source, &schema, &groups)?;

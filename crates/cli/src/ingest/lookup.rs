@@ -22,7 +22,7 @@ use crate::patience::patiently;
 const MOST_FILES: usize = 256;
 const MOST_EDGES: usize = 1024;
 /// The most neighbors that are read of one list, and about the most in one run.
-const MOST_NEIGHBORS: usize = 50_000;
+const MOST_NEIGHBORS: usize = 1 << 20;
 const MOST_IN_ALL: usize = 8 << 20;
 
 pub struct Lookup<'a> {
@@ -156,8 +156,9 @@ fn are_old(
     found: &HashSet<u64>,
     latest: Option<Time>,
 ) -> bool {
+    // A payment may share its id with its fee. Ids that more edges share are only labels.
     let ids = HashSet::<_>::from_iter(suspects.values().map(Record::e_id));
-    if from.contents.has_ids() && ids.len() == suspects.len() {
+    if from.contents.has_ids() && 2 * ids.len() >= suspects.len() {
         return suspects.keys().any(|it| found.contains(it));
     }
     let late = Vec::from_iter(suspects.iter().filter(|it| it.1.known_at() < latest));

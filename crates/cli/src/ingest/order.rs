@@ -61,17 +61,19 @@ pub struct Piece {
     /// How many of its group's records come no later than its own last one.
     pub end: u64,
     /// A hash of when the file was last modified, if it is on this machine, and is small or has rows.
-    modified: Option<u32>,
+    pub modified: Option<u32>,
     /// See [`Contents::sum`]. It is saved while the piece has a sketch, or its group may be unfinished.
     pub sum: u64,
     pub sketch: Option<Sketch>,
     /// Whether it is known to begin at its file's first record. Earlier pieces with its tag are then of other files.
     pub begins_file: bool,
-    /// Whether its file was found deleted.
+    /// Whether its file was not found.
     pub is_gone: bool,
+    /// Whether that is only because this run was not given its table. It is then not saved as gone.
+    pub is_unlisted: bool,
 }
 
-shoal_wire::message! { Piece { 1: tag, 2: records, 3: digest, 4: end, 5: modified, 6: sum, 7: sketch, 8: begins_file; is_gone } }
+shoal_wire::message! { Piece { 1: tag, 2: records, 3: digest, 4: end, 5: modified, 6: sum, 7: sketch, 8: begins_file; is_gone, is_unlisted } }
 
 /// Files that are read together.
 #[derive(Clone, Default)]
@@ -149,7 +151,7 @@ impl Order {
             if at < first_sketched || piece.sum_of_samples().is_some() {
                 piece.sum = 0;
             }
-            if piece.is_gone != (gone_changes_at.len() % 2 == 1) {
+            if (piece.is_gone && !piece.is_unlisted) != (gone_changes_at.len() % 2 == 1) {
                 gone_changes_at.push(at as u64);
             }
         }
@@ -334,6 +336,7 @@ impl Placed {
                 sketch: from.contents.sketch(),
                 begins_file: from.rows.start == 0,
                 is_gone: false,
+                is_unlisted: false,
             },
         });
         self.sources.push(from);

@@ -60,13 +60,10 @@ impl Description {
         self.nodes > 0
     }
 
-    /// The unit of a graph whose table has times in `unit`. Parquet has no seconds, so an export writes
-    /// those as milliseconds.
+    /// The unit of a graph whose table has timestamps in `unit`. An export keeps its own, in which its rules count,
+    /// although Parquet has no seconds and other programs write timestamps as they please.
     pub fn unit_for(&self, unit: Option<TimeUnit>) -> Option<TimeUnit> {
-        match (self.time.as_ref().and_then(|time| time.unit), unit) {
-            (own @ Some(TimeUnit::Seconds), Some(TimeUnit::Millis)) => own,
-            _ => unit,
-        }
+        unit.map(|unit| self.time.as_ref().and_then(|time| time.unit).unwrap_or(unit))
     }
 
     /// One of its times in the unit of the graph that the export is loaded into, which may be another unit.

@@ -130,6 +130,7 @@ impl NodeTable {
         let row_bytes: usize = self.groups.iter().map(|(_, it)| it.row_bytes()).sum();
         self.table.read(chunk, RUN_BYTES.div_ceil(row_bytes + 8), |place, read| {
             let ids = self.naming.ids(&read[0], &columns.id, place)?;
+            let times = if self.table.is_exported { optional_times } else { times };
             let time = match columns.time.as_ref().filter(|_| self.has_times) {
                 Some(name) => times(&read[1], name, columns.time_unit, columns.casts.round, place)?,
                 None => Vec::new(),

@@ -76,7 +76,7 @@ impl Whole<'_> {
             timed.partition(|(it, name)| it.was_in_seconds(name));
         let mut others = others.iter().flat_map(|(table, name)| table.value_types_of(name));
         if !in_seconds.is_empty() && others.all(|(_, kind)| *kind == DataType::Date32) {
-            return Ok(Some(TimeUnit::Seconds));
+            return Ok(self.tables[0].description.unit_for(Some(TimeUnit::Seconds)));
         }
         let deciding = if edges.is_empty() { &nodes } else { &edges };
         let units = deciding.iter().filter_map(|(.., kind)| times::unit_for(kind));
