@@ -9,6 +9,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [loop_of_one_batch_counts_as_a_look](bug-loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
 | [conversion_makes_a_feeds_next_rows_superseded](bug-conversion_makes_a_feeds_next_rows_superseded.md) | After an upgrade from format 10, a feed's next late rows are superseded | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [copy_of_a_graph_without_x_has_an_empty_x](bug-copy_of_a_graph_without_x_has_an_empty_x.md) | The copy of a graph whose `x` was dropped has an empty `x` | no |
@@ -31,6 +32,29 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [cached_inference_mixes_up_nodes_once_one_goes_idle](bug-cached_inference_mixes_up_nodes_once_one_goes_idle.md) | Cached inference mixed up nodes once one had gone idle | no |
+| [dropped_groups_keep_their_row_times_for_ever](bug-dropped_groups_keep_their_row_times_for_ever.md) | A dropped group kept the times of its late rows for ever | no |
+| [export_rewritten_in_another_unit_loses_its_window](bug-export_rewritten_in_another_unit_loses_its_window.md) | An export that was written again in another unit lost its window | no |
+| [export_with_undated_rows_is_refused_after_pandas](bug-export_with_undated_rows_is_refused_after_pandas.md) | An export with undated rows was refused after pandas had written it | no |
+| [first_rows_of_many_groups_kill_servers_in_containers](bug-first_rows_of_many_groups_kill_servers_in_containers.md) | The first rows of many groups got every server killed for memory | no |
+| [full_disk_frees_one_group_at_a_time](bug-full_disk_frees_one_group_at_a_time.md) | A full disk was freed one group at a time | no |
+| [ingest_dates_a_null_time_before_the_days_payments](bug-ingest_dates_a_null_time_before_the_days_payments.md) | An ingest dated a row with a null time before the day's payments | no |
+| [ingest_doubles_edges_with_ids_at_a_hub_or_with_a_shared_id](bug-ingest_doubles_edges_with_ids_at_a_hub_or_with_a_shared_id.md) | An ingest missed old edges at a hub, or beside a shared id | no |
+| [ingest_doubles_the_tail_of_a_grown_file_that_was_away](bug-ingest_doubles_the_tail_of_a_grown_file_that_was_away.md) | An ingest doubled the tail of a grown file that was away | no |
+| [ingest_skips_rows_that_come_again_under_a_free_name](bug-ingest_skips_rows_that_come_again_under_a_free_name.md) | An ingest skipped rows that came again under a free name | no |
+| [ingest_stops_when_its_group_returns_with_the_same_columns](bug-ingest_stops_when_its_group_returns_with_the_same_columns.md) | An ingest stopped when its group had been replaced several times by an equal one | no |
+| [ingested_export_lacks_activity_feeds_and_horizon](bug-ingested_export_lacks_activity_feeds_and_horizon.md) | An ingested export lacked its nodes' activity, its feeds and its horizon | no |
+| [len_of_a_split_loader_on_rank_0_breaks_the_next_shared_loader](bug-len_of_a_split_loader_on_rank_0_breaks_the_next_shared_loader.md) | Asking one rank for the length of its part broke the next shared loader | no |
+| [list_columns_of_other_widths_spill_into_each_other](bug-list_columns_of_other_widths_spill_into_each_other.md) | Columns of lists with other widths spilled into each other | no |
+| [long_history_evicts_the_newest_rows_of_other_groups](bug-long_history_evicts_the_newest_rows_of_other_groups.md) | One group's long past kept some newest rows of the others on disk | no |
+| [paused_server_makes_small_servers_refuse_writes](bug-paused_server_makes_small_servers_refuse_writes.md) | After a pause, small servers refused writes as overloaded, and the status said nothing | no |
+| [pin_keeps_a_failed_import_of_features_unseen](bug-pin_keeps_a_failed_import_of_features_unseen.md) | A pin kept the rows of a failed `import_features`, and the status did not say so | no |
+| [ranks_that_rotate_their_own_shards_are_refused](bug-ranks_that_rotate_their_own_shards_are_refused.md) | Ranks that passed their parts of the seeds round were refused | no |
+| [renewal_dates_a_feeds_own_labels_before_its_payments](bug-renewal_dates_a_feeds_own_labels_before_its_payments.md) | A renewal dated a feed's own labels before its payments | no |
+| [small_write_to_many_groups_exhausts_the_address_space](bug-small_write_to_many_groups_exhausts_the_address_space.md) | A small write to many groups killed servers that had `ulimit -d` or `-v` | no |
+| [two_hanging_graphs_stop_all_small_checkpoints](bug-two_hanging_graphs_stop_all_small_checkpoints.md) | Two graphs whose files hung stopped the small checkpoints of all others | no |
+| [writes_are_refused_while_compaction_is_behind](bug-writes_are_refused_while_compaction_is_behind.md) | Writes were told that memory was full when compaction was only behind | no |
+| [zeros_of_a_new_node_replace_its_row](bug-zeros_of_a_new_node_replace_its_row.md) | In a sequence, a new node's zeros replaced its row | no |
 | [batch_lacks_an_x_that_its_epoch_has](bug-batch_lacks_an_x_that_its_epoch_has.md) | A batch lacked an `x` that its epoch had | no |
 | [brief_loops_count_as_looks](bug-brief_loops_count_as_looks.md) | Loops of two or three batches were repeated in silence | no |
 | [cluster_holds_only_64_graphs_with_string_ids](bug-cluster_holds_only_64_graphs_with_string_ids.md) | A cluster held only 64 graphs with string ids | no |
