@@ -5,7 +5,6 @@
 
 import json
 import os
-import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -16,12 +15,6 @@ from cluster import run
 
 # The tests of these packages wait for real processes. All others only compute, and give way.
 RUN_PROCESSES = {"cli", "injector"}
-# These show an open bug in some runs, by printing what the pattern matches. See journal/bugs.md.
-OPEN_BUGS = {
-    "small_memory::a_server_catches_up_with_three_times_its_memory_and_serves_more_rows_than_fit": (
-        r"it used \d+ MiB|assertion failed: limit.lift\(\) <= LIMIT_BYTES"
-    )
-}
 
 
 def rust_tests() -> Iterator[Any]:
@@ -39,12 +32,7 @@ def rust_tests() -> Iterator[Any]:
 @pytest.mark.parametrize(("program", "package", "name"), sorted(rust_tests(), key=lambda it: it.id))
 def test_rust(program: str, package: Path, name: str) -> None:
     priority = [] if package.name in RUN_PROCESSES else ["nice", "-n", "19"]
-    try:
-        said = run(*priority, program, "--exact", name, cwd=package, errors="replace")
-    except AssertionError as failure:
-        if name in OPEN_BUGS and (shown := re.search(OPEN_BUGS[name], str(failure))):
-            pytest.xfail(f"an open bug: {shown[0]}")
-        raise
+    said = run(*priority, program, "--exact", name, cwd=package, errors="replace")
     if " 0 passed; 0 failed; 1 ignored" in said:
         pytest.skip("ignored")
     assert " 1 passed" in said
