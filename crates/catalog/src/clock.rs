@@ -25,6 +25,8 @@ const LEAST_AHEAD_EDGES: u64 = 1 << 20;
 /// The same for the bytes of rows.
 const AHEAD_BYTES_PER_PARTITION: u64 = 16 << 20;
 const LEAST_AHEAD_BYTES: u64 = 256 << 20;
+/// They cannot leave memory, and the slowest feed must still find room. So the smallest server has this many times as much.
+const MEMORY_PER_AHEAD_BYTE: u64 = 16;
 /// How many writes may be ahead. The catalog remembers each.
 const MOST_AHEAD_WRITES: usize = 1 << 16;
 /// A feed that has been held up counts as waiting for this long, in which it is expected to try again.
@@ -219,15 +221,16 @@ impl Clock {
         }
     }
 
-    /// Like [`Self::admit`], for a write's rows.
+    /// Like [`Self::admit`], for a write's rows, given the memory of the smallest server.
     pub fn admit_rows(
         &mut self,
         name: Option<&str>,
         latest: Time,
-        partitions: u32,
+        (partitions, memory_bytes): (u32, Option<u64>),
         at: crate::Time,
     ) -> Result<(), Refusal> {
         let most = LEAST_AHEAD_BYTES.max(AHEAD_BYTES_PER_PARTITION * u64::from(partitions));
+        let most = memory_bytes.map_or(most, |it| most.min(it / MEMORY_PER_AHEAD_BYTE));
         let has_room = self.ahead_bytes < most && self.ahead_rows.len() < MOST_AHEAD_WRITES;
         self.admit_if(has_room || self.replayed.is_some(), name, latest, at)
     }

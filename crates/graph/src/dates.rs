@@ -6,6 +6,7 @@
 //! list's dates only grow at their end.
 
 use std::hash::BuildHasher;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
@@ -144,7 +145,7 @@ impl Dates {
     /// A slot's list as of a time, at an epoch with this clock. It is `None` if no entry has a date.
     pub fn as_of<'a>(
         &'a self,
-        waiting: &Waitlist,
+        (waiting, found): (&Waitlist, &mut FoundAhead),
         slot: u32,
         (epoch, clock): (Epoch, Time),
         until: Time,
@@ -158,8 +159,13 @@ impl Dates {
                 false => end = middle,
             }
         }
-        let ahead = waiting.of_slot(slot, (epoch, clock), until).map(|it| Entry::of(it.1));
-        Some(Known { dates: self, slot, undated, dated, ahead: ahead.collect() })
+        let ahead = (clock < until && waiting.may_have(slot, clock)).then(|| {
+            let all = || waiting.of_slot(slot, (epoch, clock), Time::MAX).map(|it| Entry::of(it.1));
+            found.entry(slot).or_insert_with(|| all().collect()).clone()
+        });
+        let waiting =
+            ahead.as_ref().map_or(0, |all| all.partition_point(|it| it.time <= until) as u64);
+        Some(Known { dates: self, slot, undated, dated, waiting, ahead })
     }
 
     fn len(&self, slot: u32) -> u64 {
@@ -210,18 +216,23 @@ impl Entry {
     }
 }
 
+/// The waiting entries of the lists that one read has met, by slot. All subgraphs that reach a hub share them.
+pub(crate) type FoundAhead = HashMap<u32, Rc<[Entry]>>;
+
 /// The entries of one list that were known by some time.
 pub(crate) struct Known<'a> {
     dates: &'a Dates,
     slot: u32,
     undated: u64,
     dated: u64,
-    ahead: Vec<Entry>,
+    /// How many of those that are `ahead` it has.
+    waiting: u64,
+    ahead: Option<Rc<[Entry]>>,
 }
 
 impl Known<'_> {
     pub fn len(&self) -> u64 {
-        self.undated + self.dated + self.ahead.len() as u64
+        self.undated + self.dated + self.waiting
     }
 
     /// The position in the list of the entry with this number, and its date or else [`Time::MIN`].
@@ -229,7 +240,11 @@ impl Known<'_> {
         let Some(at) = number.checked_sub(self.undated) else { return (number, Time::MIN) };
         let found = match at.checked_sub(self.dated) {
             None => self.dates.get(self.slot, at + 1).map(|it| (it.position, it.time)),
-            Some(at) => self.ahead.get(at as usize).and_then(|it| Some((it.position?, it.time))),
+            Some(at) => self
+                .ahead
+                .as_ref()
+                .and_then(|all| all.get(at as usize))
+                .and_then(|it| Some((it.position?, it.time))),
         };
         found.expect("the number is below the length")
     }

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import shoal
-from cluster import Cluster
+from cluster import Cluster, eventually
 from feeds import PAYS, USES, declare, load, rows, small
 from servers import command
 from shoal.torch import LinkNeighborLoader
@@ -62,6 +62,20 @@ def test_a_new_nodes_row_is_never_moved_back(cluster):
     assert rows(graph, 9, [5, 99, 100]) == [None, None, 100]
     slow(src=[9], dst=[2], time=20)
     assert rows(graph, 9, [19, 20, 99, 100]) == [None, 0, 0, 100]
+
+
+def test_a_cache_learns_of_the_row_that_a_sooner_creation_makes_the_newest(cluster):
+    graph = small(cluster, name="cached")
+    graph.add_features("score", dim=64)
+    fast, slow = declare(graph)
+    fast(src=[1, 1], dst=[7, 2], time=[10, 30], ids=[7], features={"score": [[30.0] * 64]})
+    epoch = graph.write(ids=[7], features={"score": [[20.0] * 64]}, row_time=20).epoch
+    cached = cluster.connect(graph="cached", same_host=False, share_cache=False, min_epoch=epoch)
+    for _ in range(20):
+        assert cached.sample([7], [1], features=["score"]).features["score"][0, 0] == 20
+    epoch = slow(src=[1], dst=[7], time=5).epoch
+    eventually(lambda: cached.sample([1], [1]).epoch >= epoch)
+    assert cached.sample([7], [1], features=["score"]).features["score"][0, 0] == 30
 
 
 def test_feeds_that_write_at_once_create_a_node_at_its_first_edge(cluster):

@@ -3,7 +3,9 @@
 import resource
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import numpy as np
 import pytest
 
 import shoal
@@ -55,6 +57,38 @@ def test_the_clock_follows_refused_writes_if_only_one_relation_has_a_window(clus
     fill(cluster)
     eventually(lambda: "nearly full" in pay(0))
     eventually(lambda: pay(400) and graph.clock == 400)
+
+
+def test_a_fast_feeds_rows_leave_memory_for_the_slow_one(servers):
+    cluster = servers(1)
+    cluster.wrappers[0] = ["prlimit", f"--rss={400 * MIB}"]
+    graph, ids = small(cluster.up(), partitions=1), np.arange(500)
+    graph.add_features("embedding", dim=1024)
+    fast, slow = declare(graph)
+    rows = {"ids": ids, "features": {"embedding": np.ones((len(ids), 1024), np.float32)}}
+    for time_ahead in range(1, 13):
+        fast(row_time=time_ahead, **rows)
+    eventually(lambda: '"slow"' in refusal(fast, row_time=13, timeout=3, **rows))
+    slow(row_time=13, **rows)
+    fast(row_time=13, **rows)
+    assert graph.clock == 13
+
+
+def test_the_subgraphs_of_a_batch_share_a_hubs_waiting_edges(servers):
+    cluster, ids = servers(1).up(), np.arange(50_000)
+    edges = {PAYS: {"src": ids, "dst": ids % 100, "t": 0 * ids}, USES: {"src": [1], "dst": [9]}}
+    graph = load(cluster, None, edges, partitions=1)
+    payment = {"src": [1], "dst": [1], "time": 100}
+    declare(graph)[0](edges={PAYS: payment, USES: {"src": ids, "dst": 0 * ids + 9}})
+
+    def peak_mib():
+        status = Path(f"/proc/{cluster.processes[0].pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) >> 10
+
+    before = peak_mib()
+    batch = graph.sample(("device", [9] * 1025), [5], input_time=[100] * 1024 + [99])
+    assert batch[USES].edge_index.shape[1] == 5 * 1024 + 1
+    assert peak_mib() < before + 200
 
 
 @pytest.mark.parametrize(("node", "timeout"), [("a", 1), (1, 120)])

@@ -80,7 +80,8 @@ impl Catalog {
         }
         let rows = latest.filter(|_| commit.rows > 0).map(|it| rows_of(commit, it, &schema));
         if let (Some((end, _)), Some(clock)) = (rows, &mut self.clock) {
-            clock.admit_rows(feed, end, schema.partitions, self.state.now)?;
+            let size = (schema.partitions, self.state.layout.least_memory_bytes());
+            clock.admit_rows(feed, end, size, self.state.now)?;
         }
         self.require_durable(commit)?;
         if let Some(bookmark) = &commit.bookmark {

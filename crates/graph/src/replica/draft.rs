@@ -201,6 +201,9 @@ impl<'a, 'f> Draft<'a, 'f> {
             let handle = |slot| created.get(&slot).map_or_else(|| held.handle(slot), |it| it.0);
             let written = stored.iter().map(|it| it.slot);
             let written = written.chain(waiting.items.iter().map(|it| it.slot));
+            // A creation that is brought forward may change which of its node's waiting rows is the newest.
+            let sooner = &self.record.nodes[held.of_type].created_sooner;
+            let written = written.chain(sooner.iter().map(|it| it.0));
             new.recent.extend(written.map(|slot| (handle(slot), epoch)));
             new.rows =
                 Vec::from_iter(stored.into_iter().map(|Arrival { slot, time, bytes, .. }| {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::View;
 use super::picks::{Picker, Picks};
 use super::spans::Span;
-use crate::dates::Known;
+use crate::dates::{FoundAhead, Known};
 use crate::{NodeId, TableId, Time};
 
 /// A list as of a time.
@@ -36,9 +36,10 @@ impl View {
         slot: u32,
         whole: &Span,
         until: Time,
+        found: &mut FoundAhead,
     ) -> DatedList<'_> {
         let (nodes, at) = (self.nodes(), (self.when.epoch, self.when.clock));
-        let known = nodes.dates[table].as_of(&nodes.waiting[table], slot, at, until);
+        let known = nodes.dates[table].as_of((&nodes.waiting[table], found), slot, at, until);
         DatedList { id: whole.id, len: known.as_ref().map_or(whole.len, Known::len), known }
     }
 }

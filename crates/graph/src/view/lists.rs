@@ -125,13 +125,21 @@ impl View {
         let mut picks = Picks::new(lists, waiting, expected, neighbors, edges.as_deref_mut());
         let mut known_at = Vec::new();
         let mut spans = Spans::new(self, lists, waiting, until, window)?;
+        let mut found = Default::default();
         let is_dated = !until.is_empty() && self.nodes().dates.get(lists.table()).is_some();
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
                 let block = spans.find(first, slots);
                 if is_dated {
-                    let dated =
-                        |at| self.dated(lists.table(), slots[at], &block[at], until[first + at]);
+                    let dated = |at| {
+                        self.dated(
+                            lists.table(),
+                            slots[at],
+                            &block[at],
+                            until[first + at],
+                            &mut found,
+                        )
+                    };
                     let dated = Vec::from_iter((0..slots.len()).map(dated));
                     choice.count(dated.iter().map(|list| list.len))?;
                     choice.pick(first, &dated, &mut DatedPicks(&mut picks, block));
