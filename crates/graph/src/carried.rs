@@ -12,11 +12,11 @@ use crate::{Epoch, Handle, StoreError, Time};
 
 /// The waitlist of one table. The catalog's limits on what is ahead of a clock bound its size.
 #[derive(Default)]
-pub(crate) struct WaitlistWriter(Vec<Item>);
+pub(crate) struct WaitlistWriter(Changes);
 
 impl WaitlistWriter {
     pub fn push_creation(&mut self, slot: u32, time: Time) {
-        self.0.push(Item { slot, time, given: None, role: Role::Plain, bytes: Bytes::new() });
+        self.0.items.push(Item { slot, time, given: None, role: Role::Plain, bytes: Bytes::new() });
     }
 
     /// Adds a row of a node that is `created` at a time. It `is_first` if it comes with that creation.
@@ -31,17 +31,17 @@ impl WaitlistWriter {
             false if if_older == Some(time) => Role::Plain,
             false => Role::IfCreated(created),
         };
-        let item = Item { slot, time, given, role, bytes: row.to_vec().into() };
+        let item = Item { slot, time, given, role, bytes: Bytes::new() };
         let otherwise = if_older.filter(|_| role != Role::Plain).map(|later| Item {
             time: time.max(later),
             role: Role::IfOlder(created),
             ..item.clone()
         });
-        self.0.extend([item].into_iter().chain(otherwise));
+        [item].into_iter().chain(otherwise).for_each(|it| self.0.push_row(it, row));
     }
 
     pub fn finish(self, set: &FileSet, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {
-        let mut changes = Changes { items: self.0, withdrawn: Vec::new() };
+        let mut changes = self.0;
         changes.items.sort_by_key(|it| it.time);
         let run = (changes.count() > 0).then_some((Epoch::IMPORT, changes));
         save_items(run.into_iter(), set.create(Kind::Waiting), files, &mut |_| ())
@@ -85,7 +85,7 @@ impl DatesWriter {
             if time <= clock {
                 self.unwritten.push((slot, Date { time, epoch: Epoch::IMPORT, position }));
             } else {
-                self.waiting.0.push(Entry::item(slot, time, neighbor, position));
+                self.waiting.0.items.push(Entry::item(slot, time, neighbor, position));
             }
         }
         *length += dates.len() as u64;

@@ -37,9 +37,17 @@ pub(crate) struct Item {
     /// The `row_time` of a row that was given one.
     pub given: Option<Time>,
     pub role: Role,
+    /// It is empty for a row of zeros, which a small write can give to any number of new nodes.
     pub bytes: Bytes,
 }
 shoal_wire::message! { Item { 1: slot, 2: time, 3: given, 4: role, 5: bytes } }
+
+impl Item {
+    /// The bytes of a row, given its group's row of `zeros`.
+    pub fn row<'a>(&'a self, zeros: &'a [u8]) -> &'a [u8] {
+        if self.bytes.is_empty() { zeros } else { &self.bytes }
+    }
+}
 
 /// How a row depends on which write creates its node. Each time is that at which the row's own write would.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -99,23 +107,38 @@ pub(crate) struct Changes {
     pub items: Vec<Item>,
     /// The earlier items that no longer hold.
     pub withdrawn: Vec<Key>,
+    /// The width of the items, if they are rows, and how many of those are zeros.
+    row_bytes: u64,
+    zero_rows: u64,
 }
-shoal_wire::message! { Changes { 1: items, 2: withdrawn } }
+shoal_wire::message! { Changes { 1: items, 2: withdrawn, 3: row_bytes, 4: zero_rows } }
 
 impl Changes {
+    /// Adds an item that has no bytes yet, with its row.
+    pub fn push_row(&mut self, mut item: Item, row: &[u8]) {
+        self.row_bytes = row.len() as u64;
+        match row.iter().all(|&byte| byte == 0) {
+            true => self.zero_rows += 1,
+            false => item.bytes = row.to_vec().into(),
+        }
+        self.items.push(item);
+    }
+
     pub fn count(&self) -> usize {
         self.items.len() + self.withdrawn.len()
     }
 
     /// The memory that they take in a waitlist.
     pub fn bytes(&self) -> u64 {
-        let width = self.items.first().map_or(0, |it| it.bytes.len());
-        (self.items.len() * width) as u64 + self.count() as u64 * Waitlist::ITEM_BYTES
+        let width = self.items.first().map_or(0, |it| it.bytes.len() as u64).max(self.row_bytes);
+        (self.items.len() as u64).saturating_sub(self.zero_rows) * width
+            + self.count() as u64 * Waitlist::ITEM_BYTES
     }
 
     /// Whether they can be those of a table with this many slots, whose items have `width` bytes.
     pub fn fits(&self, slots: u32, width: usize) -> bool {
-        self.items.iter().all(|it| it.slot < slots && it.bytes.len() == width)
+        let widths = [width, if self.zero_rows > 0 { 0 } else { width }];
+        self.items.iter().all(|it| it.slot < slots && widths.contains(&it.bytes.len()))
             && self.items.is_sorted_by_key(|it| it.time)
     }
 }
@@ -269,9 +292,11 @@ impl Waitlist {
         places.map(|at| &self.runs[at]).filter(move |run| run.latest > clock)
     }
 
-    /// At least the memory of the items that are later than `clock`.
+    /// At least the memory that the items which are later than `clock` will take once they are stored.
     pub fn bytes_after(&self, clock: Time) -> u64 {
-        self.beyond(clock).map(|run| run.changes.bytes()).sum()
+        self.beyond(clock)
+            .map(|Run { changes, .. }| changes.bytes() + changes.zero_rows * changes.row_bytes)
+            .sum()
     }
 
     /// The memory that the items take.

@@ -74,6 +74,29 @@ def test_a_fast_feeds_rows_leave_memory_for_the_slow_one(servers):
     assert graph.clock == 13
 
 
+def peak_mib(cluster):
+    status = Path(f"/proc/{cluster.processes[0].pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) >> 10
+
+
+def test_the_zeros_of_new_nodes_wait_in_no_memory_and_count_as_ahead(servers):
+    cluster = servers(1)
+    cluster.wrappers[0] = ["prlimit", f"--rss={2048 * MIB}"]
+    nodes = {"id": [1], "t": [0], "a": [1.0], "e": np.ones((1, 1024), np.float32)}
+    edge, groups = {"src": [1], "dst": [1], "t": [0]}, {"a": ["a"], "e": ["e"]}
+    graph, ids = load(cluster.up(), nodes, edge, features=groups), np.arange(10, 40_010)
+    (fast, slow), before = declare(graph), peak_mib(cluster)
+    fast(src=ids, dst=ids, time=5, create_missing=True)
+    assert not graph.features([10], features=["e"]).features["e"].any()
+    assert peak_mib(cluster) < before + 150
+
+    more = {"src": [2], "dst": [1], "time": 6, "create_missing": True}
+    eventually(lambda: '"slow"' in refusal(fast, timeout=3, **more))
+    slow(src=[1], dst=[1], time=6)
+    fast(**more)
+    assert not graph.features([2, 10], features=["e"]).features["e"].any()
+
+
 def test_the_subgraphs_of_a_batch_share_a_hubs_waiting_edges(servers):
     cluster, ids = servers(1).up(), np.arange(50_000)
     edges = {PAYS: {"src": ids, "dst": ids % 100, "t": 0 * ids}, USES: {"src": [1], "dst": [9]}}
@@ -81,14 +104,10 @@ def test_the_subgraphs_of_a_batch_share_a_hubs_waiting_edges(servers):
     payment = {"src": [1], "dst": [1], "time": 100}
     declare(graph)[0](edges={PAYS: payment, USES: {"src": ids, "dst": 0 * ids + 9}})
 
-    def peak_mib():
-        status = Path(f"/proc/{cluster.processes[0].pid}/status").read_text()
-        return int(status.split("VmHWM:")[1].split()[0]) >> 10
-
-    before = peak_mib()
+    before = peak_mib(cluster)
     batch = graph.sample(("device", [9] * 1025), [5], input_time=[100] * 1024 + [99])
     assert batch[USES].edge_index.shape[1] == 5 * 1024 + 1
-    assert peak_mib() < before + 200
+    assert peak_mib(cluster) < before + 200
 
 
 @pytest.mark.parametrize(("node", "timeout"), [("a", 1), (1, 120)])

@@ -16,13 +16,27 @@ const NO_TIME_YET: &str = "nothing was written: this graph has not been given an
                            first would make these rows idle: give them a row_time";
 
 /// About the latest time of a write's rows, given the graph's, and the bytes that they take until the clock is there.
-fn rows_of(commit: &Commit, latest: Time, schema: &Schema) -> (Time, u64) {
+/// Those include the zeros of the nodes that it creates.
+fn rows_of(
+    commit: &Commit,
+    ruling: &crate::races::Ruling,
+    latest: Time,
+    schema: &Schema,
+) -> (Time, u64) {
     /// What a waiting row takes besides its features.
     const OVERHEAD_BYTES: u64 = 192;
     let waiting = commit.groups.iter().filter(|(_, is_backfill)| !is_backfill);
     let widths = waiting.filter_map(|&(table, _)| schema.group_of(table)).map(Group::row_bytes);
     let bytes =
         widths.map(|it| it as u64 + OVERHEAD_BYTES).sum::<u64>().saturating_mul(commit.rows);
+    let of_nodes = ruling.types.iter().map(|(&table, births)| {
+        let groups = schema.type_of(table).into_iter().flat_map(|it| it.live_groups());
+        let zeros =
+            groups.filter(|it| it.added.is_none()).map(|it| it.row_bytes() as u64 + OVERHEAD_BYTES);
+        let count: u64 = births.counts.iter().map(|it| u64::from(it.1)).sum();
+        count * (OVERHEAD_BYTES + zeros.sum::<u64>())
+    });
+    let bytes = of_nodes.fold(bytes, u64::saturating_add);
     (if bytes == 0 { Time::MIN } else { commit.times.map_or(latest, |it| it.latest) }, bytes)
 }
 
@@ -78,7 +92,7 @@ impl Catalog {
         if has_undated_rows && latest == Some(Time::MIN) && schema.drops_idle() {
             return Err(Refusal::Time(NO_TIME_YET.into()));
         }
-        let rows = latest.filter(|_| commit.rows > 0).map(|it| rows_of(commit, it, &schema));
+        let rows = latest.map(|it| rows_of(commit, &ruling, it, &schema)).filter(|it| it.1 > 0);
         if let (Some((end, _)), Some(clock)) = (rows, &mut self.clock) {
             let size = (schema.partitions, self.state.layout.least_memory_bytes());
             clock.admit_rows(feed, end, size, self.state.now)?;

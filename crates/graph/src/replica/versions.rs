@@ -46,7 +46,7 @@ impl<'a> Versions<'a, '_> {
         }
         self.keep_backfills(&mut rows);
         let due = self.held.waiting[self.group.table()].due(self.before.clock..=self.clock);
-        rows.splice(..0, due.map(Arrival::of));
+        rows.splice(..0, due.map(|it| Arrival::of(it, self.group)));
         let may_hold = |row: &Arrival| {
             row.role.holds(|| self.births.of(row.slot))
                 || matches!(row.role, Role::IfOlder(time) if time > self.clock)
@@ -137,7 +137,7 @@ impl<'a> Versions<'a, '_> {
                 let earlier = || {
                     let all = waiting.of_slot(row.slot, (epoch, self.clock.max(clock)), Time::MAX);
                     let all = all.filter(|it| it.1.role.holds(|| self.births.of(row.slot)));
-                    all.map(|(key, item)| (Arrival::of(item), Err(key))).collect()
+                    all.map(|(key, item)| (Arrival::of(item, self.group), Err(key))).collect()
                 };
                 nodes.entry(row.slot).or_insert_with(earlier).push((*row, Ok(at)));
             }
@@ -161,16 +161,17 @@ impl<'a> Versions<'a, '_> {
             }
         }
         let kept = ahead.into_iter().enumerate().filter(|it| !left_out.contains(&it.0));
-        changes.items.extend(kept.map(|(_, Arrival { slot, time, given, role, bytes, .. })| {
-            Item { slot, time, given, role, bytes: bytes.to_vec().into() }
-        }));
+        for (_, Arrival { slot, time, given, role, bytes, .. }) in kept {
+            changes.push_row(Item { slot, time, given, role, bytes: Default::default() }, bytes);
+        }
         changes
     }
 }
 
 impl<'a> Arrival<'a> {
     /// A row that has been waiting. Its write has been acknowledged, and is not named.
-    fn of(&Item { slot, time, given, role, ref bytes }: &'a Item) -> Self {
+    fn of(item @ &Item { slot, time, given, role, .. }: &'a Item, group: &'a RowsState) -> Self {
+        let bytes = item.row(&group.zeros);
         Self { slot, time, given, role, bytes, write: Position::default() }
     }
 }

@@ -92,7 +92,7 @@ impl Rows<'_> {
                 let waiting =
                     self.waiting.as_ref().and_then(|it| it.find(slot, as_of.map(|it| it[at])));
                 let zeros = || (view.is_sparse() && !view.has_row(slot)).then(|| view.zeros());
-                waiting.map(|row| &row.bytes[..]).or_else(zeros).map(|row| with_id(at, row))
+                waiting.map(|it| it.row(view.zeros())).or_else(zeros).map(|row| with_id(at, row))
             }));
             let as_of = as_of.filter(|_| self.zeros_before_creation);
             for at in as_of.iter().flat_map(|it| view.unborn(slots, it)) {
@@ -349,7 +349,7 @@ impl View {
             1
         };
         let waiting = (stored..).zip(waiting).filter(|it| wanted.contains(&it.0));
-        waiting.for_each(|(_, &(row, wait))| each(row.time, &row.bytes, wait));
+        waiting.for_each(|(_, &(row, wait))| each(row.time, row.row(self.zeros()), wait));
         Ok(())
     }
 
