@@ -17,7 +17,11 @@ LIMIT_S = 420
 # These depend on a race or on the time that a call takes, so some runs do not meet their bug.
 SOMETIMES_RIGHT = {}
 OLD = os.environ.get("SHOAL_OLD_RELEASES")
-RELEASES = {"SHOAL_FORMAT_10": f"{OLD}/0a047371", "SHOAL_FORMAT_11": f"{OLD}/84c61b27"}
+RELEASES = {
+    "SHOAL_FORMAT_10": f"{OLD}/0a047371",
+    "SHOAL_FORMAT_11": f"{OLD}/84c61b27",
+    "SHOAL_FORMAT_12": f"{OLD}/77ff45b1",
+}
 IN_OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
