@@ -34,4 +34,17 @@ Three servers had two partitions, a window of two minutes and steps of 20 s. Up 
 With 4 and 8 groups, sealing fell behind: when orders were slow, a step had always just left the window, and deleting it came first. An order that deletes now seals too, and sealing takes turns with rewrites. The runs were not repeated after that.
 The types' steps were mostly too small to be sealed.
 
-**Still open.** An order merges the stripes of one relation, and the replica's log is cut only once all have been merged. With 80 tables of lists, that takes 81 orders, which is the likely reason for the last two rows' refusals.
+An order then merged the stripes of one relation, and the replica's log is cut only once all have been merged. With 80 tables of lists, that took 81 orders.
+
+## After [writes learned to wait for compaction](bug-writes_are_refused_while_compaction_is_behind.md)
+
+These runs had a retention time of a minute, at most five writes a second with a timeout of 10 s, and a development build. Two or three clusters shared four busy cores, so they do not compare with those above.
+Files now count with their checksums and parity. The figures are again for the last five minutes.
+
+| each write has | limit, MiB | files | the servers held, MiB | writes refused |
+| --- | --- | --- | --- | --- |
+| 250 rows in each of 8 groups | 400 | 628 to 745 | 227 to 231 | none of 2,883 |
+| 30 rows in each of 64 groups | 1,000 | 2,035 to 3,694 | 646 to 678 | none of 2,786 |
+| 25 rows in each of 25 types, and 100 edges in each of 40 relations | 400 | 2,065 to 2,470 | 162 to 251 | none of 2,037 |
+
+**Not shown.** With 64 groups the files rose until the ninth minute, so the run does not show that they level off. With types, writes slowed from 291 a minute to 65 and waited for up to 7 s, and replicas often fell behind for lack of room.
