@@ -465,3 +465,16 @@ def test_an_old_edge_of_a_hub_is_found(server, tmp_path, again):
     (tmp_path / "2.csv").write_text(head + again)
     done = server.command("ingest", "--graph", name, "--name", "feed", "--edges", tmp_path)
     assert "2.csv has records" in done.stderr
+
+
+@pytest.mark.xfail(raises=WrittenTwice, strict=True, reason="nothing tells it from a new file")
+def test_a_file_that_is_corrected_while_it_is_away_is_refused(feed):
+    feed = feed(KINDS[0])
+    feed.put("1.csv", range(10))
+    assert not feed.run()
+    feed.delete("1.csv")
+    assert not feed.run()
+    feed.put("1.csv", [(it, it + 100) for it in range(10)])
+    if not feed.run() and feed.written().total() == 20:
+        raise WrittenTwice
+    assert feed.written() == Counter(range(10))

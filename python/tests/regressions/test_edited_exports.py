@@ -75,3 +75,20 @@ def test_timestamps_in_another_unit_leave_the_window_as_long(servers):
         pq.write_table(pq.read_table(file), file, store_schema=False, flavor="spark")
     assert load(one, *options).num_edges == 2
     one.must("swap", "default", "next")
+
+
+class NullRows(AssertionError):
+    """An import has refused rows without any values, as nulls."""
+
+
+@pytest.mark.xfail(raises=NullRows, strict=True, reason="its empty lists come back as nulls")
+def test_an_export_without_features_survives_pyarrow(servers):
+    one = servers(1).up()
+    shoal.import_graph(one.address, edges={"src": [1], "dst": [2]})
+    out, options = export(one)
+    for file in out.glob("nodes/*.parquet"):
+        pq.write_table(pq.read_table(file), file)
+    done = one.command("import", "--graph", "next", *options)
+    if "x is null" in done.stderr:
+        raise NullRows
+    assert done.returncode == 0, done.stderr
