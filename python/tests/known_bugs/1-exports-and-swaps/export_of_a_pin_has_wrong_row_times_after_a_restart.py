@@ -2,7 +2,7 @@
 An epoch is pinned, as before a risky backfill, and the server is restarted later. shoal export --epoch then gives, with no warning, a later row_time for each node that
 has been written since. The restored graph leaves out the feed's late rows, which the original took. It was also seen on five servers after one was killed or wiped.
 Cause: crates/cli/src/export/mod.rs asks for exact times, and warns, only if it records bookmarks. With --epoch it takes any replica's guess (graph/src/view/rows.rs, last_writes).
-Severity: medium (rows are left out of a restored graph; KB1 again for pins). With `control` the server is not restarted."""
+Severity: medium (rows are left out of a restored graph). With `control` the server is not restarted."""
 from _operators import *
 import shoal, warnings
 warnings.simplefilter("ignore")
