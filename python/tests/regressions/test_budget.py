@@ -239,9 +239,9 @@ def test_a_few_rows_in_many_groups_fit_under_ulimit_d(servers):
     graph, ids, names = cluster.connect(), np.arange(0, 1000, 5), [f"g{it}" for it in range(64)]
     for name in names:
         graph.add_features(name, dim=4)
-    graph.write(ids=ids, features=dict.fromkeys(names, np.ones((len(ids), 4), np.float32)))
+    ack = graph.write(ids=ids, features=dict.fromkeys(names, np.ones((len(ids), 4), np.float32)))
     for _ in range(2):
-        found = cluster.connect().features(ids, features=names).features
+        found = cluster.connect().snapshot(ack.epoch).features(ids, features=names).features
         assert all((found[name] == 1).all() for name in names)
         cluster.kill(0)
         cluster.up()

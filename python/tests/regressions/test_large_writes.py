@@ -122,16 +122,19 @@ def test_the_time_that_a_write_takes_to_arrive_counts_towards_its_deadline(serve
 
 def test_a_large_write_that_cannot_fit_is_refused_unread_unless_it_is_a_repeat(servers):
     """Such writes kept their turns while they were read and looked up, and so were refused late."""
-    cluster = limited(servers(1), 400).load(1000, 1000, 1)
-    graph, large, filler = cluster.connect(), edges(1_200_000, 1000), edges(400_000, 1000)
+    cluster = limited(servers(1), 2000).load(3_000_000, 1000, 1, "--partitioner", "hash")
+    graph, large, limits = cluster.connect(), edges(1_200_000, 1000), iter(range(500, 0, -20))
     eventually(lambda: is_acknowledged(graph, **large, key="large"))
 
     def is_refused_unread():
         """The graph has no edge ids, so a server that reads this write finds it invalid."""
+        # Its nodes fill the memory. A write would wait for what recent writes hold.
+        limit = (next(limits) * MIB, resource.RLIM_INFINITY)
+        resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, limit)
         try:
             graph.write(**large, e_id=large["src"])
         except shoal.InvalidArgument:
-            is_acknowledged(graph, **filler)
+            pass
         except (shoal.Unavailable, shoal.WriteInDoubt) as error:
             return "memory is nearly full" in str(error)
         return False
