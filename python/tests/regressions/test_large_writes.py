@@ -125,6 +125,8 @@ def test_a_large_write_that_cannot_fit_is_refused_unread_unless_it_is_a_repeat(s
     cluster = limited(servers(1), 2000).load(3_000_000, 1000, 1, "--partitioner", "hash")
     graph, large, limits = cluster.connect(), edges(1_200_000, 1000), iter(range(500, 0, -20))
     eventually(lambda: is_acknowledged(graph, **large, key="large"))
+    # The write must have been applied before its room is taken away.
+    assert graph.degree(range(1000)).sum() >= 1_200_000
 
     def is_refused_unread():
         """The graph has no edge ids, so a server that reads this write finds it invalid."""
