@@ -57,3 +57,14 @@ So we estimate 225 minutes for a machine of two cores, or nearly two hours. That
 `test_a_server_with_more_data_than_memory` wanted one read of a file for each row, and now and then saw 85 for 741 rows. The guess was that rows stayed in memory until the first eviction.
 Sampling every 0.3 s showed the opposite: 741, 741, 85, 78, 78. After its first look at its memory the server reads neighboring rows in one call, and the test usually ended before that.
 It now counts bytes, and checks the reads both before and after.
+
+## A bound that the loader had outgrown
+
+`test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two` allows eight batches ahead, but a loader that has to wait may fetch up to 64. The test now caps its loader at eight.
+
+## Not explained
+
+Each of these failed once, at a load of about 180 on 32 cores.
+
+- `amnesia::a_read_does_not_begin_again_for_a_server_that_it_can_do_without`: one of twelve reads began again. It gives another replica half a second to answer.
+- `small_disks`, `writes_are_refused_before_the_disks_are_full_and_go_on_once_old_rows_expire`: a write with a brief timeout ran out of time. The test then passed three times on a quiet machine.

@@ -19,8 +19,10 @@ def test_no_server_is_unavailable():
 
 @pytest.mark.parametrize(("prefetch", "most_ahead"), [(2, 2), (None, 8)])
 def test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two(
-    own_cluster, reference, prefetch, most_ahead
+    own_cluster, reference, prefetch, most_ahead, monkeypatch
 ):
+    # Otherwise a loader that has to wait may fetch one batch ahead for each core.
+    monkeypatch.setattr("shoal._prefetch.MOST", 8)
     graph = own_cluster.connect()
     batches = iter(shoal.Loader(graph, [3, 3], range(40), timeout=5, prefetch=prefetch))
     seen = [next(batches) for _ in range(5)]

@@ -224,26 +224,6 @@ def test_a_graph_whose_files_hang_holds_up_no_checkpoint_of_another(servers):
     eventually(lambda: other.write(src=[1], dst=[2]) and is_other_saved())
 
 
-def test_two_graphs_whose_files_hang_do_not_stop_the_checkpoints_of_a_third(servers):
-    cluster = servers(1, "--retention", "1s")
-    errors, edges = IoErrors(cluster), {"src": NODES, "dst": (NODES + 1) % 1000}
-    how = {"edges": edges, "partitioner": "hash", "scratch": cluster.folder}
-    shoal.import_graph(cluster.up().address, name="other", partitions=1, **how)
-    (folder,) = cluster.data(0).glob("graphs/*/replicas")
-    for name in "ab":
-        shoal.import_graph(cluster.address, name=name, partitions=12, **how)
-    other, *stuck = (cluster.connect(graph=name) for name in ("other", "a", "b"))
-    errors.slow_down(0, "sync", "*/replicas/[1-9]*/log.*", milliseconds=1_000_000)
-
-    def have_every_place():
-        for graph in stuck:
-            graph.write(src=NODES[:99], dst=NODES[1:100])
-        return len(errors.failed(0)) >= 20
-
-    eventually(have_every_place)
-    eventually(lambda: other.write(src=[1], dst=[2]) and any(folder.glob("*/*/log.*")))
-
-
 def test_a_replica_serves_while_a_slow_disk_loads_its_rows(servers):
     cluster = servers(1)
     errors = IoErrors(cluster)

@@ -247,12 +247,12 @@ impl Replicas {
         if needless.is_empty() && due.is_none() {
             return Ok(());
         }
-        let (earlier, place) =
+        let (earlier, _place) =
             (self.earlier.clone(), self.budget.earlier_checkpoints.place().await);
         let job = move || {
             needless.iter().try_for_each(|kept| earlier.delete(kept))?;
             due.iter().try_for_each(|checkpoint| earlier.add(checkpoint))
         };
-        place.run(self.ports.disk.run(job)).await
+        self.ports.disk.run(job).await
     }
 }

@@ -14,7 +14,7 @@ use shoal_graph::{NextStep, Replica, StoreError};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::BYTES_PER_S;
-use crate::budget::small_jobs::{Place, SMALL_JOBS};
+use crate::budget::small_jobs::SMALL_JOBS;
 use crate::ports::next_beat;
 use crate::replicas::Replicas;
 use crate::replicas::slot::Slot;
@@ -109,9 +109,9 @@ impl Replicas {
         let due = || lane.due(slot);
         let place = match (lane, due()) {
             (Lane::Small, None) => return,
-            (Lane::Small, Some(_)) => self.budget.small_checkpoints.place().await,
+            (Lane::Small, Some(_)) => Some(self.budget.small_checkpoints.place().await),
             (Lane::Work, step) if !self.is_its_turn(slot, step) => return,
-            _ => Place::default(),
+            _ => None,
         };
         let Some(replica) = slot.compactable() else { return };
         let Some(step) = due() else {
@@ -125,7 +125,8 @@ impl Replicas {
             replica.take_step(pace)?;
             if replica.wants_tidying() { replica.tidy(pace) } else { Ok(()) }
         };
-        let has_failed = !place.run(self.attempt(slot, &replica, job)).await;
+        let has_failed = !self.attempt(slot, &replica, job).await;
+        drop(place);
         let failures = if has_failed { slot.saving.lock().failures + 1 } else { 0 };
         slot.saving.lock().failures = failures;
         if step.is_work && failures >= MOST_FAILURES {
