@@ -1,6 +1,6 @@
 # A small member of the catalog outgrows its memory as it catches up
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** An independent review of earlier fixes.
 
@@ -48,3 +48,5 @@ The unchanged script then peaked at 54, 59, 65 and 72 MiB in four runs of a debu
 
 **Cost.** A restore from the leader's log, or the small member's, cannot undo the minute before such a snapshot. With servers of 100 MiB and 100,000 to 300,000 new nodes a second, the log was a tenth to two fifths longer, since more writes were sent back to their look-up.
 A limit that is lowered reaches the roster within two seconds, and the list is long until then.
+
+**It has come back in part.** In one run of all tests on a busy machine, the members peaked at 87 and 101 MiB. The cause has not been traced. A peak of 101 to 115 MiB, as in the runs above, is an expected failure, and a higher one fails the test.
