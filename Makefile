@@ -63,7 +63,7 @@ test-old-releases: build old-releases .venv/.test ## Build the earlier releases 
 
 # They share one folder of built dependencies. Their files get new times, so that cargo builds each release's own.
 old-releases:
-	for commit in 2c36274 3343da7 0a047371 84c61b27 77ff45b1; do \
+	for commit in 2c36274 3343da7 0a047371 84c61b27 77ff45b1 28813b8f; do \
 		[ -x "$(OLD)/$$commit/bin/shoal" ] || { \
 		mkdir -p "$(OLD)/$$commit/bin" && git archive $$commit | tar --extract --touch --directory "$(OLD)/$$commit" && \
 		(cd "$(OLD)/$$commit" && CARGO_INCREMENTAL=0 cargo build --locked --lib --bin shoal --target-dir ../target && \

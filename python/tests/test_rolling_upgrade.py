@@ -1,4 +1,4 @@
-"""Upgrades from formats 11 and 12, with both releases' clients: `make test-old-releases`."""
+"""Upgrades from formats 11 to 13, with both releases' clients: `make test-old-releases`."""
 
 import json
 import os
@@ -19,8 +19,8 @@ pytestmark = [
     pytest.mark.skipif(not OLD, reason="SHOAL_OLD_RELEASES is not set"),
     pytest.mark.timeout(900),
 ]
-RELEASES, CLIENTS = {11: "84c61b27", 12: "77ff45b1"}, ["old", "new"]
-FORMAT = 13
+RELEASES, CLIENTS = {11: "84c61b27", 12: "77ff45b1", 13: "28813b8f"}, ["old", "new"]
+FORMAT = 14
 
 
 class Rounds:
@@ -48,9 +48,10 @@ class Rounds:
         is_upgraded = self.version() == FORMAT
         (digests,) = self.call("new" if is_upgraded else client, "replay", self.epochs[-1:])
         self.digests["new"].append(digests)
-        # An old client cannot leave out the later edges of a relation without times.
+        # A client before format 13 cannot leave out the later edges of a relation without times.
         live, past = digests["typed"]
-        self.digests["old"].append(digests | {"typed": [live] if is_upgraded else [live, past]})
+        is_refused = is_upgraded and self.old_format < 13
+        self.digests["old"].append(digests | {"typed": [live] if is_refused else [live, past]})
 
     def await_saves(self) -> None:
         """Makes a round, and waits until every replica with sealed rows has been saved."""

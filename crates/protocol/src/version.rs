@@ -19,7 +19,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 
 /// What this release supports. Data folders of the versions 8 to 10 are converted as a server starts.
-const SUPPORTED: Versions = Versions { oldest: 11, newest: 13 };
+const SUPPORTED: Versions = Versions { oldest: 11, newest: 14 };
 
 // Posing tests an upgrade without a second build, and gains nothing that could be measured. It is
 // off because the program then claims formats that it may not know. Set it only in tests. See

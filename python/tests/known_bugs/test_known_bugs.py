@@ -21,6 +21,7 @@ RELEASES = {
     "SHOAL_FORMAT_10": f"{OLD}/0a047371",
     "SHOAL_FORMAT_11": f"{OLD}/84c61b27",
     "SHOAL_FORMAT_12": f"{OLD}/77ff45b1",
+    "SHOAL_FORMAT_13": f"{OLD}/28813b8f",
 }
 IN_OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
