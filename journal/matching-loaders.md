@@ -30,5 +30,5 @@ A twin that is made afterwards raises. Time decides only when a wait ends in an 
 - A lone loader beside ranks that have never made a loader raises after 30 seconds, where it took all the seeds. To keep that rare, loaders with `rank=` give signs of life too.
 - Loaders that are equal in everything still pair off in order. Nothing else tells them apart.
 - A rank that has begun a loop and left it, and then enters no collective for five seconds, is still taken to make that pass.
-- Ranks that make loaders for all parts in advance, and each use another, have made twins. Their passes raise at the end, and loops that stop early have a part of their part.
+- Ranks that make loaders for all parts in advance, and each use another, have made twins. [They raise](bug-ranks_that_make_every_shards_loader_in_advance_share_them.md) at their fourth batch.
 - NCCL was not tried.

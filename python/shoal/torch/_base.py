@@ -315,6 +315,8 @@ class DataLoop(Steps[Data]):
         if self._comparison and not self.loop.has_begun:
             self.loop.begin()
             self._comparison.begin_loop()
+        if self._comparison:
+            self._comparison.ask(self.loop.planned.taken + 1)
         # This comes before the last batch, since a script that counts its steps asks for no more.
         if self._comparison and self.loop.planned.is_closing:
             self._comparison.end_pass(self.loop.planned)

@@ -12,6 +12,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
+from .._course import BRIEF
 from ._presence import Presence, read, store
 
 Verdict = Literal["shared", "own", "alone"]
@@ -28,6 +29,10 @@ class Entry:
     """Stands for its seeds and its arguments."""
     seeds: str
     """Stands for the set of its seeds alone, if it has any."""
+    arguments: str
+    """Stands for its arguments alone."""
+    steps: int = 0
+    """The length of its longest loop, up to one more than `BRIEF`. A look does not count."""
     is_waiting: bool = False
     verdict: Verdict | None = None
     partners: dict[int, int] = field(default_factory=dict)
@@ -98,12 +103,12 @@ class Ledger:
     def book(self, rank: int) -> Book:
         return self.own if rank == self.own.rank else self.others[rank]
 
-    def add(self, digest: str, seeds: str, details: Any) -> Entry:
+    def add(self, digest: str, seeds: str, arguments: str, details: Any) -> Entry:
         """Announces a new loader."""
         with self._lock:
             number = len(self.own.entries)
             store().set(self.own.key(f"loader-{number}/details"), json.dumps(details))
-            self.log(number, digest=digest, seeds=seeds)
+            self.log(number, digest=digest, seeds=seeds, arguments=arguments)
             return self.own.entries[number]
 
     def log(self, number: int, **changes: Any) -> None:
@@ -180,6 +185,30 @@ class Ledger:
         with self._lock:
             spares = theirs.without_twin_in(self.own)
         return next((it for it in spares if it.seeds == entry.seeds and it.may_be_shared), None)
+
+    def _unused_siblings(self, entry: Entry) -> list[Entry]:
+        """This rank's loaders that have had no loop, and differ from `entry` only in seeds."""
+        alike = (it for it in self.own.entries if it.arguments == entry.arguments)
+        return [
+            it for it in alike if it.digest != entry.digest and it.may_be_shared and not it.steps
+        ]
+
+    def ranks_at_siblings(self, entry: Entry) -> list[int]:
+        """The ranks that train on the twin of an unused sibling, in place of that of `entry`."""
+
+        def steps(book: Book, ours: Entry) -> int:
+            twin = self.own.twin_in(book, ours)
+            return twin.steps if twin else 0
+
+        siblings = self._unused_siblings(entry)
+        if not siblings or all(steps(book, entry) for book in self.others.values()):
+            return []
+        self.catch_up({})
+        return [
+            rank
+            for rank, book in self.others.items()
+            if not steps(book, entry) and any(steps(book, it) > BRIEF for it in siblings)
+        ]
 
     def has_missed(self, entry: Entry, theirs: Book, partner: Entry | None) -> bool:
         """Whether another rank has a loader equal to `entry` that cannot share its seeds."""

@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from .._course import BRIEF
 from .._fetching import Fetcher, Totals
 from .._inputs import digest
 from .._plan import Pass
@@ -87,8 +88,9 @@ class Comparison:
         seeds = str(hashes.sum()) if len(hashes) else ""
         if len(hashes) > SAMPLE_SIZE:
             hashes = np.partition(hashes, SAMPLE_SIZE)[:SAMPLE_SIZE]
-        whole = digest(np.frombuffer(json.dumps(settings).encode(), np.uint8))
-        identity = ("split", "") if settings["split"] else (whole, seeds)
+        arguments = settings | {"their inputs": None, "their times": None}
+        identity = _digest(settings), seeds, _digest(arguments)
+        identity = ("split", "", "") if settings["split"] else identity
         self._ledger = Ledger.of(presence)
         self._entry = self._ledger.add(*identity, [settings, hashes.tolist(), findings])
         self._partners = {presence.rank: self._entry}
@@ -139,6 +141,24 @@ class Comparison:
             with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
                 self._tell_progress(self._progress._replace(loops=self._progress.loops + 1))
                 self._was_heard = True
+
+    def ask(self, count: int) -> None:
+        """Notes a loop's `count`th batch, and raises if other ranks train on another part.
+
+        A script may make a loader for each part of its seeds on every rank, and have each rank use
+        another. All of them have twins, so each rank would get only a share of its part.
+        """
+        if self._verdict != "shared" or count < 2:
+            return
+        with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
+            if self._entry.steps < count <= BRIEF + 1:
+                self._ledger.log(self._entry.number, steps=count)
+            if count > BRIEF and (ranks := self._ledger.ranks_at_siblings(self._entry)):
+                raise InvalidArgument(
+                    "all ranks have made this loader, so it has only one rank's share of its seeds,"
+                    f" but rank {ranks[0]} uses another loader in its place. If each rank should"
+                    " take all the seeds of the loader that it uses, pass rank=0, world_size=1"
+                )
 
     def end_pass(self, ended: Pass) -> None:
         """Raises if the other ranks do not make this pass too, or their shares do not fit."""
@@ -307,6 +327,10 @@ class Comparison:
                 presence.awaits = None
                 with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
                     presence.publish()
+
+
+def _digest(settings: dict[str, Any]) -> str:
+    return digest(np.frombuffer(json.dumps(settings).encode(), np.uint8))
 
 
 def _are_same(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) -> bool:

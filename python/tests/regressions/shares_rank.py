@@ -553,6 +553,34 @@ def parts_that_go_round():
     return [[it.n_id[: it.batch_size].tolist() for it in loader_of(part)] for part in parts]
 
 
+def parts_in_advance(make_first):
+    """Every rank has a loader for each part, and begins to train on its own."""
+    order = [(make_first + at) % ranks for at in range(ranks)]
+    loaders = {it: loader_of(np.arange(it, COUNT, ranks), batch_size=2) for it in order}
+    loop, outcomes = iter(loaders[rank]), []
+    for _ in range(5):
+        try:
+            outcomes.append(next(loop).batch_size)
+        except shoal.InvalidArgument as error:
+            outcomes.append(str(error))
+        dist.barrier()
+    return outcomes
+
+
+def parts_in_advance_in_one_order():
+    return parts_in_advance(0)
+
+
+def parts_in_advance_in_order_of_use():
+    return parts_in_advance(rank)
+
+
+def parts_in_advance_that_all_ranks_share():
+    loaders = [loader_of(np.arange(it, COUNT, 2)) for it in range(2)]
+    assert rank or len(list(itertools.islice(loaders[1], 3))) == 3
+    return [[it.n_id[: it.batch_size].tolist() for loader in loaders for it in loader]]
+
+
 def a_lone_loader_while_the_other_rank_waits_at_the_next():
     assert rank or len(list(loader_of(np.arange(5)))) == 1
     loader, _ = loader_of(np.arange(5, COUNT)), loader_of(np.arange(10))

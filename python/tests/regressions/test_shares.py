@@ -80,6 +80,7 @@ def assert_whole(ranks, count=COUNT):
         ("the_length_of_a_part_on_one_rank_before_a_shared_loader", 3),
         ("parts_that_go_round", 2),
         ("parts_that_go_round", 3),
+        ("parts_in_advance_that_all_ranks_share", 2),
         ("a_new_loader_right_after_a_refused_pass", 2),
     ],
 )
@@ -104,6 +105,12 @@ def test_a_pass_of_one_rank_says_that_it_had_only_a_share(server, case):
     assert "only one rank's share" in refusal
     for one_pass in zip(first, second, strict=True):
         assert_whole(one_pass)
+
+
+@pytest.mark.parametrize(("order", "ranks"), [("one_order", 3), ("order_of_use", 2)])
+def test_ranks_that_each_train_on_another_shared_loader_raise_at_once(server, order, ranks):
+    for *_, fifth in job(server, f"parts_in_advance_in_{order}", ranks):
+        assert "uses another loader in its place" in str(fifth)
 
 
 def test_a_pass_that_all_ranks_leave_is_followed_by_the_next(server):
