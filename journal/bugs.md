@@ -15,7 +15,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [export_without_features_is_refused_after_pyarrow](bug-export_without_features_is_refused_after_pyarrow.md) | An export without features is refused after pyarrow has written it again | no |
 | [late_row_after_an_undated_record_is_first_in_a_sequence](bug-late_row_after_an_undated_record_is_first_in_a_sequence.md) | In a sequence, a late row after a record without a time counts as its node's first | no |
 | [pin_of_the_last_release_gives_another_batch](bug-pin_of_the_last_release_gives_another_batch.md) | A pin from format 12 can give another batch with this release | no |
-| [ranks_that_make_every_shards_loader_in_advance_share_them](bug-ranks_that_make_every_shards_loader_in_advance_share_them.md) | Ranks that make every shard's loader in advance share each shard | no |
 | [rolling_upgrade_gives_one_epoch_and_seed_two_batches](bug-rolling_upgrade_gives_one_epoch_and_seed_two_batches.md) | During an upgrade from format 11, one epoch and seed give two batches | no |
 | [row_without_a_time_is_superseded_by_an_imported_one](bug-row_without_a_time_is_superseded_by_an_imported_one.md) | A row without a time is superseded by an imported one that is ahead of the clock | no |
 | [rows_that_have_waited_stay_in_memory_and_stop_level_feeds](bug-rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md) | Rows that have waited for the clock stay in memory for the retention time | no |
@@ -43,6 +42,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ranks_that_make_every_shards_loader_in_advance_share_them](bug-ranks_that_make_every_shards_loader_in_advance_share_them.md) | Ranks that make every shard's loader in advance share each shard | no |
 | [cache_keeps_a_row_after_a_slower_feed_creates_its_node_sooner](bug-cache_keeps_a_row_after_a_slower_feed_creates_its_node_sooner.md) | A cache kept a row after a slower feed had created its node sooner | no |
 | [draw_from_a_hub_copies_all_its_waiting_edges_for_each_seed](bug-draw_from_a_hub_copies_all_its_waiting_edges_for_each_seed.md) | A batch copied a hub's waiting edges for each seed, and killed its server | no |
 | [new_nodes_ahead_of_the_clock_kill_the_server](bug-new_nodes_ahead_of_the_clock_kill_the_server.md) | New nodes ahead of the clock killed the server | no |
