@@ -44,11 +44,13 @@ pub struct SaveRecord {
     pub epoch: Epoch,
     /// The oldest epoch that was retained then.
     pub horizon: Epoch,
-    /// The earlier epochs that were pinned.
+    /// The epochs that were pinned. Before format 14, only those before the horizon are listed.
     pub pins: Vec<Epoch>,
+    /// Whether replicas also save the times that earlier epochs had, as from format 14 on.
+    pub saves_former: bool,
     pub(crate) saves: Vec<Save>,
 }
-shoal_wire::message! { SaveRecord { 1: revision, 2: at, 3: epoch, 4: horizon, 5: pins, 6: saves } }
+shoal_wire::message! { SaveRecord { 1: revision, 2: at, 3: epoch, 4: horizon, 5: pins, 6: saves, 70: saves_former } }
 
 impl SaveRecord {
     fn bytes(&self) -> usize {

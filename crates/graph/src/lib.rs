@@ -18,6 +18,7 @@
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
 //! | `ahead`, `waitlist` | what has been committed ahead of the clock |
 //! | `row_times`, `dates` | the times that rows were given, and when edges without times became known |
+//! | `former` | the times of rows and of activity that earlier epochs had |
 //! | `carried` | what an import takes of those from an export |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
 //! | `part`, `record`, `sections` | what a write or an epoch changes, with a section for each table |
@@ -39,6 +40,7 @@ pub mod draw;
 mod edge_data;
 mod envelope;
 mod error;
+mod former;
 mod lists;
 mod machine;
 mod nodes;

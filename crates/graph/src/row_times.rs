@@ -6,8 +6,6 @@
 //! newest row was late, or was given no time. A node that was created without a row has no bar at all. Those may be
 //! most of a graph, so each takes only a bit.
 
-mod former;
-
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::HashMap;
@@ -15,7 +13,7 @@ use foldhash::quality::FixedState;
 use imbl::OrdMap;
 use shoal_types::Position;
 
-use self::former::FormerBars;
+use crate::former::{Change, Former};
 use crate::{Epoch, Time};
 
 /// For how many writes the number of superseded rows is kept, to acknowledge them again. Writes that had
@@ -74,7 +72,8 @@ pub(crate) struct RowTimes {
     superseded: OrdMap<Position, u64>,
     /// The digests of the items of all three, combined by XOR.
     checksum: u64,
-    pub former: FormerBars,
+    /// [`Time::MAX`] stands for the time of the slot's newest version.
+    pub former: Former,
 }
 
 fn digest(item: impl Hash) -> u64 {
@@ -85,10 +84,11 @@ impl RowTimes {
     /// The memory that a bar or a count takes, in a tree whose nodes may be half empty.
     pub const ITEM_BYTES: u64 = 36;
     /// What a written row may take: a bar, and the note of the one before it.
-    pub const ROW_BYTES: u64 = Self::ITEM_BYTES + FormerBars::ITEM_BYTES;
+    pub const ROW_BYTES: u64 = Self::ITEM_BYTES + Former::ITEM_BYTES;
 
     /// Keeps only the counts of superseded rows, which a write that is sent again still needs.
     pub fn forget_bars(&mut self) {
+        self.former = Former::default();
         if !(self.bars.is_empty() && self.unbarred.is_empty()) {
             let superseded = std::mem::take(self).superseded.into_iter().collect();
             self.apply(&Changes { superseded, ..Changes::default() });
@@ -159,7 +159,7 @@ impl RowTimes {
     /// Applies an epoch's changes, and remembers what they replace.
     pub fn advance(&mut self, epoch: Epoch, changes: &Changes) {
         for &(slot, _) in &changes.bars {
-            self.former.note(slot, epoch, self.bar(slot));
+            self.former.note(Change { slot, epoch, before: self.bar(slot).unwrap_or(Time::MAX) });
         }
         self.apply(changes);
     }

@@ -210,7 +210,7 @@ impl SegmentWriter {
                 unborn: WaitlistWriter::default(),
                 largest: Handle::imported(Handle::MAX_INDEX),
             });
-        let rows = schema.groups().map(|(_, group)| {
+        let rows = schema.groups().filter(|it| it.1.dropped.is_none()).map(|(_, group)| {
             let writer = RowsWriter::new(&only(group.table)?, set.of_table(group.table));
             let (bars, bars_file) =
                 (RowTimes::default(), set.of_table(group.table).create(Kind::RowTimes));
@@ -533,7 +533,9 @@ impl SegmentWriter {
             lists[own.table] = ListsLayout { entries, expired, stripes, shelves };
             serial = serial.max(set.serial);
         }
-        for ((own, _), mut stream) in schema.groups().zip(self.rows) {
+        for ((own, _), mut stream) in
+            schema.groups().filter(|it| it.1.dropped.is_none()).zip(self.rows)
+        {
             stream.write_bars()?;
             stream.bars_file.finish(&mut files)?;
             stream.waiting.finish(&set.of_table(stream.table), &mut files)?;
@@ -548,6 +550,7 @@ impl SegmentWriter {
             lists,
             nodes_saved: progress,
             dropped_before: Time::MIN,
+            saves_former_since: None,
         };
         let save = crate::SaveMark::default();
         files.sort_by_cached_key(FileEntry::table);

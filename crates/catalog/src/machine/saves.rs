@@ -22,8 +22,18 @@ impl Catalog {
         saves.dedup_by_key(|save| save.partition);
         if !saves.is_empty() {
             let (State { revision, now: at, horizon, .. }, epoch) = (state.clone(), state.newest());
-            let pins = state.pinned().into_iter().filter(|&pin| pin < horizon).collect();
-            state.saves.push(Arc::new(SaveRecord { revision, at, epoch, horizon, pins, saves }));
+            let saves_former = state.layout.uses(14);
+            let pins =
+                state.pinned().into_iter().filter(|&pin| saves_former || pin < horizon).collect();
+            state.saves.push(Arc::new(SaveRecord {
+                revision,
+                at,
+                epoch,
+                horizon,
+                pins,
+                saves_former,
+                saves,
+            }));
         }
         Ok(Outcome::Done)
     }

@@ -35,6 +35,7 @@ pub(crate) enum Kind {
     RowTimes,
     Waiting,
     Dates,
+    Former,
     Starts,
     Neighbors,
     EdgeTimes,
@@ -52,7 +53,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 35] = [
+const KINDS: [(Kind, &str); 36] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -73,6 +74,7 @@ const KINDS: [(Kind, &str); 35] = [
     (Kind::RowTimes, "row-times"),
     (Kind::Waiting, "waiting"),
     (Kind::Dates, "dates"),
+    (Kind::Former, "former"),
     (Kind::Starts, "starts"),
     (Kind::Neighbors, "neighbors"),
     (Kind::EdgeTimes, "edge-times"),

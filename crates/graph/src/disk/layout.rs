@@ -41,6 +41,8 @@ pub(crate) struct Layout {
     /// Idle nodes have been dropped up to this time. A node that was last active before it is kept only
     /// if a pinned epoch needs it.
     pub dropped_before: Time,
+    /// From format 14 on, the files have the [former times](crate::former) of this epoch and the later ones.
+    pub saves_former_since: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,6 +75,11 @@ impl Layout {
             .chain([self.nodes_saved])
             .min_by_key(|it| (it.epoch, it.logged))
             .unwrap_or(self.nodes_saved)
+    }
+
+    /// The first epoch whose [former times](crate::former) a replica knows when it has opened these files.
+    pub fn former_since(&self) -> Epoch {
+        self.saves_former_since.unwrap_or(self.nodes_saved.epoch)
     }
 
     /// The stripes of all relations.

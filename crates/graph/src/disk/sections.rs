@@ -92,12 +92,13 @@ impl Wire for Manifest {
         logged.put_field(9, out);
         files_of(None).put_field(10, out);
         sections.put_field(11, out);
+        layout.saves_former_since.put_field(70, out);
     }
 
     fn take(bytes: &[u8]) -> Result<Self, Malformed> {
         shoal_wire::take_fields!(
             bytes, 1: schema, 2: partition, 3: epoch, 4: save, 5: serial, 6: kept, 7: stripe_bytes,
-            8: uploaded_as, 9: logged, 10: log, 11: sections
+            8: uploaded_as, 9: logged, 10: log, 11: sections, 70: saves_former_since
         );
         let (mut files, sections): (Vec<FileEntry>, Vec<Section>) = (log, sections);
         let schema: Schema = schema;
@@ -125,8 +126,16 @@ impl Wire for Manifest {
         }
         let (nodes_saved, dropped_before) =
             saved.filter(|_| missing.is_empty()).ok_or_else(|| Malformed::new(unfit))?;
-        let layout =
-            Layout { logged, kept, stripe_bytes, nodes, lists, nodes_saved, dropped_before };
+        let layout = Layout {
+            logged,
+            kept,
+            stripe_bytes,
+            nodes,
+            lists,
+            nodes_saved,
+            dropped_before,
+            saves_former_since,
+        };
         Ok(Self { schema, partition, epoch, files, layout, save, serial, uploaded_as })
     }
 }

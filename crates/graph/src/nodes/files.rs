@@ -7,8 +7,8 @@
 //! each epoch.
 //!
 //! A graph with times may have more: when each node was [created](super::created), the [entries](crate::ahead) and
-//! [rows](crate::waitlist) that were ahead of the clock, the [times that rows were given](crate::row_times), and the
-//! [dates](crate::dates) of edges without times.
+//! [rows](crate::waitlist) that were ahead of the clock, the [times that rows were given](crate::row_times), the
+//! [dates](crate::dates) of edges without times, and the [times that earlier epochs had](crate::former).
 //!
 //! Compaction rewrites these from time to time, as it does the stripes. What came later is in the
 //! replica's log.
@@ -32,13 +32,14 @@ use crate::ahead::NewEntries;
 use crate::dates::NewDates;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::disk::loaded::Loaded;
+use crate::former::Former;
 use crate::packed::{framed, frames};
 use crate::record::item_width;
 use crate::sections::Sections;
-use crate::{Damage, Manifest, NodeId, NodeType, StoreError, Time, waitlist};
+use crate::{Damage, Epoch, Manifest, NodeId, NodeType, StoreError, Time, waitlist};
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 9] = [
+pub(crate) const KINDS: [Kind; 10] = [
     Kind::Slots,
     Kind::Created,
     Kind::CreatedSooner,
@@ -48,6 +49,7 @@ pub(crate) const KINDS: [Kind; 9] = [
     Kind::RowTimes,
     Kind::Waiting,
     Kind::Dates,
+    Kind::Former,
 ];
 
 impl Nodes {
@@ -75,7 +77,8 @@ impl Nodes {
             created_sooner: Default::default(),
             dates: Sections::default(),
             row_times: Sections::default(),
-            loaded_at: manifest.layout.nodes_saved.epoch,
+            former_activity: Arc::new(Former::load(load(Kind::Former)?.numbers()).into()),
+            former_since: manifest.layout.former_since(),
             count: 0,
             census: Arc::default(),
             timeline: moments.and_then(Timeline::new).ok_or_else(nonsense)?,
@@ -117,6 +120,10 @@ impl Nodes {
         for table in own.groups.iter().map(|group| group.table) {
             for changes in items(load_in(table, Kind::RowTimes)?.bytes()) {
                 nodes.row_times[table].apply(&changes.ok_or_else(nonsense)?);
+            }
+            if manifest.file_in(table, Kind::Former).is_some() {
+                nodes.row_times[table].former =
+                    Former::load(load_in(table, Kind::Former)?.numbers());
             }
         }
         nodes.forget_needless_bars(manifest);
@@ -193,6 +200,27 @@ impl Nodes {
             save_items(times.pieces(), set.of_table(table).create(Kind::RowTimes), files, pace)?;
         }
         save_timeline(&Vec::from_iter(self.timeline.moments()), set, files)
+    }
+
+    /// Writes the [former times](crate::former) of the epochs from `since` up to that of `set`.
+    pub fn save_former(
+        &self,
+        since: Epoch,
+        set: &FileSet,
+        files: &mut Vec<FileEntry>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<(), StoreError> {
+        let activity = self.former_activity.read().clone();
+        let bars = self.row_times.iter().map(|(table, times)| (table, &times.former));
+        for (table, former) in bars.chain([(self.of_type, &activity)]) {
+            let mut file = set.of_table(table).create(Kind::Former);
+            for change in former.changes(since, set.epoch) {
+                file.write(change.as_bytes())?;
+                pace(size_of_val(&change));
+            }
+            file.finish(files)?;
+        }
+        Ok(())
     }
 
     /// Forgets the bars of the groups that none of a manifest's epochs has.

@@ -25,11 +25,8 @@ impl Frozen {
     /// Notes the times that a record is about to replace.
     pub fn note(&self, nodes: &Nodes, record: &Record, schema: &Schema) {
         let changes = &record.nodes[nodes.of_type];
-        let slots = record
-            .lists_at(nodes.of_type, schema)
-            .flat_map(|(_, it)| it.appended.lists.iter().chain(&it.ahead.lists));
         let mut times = self.slots.0.lock();
-        for &slot in slots.chain(changes.active_slots.iter().map(|(slot, _)| slot)) {
+        for (slot, _) in record.activity(nodes.of_type, schema) {
             if slot < nodes.slot_count {
                 let life = nodes.slots.life(slot);
                 times.entry(life.handle).or_insert(life.active);

@@ -10,11 +10,13 @@
 //! | `directory`, `imported` | from an id to a handle |
 //! | `slots` | from a handle to a slot, and from a slot to an id |
 //! | `life`, `created` | at which epochs a node exists, and from what time |
+//! | `activity` | when a node was last active |
 //! | `price` | what the nodes take |
 //! | `census` | how many nodes exist now, if idle ones are dropped |
 //! | `timeline` | the clock and the number of nodes at each epoch |
 //! | `checked` | the checksums of the tables in `slots` |
 
+mod activity;
 mod census;
 mod checked;
 pub(crate) mod created;
@@ -29,7 +31,7 @@ pub(crate) mod timeline;
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use self::census::Census;
 use self::checked::BLOCK_WORDS;
@@ -39,6 +41,7 @@ use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
 use crate::ahead::Ahead;
 use crate::dates::Dates;
+use crate::former::Former;
 use crate::price::Owed;
 use crate::record::Record;
 use crate::retention::Retention;
@@ -78,8 +81,10 @@ pub(crate) struct Nodes {
     pub dates: Sections<Dates>,
     /// For each of the type's groups.
     pub row_times: Sections<RowTimes>,
-    /// The epoch that it was loaded at. It does not know the bars of earlier ones.
-    pub loaded_at: Epoch,
+    /// When nodes were last active at earlier epochs. All clones share it.
+    former_activity: Arc<RwLock<Former>>,
+    /// It does not know the [former times](crate::former) of the epochs before this one.
+    pub former_since: Epoch,
     /// How many nodes exist at this value's epoch.
     pub count: u64,
     /// What keeps `count` up to date in a graph that drops idle nodes. All clones share it, and it is
@@ -132,11 +137,6 @@ impl Nodes {
     /// The handle of the node in a slot, if it has been there since `epoch`.
     pub fn handle_since(&self, slot: u32, epoch: Epoch) -> Option<Handle> {
         (!self.drops_idle || self.slots.life(slot).born <= epoch).then(|| self.handle(slot))
-    }
-
-    /// When the node in a slot was last active, or [`Time::MAX`] if it is never idle.
-    pub fn last_active(&self, slot: u32) -> Time {
-        if self.drops_idle { self.slots.life(slot).active } else { Time::MAX }
     }
 
     pub fn handle_of_row(&self, row: u64) -> Handle {
@@ -231,20 +231,7 @@ impl Nodes {
         }
         if self.drops_idle {
             self.directory.note_active(&changes.active_ids);
-            for entries in
-                record.lists_at(self.of_type, schema).flat_map(|(_, it)| [&it.appended, &it.ahead])
-            {
-                let slots = &entries.lists;
-                slots.iter().take(AHEAD).for_each(|&slot| self.slots.prefetch_life(slot));
-                for (at, (&slot, &time)) in slots.iter().zip(entries.edges.known()).enumerate() {
-                    self.slots.prefetch_life(*slots.get(at + AHEAD).unwrap_or(&slot));
-                    self.slots.note_active(slot, time);
-                }
-            }
-            changes
-                .active_slots
-                .iter()
-                .for_each(|&(slot, time)| self.slots.note_active(slot, time));
+            self.note_activity(record, schema);
         }
         for (table, changes) in record.lists_at(self.of_type, schema) {
             if !changes.ahead.lists.is_empty() {
@@ -279,9 +266,10 @@ impl Nodes {
         self.timeline = self.timeline.keeping(kept);
     }
 
-    /// Forgets what waits for the clock at none of the `kept` epochs, and the bars that none has.
+    /// Forgets what waits for the clock at none of the `kept` epochs, and the former times that none has.
     pub fn keep_ahead(&mut self, kept: &Retention) {
         self.row_times.iter_mut().for_each(|(_, times)| times.former.keep(kept));
+        self.change_former_activity(|former| former.keep(kept));
         let clock_from = |epoch| self.timeline.at(kept.first_from(epoch)).clock;
         self.ahead.iter_mut().for_each(|(_, it)| it.forget(clock_from));
         self.waiting.iter_mut().for_each(|(_, it)| it.forget(clock_from));
@@ -406,6 +394,7 @@ impl Nodes {
             .chain(self.waiting.values().map(Waitlist::bytes))
             .chain(self.dates.values().map(Dates::bytes))
             .chain(self.row_times.values().map(RowTimes::bytes))
+            .chain([self.former_activity.read().bytes()])
             .sum()
     }
 }

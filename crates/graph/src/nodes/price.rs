@@ -4,6 +4,7 @@ use super::imported::ImportedDirectory;
 use super::life::Life;
 use super::slots::SlotTable;
 use crate::Schema;
+use crate::former::Former;
 use crate::price::{Cost, Counts};
 
 const LIFE_BYTES: u64 = Life::BYTES as u64;
@@ -39,4 +40,5 @@ pub(crate) fn cost(schema: &Schema, created: u64, named: u64, active: u64) -> Co
         + (Cost::new(1, 1, 1) + Cost::logged(1)) * (created_bytes(schema) * created)
         + Cost::new(WRITTEN_ID_BYTES * 9 / 8, 0, LIFE_BYTES) * named
         + (Cost::logged(16) + Cost::new(0, 16, 0)) * (created + named + active)
+        + Cost::new(Former::ITEM_BYTES, 0, 0) * active
 }

@@ -4,12 +4,12 @@
 //! later copies a peer's files. Benchmarks and tests of one replica have no log, and always save alone.
 
 use super::Replica;
+use super::orders::Order;
 use super::round::Round;
 use super::row_schedule::RowPolicy;
 use super::saver::Pacer;
 use super::work::Work;
 use crate::StoreError;
-use crate::retention::Retention;
 
 type Pace<'a> = &'a mut dyn FnMut(u64);
 
@@ -23,7 +23,9 @@ impl Replica {
             Ok(())
         };
         finish()?;
-        self.enqueue(None, Retention::clone(&self.wanted.load()), work);
+        let wanted = self.wanted.load_full();
+        let (horizon, pins) = (wanted.horizon(), wanted.pins().to_vec());
+        self.enqueue(None, Order { horizon, pins, work, ..Order::default() });
         let saved = finish();
         let mut applier = self.applier.lock();
         let mut orders = self.orders.lock();

@@ -17,7 +17,7 @@ use crate::disk::folder::{FileSet, Kind};
 use crate::nodes::life::Readable;
 use crate::record::Record;
 use crate::retention::Retention;
-use crate::{Epoch, FileEntry, Group, Manifest, StoreError};
+use crate::{Epoch, FileEntry, Group, Manifest, StoreError, nodes};
 
 /// A file below this size is merged into the next checkpoint's file.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
@@ -50,6 +50,9 @@ impl Replica {
         // Peers may or may not have heard yet that the catalog has forgotten these.
         manifest.schema.groups_mut().for_each(Group::forget_names);
         (layout.logged, layout.kept) = (order.logged, kept.clone());
+        if order.saves_former {
+            layout.saves_former_since = Some(layout.former_since());
+        }
         order.nodes.iter().for_each(|nodes| layout.nodes[nodes.of_type].slots = nodes.slot_count);
         for (lists, &entries) in state.lists.iter().zip(&order.entries) {
             layout.lists[lists.table()].entries = entries;
@@ -70,7 +73,7 @@ impl Replica {
             let Some(group) = schema.group_of(table) else { continue };
             if !is_needed(group, &readable.epochs) {
                 manifest.change(&rows.schema, |own| {
-                    own.files.retain(|it| it.is(Kind::RowTimes) || it.is(Kind::Waiting))
+                    own.files.retain(|it| nodes::files::KINDS.iter().any(|&kind| it.is(kind)))
                 });
                 gone.push(table);
                 continue;

@@ -35,6 +35,11 @@ impl Replica {
             nodes.keep(&readable.epochs);
             nodes.forget_needless_bars(&self.manifest.load());
             nodes.save((&readable, frozen), &set, &mut files, &mut |bytes| pacer.add(bytes))?;
+            let layout = &self.manifest.load_full().layout;
+            nodes.shorten_former_activity(layout.former_since(), order.epoch, &order.pins);
+            if let Some(since) = layout.saves_former_since {
+                nodes.save_former(since, &set, &mut files, &mut |bytes| pacer.add(bytes))?;
+            }
             let mut file = set.of_table(nodes.of_type).create(Kind::Freed);
             file.write(freed.as_bytes())?;
             file.finish(&mut files)?;

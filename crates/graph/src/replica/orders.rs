@@ -19,7 +19,7 @@ use crate::retention::Retention;
 use crate::{Epoch, StoreError};
 
 /// What all replicas of a partition are to save, as of one epoch.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Order {
     /// Its place among the partition's orders, from one.
     pub number: u64,
@@ -29,6 +29,8 @@ pub struct Order {
     pub pins: Vec<Epoch>,
     /// What follows the checkpoint.
     pub work: Option<Work>,
+    /// Whether the files are from now on to have the times of rows and of activity that earlier epochs had. It needs format 14.
+    pub saves_former: bool,
 }
 
 /// The step that [`Replica::take_step`] would take.
@@ -53,7 +55,7 @@ impl Replica {
     ///
     /// The slots that one order frees are used again from the epoch of the next. So if such an order is still
     /// pending, this blocks to carry it out.
-    pub fn order(&self, Order { number, horizon, pins, work }: Order) {
+    pub fn order(&self, order: Order) {
         while self.orders.lock().iter().any(Pending::frees_slots) {
             let mut saver = self.saver.lock();
             if self.step(&mut saver, &mut Pacer::new(&mut |_| ())).is_err() {
@@ -62,17 +64,20 @@ impl Replica {
                 orders.iter_mut().filter(|it| it.frees_slots()).for_each(|it| it.work = None);
             }
         }
-        self.enqueue(Some(number), Retention::new(horizon, pins), work);
+        self.enqueue(Some(order.number), order);
     }
 
-    pub(super) fn enqueue(&self, number: Option<u64>, wanted: Retention, work: Option<Work>) {
+    pub(super) fn enqueue(&self, number: Option<u64>, order: Order) {
+        let Order { horizon, pins, work, saves_former, .. } = order;
         let mut applier = self.applier.lock();
         applier.release_freed();
         let state = self.state.load();
         let order = Pending {
             number,
             epoch: state.applied,
-            wanted,
+            wanted: Retention::new(horizon, pins.iter().copied()),
+            pins,
+            saves_former,
             work,
             is_saved: false,
             logged: state.logged,

@@ -20,6 +20,10 @@ pub(super) struct Pending {
     pub number: Option<u64>,
     pub epoch: Epoch,
     pub wanted: Retention,
+    /// The pins, with any that `wanted` retains anyway.
+    pub pins: Vec<Epoch>,
+    /// See [`Order::saves_former`](super::orders::Order::saves_former).
+    pub saves_former: bool,
     pub work: Option<Work>,
     /// Whether its checkpoint has been made.
     pub is_saved: bool,

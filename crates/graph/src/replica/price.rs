@@ -129,7 +129,7 @@ impl Manifest {
         let archive = self.bytes_of(&[Kind::Strings, Kind::NewStrings]) / BLOCK_BYTES * 16;
         of_nodes.chain(of_lists).sum::<u64>()
             + self.interleaving_bytes()
-            + self.bytes_of(&[Kind::Ahead, Kind::RowTimes, Kind::Runs, Kind::Waiting])
+            + self.bytes_of(&[Kind::Ahead, Kind::Former, Kind::RowTimes, Kind::Runs, Kind::Waiting])
             + 2 * self.bytes_of(&[Kind::Dates])
             + archive
             + log

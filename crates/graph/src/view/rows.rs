@@ -359,8 +359,8 @@ impl View {
     }
 
     /// Appends three times for each node, which decide what later writes do to it. The first is the latest `row_time`
-    /// of its rows that an [export](View::exported_versions) does not mark as waiting, or `Time::MIN`. The second is when it was last active, as
-    /// of this epoch or a later one, or `Time::MAX` if it is never idle. The third is that of its creation if a
+    /// of its rows that an [export](View::exported_versions) does not mark as waiting, or `Time::MIN`. The second is when it was last active,
+    /// or `Time::MAX` if it is never idle. The third is that of its creation if a
     /// slower feed may yet bring that forward, or `Time::MIN`.
     ///
     /// Unless it `is_exact`, a `row_time` that has been forgotten is replaced by the latest that it can have been.
@@ -375,17 +375,17 @@ impl View {
         let (row_times, waiting) = (&own.row_times[table], self.waiting_rows(None));
         self.with_slots(nodes, |slots| {
             let former = row_times.former.at(epoch, slots);
-            for &slot in slots {
+            for (&slot, last_active) in slots.iter().zip(own.last_active(epoch, slots)) {
                 let (newest, is_replaced) = self.newest_time(slot).unwrap_or((Time::MIN, false));
-                if is_exact && is_replaced && epoch < own.loaded_at {
+                if is_exact && is_replaced && epoch < own.former_since {
                     return Err(ReadError::Forgotten);
                 }
-                let bar = former.get(&slot).copied().unwrap_or_else(|| row_times.bar(slot));
+                let bar = former.get(&slot).copied().or_else(|| row_times.bar(slot));
                 let tied = waiting.iter().flat_map(|it| it.of_slot(slot, newest));
                 let bar = bar.map_or(newest, |bar| bar.min(newest));
                 times.push([
                     tied.filter_map(|row| row.given).fold(bar, Time::max),
-                    own.last_active(slot),
+                    last_active,
                     own.unborn(slot, &self.when).map_or(Time::MIN, |it| it.1),
                 ]);
             }

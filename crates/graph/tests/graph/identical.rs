@@ -93,8 +93,9 @@ fn lead(pair: &mut Pair, seals_lists: bool) -> (Vec<(Epoch, Logged)>, Vec<Manife
                         slot: random.below(80) as u32,
                     }),
                 };
+                let number = replica.last_order() + 1;
                 let order =
-                    Order { number: replica.last_order() + 1, horizon, pins: pins.clone(), work };
+                    Order { number, horizon, pins: pins.clone(), work, saves_former: number > 8 };
                 replica.order(order.clone());
                 while replica.take_step(&mut |_| ()).unwrap() {
                     manifests.push(replica.checkpoint().manifest().clone());
@@ -205,7 +206,7 @@ fn ordered_work_takes_nothing_from_a_reader_of_an_expired_epoch() {
         pair.write(3, 3, 3);
         let files = vec!["rows.1.0".to_owned()];
         let work = Some(if is_of_nodes { Work::Nodes } else { Work::Rows { files } });
-        pair.replica.order(Order { number: 1, horizon: Epoch(4), pins: Vec::new(), work });
+        pair.replica.order(Order { number: 1, horizon: Epoch(4), work, ..Order::default() });
         pair.replica.take_step(&mut |_| ()).unwrap();
         assert!(matches!(pair.replica.take_step(&mut |_| ()), Err(StoreError::InUse)));
         pair.model.check(&view).unwrap();

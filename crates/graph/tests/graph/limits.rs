@@ -135,6 +135,7 @@ fn compaction_goes_in_small_steps_and_orders_are_taken_meanwhile() {
                 model.apply(epoch, &part);
                 checkpoints += 1;
                 replica.order(Order {
+                    saves_former: true,
                     number: checkpoints,
                     horizon: epoch,
                     pins: vec![Epoch(5)],

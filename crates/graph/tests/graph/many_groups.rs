@@ -67,7 +67,7 @@ impl Subject {
 
     fn save(&self, work: Option<Work>) {
         let (number, horizon) = (self.replica.last_order() + 1, self.replica.applied());
-        self.replica.order(Order { number, horizon, pins: Vec::new(), work });
+        self.replica.order(Order { number, horizon, pins: Vec::new(), work, saves_former: true });
         while self.replica.take_step(&mut |_| ()).unwrap() {}
     }
 
@@ -171,7 +171,7 @@ fn a_pin_keeps_a_dropped_group_only_if_it_shows_it_and_then_says_so() {
         let pin = subject.replica.applied();
         let horizon =
             subject.change_last_group(|it, epoch| (it.shown, it.dropped) = (shown, Some(epoch)));
-        subject.replica.order(Order { number: 1, horizon, pins: vec![pin], work: None });
+        subject.replica.order(Order { number: 1, horizon, pins: vec![pin], ..Order::default() });
         subject.replica.take_step(&mut |_| ()).unwrap();
         let kept = usize::from(shown.is_none());
         assert_eq!(

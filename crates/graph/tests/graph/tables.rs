@@ -231,7 +231,12 @@ fn one_order_merges_every_small_relation_while_writes_go_on() {
         write(20);
         let horizon = saved.applied();
         for work in [saved.with_other_relations(first.clone()), Work::Nodes].map(Some) {
-            saved.order(Order { number: saved.last_order() + 1, horizon, pins: Vec::new(), work });
+            saved.order(Order {
+                number: saved.last_order() + 1,
+                horizon,
+                work,
+                ..Order::default()
+            });
         }
         write(3);
         while saved.take_step(&mut |_| ()).unwrap() {}

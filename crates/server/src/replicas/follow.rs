@@ -145,8 +145,13 @@ impl<'a> Follower<'a> {
             tracing::error!(partition = %self.slot.partition, %error, "passing over unknown compaction");
             None
         });
-        let order =
-            Order { number: save.number, horizon: record.horizon, pins: record.pins.clone(), work };
+        let order = Order {
+            number: save.number,
+            horizon: record.horizon,
+            pins: record.pins.clone(),
+            work,
+            saves_former: record.saves_former,
+        };
         let replica = self.replica.clone();
         self.replicas.ports.disk.run(move || replica.order(order)).await;
         self.replicas.wakers.wake_lanes();
