@@ -329,16 +329,40 @@ class WrittenTwice(AssertionError):
     """An ingest has succeeded, and has written old edges again."""
 
 
-@pytest.mark.xfail(raises=WrittenTwice, strict=True, reason="nothing tells them from new edges")
-def test_bare_edges_that_return_among_new_ones_are_refused(feed):
+@pytest.mark.parametrize("files", [1, 3])
+def test_bare_edges_that_return_among_new_ones_are_refused(feed, files):
     feed = feed(KINDS[0])
     feed.put("1.csv", range(0, 20, 2))
     assert not feed.run()
     feed.delete("1.csv")
-    feed.put("mixed.csv", range(20))
-    if not feed.run() and feed.written() == Counter([*range(0, 20, 2), *range(20)]):
-        raise WrittenTwice
+    for at in range(files):
+        feed.put(f"mixed-{at}.csv", range(at, 20, files))
+    assert "has records of a file that was ingested before" in feed.run()
     assert feed.written() == Counter(range(0, 20, 2))
+
+
+@pytest.mark.parametrize("payers", [20, 100, 1000])
+def test_bare_edges_may_recur_at_any_rate(feed, payers):
+    feed, dice, sent = feed(KINDS[0]), random.Random(payers), Counter()
+    for _ in range(4):
+        for name in range(3):
+            feed.put(f"{name}-{next(NAMES)}.csv", payments := dice.choices(range(payers), k=100))
+            sent.update(payments)
+        assert not feed.run()
+        feed.delete(*feed.files)
+    assert feed.written() == sent
+
+
+@pytest.mark.xfail(raises=WrittenTwice, strict=True, reason="nothing tells them from new edges")
+def test_a_few_bare_edges_that_return_among_new_ones_are_refused(feed):
+    feed = feed(KINDS[0])
+    feed.put("1.csv", range(10))
+    assert not feed.run()
+    feed.delete("1.csv")
+    feed.put("mixed.csv", range(7, 20))
+    if not feed.run() and feed.written() == Counter([*range(10), *range(7, 20)]):
+        raise WrittenTwice
+    assert feed.written() == Counter(range(10))
 
 
 def ingest(server, name, *options):
@@ -467,8 +491,38 @@ def test_an_old_edge_of_a_hub_is_found(server, tmp_path, again):
     assert "2.csv has records" in done.stderr
 
 
+@pytest.mark.parametrize(
+    ("kind", "payments"),
+    [
+        *[(kind, [(0, 100), *range(1, 9)]) for kind in KINDS[:4]],
+        *[(kind, [(it, it + 100) for it in range(10)]) for kind in KINDS[1:4]],
+        (KINDS[1], [(it + 5, it) for it in range(10)]),
+    ],
+)
+def test_a_file_that_is_corrected_while_it_is_away_is_refused(feed, kind, payments):
+    feed = feed(kind)
+    feed.put("1.csv", range(10))
+    assert not feed.run()
+    feed.delete("1.csv")
+    assert not feed.run()
+    feed.put("1.csv", payments)
+    assert "nothing was written" in feed.run()
+    assert feed.written() == Counter(range(10))
+
+
+@pytest.mark.parametrize("kind", KINDS[1:4])
+def test_the_same_payers_may_pay_again_under_a_free_name(feed, kind):
+    feed = feed(kind)
+    for first in 0, 10:
+        feed.put("1.csv", [(first + it, it) for it in range(10)])
+        assert not feed.run()
+        feed.delete("1.csv")
+        assert not feed.run()
+    assert feed.written().total() == 20
+
+
 @pytest.mark.xfail(raises=WrittenTwice, strict=True, reason="nothing tells it from a new file")
-def test_a_file_that_is_corrected_while_it_is_away_is_refused(feed):
+def test_a_correction_that_leaves_nothing_of_a_file_is_refused(feed):
     feed = feed(KINDS[0])
     feed.put("1.csv", range(10))
     assert not feed.run()

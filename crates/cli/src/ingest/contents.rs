@@ -6,6 +6,7 @@ use shoal_import::source::Tables;
 
 use super::input::{Record, is_unreadable, read_piece};
 use super::order::{FEW_RECORDS, PieceSource};
+use super::tally::Tally;
 use super::target::Target;
 
 /// So many edges without times or ids may well come again, in the same order, by chance.
@@ -19,9 +20,13 @@ pub struct Sketch {
     pub is_of_edges: bool,
     /// Whether its edges have ids, and not all the same one.
     pub has_ids: bool,
+    /// A tally of its edges' [marks](Record::mark), if it has more than a few.
+    pub marks: Option<Tally>,
+    /// The same for their [ends](Record::ends), unless those are their marks.
+    pub ends: Option<Tally>,
 }
 
-shoal_wire::message! { Sketch { 1: samples, 3: is_of_edges, 4: has_ids } }
+shoal_wire::message! { Sketch { 1: samples, 3: is_of_edges, 4: has_ids, 5: marks, 6: ends } }
 
 /// A summary of some consecutive records.
 #[derive(Default)]
@@ -42,6 +47,8 @@ pub struct Contents {
     picked: Vec<(u64, Record)>,
     last: Option<(u64, Record)>,
     ids_differ: bool,
+    marks: Tally,
+    ends: Tally,
 }
 
 impl Contents {
@@ -76,6 +83,8 @@ impl Contents {
             self.picked.push((hash, record.clone()));
             self.picked[1..].sort_by_key(|it| it.0);
         }
+        self.marks.add(record.mark());
+        self.ends.add(record.ends());
         self.last = Some((hash, record));
     }
 
@@ -109,6 +118,8 @@ impl Contents {
             samples: self.samples().map(|it| it.0).collect(),
             is_of_edges: self.is_of_edges(),
             has_ids: self.has_ids(),
+            marks: self.marks.if_useful().filter(|_| self.is_of_edges()),
+            ends: self.ends.if_useful().filter(|it| self.is_of_edges() && *it != self.marks),
         })
     }
 }

@@ -16,6 +16,7 @@ use super::order::{self, Order, Placed, Standing};
 use super::progress::{Check, Progress, Start};
 use super::repeats;
 use super::replay::Replay;
+use super::returns;
 use super::sorted::SortedGroup;
 use super::target::Target;
 use crate::columns;
@@ -80,6 +81,7 @@ impl Files {
         let fault = arranger.stop_at_fault(&mut groups)?;
         repeats::check(&source, &schema, &groups)?;
         lookup.check(&source, &schema, &groups, written.records)?;
+        returns::check(&source, &schema, &groups)?;
         if let Some(registrar) = registrar.clone() {
             source.look_up_with(
                 schema.strings,

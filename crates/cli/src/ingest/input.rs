@@ -53,13 +53,28 @@ impl Record {
             }
             Self::Row { id, x, time, .. } => ([Some(*id), *time, None, None], x),
         };
-        let add = |digest, number: i64| xxh3_64_with_seed(&number.to_le_bytes(), digest);
-        xxh3_64_with_seed(bytes, numbers.into_iter().flatten().fold(before, add))
+        digest(before, &numbers, bytes)
     }
 
     /// A hash of this record alone.
     pub fn hash(&self) -> u64 {
         self.chain(0)
+    }
+
+    /// A hash of what tells an edge from others between its ends: its id and its time, or without those all of it.
+    pub fn mark(&self) -> u64 {
+        match [self.e_id(), self.time()] {
+            [None, None] => self.hash(),
+            numbers => digest(0, &numbers, &[]),
+        }
+    }
+
+    /// A hash of the nodes that it names.
+    pub fn ends(&self) -> u64 {
+        match *self {
+            Self::Edge { src, dst, .. } => digest(0, &[Some(src), Some(dst)], &[]),
+            Self::Row { id, .. } => digest(0, &[Some(id)], &[]),
+        }
     }
 
     pub fn e_id(&self) -> Option<i64> {
@@ -90,6 +105,11 @@ impl Record {
         let (Self::Edge { time, known_at, .. } | Self::Row { time, known_at, .. }) = self;
         known_at.or(*time)
     }
+}
+
+fn digest(before: u64, numbers: &[Option<i64>], bytes: &[u8]) -> u64 {
+    let add = |digest, number: &i64| xxh3_64_with_seed(&number.to_le_bytes(), digest);
+    xxh3_64_with_seed(bytes, numbers.iter().flatten().fold(before, add))
 }
 
 /// Whether a file could not be listed or fetched, as when it is deleted meanwhile.

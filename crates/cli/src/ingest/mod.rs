@@ -21,9 +21,11 @@ mod passing;
 mod progress;
 mod repeats;
 mod replay;
+mod returns;
 mod saved;
 mod scratch;
 mod sorted;
+mod tally;
 mod target;
 
 use std::sync::Arc;

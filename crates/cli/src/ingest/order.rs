@@ -27,6 +27,8 @@ const REMEMBERED_FILES: usize = 2048;
 const FORGOTTEN: Tag = 0;
 /// The order has sketches of at least this many of the latest pieces, and of at most twice as many.
 const SKETCHED_FILES: usize = 256;
+/// The same for the tallies in those sketches.
+const TALLIED_FILES: usize = 128;
 
 /// What a saved order begins with. That of an earlier release is a bare list of tags.
 const HEAD: [u8; 8] = [0; 8];
@@ -139,7 +141,8 @@ impl Order {
             groups.push(group);
         }
         let count: usize = groups.iter().map(|it| it.pieces.len()).sum();
-        let first_sketched = first_sketched(count);
+        let first_sketched = first_of_latest(count, SKETCHED_FILES);
+        let first_tallied = first_of_latest(count, TALLIED_FILES);
         let is_new = |it: &&Placed| it.sources.iter().any(|it| it.standing == Standing::New);
         let unfinished = 1 + placed.iter().filter(is_new).count().max(1);
         let first_unfinished =
@@ -147,6 +150,9 @@ impl Order {
         let (mut gone_changes_at, mut sums) = (Vec::new(), Vec::new());
         for (at, piece) in groups.iter_mut().flat_map(|it| &mut it.pieces).enumerate() {
             piece.sketch.take_if(|_| at < first_sketched);
+            if let Some(sketch) = piece.sketch.as_mut().filter(|_| at < first_tallied) {
+                (sketch.marks, sketch.ends) = (None, None);
+            }
             sums.extend((first_unfinished..first_sketched).contains(&at).then_some(piece.sum));
             if at < first_sketched || piece.sum_of_samples().is_some() {
                 piece.sum = 0;
@@ -170,7 +176,7 @@ impl Order {
                     piece.is_gone = order.gone_changes_at.partition_point(|&it| it <= at) % 2 == 1;
                     piece.sum = piece.sum_of_samples().unwrap_or(piece.sum);
                 }
-                pieces.truncate(first_sketched(pieces.len()));
+                pieces.truncate(first_of_latest(pieces.len(), SKETCHED_FILES));
                 for (piece, &sum) in pieces.into_iter().rev().zip(order.sums.iter().rev()) {
                     piece.sum = sum;
                 }
@@ -204,9 +210,10 @@ impl Order {
     }
 }
 
-/// The first of so many pieces that keeps its sketch. It moves seldom, since that changes every later page.
-fn first_sketched(pieces: usize) -> usize {
-    (pieces / SKETCHED_FILES).saturating_sub(1) * SKETCHED_FILES
+/// The first of so many pieces that is among the latest, of which at least `kept` are wanted. It moves seldom, since
+/// that changes every later page.
+fn first_of_latest(pieces: usize, kept: usize) -> usize {
+    (pieces / kept).saturating_sub(1) * kept
 }
 
 fn hash_of_location(location: &str) -> u32 {
