@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use shoal_client::{Bookmark, Call, Client, Options, Write};
+use shoal_client::{Bookmark, Call, Client, Error, Options, Write};
 use shoal_import::partition::Contents;
 use shoal_import::source::{DESCRIPTION, Origin};
 use shoal_protocol::bookmarks::{EXPORTED_ORIGIN, ORIGIN, PARENT, writes_of};
@@ -207,7 +207,16 @@ fn prove(
         proof.iter().filter(|it| *it.0 != own).partition(|it| it.0 == ORIGIN);
     for (name, to) in rest.into_iter().chain(origin) {
         let from = &client.bookmark(name, call)?;
-        client.write_and_move(&Write::default(), &Bookmark { name, from, to }, call)?;
+        match client.write_and_move(&Write::default(), &Bookmark { name, from, to }, call) {
+            Err(Error::Unauthorized(_)) => {
+                eprintln!(
+                    "warning: the graph is a whole copy, but only an operator may record that. To swap it in \
+                     without --force, run this again with the admin token before anything else writes to it"
+                );
+                break;
+            }
+            moved => moved?,
+        };
     }
     Ok(())
 }

@@ -31,6 +31,8 @@ pub const PARENT: &str = "writes to graph of kin: parent";
 pub const FEEDS_PREFIX: &str = "writes to graph of kin: feeds ";
 /// Holds a digest of the name of the bookmark under which the graph was given its latest time.
 pub const LATEST_WRITER: &str = "writes to graph of kin: latest writer";
+/// Begins the names that [`passed`] gives.
+const PASSED_PREFIX: &str = "writes to graph of kin: passed ";
 /// Holds a digest of the times that the graph gave to records without one, where other writers decided those.
 pub const GIVEN_TIMES: &str = "writes to graph without times";
 
@@ -45,7 +47,12 @@ pub fn all_of(graph: GraphId) -> String {
 /// The name of the bookmark in which an ingest notes a value that its own, `name`, has in the graph's parent. It
 /// does so once it has written exactly those records, and more.
 pub fn passed(name: &str) -> String {
-    format!("{KINSHIP_PREFIX}passed {:016x}", digest_of_name(name))
+    format!("{PASSED_PREFIX}{:016x}", digest_of_name(name))
+}
+
+/// Whether only an operator may move this bookmark, since a swap takes it as proof of what other writers did.
+pub fn is_for_operators(name: &str) -> bool {
+    name.starts_with(WRITES_PREFIX) && !name.starts_with(PASSED_PREFIX)
 }
 
 /// Catalogs keep these digests, so this function must never change.

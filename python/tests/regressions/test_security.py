@@ -1,6 +1,7 @@
 """A stranger, or the holder of a small right, gets no more than docs/security.md says."""
 
 import fcntl
+import json
 import os
 import re
 import resource
@@ -40,6 +41,7 @@ from attacks import (
     tcp,
 )
 from cluster import PATIENCE, ROOT, eventually, free_ports, run
+from copies import export, load, refusal
 
 MEMORY_MIB = 1024
 LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -657,3 +659,20 @@ def test_a_nonce_of_another_kind_of_call_is_refused(locked, keys):
         assert call("Unpin", encode({1: b"a"}) + b"\x11" + nonce).code() == grpc.StatusCode.OK
         assert "this nonce" in call("DropFeatures", encode({2: b"x"}) + b"\x19" + nonce).details()
         assert "this nonce" in call("ChangeRules", encode({2: 5, 4: 7})).details()
+
+
+def test_only_an_operator_can_give_a_graph_the_proof_for_a_swap(locked, keys):
+    cluster = locked()
+    cluster.connect().write(src=[1], dst=[2])
+    out, options = export(cluster)
+    load(cluster, *options, "--empty")
+    writer = cluster.connect(graph="next", token=keys.tokens["write"])
+    for name, value in json.loads((out / "export.json").read_text())["writes"].items():
+        with pytest.raises(shoal.Unauthorized, match="admin"):
+            writer.write(bookmark=(name.replace("exported ", ""), b"", bytes.fromhex(value)))
+    ingest = ["ingest", "--graph", "next", "--name", "load", *options[:4]]
+    done = cluster.command(*ingest, env=os.environ | {"SHOAL_TOKEN": keys.tokens["write"]})
+    assert (done.returncode, "with the admin token" in done.stderr) == (0, True)
+    assert "writes would be lost" in refusal(cluster, "swap", "default", "next")
+    cluster.must(*ingest)
+    cluster.must("swap", "default", "next")

@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use shoal_catalog::{Command, Digest, GroupChange, Outcome, Refusal, State};
-use shoal_protocol::bookmarks::WRITES_PREFIX;
+use shoal_protocol::access::Right;
+use shoal_protocol::bookmarks::{WRITES_PREFIX, is_for_operators};
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::{
     DEFAULT_GRAPH, GATEWAY_HEADER, MAP_HEADER, MAX_FEEDS, MAX_NAME_BYTES,
@@ -34,9 +35,24 @@ use crate::server::Server;
 const MIRROR_DELAY: Duration = Duration::from_millis(100);
 const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(30);
 
+/// Refuses a write that would change what a swap or a drop relies on, unless it comes from an operator.
+fn guard_proof(request: &Request<WriteRequest>) -> Result<(), Error> {
+    match request.get_ref().bookmark.as_ref().map(|it| &it.name) {
+        Some(name)
+            if is_for_operators(name) && request.extensions().get() < Some(&Right::Admin) =>
+        {
+            Err(Error::Unauthorized(format!(
+                "swaps rely on the bookmark {name:?}, so moving it needs the admin right"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 #[tonic::async_trait]
 impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
+        guard_proof(&request)?;
         let (graph, deadline) = self.target(&request).await?;
         let call = super::writes::call_of(&request, deadline);
         let (began, write) = (Instant::now(), request.into_inner());

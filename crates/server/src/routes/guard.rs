@@ -45,9 +45,13 @@ pub(super) struct Guard {
 pub(super) async fn guard(
     State(guard): State<Arc<Guard>>,
     Extension(caller): Extension<Arc<Caller>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
+    // A connection may carry several tokens, so a route that needs more for some requests is told each one's right.
+    if let Some(right) = guard.keys.right_of(caller.shown(request.headers())) {
+        request.extensions_mut().insert(right);
+    }
     let is_grpc = request.uri().path().starts_with("/shoal.");
     let checked = guard.check(&caller, &request, is_grpc);
     let Some((right, place)) = caller.admission() else {
