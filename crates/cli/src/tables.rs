@@ -12,7 +12,7 @@ use arrow_array::types::{
 };
 use arrow_array::{
     ArrayRef, BooleanArray, FixedSizeListArray, Float16Array, Float32Array, Int32Array, Int64Array,
-    RecordBatch, StringArray, UInt16Array,
+    ListArray, RecordBatch, StringArray, UInt16Array,
 };
 use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
@@ -166,6 +166,11 @@ fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> 
         }
     };
     let item = Arc::new(Field::new_list_field(features.data_type().clone(), true));
+    if dim == 0 {
+        // pyarrow would write a list of the fixed size 0 back as one with a null in it.
+        let (item, offsets, values, _) = ListArray::new_null(item, count).into_parts();
+        return Ok(Arc::new(ListArray::try_new(item, offsets, values, None)?));
+    }
     Ok(Arc::new(FixedSizeListArray::try_new_with_length(
         item,
         dim.try_into()?,

@@ -1,6 +1,6 @@
 //! The tables that an input becomes. They follow from its columns, before any row has been read.
 
-use shoal_types::{GraphId, Group, Relation, Repeats, Schema, Timed};
+use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, Group, Relation, Repeats, Schema, Timed};
 
 use crate::numbers::Rank;
 use crate::source::{EdgeColumns, Features, Input, RelationInput, Source};
@@ -45,11 +45,18 @@ impl<'a> Outline<'a> {
         for of_type in &input.node_types {
             let table = schema.add_node_type(of_type.name);
             schema.type_mut(table).names = of_type.nodes.names().map(|names| names.table());
-            // A graph without types has an `x` even if that has no columns.
             let groups = Vec::from_iter(of_type.sources().flat_map(Source::groups));
             let has_x = groups.iter().any(|it| it.name == Group::DEFAULT && it.row_bytes() > 0);
+            let has_dropped_x = !has_x && of_type.nodes.has_dropped_x();
+            if has_dropped_x {
+                // It is in no epoch, and only makes a default read fail as it does in the original.
+                schema.add_group(table, Group::DEFAULT, ColumnSet::default(), Dtype::Float32);
+                let x = &mut schema.type_mut(table).groups[0];
+                (x.added, x.dropped) = (Some(Epoch::IMPORT), Some(Epoch::IMPORT));
+            }
+            // Any other graph without types has an `x`, even if that has no columns.
             let is_kept = |(at, it): &(usize, Features)| {
-                it.row_bytes() > 0 || (*at == 0 && !is_typed && !has_x)
+                it.row_bytes() > 0 || (*at == 0 && !is_typed && !has_x && !has_dropped_x)
             };
             for (_, group) in groups.into_iter().enumerate().filter(is_kept) {
                 schema.add_group(table, &group.name, group.columns, group.dtype);

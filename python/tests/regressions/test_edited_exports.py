@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -77,18 +78,21 @@ def test_timestamps_in_another_unit_leave_the_window_as_long(servers):
     one.must("swap", "default", "next")
 
 
-class NullRows(AssertionError):
-    """An import has refused rows without any values, as nulls."""
-
-
-@pytest.mark.xfail(raises=NullRows, strict=True, reason="its empty lists come back as nulls")
-def test_an_export_without_features_survives_pyarrow(servers):
-    one = servers(1).up()
-    shoal.import_graph(one.address, edges={"src": [1], "dst": [2]})
+@pytest.mark.parametrize("is_typed", [False, True])
+@pytest.mark.parametrize("writer", ["pyarrow", "pandas", "pyarrow, of an earlier export"])
+def test_an_export_without_features_can_be_written_again(servers, is_typed, writer):
+    one, edges = servers(1).up(), {"src": [1], "dst": [2]}
+    shoal.import_graph(one.address, edges={("a", "pays", "a"): edges} if is_typed else edges)
     out, options = export(one)
-    for file in out.glob("nodes/*.parquet"):
-        pq.write_table(pq.read_table(file), file)
-    done = one.command("import", "--graph", "next", *options)
-    if "x is null" in done.stderr:
-        raise NullRows
-    assert done.returncode == 0, done.stderr
+    for file in out.glob("nodes/**/*.parquet"):
+        table = pq.read_table(file)
+        if writer == "pandas":
+            table.to_pandas().to_parquet(file)
+        elif writer == "pyarrow":
+            pq.write_table(table, file)
+            assert pq.read_table(file).to_pylist() == table.to_pylist()
+        else:
+            lists = pa.array([[]] * len(table), pa.list_(pa.float32(), 0))
+            pq.write_table(table.drop_columns("x").append_column("x", lists), file)
+    assert "differs" not in one.command("import", "--graph", "next", *options).stderr
+    assert one.connect(graph="next").num_nodes == one.connect().num_nodes

@@ -216,3 +216,33 @@ def test_a_copy_places_early_rows_by_the_step_of_their_time(one: Servers) -> Non
     old.set_row_step(1)
     for graph in old, copy(one):
         assert graph.features([3], features=["v"], input_time=16).features["v"].item() == 8
+
+
+@pytest.mark.parametrize("others", [[], ["risk"]])
+def test_the_copy_of_a_graph_that_has_dropped_x_has_none(one: Servers, others: list[str]) -> None:
+    old = payments(one)
+    for name in others:
+        old.add_features(name, dim=1)
+    old.drop_features("x")
+    new = copy(one)
+    assert new.feature_names == old.feature_names
+    for graph in old, new:
+        with pytest.raises(shoal.InvalidArgument, match="x"):
+            graph.sample([2], [-1])
+    one.must("swap", "default", "next")
+    new.write(src=[3], dst=[2], time=[51], edge_attr=[9.0], e_id=[72], create_missing=True)
+    new.add_features("x", dim=2)
+    new.write(ids=[3], x=[[4, 5]])
+    assert new.sample([2], [-1]).x.tolist() == [[0, 0], [0, 0], [4, 5]]
+
+
+def test_a_type_that_has_dropped_x_has_done_so_in_the_copy_of_a_copy(one: Servers) -> None:
+    nodes, edges = {"account": {"id": [1], "x": [2]}}, {PAYS: {"src": [1], "dst": [2]}}
+    shoal.import_graph(one.address, nodes, edges).drop_features("x", node_type="account")
+    copy(one)
+    last = load(one, *export(one, "next")[1], graph="last")
+    one.stop(0)
+    one.up()
+    with pytest.raises(shoal.InvalidArgument, match="x"):
+        last.sample(("merchant", [2]), [-1])
+    assert last.sample(("merchant", [2]), [-1], features=False)["account"].n_id.tolist() == [1]

@@ -73,7 +73,13 @@ impl Part<'_> {
             Content::Nodes(_, group) => group.map(|it| (it.name.as_str(), it.columns.named())),
             Content::Edges(relation) => Some((EDGE_ATTR, relation.attributes.named())),
         };
-        json!({"rows": rows, "columns": BTreeMap::from_iter(columns)})
+        let mut about = json!({"rows": rows, "columns": BTreeMap::from_iter(columns)});
+        if let Content::Nodes(nodes, _) = self.content
+            && nodes.groups.iter().any(|it| it.name == Group::DEFAULT && it.dropped.is_some())
+        {
+            about["has_dropped_x"] = true.into();
+        }
+        about
     }
 }
 

@@ -54,6 +54,11 @@ pub trait Source: Sync {
     fn awaited_export(&self) -> Option<u64> {
         None
     }
+
+    /// Whether it is of an export, and its type's group `x` had been dropped.
+    fn has_dropped_x(&self) -> bool {
+        false
+    }
     /// If this is an export with edges that were ahead of the clock, when the last of them became known.
     fn last_edge_ahead(&self) -> Option<Time> {
         None

@@ -44,7 +44,7 @@ impl<'a> NodeFiles<'a> {
             (number.checked_sub(1).map(|it| &plan.more_rows[at][it]), &layout.members[at]);
         let (row_bytes, has_times) =
             (source.row_bytes(), more.map_or(nodes.rows[at], |it| it.rows).has_times());
-        let (own, all) = (source.groups(), outline.schema.node_types[at].groups.iter());
+        let (own, all) = (source.groups(), outline.schema.node_types[at].live_groups());
         let is_own = |group: &&Group| match group.row_bytes() {
             0 => more.is_none(),
             _ => own.iter().any(|it| it.name == group.name && it.row_bytes() > 0),

@@ -19,6 +19,8 @@ pub const DESCRIPTION: &str = "export.json";
 pub(super) struct Description {
     nodes: u64,
     edges: u64,
+    /// How many features a row has.
+    pub dim: Option<u32>,
     /// The graph's clock. If it was moved over a gap, it is later than any time in the tables.
     pub clock: Option<Time>,
     /// When the last edge became known, if feeds held the clock before that.
@@ -40,6 +42,9 @@ pub(super) struct Description {
     /// In a graph with types, what there is to say of each table, by the path of its folder in the export.
     #[serde(default)]
     tables: BTreeMap<String, TableDescription>,
+    /// See [`Source::has_dropped_x`](crate::source::Source::has_dropped_x).
+    #[serde(skip)]
+    pub has_dropped_x: bool,
 }
 
 #[derive(Deserialize)]
@@ -47,6 +52,8 @@ struct TableDescription {
     rows: u64,
     /// The columns that each group's values came from, or those of `edge_attr`.
     columns: BTreeMap<String, Vec<Column>>,
+    #[serde(default)]
+    has_dropped_x: bool,
 }
 
 #[derive(Deserialize)]
@@ -83,6 +90,8 @@ impl Description {
         let mut description = origin.description()?;
         let rows = match description.tables.remove(&path) {
             Some(mut own) => {
+                description.has_dropped_x = own.has_dropped_x;
+                description.dim = own.columns.is_empty().then_some(0).or(description.dim);
                 description.feature_columns =
                     own.columns.remove(Group::DEFAULT).unwrap_or_default();
                 description.edge_attr_columns =

@@ -143,6 +143,7 @@ impl Tables {
         description: Description,
     ) -> Result<Self> {
         nodes.is_exported = description.is_of_export();
+        nodes.has_empty_rows = description.dim == Some(0);
         let nodes = NodeTable::new(nodes, nodes_at, &columns)?;
         let edges = EdgeTable::new(edges, &columns)?;
         Ok(Self { nodes, edges, columns, description, awaited_export: None })
@@ -279,6 +280,10 @@ impl Source for Tables {
 
     fn awaited_export(&self) -> Option<u64> {
         self.awaited_export
+    }
+
+    fn has_dropped_x(&self) -> bool {
+        self.description.has_dropped_x
     }
 
     fn clock(&self) -> Option<Time> {

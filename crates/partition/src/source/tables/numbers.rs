@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Float64Type, Int64Type, UInt16Type, UInt64Type};
-use arrow_array::{Array, ArrayRef};
+use arrow_array::{Array, ArrayRef, ListArray};
 use arrow_schema::DataType;
 use bytes::Bytes;
 use half::bf16;
@@ -29,6 +29,8 @@ pub(super) struct Numbers {
     casts: Casts,
     /// Whether a list of uint16 is known to hold the bits of bfloat16 values.
     has_bits: bool,
+    /// See [`Table::has_empty_rows`].
+    has_empty_rows: bool,
 }
 
 impl Numbers {
@@ -55,11 +57,20 @@ impl Numbers {
         // The type of a variable-length list does not give its length, so the first row does.
         let width = |at: usize| {
             let lists = first.get(at).and_then(|column| column.as_list_opt::<i32>());
-            lists.map_or(1, |lists| lists.value_length(0) as usize)
+            match lists.map(|lists| lists.value(0)) {
+                Some(row) if table.has_empty_rows && has_only_nulls(&row) => 0,
+                row => row.map_or(1, |row| row.len()),
+            }
         };
         let columns = names.iter().enumerate().map(|(at, name)| (name.clone(), width(at)));
         let has_bits = dtype == Dtype::Bfloat16 || table.is_exported;
-        Ok(Self { columns: columns.collect(), dtype, casts, has_bits })
+        Ok(Self {
+            columns: columns.collect(),
+            dtype,
+            casts,
+            has_bits,
+            has_empty_rows: table.has_empty_rows,
+        })
     }
 
     /// The type of a row that is made of columns of these `kinds`. It is float32 unless all have the
@@ -100,6 +111,11 @@ impl Numbers {
         width: usize,
         place: Place<'_>,
     ) -> Result<Bytes> {
+        // Earlier exports had empty lists of a fixed size, in each of which pyarrow puts a null.
+        let is_empty = |lists: &ListArray| has_only_nulls(lists.values());
+        if self.has_empty_rows && width == 0 && column.as_list_opt().is_some_and(is_empty) {
+            return Ok(Bytes::new());
+        }
         let mut values = flatten(column, name, width, place)?;
         let own = own_dtype(column.data_type());
         if own == Some(self.dtype) && first_null(&values).is_none() {
@@ -138,6 +154,10 @@ impl Numbers {
         })??;
         Ok(bytes.into())
     }
+}
+
+fn has_only_nulls(values: &ArrayRef) -> bool {
+    values.logical_null_count() == values.len()
 }
 
 /// Passes on each value with its position, and with none of its digits lost. Returns `None` if the values are

@@ -33,6 +33,8 @@ pub(crate) struct Table {
     keeps_rows_before_an_error: bool,
     /// Whether `shoal export` wrote it.
     pub is_exported: bool,
+    /// Whether that export says that it has no features.
+    pub has_empty_rows: bool,
 }
 
 struct TableFile {
