@@ -34,6 +34,8 @@ pub struct Campaign {
     pub variant: Variant,
     /// Whether they have so few partitions that the servers hold readers.
     pub readers: bool,
+    /// Whether their servers are in zones.
+    pub zones: bool,
     /// Extra time that is added to every time limit, for a machine too busy to meet them.
     pub slack: Duration,
 }
@@ -77,6 +79,7 @@ impl Campaign {
             faults: self.faults,
             variant: self.variant,
             readers: self.readers,
+            zones: self.zones,
             slack: self.slack,
         };
         let records = trial.run()?;

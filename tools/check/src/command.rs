@@ -68,6 +68,11 @@ struct Local {
     /// Make fewer partitions than servers, so that the servers also hold replicas that only serve reads.
     #[arg(long)]
     readers: bool,
+    // This also checks the placement in zones, and has no measured gain. It is off so that a seed keeps playing the
+    // same layout and faults. Turn it on after a change to placement or to routing. See journal/checker.md.
+    /// Put the servers in three zones, and add the loss of a zone to the faults.
+    #[arg(long)]
+    zones: bool,
     // This also checks compaction with many tables, and has no measured gain. It is off because it makes each
     // seed about half a minute longer. Turn it on after a change to storage. See journal/many-tables.md.
     /// First write a dozen groups of features to another cluster, while its servers are restarted in turn. Its
@@ -154,16 +159,19 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
     // A failed run keeps its folder, and its process's number may be used again.
     let temporary =
         || std::env::temp_dir().join(format!("shoal-check-{:08x}", rand::random::<u32>()));
+    let zones = local.zones || local.only.contains(&Fault::ZoneDown);
+    let all = Fault::ALL.iter().copied().filter(|&it| zones || it != Fault::ZoneDown);
     let campaign = Campaign {
         program,
         dir: local.dir.clone().unwrap_or_else(temporary),
         seeds: args.seed..args.seed.saturating_add(local.seeds),
         jobs: local.jobs.get(),
         servers: local.servers.iter().copied().map(usize::from).collect(),
-        kinds: if local.only.is_empty() { Fault::ALL.to_vec() } else { local.only.clone() },
+        kinds: if local.only.is_empty() { all.collect() } else { local.only.clone() },
         faults: local.faults,
         variant: args.variant(),
         readers: local.readers,
+        zones,
         slack,
     };
     campaign.run(|run| eprintln!("{}", run.headline()))

@@ -68,6 +68,8 @@ pub struct Trial<'a> {
     pub variant: Variant,
     /// Whether it has so few partitions that the servers hold readers.
     pub readers: bool,
+    /// Whether its servers are in zones.
+    pub zones: bool,
     /// Extra time that is added to every time limit.
     pub slack: Duration,
 }
@@ -81,6 +83,7 @@ impl Trial<'_> {
         plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
         // The judge must know for how long a partition has no majority, so no repair may end that early.
         plan.settings.extend(["--replace-after".into(), "8h".into()]);
+        plan.zones = if self.zones { crate::faults::ZONES } else { 0 };
         plan.memory_bytes = self.variant.long.then_some(LONG_MEMORY_BYTES);
 
         let of_groups = self.variant.many_groups.then(|| many_groups::check(self));

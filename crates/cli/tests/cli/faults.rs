@@ -87,3 +87,8 @@ fn servers_with_readers_fail() {
 fn replicas_with_many_groups_keep_the_same_files() {
     check_with(&["--many-groups", "--servers", "3"], "1", &["kill"]);
 }
+
+#[test]
+fn zones_fail() {
+    check_with(&["--servers", "6"], "2", &["zone-down", "drain", "zone-down"]);
+}

@@ -12,6 +12,7 @@ mod restores;
 mod rig;
 mod single;
 mod status;
+mod zones;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -19,6 +20,7 @@ use strum::VariantArray;
 
 pub use restores::PendingRestore;
 pub use rig::Rig;
+pub use zones::ZONES;
 
 /// A kind of fault.
 #[derive(
@@ -112,6 +114,8 @@ pub enum Fault {
     /// Every disk is replaced with an earlier image, a majority of the catalog's members lose their
     /// catalog files, and `shoal restore` is run.
     Restore,
+    /// All servers of one of three zones die, freeze, lose power or are cut off.
+    ZoneDown,
 }
 
 /// A fault, and for one that hits a single server, whether that is to be the catalog's leader.
@@ -167,6 +171,7 @@ impl Rig<'_> {
             Fault::Trap => self.partition_trap(victim)?,
             Fault::CatalogTrap => self.catalog_trap()?,
             Fault::Storm => self.storm()?,
+            Fault::ZoneDown => self.zone_down(victim)?,
             Fault::FoldersPutBack | Fault::ImagesPutBack | Fault::Restore => {
                 return self.copy_every_disk(fault).map(Some);
             }

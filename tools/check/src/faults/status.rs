@@ -1,5 +1,7 @@
 //! The cluster as `shoal status` shows it to any operator.
 
+use std::collections::BTreeSet;
+
 use shoal_client::admin::{Admin, ClusterStatus};
 use shoal_protocol::status::ReplicaState;
 use shoal_types::PartitionId;
@@ -39,8 +41,20 @@ impl Status {
         // given their readers up for lack of room, and take none for five minutes.
         let awaits_readers = partitions.len() < servers.len() && held().max() <= Some(3);
         let is_gathered = servers.len() > 8 && (readers().next().is_some() || awaits_readers);
-        if !is_gathered && held().max() > held().min().map(|least| least + 1) {
+        let is_uneven = servers.iter().any(|one| {
+            servers.iter().any(|other| one.zone == other.zone && one.replicas > other.replicas + 1)
+        });
+        if !is_gathered && is_uneven {
             return Err(format!("servers hold {:?} replicas", held().collect::<Vec<_>>()));
+        }
+        for (number, partition) in partitions.iter().enumerate() {
+            let zones = partition
+                .replicas
+                .iter()
+                .filter_map(|it| servers[it.server.0 as usize].zone.as_ref());
+            if BTreeSet::from_iter(zones.clone()).len() < zones.count() {
+                return Err(format!("partition {number} has two replicas in one zone"));
+            }
         }
         let placement = partitions.iter().map(|partition| {
             partition.replicas.iter().map(|replica| replica.server.0 as usize).collect()
