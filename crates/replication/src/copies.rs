@@ -17,6 +17,9 @@
 //! backup leaves that trace, so it is also replaced at a certain age. Replacing it before every write
 //! would slow the commits, and would make backups fail on a subfolder that has vanished.
 //!
+//! A backup that has no log leaves the present one in place, unless the folder is emptied first. So a mark also
+//! says whether its folder had a log, and a log that is left over from after the backup is set aside.
+//!
 //! An image of the whole device keeps every birthmark, and so goes unnoticed.
 
 use std::os::unix::fs::MetadataExt;
@@ -28,11 +31,14 @@ use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::io::Errno;
 
 use crate::durable::sync_parent;
+use crate::store::format::LOG;
 
 /// The age at which a mark is replaced even though nothing seems to have copied it.
 const MARK_LIFE: Duration = Duration::from_secs(60);
 /// The extended attribute of a folder that has had a mark.
 const COUNT: &str = "user.shoal.copies";
+/// A mark has a subfolder of this name while its folder has no log.
+const NO_LOG: &str = "no-log";
 
 struct Mark {
     path: PathBuf,
@@ -50,6 +56,8 @@ pub struct Marker {
     present: Vec<PathBuf>,
     /// When the mark was made, and its time of access then. It is `None` until this process has made one.
     made: Option<(Instant, i64)>,
+    /// Whether the folder has a log, or is about to get one.
+    has_log: bool,
 }
 
 impl Marker {
@@ -60,8 +68,18 @@ impl Marker {
             Some(counted) => counted.wrapping_add(marks.iter().any(|mark| mark.is_copied).into()),
             None => last_count(folder)?.map_or(0, |counted| counted.wrapping_add(1)),
         };
+        let mut has_log = fs::exists(folder.join(LOG))?;
+        if has_log && is_left_over(&marks)? {
+            let aside = folder.join(format!("left-over-{copies}"));
+            tracing::warn!(
+                kept_in = %aside.display(),
+                "a backup without a log was copied into this folder, so the later log is set aside"
+            );
+            set_aside(folder, &aside)?;
+            has_log = false;
+        }
         let present = marks.into_iter().map(|mark| mark.path).collect();
-        let mut marker = Self { folder: folder.to_owned(), copies, present, made: None };
+        let mut marker = Self { folder: folder.to_owned(), copies, present, made: None, has_log };
         match marker.renew() {
             // A server must be able to start on a full disk. The old marks then give the same count again.
             Err(error) if is_full(&error) => {
@@ -77,8 +95,11 @@ impl Marker {
         Ok(birthmark(&self.folder)?.wrapping_add(self.copies))
     }
 
-    /// Replaces the mark if a backup may hold it. To be called before the folder's contents change.
-    pub fn before_write(&mut self) {
+    /// Replaces the mark if a backup may hold it. To be called before a file of the folder changes.
+    pub fn before_write(&mut self, file: &Path) {
+        if file.ends_with(LOG) && !std::mem::replace(&mut self.has_log, true) {
+            self.made = None;
+        }
         let is_good = self.made.is_some_and(|(made, accessed)| {
             let is_unread = |mark| fs::metadata(mark).is_ok_and(|it| it.atime() == accessed);
             made.elapsed() < MARK_LIFE && self.present.iter().all(is_unread)
@@ -100,7 +121,12 @@ impl Marker {
     fn renew(&mut self) -> io::Result<()> {
         self.made = None;
         let draft = self.folder.join("mark.draft");
-        fs::create_dir_all(&draft)?;
+        if self.has_log {
+            fs::create_dir_all(&draft)?;
+            remove_folder(&draft.join(NO_LOG))?;
+        } else {
+            fs::create_dir_all(draft.join(NO_LOG))?;
+        }
         // With Linux's default option `relatime`, only so old a time of access is sure to be updated.
         // A server must also run on a file system that does not let it be set.
         let long_ago = fs::FileTimes::new().set_accessed(UNIX_EPOCH);
@@ -118,16 +144,39 @@ impl Marker {
         if let Err(error) = setxattr(&self.folder, COUNT, &count, XattrFlags::empty()) {
             tracing::debug!(%error, "cannot note that the folder has a mark");
         }
-        for old in self.present.iter().filter(|old| **old != new) {
-            match fs::remove_dir_all(old) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                removed => removed?,
-            }
-        }
+        self.present.iter().filter(|old| **old != new).try_for_each(|old| remove_folder(old))?;
         sync_parent(&new)?;
         (self.present, self.made) = (vec![new], Some((Instant::now(), accessed)));
         Ok(())
     }
+}
+
+fn remove_folder(path: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+/// Whether the folder was not emptied, and all that was copied into it is a backup without a log.
+fn is_left_over(marks: &[Mark]) -> io::Result<bool> {
+    let copied = marks.iter().filter(|mark| mark.is_copied);
+    let lack_logs = copied.map(|mark| fs::exists(mark.path.join(NO_LOG)));
+    let lack_logs = lack_logs.collect::<io::Result<Vec<_>>>()?;
+    Ok((1..marks.len()).contains(&lack_logs.len()) && !lack_logs.contains(&false))
+}
+
+/// Moves a folder's files into another. The log goes last, so that the next start completes what a crash interrupts.
+fn set_aside(folder: &Path, aside: &Path) -> io::Result<()> {
+    fs::create_dir_all(aside)?;
+    for entry in fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()? {
+        if entry.file_type()?.is_file() && entry.file_name() != LOG {
+            fs::rename(entry.path(), aside.join(entry.file_name()))?;
+        }
+    }
+    sync_parent(aside)?;
+    fs::rename(folder.join(LOG), aside.join(LOG))?;
+    sync_parent(&aside.join(LOG)).and_then(|()| sync_parent(aside))
 }
 
 /// The count in the folder's last mark, if the folder is known to have had one.

@@ -120,7 +120,7 @@ impl Disk for Folder {
     fn replace(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let marker = self.marker.clone();
         self.on_file(name, move |path| {
-            marker.lock().before_write();
+            marker.lock().before_write(path);
             replace_file(path, &contents)
         })
     }
@@ -129,7 +129,7 @@ impl Disk for Folder {
         let marker = self.marker.clone();
         self.on_file(name, move |path| {
             let mut file = OpenOptions::new().append(true).open(path)?;
-            marker.lock().before_write();
+            marker.lock().before_write(path);
             file.write_all(&bytes)?;
             file.sync_data()
         })

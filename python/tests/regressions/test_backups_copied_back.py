@@ -25,6 +25,9 @@ def test_the_log_of_a_server_that_got_its_seat_after_the_backup_is_not_taken_for
     write(cluster, 1)
     cluster.stop(*cluster.all)
     back_up(cluster)
+    # The backups of earlier releases do not say which of them have no log.
+    for note in cluster.folder.glob("backup-*/catalog/mark-*/no-log"):
+        note.rmdir()
     write(cluster.up(), 2)
     cluster.must("server", "remove", 0)
     cluster.stop(*cluster.all)
@@ -35,6 +38,20 @@ def test_the_log_of_a_server_that_got_its_seat_after_the_backup_is_not_taken_for
 
     cluster.stop(*cluster.all)
     cluster.wipe(*cluster.all)
+    copy_back(cluster)
+    assert cluster.up().connect().features([1]).x[0, 0] == 1
+
+
+def test_a_backup_is_restored_although_every_seat_has_changed_hands_since(servers):
+    cluster = servers(8).up().load()
+    write(cluster, 1)
+    members = cluster.status()["catalog"]["members"]
+    cluster.stop(*cluster.all)
+    back_up(cluster)
+    write(cluster.up(), 2)
+    for member in members:
+        cluster.must("server", "remove", member)
+    cluster.stop(*cluster.all)
     copy_back(cluster)
     assert cluster.up().connect().features([1]).x[0, 0] == 1
 
