@@ -10,8 +10,8 @@
 replica had saved the row before the stop, and replicas that differed in that could have kept different rows.
 
 **Fix.** A converted part marks its rows, and they count as those of a checkpoint do. Giving them their own times would not do: the old release let a late row replace a newer
-one, and a replica that applies it only now must do the same.
+one, and a replica that applies it only now must do the same. Since then, [neither kind of row has a time](bug-conversion_makes_a_feeds_next_rows_superseded.md).
 
-**Test.** `python/tests/test_old_folders.py::test_a_late_row_replaces_none_that_a_release_had_not_yet_saved`.
+**Test.** `python/tests/test_old_folders.py::test_rows_that_a_release_wrote_supersede_none_whether_or_not_it_had_saved_them`.
 
 **Cost.** None.

@@ -112,17 +112,21 @@ def test_all_that_a_release_stored_survives(answers: dict[str, Any], tmp_path: P
 
 @pytest.mark.parametrize("answers", [10], indirect=True)
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
-def test_a_late_row_replaces_none_that_a_release_had_not_yet_saved(
+def test_rows_that_a_release_wrote_supersede_none_whether_or_not_it_had_saved_them(
     answers: dict[str, Any], tmp_path: Path
 ) -> None:
     with serving(tmp_path, answers["first_port"]) as cluster:
         graph = shoal.connect(cluster, timeout=PATIENCE, graph="window")
-        # The last round gave these nodes new rows, at the time of its last edge.
-        ids = [(15 * record.ROUNDS + it) * 1_000_003 for it in range(10, 30)]
-        rows = graph.features(ids).x
-        assert graph.write(ids=ids, x=rows + 1, row_time=graph.clock - 1).superseded == len(ids)
-        assert (graph.features(ids).x == rows).all()
-        assert graph.write(ids=ids, x=rows + 1, row_time=graph.clock).superseded == 0
+        # The last two rounds gave these nodes rows. Only the first was saved, by two servers.
+        ids = [(15 * record.ROUNDS + it) * 1_000_003 for it in range(-5, 30)]
+        rows, late = graph.features(ids).x + 1, graph.clock - 2 * record.EDGES
+        assert graph.write(ids=ids, x=rows, row_time=late).superseded == 0
+        ack = graph.write(ids=ids, x=rows + 1, row_time=late - 1)
+        assert ack.superseded == len(ids)
+        # Each client has its own choice of replicas.
+        for _ in range(20):
+            client = shoal.connect(cluster, PATIENCE, graph="window", cache_bytes=0)
+            assert (client.snapshot(ack.epoch).features(ids).x == rows).all()
 
 
 def replicas(folder: Path, server: int) -> list[Path]:

@@ -19,6 +19,8 @@ pub struct Layout {
     /// The format version that the cluster uses for its files and messages. It is set when the first
     /// server starts, and only rises.
     pub format: Option<u8>,
+    /// The graph's first epoch after the cluster left format 11 or 12. An upgrade to format 13 did not record it.
+    pub dated_from: Epoch,
     /// The identities that the cluster had before each restore, oldest first.
     pub predecessors: Vec<ClusterId>,
     /// The identities that an operator's restore has ended, each with the addresses of the servers that it
@@ -44,7 +46,7 @@ pub struct Layout {
 shoal_wire::message! {
     Layout {
         1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
-        8: servers, 9: graph, 10: pins, 15: overruled
+        8: servers, 9: graph, 10: pins, 15: overruled, 80: dated_from
     }
 }
 

@@ -1,22 +1,33 @@
-//! Finds the time at which each node of an old replica was created, which only its first row says.
+//! Finds the time at which each node of an old replica was created, which only its first row says, and
+//! which nodes have written rows. Those were stored without their `row_time`, so they must supersede no later row.
 //!
 //! A file of rows is a series of blocks. Each has some rows, and then a *key* for each: its epoch and its place
 //! in that epoch, its time, its slot and a checksum. The place is zero for a node's first row.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use shoal_graph::{FileEntry, Span};
-use shoal_types::{Schema, Time, mix};
+use shoal_types::{Epoch, Schema, Time, mix};
+use shoal_wire::{Wire, put_nested};
 
 use crate::files::{at, if_present};
 
 const KEY_BYTES: u64 = 24;
 const PLACE_BITS: u32 = 24;
 
-/// The time for each of a replica's `slots`, unless a key is damaged beyond its file's parity.
+/// What the keys of a replica's rows say of its slots.
+pub struct Times {
+    /// When each was created.
+    created: Vec<Time>,
+    /// The slots that have had a row written, as the words of a bitmap that are not zero.
+    written: BTreeMap<u32, u64>,
+}
+
+/// The times of a replica's `slots`, unless a key is damaged beyond its file's parity.
 ///
 /// If a node's first row has expired, its slot gets the time of an earlier node's, or none. Like the true time,
 /// that is before the window of every epoch that can be read.
@@ -24,7 +35,8 @@ pub fn times<'a>(
     dir: &Path,
     row_files: impl Iterator<Item = &'a FileEntry>,
     (slots, row_bytes): (u32, u64),
-) -> io::Result<Option<Vec<Time>>> {
+) -> io::Result<Option<Times>> {
+    let mut written = BTreeMap::new();
     let (mut firsts, cell_bytes) = (vec![(0, Time::MIN); slots as usize], row_bytes + 16);
     let block_rows = ((2 << 20) / cell_bytes).clamp(1, 4096);
     for entry in row_files {
@@ -44,6 +56,10 @@ pub fn times<'a>(
                     _ => Ok(None),
                 };
             };
+            for &(slot, ..) in keys.iter().filter(|key| Epoch(key.1 >> PLACE_BITS) > Epoch::IMPORT)
+            {
+                *written.entry(slot / u64::BITS).or_default() |= 1 << (slot % u64::BITS);
+            }
             for (slot, stamp, time) in
                 keys.into_iter().filter(|key| key.1.trailing_zeros() >= PLACE_BITS)
             {
@@ -52,14 +68,22 @@ pub fn times<'a>(
             }
         }
     }
-    Ok(Some(firsts.into_iter().map(|(_, time)| time).collect()))
+    Ok(Some(Times { created: firsts.into_iter().map(|(_, time)| time).collect(), written }))
 }
 
 /// The kind and the contents of each file that these times need, if so many nodes were `imported`.
-pub fn files(times: &[Time], schema: &Schema, imported: u64) -> Vec<(&'static str, Vec<u8>)> {
+pub fn files(times: &Times, schema: &Schema, imported: u64) -> Vec<(&'static str, Vec<u8>)> {
+    let (Times { created: times, written }, mut unbarred) = (times, Vec::new());
+    for words in Vec::from_iter(written.clone()).chunks(1 << 14) {
+        put_nested(1, &mut unbarred, |out| words.to_vec().put_field(3, out));
+    }
     let imported = if schema.drops_idle() { 0 } else { times.len().min(imported as usize) };
     let (imported, others) = times.split_at(imported);
-    let files = [("imported-created", encode(imported)), ("created", encode(others))];
+    let files = [
+        ("imported-created", encode(imported)),
+        ("created", encode(others)),
+        ("row-times", unbarred),
+    ];
     files.into_iter().filter(|(_, bytes)| !bytes.is_empty()).collect()
 }
 

@@ -80,7 +80,7 @@ fn recode(part: &[u8]) -> Option<Part> {
             [3, body @ ..] => postcard::from_bytes(body).ok()?,
             _ => return None,
         };
-    let mut new = Part::default();
+    let mut new = Part { lifts_bars: true, ..Part::default() };
     new.nodes[TableId::NODES] = NodesPart {
         created: numbers(old.created).map(NodeId).collect(),
         named: old.named,

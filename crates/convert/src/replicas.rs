@@ -141,7 +141,7 @@ fn convert_log(
     Ok(logs[&key].1.clone())
 }
 
-/// Makes the files that say when each node was created, if the graph has times.
+/// Makes the files that say when each node was created and whether it was written to, if the graph has times.
 fn add_created(
     dir: &Path,
     old: &Manifest,
@@ -195,7 +195,7 @@ fn read_mended(dir: &Path, file: &FileEntry) -> io::Result<Option<Vec<u8>>> {
 fn encode(old: &Manifest, bytes: &[u8], files: &[FileEntry]) -> Vec<u8> {
     let table_of = |file: &FileEntry| match kind(file) {
         "log" => None,
-        "rows" | "versions" => Some(TableId::ROWS),
+        "rows" | "versions" | "row-times" => Some(TableId::ROWS),
         "created" | "imported-created" | "ids" | "directory" | "slots" | "names" | "timeline"
         | "strings" | "new-strings" => Some(TableId::NODES),
         _ => Some(TableId::LISTS),

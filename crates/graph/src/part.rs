@@ -28,12 +28,14 @@ pub struct Part {
     pub is_backfill: bool,
     /// Whether its edges without times are known no earlier than the latest time that the graph has been given.
     pub edges_follow_latest: bool,
+    /// Whether it was converted from a format that kept no `row_time`, so that its rows supersede no later ones.
+    pub lifts_bars: bool,
     /// Whether what it has beyond the clock waits for slower feeds, as from format 13 on. [`Part::date`] sets it.
     pub may_wait: bool,
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest; may_wait, position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars; may_wait, position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.

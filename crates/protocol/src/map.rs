@@ -51,13 +51,16 @@ pub struct ClusterMap {
     pub readers: Vec<Vec<ServerId>>,
     /// Whether every server can return the rows of several tables in one call, as those of format version 12 can.
     pub mixes_tables: bool,
+    /// The first epoch that has the rules for times of format 13, in which no node has neighbors before it exists. It is
+    /// the greatest epoch while the cluster uses an earlier format. Only a server that knows format 14 says it.
+    pub dated_from: Option<Epoch>,
     /// The servers that [call the roll](crate::reads::Witness) of the voters for a read.
     pub tellers: Vec<ServerId>,
 }
 shoal_wire::message! {
     ClusterMap {
         1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers,
-        11: tellers, 30: mixes_tables
+        11: tellers, 30: mixes_tables, 80: dated_from
     }
 }
 

@@ -175,7 +175,8 @@ pub enum Work {
     /// valid at the node's requested time. The start identifies the version. It is after the
     /// requested time only if the node did not exist yet.
     RowStarts,
-    /// Returns the epoch's clock, and then the time at which each node was created.
+    /// Returns the epoch's clock, and then the time at which each node was created. If it is asked of a group of features,
+    /// a time after the clock is given as the greatest time, since such a node's first row may yet change.
     Created,
     /// Returns a range of the versions of each node's row: their count as a u32, then each one's
     /// time and row.

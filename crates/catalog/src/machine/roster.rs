@@ -3,6 +3,7 @@
 use shoal_protocol::ServerId;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::version::Versions;
+use shoal_types::Epoch;
 
 use super::{Catalog, invalid};
 use crate::placement::REPLICAS;
@@ -175,6 +176,10 @@ impl Catalog {
     /// its own, but those two are decided in one further catalog for the whole cluster, the `root`.
     pub(super) fn follow_roster(&mut self, root: &Layout) {
         if self.state.layout.format != root.format {
+            if root.uses(14) && !self.state.layout.uses(13) && self.state.newest() >= Epoch::IMPORT
+            {
+                self.edit().dated_from = Epoch(self.state.newest().0 + 1);
+            }
             self.edit().format = root.format;
         }
         for (&id, server) in &root.servers {

@@ -96,8 +96,13 @@ pub fn draw(
 ) -> Result<(), Stop> {
     let mut own = Creations(relation.schema.node_type().table, HashMap::default());
     own.learn(session, askers.iter().map(|it| it.0))?;
+    // No node has neighbors before it exists.
     let mut open =
         Vec::from_iter((0..askers.len()).filter(|&at| own.exists(askers[at].0, askers[at].2)));
+    // A replay of an epoch from before that rule must give the same batch as it did then.
+    if open.len() < askers.len() && !session.cluster.is_dated(session.epoch, session.deadline)? {
+        open = Vec::from_iter(0..askers.len());
+    }
     let mut search = Search {
         relation,
         fanout,

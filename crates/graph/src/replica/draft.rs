@@ -11,6 +11,7 @@ use crate::lists::count::EntryCount;
 use crate::nodes::{Nodes, When};
 use crate::part::{ListsPart, NodesPart};
 use crate::record::Record;
+use crate::row_times::Claim;
 use crate::rows::NewRow;
 use crate::state::State;
 use crate::{BrokenInvariant, Epoch, Handle, NodeId, Part, Schema, TableId, Time};
@@ -27,6 +28,8 @@ pub(super) struct Draft<'a, 'f> {
     pub dates: Vec<Vec<Time>>,
     /// The [`Part::may_wait`] of the last part.
     may_wait: bool,
+    /// The same for [`Part::lifts_bars`].
+    lifts_bars: bool,
 }
 
 pub(super) struct NodesDraft<'a, 'f> {
@@ -64,6 +67,7 @@ impl<'a, 'f> Draft<'a, 'f> {
             added: vec![EntryCount::default(); state.lists.len()],
             dates: vec![Vec::new(); state.lists.len()],
             may_wait: true,
+            lifts_bars: false,
         }
     }
 
@@ -71,6 +75,7 @@ impl<'a, 'f> Draft<'a, 'f> {
         let State { schema, rows, .. } = self.state;
         self.require(part.fits(schema), || "a part does not fit the schema".into())?;
         self.may_wait = part.may_wait;
+        self.lifts_bars = part.lifts_bars && schema.timed.is_some();
         for at in 0..self.nodes.len() {
             self.add_nodes(at, &part.nodes[self.nodes[at].held.of_type])?;
         }
@@ -196,7 +201,19 @@ impl<'a, 'f> Draft<'a, 'f> {
             // The past of a hidden group is stored as it comes.
             let may_wait = self.may_wait && group.schema.group().is_in(epoch);
             let versions = Versions { group, held, before, clock, may_wait, births, is_new };
-            let Outcome { stored, times, waiting } = versions.sort_out(take(&mut new.arrivals));
+            let Outcome { stored, mut times, waiting } = versions.sort_out(take(&mut new.arrivals));
+            if self.lifts_bars {
+                // Each row counts as the first of its node, and as given no time.
+                let claims =
+                    stored.iter().map(|&Arrival { slot, time: known_at, write, .. }| {
+                        let (creates, given, waits, keeps_order) = (true, None, false, false);
+                        (
+                            Claim { slot, creates, known_at, given, write, waits, keeps_order },
+                            known_at,
+                        )
+                    });
+                times = held.row_times[group.table()].judge(claims).1;
+            }
 
             let handle = |slot| created.get(&slot).map_or_else(|| held.handle(slot), |it| it.0);
             let written = stored.iter().map(|it| it.slot);

@@ -241,6 +241,7 @@ fn map_of(state: &State) -> ClusterMap {
     ClusterMap {
         version: layout.version,
         mixes_tables: layout.uses(12),
+        dated_from: Some(if layout.uses(13) { layout.dated_from } else { Epoch(u64::MAX) }),
         schema,
         lineage: layout.lineage.clone(),
         newest: state.newest(),

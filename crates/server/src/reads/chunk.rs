@@ -53,6 +53,8 @@ pub struct Chunk<'a, 'p> {
     /// empty if the call does not have it.
     pub subgraphs: Subgraphs<'a>,
     pub schema: &'a Schema,
+    /// Whether its table is a group of features.
+    pub is_of_group: bool,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
     pub asked_epoch: Epoch,
 }
@@ -103,6 +105,7 @@ impl Answer {
             max_edges: room,
             subgraphs,
             schema,
+            is_of_group,
             asked_epoch,
         }: Chunk,
         out: &mut Vec<u8>,
@@ -206,6 +209,10 @@ impl Answer {
             Work::Created => {
                 let mut times = vec![view.clock()];
                 view.created(nodes, &mut times)?;
+                // A client of format 12 would otherwise cache such a node's first row for its whole step.
+                let unsettled =
+                    times[1..].iter_mut().filter(|it| is_of_group && **it > view.clock());
+                unsettled.for_each(|it| *it = Time::MAX);
                 out.extend_from_slice(times.as_bytes());
             }
             Work::LastWrites { is_exact } => {

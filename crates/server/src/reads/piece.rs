@@ -92,6 +92,12 @@ impl Piece<'_> {
         if !self.sections.iter().all(|it| it.has_places(self.places)) {
             return Err(Malformed("a place outside the array").into());
         }
+        if let Some(view) = view.as_ref().filter(|_| !read.knows_rule_changes) {
+            let check = |it: &Section| it.check_for_format_11(view, self.nodes, self.times);
+            if let Err(refusal) = self.sections.iter().try_for_each(check) {
+                return Ok(Err(refusal));
+            }
+        }
         for &(_, group, since) in read.changes_since.iter().filter(|one| one.0 == self.partition) {
             view = None;
             if let Err(refusal) = self.changes(call, (group, since), out).await? {
@@ -280,6 +286,7 @@ impl Piece<'_> {
                     last: read.per_node.last && schema.timed.is_some(),
                 },
                 schema,
+                is_of_group: schema.group_of(section.table).is_some(),
                 asked_epoch: read.epoch,
             };
             let start = out.len() + length_bytes;

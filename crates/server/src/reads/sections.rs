@@ -8,13 +8,13 @@ use shoal_graph::View;
 use shoal_memory::Destination;
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::{Read, Refusal, Work};
-use shoal_types::{Dtype, Schema, TableId};
+use shoal_types::{Dtype, Handle, Schema, TableId, Time};
 
 /// The most sections in a call.
 const MAX_SECTIONS: usize = 4 * Schema::MAX_TABLES;
 
 pub struct Section {
-    table: TableId,
+    pub table: TableId,
     /// The schema as its table sees it.
     pub schema: Schema,
     pub work: Work,
@@ -130,6 +130,25 @@ impl Section {
             return Err(Refusal::NoFeatures("known_at for this client: upgrade it".into()));
         }
         Ok(view)
+    }
+
+    /// A client of format 11 caches a row for its whole step, once that has begun. This refuses it the row of a node
+    /// that a slower feed may yet give another first row in that step. `nodes` and `times` are the piece's.
+    pub fn check_for_format_11(
+        &self,
+        any: &View,
+        nodes: &[Handle],
+        times: &[Time],
+    ) -> Result<(), Refusal> {
+        if self.work != Work::Rows || times.is_empty() {
+            return Ok(());
+        }
+        let (view, steps) = (self.view(any)?, self.schema.row_steps());
+        let cached = self.nodes.clone().filter(|&at| steps.floor(times[at]) < view.clock());
+        match view.is_any_unborn(&Vec::from_iter(cached.map(|at| nodes[at]))) {
+            true => Err(Refusal::NoFeatures("first rows for this client: upgrade it".into())),
+            false => Ok(()),
+        }
     }
 }
 
