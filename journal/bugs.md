@@ -9,18 +9,14 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [client_of_the_last_release_caches_a_row_from_the_future](bug-client_of_the_last_release_caches_a_row_from_the_future.md) | A client of format 12 can cache a new node's row for too early a time | no |
 | [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
 | [export_of_a_pin_has_the_activity_of_today](bug-export_of_a_pin_has_the_activity_of_today.md) | The export of an old pin gives each node today's last activity | no |
 | [export_without_features_is_refused_after_pyarrow](bug-export_without_features_is_refused_after_pyarrow.md) | An export without features is refused after pyarrow has written it again | no |
 | [late_row_after_an_undated_record_is_first_in_a_sequence](bug-late_row_after_an_undated_record_is_first_in_a_sequence.md) | In a sequence, a late row after a record without a time counts as its node's first | no |
-| [pin_of_the_last_release_gives_another_batch](bug-pin_of_the_last_release_gives_another_batch.md) | A pin from format 12 can give another batch with this release | no |
-| [rolling_upgrade_gives_one_epoch_and_seed_two_batches](bug-rolling_upgrade_gives_one_epoch_and_seed_two_batches.md) | During an upgrade from format 11, one epoch and seed give two batches | no |
 | [row_without_a_time_is_superseded_by_an_imported_one](bug-row_without_a_time_is_superseded_by_an_imported_one.md) | A row without a time is superseded by an imported one that is ahead of the clock | no |
 | [rows_that_have_waited_stay_in_memory_and_stop_level_feeds](bug-rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md) | Rows that have waited for the clock stay in memory for the retention time | no |
 | [write_is_refused_or_taken_by_the_speed_of_feeds](bug-write_is_refused_or_taken_by_the_speed_of_feeds.md) | The speed of feeds decides whether a write is refused | no |
 | [loop_of_one_batch_counts_as_a_look](bug-loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
-| [conversion_makes_a_feeds_next_rows_superseded](bug-conversion_makes_a_feeds_next_rows_superseded.md) | After an upgrade from format 10, a feed's next late rows are superseded | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [copy_of_a_graph_without_x_has_an_empty_x](bug-copy_of_a_graph_without_x_has_an_empty_x.md) | The copy of a graph whose `x` was dropped has an empty `x` | no |
 | [export_of_a_pin_has_wrong_row_times_after_a_restart](bug-export_of_a_pin_has_wrong_row_times_after_a_restart.md) | After restarts, the export of a pin has later row times than the pin had | no |
@@ -42,6 +38,10 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [pin_of_the_last_release_gives_another_batch](bug-pin_of_the_last_release_gives_another_batch.md) | A pin from format 12 can give another batch with this release | no |
+| [client_of_the_last_release_caches_a_row_from_the_future](bug-client_of_the_last_release_caches_a_row_from_the_future.md) | A client of format 12 can cache a new node's row for too early a time | no |
+| [rolling_upgrade_gives_one_epoch_and_seed_two_batches](bug-rolling_upgrade_gives_one_epoch_and_seed_two_batches.md) | During an upgrade from format 11, one epoch and seed give two batches | no |
+| [conversion_makes_a_feeds_next_rows_superseded](bug-conversion_makes_a_feeds_next_rows_superseded.md) | After an upgrade from format 10, a feed's next late rows are superseded | no |
 | [ranks_that_make_every_shards_loader_in_advance_share_them](bug-ranks_that_make_every_shards_loader_in_advance_share_them.md) | Ranks that make every shard's loader in advance share each shard | no |
 | [cache_keeps_a_row_after_a_slower_feed_creates_its_node_sooner](bug-cache_keeps_a_row_after_a_slower_feed_creates_its_node_sooner.md) | A cache kept a row after a slower feed had created its node sooner | no |
 | [draw_from_a_hub_copies_all_its_waiting_edges_for_each_seed](bug-draw_from_a_hub_copies_all_its_waiting_edges_for_each_seed.md) | A batch copied a hub's waiting edges for each seed, and killed its server | no |
