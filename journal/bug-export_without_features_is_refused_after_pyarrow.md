@@ -1,15 +1,15 @@
-# An export without features is refused after pyarrow has written it again
+# An export without features was refused after pyarrow had written it again
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A test of edited exports.
 
-**How it showed.** The import says that `x` is null.
+**How it showed.** The import said that `x` was null.
 
-**Cause.** Its empty lists seem to become nulls in pyarrow. That was not traced.
+**Cause.** The export had lists of the fixed size 0. pyarrow writes each of those as a list with one null.
 
-**Fix.** None yet. A column without values need not be read.
+**Fix.** Such a column now has ordinary lists. For earlier exports, lists of nulls count as empty if `export.json` says that there are no features.
 
-**Test.** `regressions/test_edited_exports.py`: `test_an_export_without_features_survives_pyarrow` is an expected failure.
+**Test.** `regressions/test_edited_exports.py`: `test_an_export_without_features_can_be_written_again`.
 
 **Cost.** None.

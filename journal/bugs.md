@@ -10,19 +10,12 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
-| [export_of_a_pin_has_the_activity_of_today](bug-export_of_a_pin_has_the_activity_of_today.md) | The export of an old pin gives each node today's last activity | no |
-| [export_without_features_is_refused_after_pyarrow](bug-export_without_features_is_refused_after_pyarrow.md) | An export without features is refused after pyarrow has written it again | no |
 | [late_row_after_an_undated_record_is_first_in_a_sequence](bug-late_row_after_an_undated_record_is_first_in_a_sequence.md) | In a sequence, a late row after a record without a time counts as its node's first | no |
 | [row_without_a_time_is_superseded_by_an_imported_one](bug-row_without_a_time_is_superseded_by_an_imported_one.md) | A row without a time is superseded by an imported one that is ahead of the clock | no |
 | [rows_that_have_waited_stay_in_memory_and_stop_level_feeds](bug-rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md) | Rows that have waited for the clock stay in memory for the retention time | no |
 | [write_is_refused_or_taken_by_the_speed_of_feeds](bug-write_is_refused_or_taken_by_the_speed_of_feeds.md) | The speed of feeds decides whether a write is refused | no |
 | [loop_of_one_batch_counts_as_a_look](bug-loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
-| [copy_of_a_graph_without_x_has_an_empty_x](bug-copy_of_a_graph_without_x_has_an_empty_x.md) | The copy of a graph whose `x` was dropped has an empty `x` | no |
-| [export_of_a_pin_has_wrong_row_times_after_a_restart](bug-export_of_a_pin_has_wrong_row_times_after_a_restart.md) | After restarts, the export of a pin has later row times than the pin had | no |
-| [renewal_of_a_folders_feed_can_never_be_swapped](bug-renewal_of_a_folders_feed_can_never_be_swapped.md) | A copy that reads two runs' files in one run is never proved | no |
-| [import_of_features_with_a_long_past_never_fits](bug-import_of_features_with_a_long_past_never_fits.md) | `import_features` needs memory for every version of its past | no |
-| [ingest_doubles_bare_edges_that_return_mixed](bug-ingest_doubles_bare_edges_that_return_mixed.md) | An ingest writes old edges again if too little shows that they are old | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB can outgrow it while it catches up | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
@@ -31,6 +24,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ingest_doubles_what_nothing_shows_to_be_old](bug-ingest_doubles_what_nothing_shows_to_be_old.md) | An ingest writes old edges again if nothing shows that they are old | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
 
@@ -38,6 +32,15 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [import_of_features_with_a_long_past_never_fits](bug-import_of_features_with_a_long_past_never_fits.md) | `import_features` needed memory for every version of its past | no |
+| [renewal_of_a_folders_feed_can_never_be_swapped](bug-renewal_of_a_folders_feed_can_never_be_swapped.md) | A copy that read two runs' files in one run was never proved | no |
+| [ingest_doubles_bare_edges_that_return_mixed](bug-ingest_doubles_bare_edges_that_return_mixed.md) | An ingest doubled edges without times or ids that returned among new ones | no |
+| [ingest_doubles_a_file_that_was_corrected_while_it_was_away](bug-ingest_doubles_a_file_that_was_corrected_while_it_was_away.md) | An ingest doubled a file that was corrected while a run found it away | no |
+| [writer_can_give_a_graph_the_proof_for_a_swap](bug-writer_can_give_a_graph_the_proof_for_a_swap.md) | A writer could set the bookmarks on which a swap relies | no |
+| [export_without_features_is_refused_after_pyarrow](bug-export_without_features_is_refused_after_pyarrow.md) | An export without features was refused after pyarrow had written it again | no |
+| [copy_of_a_graph_without_x_has_an_empty_x](bug-copy_of_a_graph_without_x_has_an_empty_x.md) | The copy of a graph whose `x` was dropped had an empty `x` | no |
+| [export_of_a_pin_has_the_activity_of_today](bug-export_of_a_pin_has_the_activity_of_today.md) | The export of an old pin gave each node today's last activity | no |
+| [export_of_a_pin_has_wrong_row_times_after_a_restart](bug-export_of_a_pin_has_wrong_row_times_after_a_restart.md) | After restarts, the export of a pin had later row times than the pin | no |
 | [pin_of_the_last_release_gives_another_batch](bug-pin_of_the_last_release_gives_another_batch.md) | A pin from format 12 can give another batch with this release | no |
 | [client_of_the_last_release_caches_a_row_from_the_future](bug-client_of_the_last_release_caches_a_row_from_the_future.md) | A client of format 12 can cache a new node's row for too early a time | no |
 | [rolling_upgrade_gives_one_epoch_and_seed_two_batches](bug-rolling_upgrade_gives_one_epoch_and_seed_two_batches.md) | During an upgrade from format 11, one epoch and seed give two batches | no |

@@ -25,7 +25,7 @@ Later times or other ids are no proof either, since a correction may shift every
 
 Remembering every edge would take more than the catalog has, and equal edges are legal. So `repeats.rs` asks for more proof the less an edge says, from four samples and a sum for each of the last 256 to 511 files.
 That finds an old file within a new one. It cannot find a part of one, or a forgotten one, so `lookup.rs` also asks the graph for the new file's own edges.
-A feed with times whose new edges are all later than its old ones makes no such read. What is left is in [its own entry](bug-ingest_doubles_bare_edges_that_return_mixed.md).
+A feed with times whose new edges are all later than its old ones makes no such read. What is left is in [its own entry](bug-ingest_doubles_what_nothing_shows_to_be_old.md).
 
 ## What failed
 

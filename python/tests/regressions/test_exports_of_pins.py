@@ -24,7 +24,7 @@ def test_a_pin_keeps_its_row_times_and_its_activity_through_a_restart(servers, r
     (pinned := old.snapshot()).pin("before")
     for time in 11, 20:
         old.write(ids=[1], x=[[time]], row_time=time)
-    imported = list(cluster.data(0).rglob("timeline.*"))
+    imported = list(cluster.data(0).rglob("replicas/**/timeline.*"))
 
     def has_saved_its_nodes():
         old.write(src=ids, dst=ids[::-1], time=old.clock + 1)
