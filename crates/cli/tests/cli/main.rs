@@ -14,6 +14,7 @@ mod halted;
 mod import;
 mod operations;
 mod plan;
+mod rebuilds;
 mod roster;
 mod round_trips;
 mod same_host;

@@ -169,8 +169,13 @@ impl Service {
     /// Makes a write that must be acknowledged, and tells the oracle.
     pub fn write(&self, client: &Client, contents: Contents) -> Ack {
         let ack = send(client, &contents, &format!("test:{}", contents.version), &CALL).unwrap();
-        self.acknowledged.lock().unwrap().push((ack, contents));
+        self.note(ack, contents);
         ack
+    }
+
+    /// Tells the oracle of an acknowledged write.
+    pub fn note(&self, ack: Ack, contents: Contents) {
+        self.acknowledged.lock().unwrap().push((ack, contents));
     }
 
     pub fn oracle(&self) -> Oracle {
