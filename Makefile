@@ -7,8 +7,8 @@ CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shoal
 OLD := $(CACHE)/releases
 
 CORES := $(shell nproc)
-# Most tests wait for timers, so more of them run at once than there are cores, if each can have 2 GB.
-WORKERS ?= $(shell awk -v most=$$(($(CORES) + 4)) '/MemAvailable/ { n = int($$2 / 2e6) + 1; print n < most ? n : most }' /proc/meminfo)
+# Most tests run several servers, which miss their heartbeats if the machine is overloaded. Each also needs 2 GB.
+WORKERS ?= $(shell awk -v most=$$(($(CORES) * 3 / 4 + 2)) '/MemAvailable/ { n = int($$2 / 2e6) + 1; print n < most ? n : most }' /proc/meminfo)
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -29,8 +29,10 @@ demo: build ## Start five servers, stream writes, feed Python trainers, and chec
 	$(BIN)/shoal bench --size S --label demo --python $(BIN)/python --phases throughput,waits --duration 10s
 	@echo; echo "The servers and their data are gone. To train on a graph of your own: docs/guide.md"
 
-test: build test-programs .venv/.test .venv/.torch ## Run every test, in one pool of WORKERS
-	SHOAL_RUST_TESTS=$(abspath $(TARGET)/test-programs.json) $(PYTEST) --ignore python/tests/known_bugs
+test: build test-programs .venv/.test .venv/.torch ## Run every test: most in one pool of WORKERS, and then those of clusters under load
+	SHOAL_RUST_TESTS=$(abspath $(TARGET)/test-programs.json) $(PYTEST) --ignore python/tests/known_bugs \
+		--deselect 'python/tests/test_rust.py::test_rust[cli/cli/faults::'
+	cargo test --test cli -- faults:: --test-threads $$((($(CORES) + 7) / 8))
 	cargo test --doc
 
 known-bugs: build .venv/.test .venv/.torch ## Show each open bug as an expected failure. Needs root and a quiet machine
@@ -95,10 +97,10 @@ faults: build ## Inflict 952 faults on 68 real clusters, JOBS at a time, and che
 		--jobs $(JOBS) --json benchmarks/faults/one-machine.json
 	$(BIN)/shoal check --time --seeds 12 --faults 14 --servers 5,3,5,7 --jobs $(JOBS)
 	$(BIN)/shoal check --long-history --seeds 6 --faults 14 --servers 5,3 --jobs $(JOBS)
+	cargo test --test cli -- rebuilds:: --ignored
 
-faults-quick: build ## Inflict eight faults with no slack, and repeat the tests of faults with no timeout excused. It needs eight idle cores
+faults-quick: build ## Inflict eight faults with no slack. It needs eight idle cores
 	$(BIN)/shoal check --seed 1 --faults 8 --only kill,stop,pause,cut,cut-inbound,power-loss,wipe,full-disk
-	SHOAL_QUIET_MACHINE=1 cargo test --test cli -- faults:: --test-threads $$((($(CORES) + 7) / 8))
 
 audit: build .venv/.test ## Run the independent audit, which needs root for its network namespaces
 	$(BIN)/python tools/audit/run.py --seed 1

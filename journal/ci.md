@@ -62,9 +62,16 @@ It now counts bytes, and checks the reads both before and after.
 
 `test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two` allows eight batches ahead, but a loader that has to wait may fetch up to 64. The test now caps its loader at eight.
 
+## Fewer clusters at once
+
+With four more workers than cores, the load reached 180 on 32 cores, and each run had about two failures that did not recur. The longest tests start first, so all eleven of `faults::` began early, though each wants four cores.
+In one run, `servers_with_readers_fail` had two of five members killed, and its leader stepped down three times for lack of a majority. An error then named no partition. We blame the load, without proof.
+
+The pool now has three workers for four cores. The tests of `faults::` follow it, with eight cores each. CI used to play them twice, and now plays them only in the stricter way, with no timeout excused. It also syncs the builds to disk before the first test.
+
 ## Not explained
 
 Each of these failed once, at a load of about 180 on 32 cores.
 
-- `amnesia::a_read_does_not_begin_again_for_a_server_that_it_can_do_without`: one of twelve reads began again. It gives another replica half a second to answer.
+- `amnesia::a_read_does_not_begin_again_for_a_server_that_it_can_do_without`: one of twelve reads began again. It gives another replica half a second to answer. It then passed 96 times of 96, with 24 at once on ten cores. With 20 at once on two cores, its clusters did not even start.
 - `small_disks`, `writes_are_refused_before_the_disks_are_full_and_go_on_once_old_rows_expire`: a write with a brief timeout ran out of time. The test then passed three times on a quiet machine.

@@ -13,7 +13,7 @@ fn check_with(flags: &[&str], seed: &str, kinds: &[&str]) {
     let output = shoal(&[&command, flags].concat());
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success(), "{said}");
-    // `make faults-quick` plays these tests again with the machine to themselves.
+    // In CI, these tests have the machine to themselves.
     let is_quiet = std::env::var_os("SHOAL_QUIET_MACHINE").is_some();
     assert!(!(is_quiet && said.contains("only the slack excused")), "{said}");
 }

@@ -25,20 +25,21 @@ fn the_power_fails_while_a_dead_server_is_replaced() {
     assert!(lose_power_while_rebuilding(1), "the rebuild was over too soon");
 }
 
-/// Kills some of a partition's servers for good, and checks every batch and write. Returns whether a
+/// Kills some of a partition's servers, and checks every batch and write. Returns whether a
 /// replica was being built as the power first failed.
 fn lose_power_while_rebuilding(deaths: usize) -> bool {
     let mut service = Service::holding(payments(), SERVERS, 6, &["--replace-after", "5m"]);
     let admin =
         Admin::new(service.cluster.address(), &Dialer::from_environment().unwrap()).unwrap();
     let (writer, reader, before) = (service.client(), service.client(), service.placement());
+    let wait = if deaths == 1 { REPLACE_AFTER } else { REPLACE_AFTER / 100 };
     let dead = &before[0][..deaths];
     let (writes, ids) = (Vec::from_iter((0..20_000).map(|n| service.nth_write(n))), payments().ids);
     let sample =
         Sample { seeds: &ids[..40], fanouts: &[5, 5], features: true, ..Sample::default() };
     let pinned = reader.snapshot(At::Newest, &CALL).unwrap();
     pinned.pin("before", &CALL).unwrap();
-    let (is_over, deadline) = (AtomicBool::new(false), Instant::now() + 2 * REPLACE_AFTER);
+    let (is_over, deadline) = (AtomicBool::new(false), Instant::now() + wait + 2 * PATIENCE);
     let goes_on = || {
         sleep(Duration::from_millis(30));
         assert!(Instant::now() < deadline, "the cluster has not recovered");
@@ -73,7 +74,8 @@ fn lose_power_while_rebuilding(deaths: usize) -> bool {
         };
         for lasts_ms in [300, 2000, 0] {
             service.cut_power();
-            let living = (0..SERVERS).filter(|server| !dead.contains(server));
+            // A member that restarts must hear from three of the other four, so only one stays dead.
+            let living = (0..SERVERS).filter(|&server| server != dead[0]);
             living.for_each(|server| service.cluster.restart(server).unwrap());
             sleep(Duration::from_millis(lasts_ms));
         }
