@@ -147,10 +147,15 @@ class Schema:
                 )
         raise InvalidArgument(f"there is no edge type {key!r}: this graph has {[*self.relations]}")
 
+    @staticmethod
+    def has_type(value: Any) -> bool:
+        """Whether an argument is `(type, ids)`, and not just two ids."""
+        is_pair = isinstance(value, tuple) and len(value) == 2
+        return is_pair and isinstance(value[0], str) and not isinstance(value[1], str)
+
     def split(self, name: str, value: Any) -> tuple[NodeType, Any]:
         """The type and the ids in an argument that names nodes."""
-        is_pair = isinstance(value, tuple) and len(value) == 2 and isinstance(value[0], str)
-        if is_pair and not isinstance(value[1], str):
+        if self.has_type(value):
             return self.node_type(value[0]), value[1]
         if self.is_typed:
             raise InvalidArgument(

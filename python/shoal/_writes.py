@@ -174,7 +174,7 @@ class Sections:
         near = given.get(name)
         if near is None:
             return {name: b"", f"{name}_type": ""}
-        if isinstance(near, tuple) and node_type and len(near) == 2 and isinstance(near[0], str):
+        if node_type and self._graph._schema.has_type(near) and near[1] is not None:
             of, near = self._graph._schema.split(name, near)
             node_type = of.name
         ids = self._graph._names_of[node_type].hints(name, near, self._deadline)

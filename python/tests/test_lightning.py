@@ -103,6 +103,29 @@ def test_one_process(cluster, reference, tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("validates", [False, True])
+@pytest.mark.parametrize("limit", [STEPS, 4])
+def test_a_resumed_run_resumes_again(cluster, reference, tmp_path, validates, limit):
+    graph, seeds = cluster.connect(), reference.ids[:STEPS]
+
+    def fit(name: str, resume: Path | None = None) -> list[Any]:
+        saver = ModelCheckpoint(tmp_path / name, "{step}", save_top_k=-1, every_n_train_steps=1)
+        options = {"max_epochs": 4, "limit_train_batches": limit, "callbacks": [saver]}
+        loaders = [NeighborLoader(graph, [1], seeds, shuffle=True) for _ in range(1 + validates)]
+        lightning.Trainer(**options, **settings(1)).fit(
+            model := Model(), *loaders, ckpt_path=resume
+        )
+        return model.steps
+
+    whole = fit("whole")
+    for stride in (1, limit - 1, limit):
+        last = "whole"
+        for step in [*range(stride, 3 * limit, stride), 3 * limit + 2]:
+            resume, last = tmp_path / last / f"step={step}.ckpt", f"{stride}-{step}"
+            assert fit(last, resume) == whole[step:], (stride, step)
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_a_run_over_all_nodes_resumes_after_new_ones(start_cluster, tmp_path):
     graph = shoal.import_graph(start_cluster(1).address, {"id": range(4)}, {"src": [0], "dst": [1]})
 

@@ -22,6 +22,11 @@ def fit_loop() -> Any:
 
 def begin_epoch(loop: Any) -> bool:
     """Returns whether the trainer has made only some of its epoch's steps."""
+    if getattr(loop, "restarted_mid_epoch", False):
+        # After a resume at an epoch's last step, Lightning does not count the next one as begun. It
+        # would take every later checkpoint for an epoch's end, and load no loader's state from it.
+        for epochs in (loop.epoch_progress.current, loop.epoch_progress.total):
+            epochs.ready = epochs.started = epochs.processed + 1
     progress, length = loop.epoch_loop.batch_progress, loop.trainer.num_training_batches
     is_short = bool(0 < progress.current.ready < length)
     if is_short and progress.is_last_batch:

@@ -133,3 +133,11 @@ def test_each_column_of_lists_must_have_its_own_width(server):
     for x, edge_attr in (wrong, right), (right, wrong):
         with pytest.raises(shoal.InvalidArgument, match=r"have \[1, 2\] values"):
             graph.write(ids=[1], x=x, src=[1], dst=[1], edge_attr=edge_attr)
+
+
+def test_two_hints_in_a_tuple_are_not_a_type_and_its_ids(start_cluster):
+    pays = ("account", "pays", "merchant")
+    graph = shoal.import_graph(start_cluster(1).address, edges={pays: {"src": ["a"], "dst": ["m"]}})
+    edges = {"src": ("b", "c"), "dst": ("m", "m"), "src_near": ("a", "a")}
+    graph.write(edges={pays: edges}, create_missing=True)
+    assert graph.degree(("merchant", ["m"]), pays).tolist() == [3]
