@@ -14,7 +14,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [row_without_a_time_is_superseded_by_an_imported_one](bug-row_without_a_time_is_superseded_by_an_imported_one.md) | A row without a time is superseded by an imported one that is ahead of the clock | no |
 | [rows_that_have_waited_stay_in_memory_and_stop_level_feeds](bug-rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md) | Rows that have waited for the clock stay in memory for the retention time | no |
 | [write_is_refused_or_taken_by_the_speed_of_feeds](bug-write_is_refused_or_taken_by_the_speed_of_feeds.md) | The speed of feeds decides whether a write is refused | no |
-| [loop_of_one_batch_counts_as_a_look](bug-loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB can outgrow it while it catches up | no |
@@ -24,6 +23,8 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [loop_of_one_batch_counts_as_a_look](bug-loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
+| [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](bug-ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that make and use the same loaders in different orders each take all seeds | no |
 | [ingest_doubles_what_nothing_shows_to_be_old](bug-ingest_doubles_what_nothing_shows_to_be_old.md) | An ingest writes old edges again if nothing shows that they are old | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
@@ -32,6 +33,8 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [two_string_hints_in_a_tuple_are_taken_for_a_type](bug-two_string_hints_in_a_tuple_are_taken_for_a_type.md) | A tuple of two string hints is taken for a type and its ids | no |
+| [lightning_resumed_twice_repeats_half_a_pass](bug-lightning_resumed_twice_repeats_half_a_pass.md) | A Lightning run that is resumed twice repeats part of a pass | no |
 | [import_of_features_with_a_long_past_never_fits](bug-import_of_features_with_a_long_past_never_fits.md) | `import_features` needed memory for every version of its past | no |
 | [renewal_of_a_folders_feed_can_never_be_swapped](bug-renewal_of_a_folders_feed_can_never_be_swapped.md) | A copy that read two runs' files in one run was never proved | no |
 | [ingest_doubles_bare_edges_that_return_mixed](bug-ingest_doubles_bare_edges_that_return_mixed.md) | An ingest doubled edges without times or ids that returned among new ones | no |
