@@ -5,8 +5,8 @@
 //! its end, so such an entry waits here, and is appended in the epoch in which the clock reaches it.
 //!
 //! It belongs to every epoch from its commit on all the same. A read therefore takes each list to go on with
-//! the entries that were waiting at the read's epoch, in the order in which they are appended later. They
-//! are kept for as long as such an epoch can be read. A graph without feeds has none.
+//! the entries that were waiting at the read's epoch, in the order in which they are appended later. Such
+//! an epoch later reads them [from the disk](crate::waited). A graph without feeds has none.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use crate::edge_data::EdgeData;
 use crate::packed::columns;
+use crate::waited::{Piece, leaving};
 use crate::{Epoch, Handle, Schema, Time};
 
 /// How many epochs keep their [`Waiting`] for further reads. Only two do if those have many entries.
@@ -73,6 +74,15 @@ impl NewEntries {
         self.edges.known().partition_point(|&known| known <= clock)
     }
 
+    /// How many of the first leave memory once the clock has reached a time.
+    fn leaving(&self, clock: Time) -> usize {
+        leaving(self.lists.len(), self.count_by(clock))
+    }
+
+    fn piece(&self, places: Range<usize>, schema: &Schema) -> Self {
+        Self::gather(&Vec::from_iter(places.map(|at| (self, at))), schema)
+    }
+
     fn gather(entries: &[(&Self, usize)], schema: &Schema) -> Self {
         let mut all = Self::default();
         for &(from, at) in entries {
@@ -99,6 +109,15 @@ struct Run {
 impl Run {
     fn digest(&self) -> u64 {
         FixedState::default().hash_one((self.epoch, &self.entries, self.latest, self.reach))
+    }
+
+    /// The same without the entries that leave memory by the clock `moved`.
+    fn shortened(&self, moved: Time, schema: &Schema) -> Self {
+        let gone @ 1.. = self.entries.leaving(moved) else { return self.clone() };
+        let entries = self.entries.piece(gone..self.entries.lists.len(), schema).into();
+        let rest = Self { entries, ..*self };
+        // The checksum is changed and not made afresh, so that any damage still shows in it.
+        Self { checksum: self.checksum ^ self.digest() ^ rest.digest(), ..rest }
     }
 }
 
@@ -147,18 +166,40 @@ impl Ahead {
     }
 
     /// Forgets the entries that wait at no readable epoch. `clock_from` gives the clock of the first readable
-    /// epoch at or after the one that it is given.
-    pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time) {
-        let needed = self.runs.iter().filter(|run| clock_from(run.epoch) < run.latest);
-        self.runs = needed.cloned().collect();
+    /// epoch at or after the one that it is given. It also forgets those that leave memory by the clock `moved`.
+    pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time, moved: Time, schema: &Schema) {
+        let needed = self.runs.iter().filter(|run| clock_from(run.epoch).max(moved) < run.latest);
+        self.runs = needed.map(|run| run.shortened(moved, schema)).collect();
         self.bytes = self.runs.iter().map(|run| run.entries.bytes()).sum();
         self.indexed = Arc::default();
     }
 
+    /// What leaves memory as the clock moves on from `before` to `after`. A piece is `None` if it has changed in memory.
+    pub fn leaving(
+        &self,
+        [before, after]: [Time; 2],
+        schema: Schema,
+    ) -> impl Iterator<Item = Option<Piece<NewEntries>>> {
+        self.beyond(before).filter_map(move |run @ Run { entries, .. }| {
+            let piece = entries.piece(entries.leaving(before)..entries.leaving(after), &schema);
+            let latest = *piece.edges.known().last()?;
+            Some((run.digest() == run.checksum).then_some((run.epoch, latest, piece)))
+        })
+    }
+
+    /// The entries of each epoch up to this one that has any later than its clock.
+    pub fn runs_at(
+        &self,
+        epoch: Epoch,
+        clock: Time,
+    ) -> impl Iterator<Item = (Epoch, Arc<NewEntries>)> {
+        let runs = self.beyond(clock).take_while(move |run| run.epoch <= epoch);
+        runs.map(|run| (run.epoch, run.entries.clone()))
+    }
+
     /// The entries that were waiting at a readable epoch, which has this clock.
     pub fn at(&self, epoch: Epoch, clock: Time) -> Option<Arc<Waiting>> {
-        let runs = || self.beyond(clock).take_while(|run| run.epoch <= epoch);
-        runs().next()?;
+        self.beyond(clock).next().filter(|run| run.epoch <= epoch)?;
         let mut indexed = self.indexed.lock();
         let found = indexed.iter().position(|it| it.0 == epoch).and_then(|at| indexed.remove(at));
         let lazy = found.unwrap_or_default().1;
@@ -169,7 +210,7 @@ impl Ahead {
         let _oldest = Vec::from_iter(indexed.iter().skip(kept).cloned());
         indexed.truncate(kept);
         drop(indexed);
-        let runs = || runs().map(|run| run.entries.clone()).collect();
+        let runs = || self.runs_at(epoch, clock).map(|(_, entries)| entries).collect();
         Some(lazy.get_or_init(|| Arc::new(Waiting::new(runs(), clock))).clone())
     }
 
@@ -197,6 +238,11 @@ impl Ahead {
     pub fn is_intact(&self) -> bool {
         self.indexed.lock().clear();
         self.runs.iter().all(|run| run.digest() == run.checksum)
+    }
+
+    /// The memory of the epochs that have no entry later than `clock`.
+    pub fn bytes_by(&self, clock: Time) -> u64 {
+        self.bytes - self.beyond(clock).map(|run| run.entries.bytes()).sum::<u64>()
     }
 
     /// The memory that the entries take.

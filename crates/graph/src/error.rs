@@ -125,7 +125,7 @@ impl From<StoreError> for io::Error {
 }
 
 /// Why a replica has no view at an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ViewError {
     /// It is later than the last one applied.
     #[error("this replica has not reached that epoch yet: wait, or ask another")]
@@ -133,6 +133,9 @@ pub enum ViewError {
     /// It is older than the retention time, and is not pinned.
     #[error("that epoch is past retention and not pinned")]
     Expired,
+    /// A file that the epoch needs is damaged, or cannot be read just now.
+    #[error("this replica cannot read what waited for the clock at that epoch: ask another")]
+    Unreadable(Option<Damage>),
 }
 
 /// Why a read has no answer. The caller must discard whatever the read has appended to its outputs.

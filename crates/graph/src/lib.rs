@@ -17,6 +17,7 @@
 //! | `lists` | the neighbor lists with their times and edge data, in stripes and sealed segments |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
 //! | `ahead`, `waitlist` | what has been committed ahead of the clock |
+//! | `waited` | the same on disk, for earlier epochs, once the clock has reached it |
 //! | `row_times`, `dates` | the times that rows were given, and when edges without times became known |
 //! | `former` | the times of rows and of activity that earlier epochs had |
 //! | `carried` | what an import takes of those from an export |
@@ -57,6 +58,7 @@ mod sections;
 mod segment;
 mod state;
 mod view;
+mod waited;
 mod waitlist;
 
 pub use ahead::NewEntries;

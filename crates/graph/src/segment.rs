@@ -551,6 +551,7 @@ impl SegmentWriter {
             nodes_saved: progress,
             dropped_before: Time::MIN,
             saves_former_since: None,
+            waited: None,
         };
         let save = crate::SaveMark::default();
         files.sort_by_cached_key(FileEntry::table);

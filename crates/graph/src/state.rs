@@ -18,7 +18,7 @@ use crate::nodes::life::Readable;
 use crate::nodes::timeline::Timeline;
 use crate::pile::Pile;
 use crate::rows::RowStore;
-use crate::{Epoch, Handle, Schema, TableId, Time};
+use crate::{Epoch, Handle, Schema, TableId, Time, waited};
 
 #[derive(Clone)]
 pub(crate) struct State {
@@ -29,6 +29,8 @@ pub(crate) struct State {
     pub logged: u64,
     /// For each type, in the schema's order.
     pub nodes: Vec<Nodes>,
+    /// What only earlier epochs need of that which has waited for the clock.
+    pub waited: Arc<waited::Files>,
     /// For each relation, in the schema's order.
     pub lists: Vec<ListsState>,
     /// For each group that some readable epoch has, or a later one will.

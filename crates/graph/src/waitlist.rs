@@ -2,8 +2,8 @@
 //!
 //! A node's versions of a row are stored oldest first. With several feeds, a slower one may yet write a row that
 //! belongs before one that is later than the clock. So such a row waits here, and is stored in the epoch in which the
-//! clock reaches it. It belongs to every epoch from its commit on all the same, and is kept for as long as an
-//! epoch at which it waited can be read. [`ahead`](crate::ahead) does the same for the entries of lists with times.
+//! clock reaches it. It belongs to every epoch from its commit on all the same. The epochs at which it
+//! [waited](crate::waited) later read it from the disk. [`ahead`](crate::ahead) does the same for the entries of lists with times.
 //!
 //! Each table has a waitlist, and what an item stands for depends on the kind of table:
 //!
@@ -14,7 +14,7 @@
 //! | a relation without times | the [date](crate::dates) of an entry |
 
 use std::hash::BuildHasher;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -24,6 +24,7 @@ use foldhash::quality::FixedState;
 use imbl::{OrdMap, Vector};
 
 use crate::price::Cost;
+use crate::waited::{Piece, leaving};
 use crate::{Epoch, Time};
 
 /// The number of words in [`Waitlist::filter`].
@@ -110,8 +111,10 @@ pub(crate) struct Changes {
     /// The width of the items, if they are rows, and how many of those are zeros.
     row_bytes: u64,
     zero_rows: u64,
+    /// The place of the first of `items` among those of the epoch.
+    first: u32,
 }
-shoal_wire::message! { Changes { 1: items, 2: withdrawn, 3: row_bytes, 4: zero_rows } }
+shoal_wire::message! { Changes { 1: items, 2: withdrawn, 3: row_bytes, 4: zero_rows, 80: first } }
 
 impl Changes {
     /// Adds an item that has no bytes yet, with its row.
@@ -140,6 +143,30 @@ impl Changes {
         let widths = [width, if self.zero_rows > 0 { 0 } else { width }];
         self.items.iter().all(|it| it.slot < slots && widths.contains(&it.bytes.len()))
             && self.items.is_sorted_by_key(|it| it.time)
+            && u32::try_from(self.first as usize + self.items.len() + 1).is_ok()
+    }
+
+    /// How many items are known by the time `clock`.
+    fn count_by(&self, clock: Time) -> usize {
+        self.items.partition_point(|it| it.time <= clock)
+    }
+
+    /// How many of the first items leave memory once the clock has reached a time.
+    fn leaving(&self, clock: Time) -> usize {
+        leaving(self.items.len(), self.count_by(clock))
+    }
+
+    /// The latest time that they concern.
+    fn latest(&self) -> Option<Time> {
+        self.withdrawn.iter().map(|key| key.time).chain(self.items.last().map(|it| it.time)).max()
+    }
+
+    /// Some of the items. The withdrawals go with the last piece that the changes are cut into.
+    fn piece(&self, places: Range<usize>, is_last: bool) -> Self {
+        let (first, items) = (self.first + places.start as u32, self.items[places].to_vec());
+        let zeros = items.iter().filter(|it| self.zero_rows > 0 && it.bytes.is_empty()).count();
+        let withdrawn = if is_last { self.withdrawn.clone() } else { Vec::new() };
+        Self { items, withdrawn, row_bytes: self.row_bytes, zero_rows: zeros as u64, first }
     }
 }
 
@@ -160,7 +187,7 @@ impl Run {
     }
 
     fn keys(&self) -> impl Iterator<Item = Key> {
-        let items = (0..).zip(&self.changes.items);
+        let items = (self.changes.first..).zip(&self.changes.items);
         items.map(|(index, it)| Key { slot: it.slot, time: it.time, epoch: self.epoch, index })
     }
 }
@@ -190,10 +217,7 @@ impl Waitlist {
 
     /// Adds what an epoch changed.
     pub fn push(&mut self, epoch: Epoch, changes: Arc<Changes>) {
-        let withdrawn = changes.withdrawn.iter().map(|key| key.time);
-        let Some(latest) = withdrawn.chain(changes.items.last().map(|it| it.time)).max() else {
-            return;
-        };
+        let Some(latest) = changes.latest() else { return };
         let reach = self.runs.back().map_or(latest, |last| last.reach.max(latest));
         let run = Run { epoch, changes, latest, reach, checksum: 0 };
         let filter =
@@ -236,7 +260,7 @@ impl Waitlist {
         let found = (clock < until && self.may_have(slot, clock)).then(|| self.index.range(range));
         found.into_iter().flatten().filter_map(move |(&key, (changes, withdrawn))| {
             let holds = key.epoch <= epoch && withdrawn.is_none_or(|it| epoch < it);
-            holds.then(|| (key, &changes.items[key.index as usize]))
+            holds.then(|| (key, &changes.items[(key.index - changes.first) as usize]))
         })
     }
 
@@ -251,26 +275,64 @@ impl Waitlist {
         let (before, after) = span.into_inner();
         let runs = self.beyond(before).take_while(move |_| before < after);
         runs.flat_map(move |&Run { epoch, ref changes, .. }| {
-            let count_by = |time| changes.items.partition_point(|it| it.time <= time);
-            (count_by(before)..count_by(after)).filter_map(move |index| {
+            (changes.count_by(before)..changes.count_by(after)).filter_map(move |index| {
                 let item @ &Item { slot, time, .. } = &changes.items[index];
-                let key = Key { slot, time, epoch, index: index as u32 };
+                let key = Key { slot, time, epoch, index: changes.first + index as u32 };
                 self.index.get(&key)?.1.is_none().then_some(item)
             })
         })
     }
 
     /// Forgets the items that wait at no readable epoch. `clock_from` gives the clock of the first readable
-    /// epoch at or after the one that it is given.
-    pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time) {
-        for run in std::mem::take(&mut self.runs) {
-            if clock_from(run.epoch) < run.latest {
+    /// epoch at or after the one that it is given. It also forgets those that leave memory by the clock `moved`.
+    pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time, moved: Time) {
+        for mut run in std::mem::take(&mut self.runs) {
+            if clock_from(run.epoch).max(moved) < run.latest {
+                self.shorten(&mut run, moved);
                 self.runs.push_back(run);
             } else {
                 run.keys().for_each(|key| drop(self.index.remove(&key)));
                 self.bytes -= run.changes.bytes();
             }
         }
+    }
+
+    /// Takes from a run the items that leave memory by the clock `moved`.
+    fn shorten(&mut self, run: &mut Run, moved: Time) {
+        let gone @ 1.. = run.changes.leaving(moved) else { return };
+        let rest = Arc::new(run.changes.piece(gone..run.changes.items.len(), true));
+        run.keys().take(gone).for_each(|key| drop(self.index.remove(&key)));
+        for key in run.keys().skip(gone) {
+            self.index.get_mut(&key).into_iter().for_each(|it| it.0 = rest.clone());
+        }
+        self.bytes = self.bytes + rest.bytes() - run.changes.bytes();
+        // The checksum is changed and not made afresh, so that any damage still shows in it.
+        run.checksum ^= run.digest();
+        run.changes = rest;
+        run.checksum ^= run.digest();
+    }
+
+    /// What leaves memory as the clock moves on from `before` to `after`. A piece is `None` if it has changed in memory.
+    pub fn leaving(
+        &self,
+        [before, after]: [Time; 2],
+    ) -> impl Iterator<Item = Option<Piece<Changes>>> {
+        self.beyond(before).filter_map(move |run| {
+            let places = run.changes.leaving(before)..run.changes.leaving(after);
+            let piece = run.changes.piece(places, run.latest <= after);
+            let latest = piece.latest()?;
+            Some((run.digest() == run.checksum).then_some((run.epoch, latest, piece)))
+        })
+    }
+
+    /// The changes up to an epoch that concern a time after its clock.
+    pub fn runs_at(
+        &self,
+        epoch: Epoch,
+        clock: Time,
+    ) -> impl Iterator<Item = (Epoch, Arc<Changes>)> {
+        let runs = self.beyond(clock).take_while(move |run| run.epoch <= epoch);
+        runs.map(|run| (run.epoch, run.changes.clone()))
     }
 
     /// Each epoch's changes, as [`Waitlist::push`] took them.
@@ -297,6 +359,16 @@ impl Waitlist {
         self.beyond(clock)
             .map(|Run { changes, .. }| changes.bytes() + changes.zero_rows * changes.row_bytes)
             .sum()
+    }
+
+    /// The memory of the epochs that have no item later than `clock`.
+    pub fn bytes_by(&self, clock: Time) -> u64 {
+        self.bytes - self.beyond(clock).map(|run| run.changes.bytes()).sum::<u64>()
+    }
+
+    /// The memory that it takes besides its items.
+    pub fn overhead_bytes(&self) -> u64 {
+        self.filter.get().map_or(0, |it| size_of_val(&**it) as u64)
     }
 
     /// The memory that the items take.

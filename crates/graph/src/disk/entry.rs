@@ -49,11 +49,12 @@ pub(crate) enum Kind {
     Tally,
     Runs,
     Log,
+    Waited,
     Strings,
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 36] = [
+const KINDS: [(Kind, &str); 37] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -88,6 +89,7 @@ const KINDS: [(Kind, &str); 36] = [
     (Kind::Tally, "tally"),
     (Kind::Runs, "runs"),
     (Kind::Log, "log"),
+    (Kind::Waited, "waited"),
     (Kind::Strings, "strings"),
     (Kind::NewStrings, "new-strings"),
 ];
@@ -109,7 +111,7 @@ impl Kind {
     /// The table that has this kind of file in a graph without types. The log belongs to none.
     fn plain_table(self) -> Option<TableId> {
         match self {
-            Self::Log => None,
+            Self::Log | Self::Waited => None,
             Self::Rows | Self::Versions | Self::RowTimes => Some(TableId::ROWS),
             Self::Sealed | Self::SealedSlots | Self::SealedSteps => Some(TableId::ROWS),
             Self::SealedFirsts | Self::SealedEnds => Some(TableId::ROWS),

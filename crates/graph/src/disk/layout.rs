@@ -11,6 +11,7 @@ use crate::lists::sealed::layout::ShelfLayout;
 use crate::lists::stripe::StripeLayout;
 use crate::retention::Retention;
 use crate::sections::{Sections, sections};
+use crate::waited::Moved;
 use crate::{Epoch, Schema, Time};
 
 /// How much of the log a stripe, or the files of nodes, already include.
@@ -43,6 +44,8 @@ pub(crate) struct Layout {
     pub dropped_before: Time,
     /// From format 14 on, the files have the [former times](crate::former) of this epoch and the later ones.
     pub saves_former_since: Option<Epoch>,
+    /// From format 14 on, what has [waited](crate::waited) for the clock is moved to files of its own.
+    pub waited: Option<Moved>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -93,12 +93,13 @@ impl Wire for Manifest {
         files_of(None).put_field(10, out);
         sections.put_field(11, out);
         layout.saves_former_since.put_field(70, out);
+        layout.waited.put_field(80, out);
     }
 
     fn take(bytes: &[u8]) -> Result<Self, Malformed> {
         shoal_wire::take_fields!(
             bytes, 1: schema, 2: partition, 3: epoch, 4: save, 5: serial, 6: kept, 7: stripe_bytes,
-            8: uploaded_as, 9: logged, 10: log, 11: sections, 70: saves_former_since
+            8: uploaded_as, 9: logged, 10: log, 11: sections, 70: saves_former_since, 80: waited
         );
         let (mut files, sections): (Vec<FileEntry>, Vec<Section>) = (log, sections);
         let schema: Schema = schema;
@@ -135,6 +136,7 @@ impl Wire for Manifest {
             nodes_saved,
             dropped_before,
             saves_former_since,
+            waited,
         };
         Ok(Self { schema, partition, epoch, files, layout, save, serial, uploaded_as })
     }

@@ -260,19 +260,32 @@ impl Nodes {
             || self.waiting.values().any(|it| it.bytes() > 0)
     }
 
-    /// Forgets what only the epochs outside `kept` need.
+    /// Forgets the times that only the epochs outside `kept` need.
     pub fn keep(&mut self, kept: &Retention) {
-        self.keep_ahead(kept);
+        self.keep_former(kept);
         self.timeline = self.timeline.keeping(kept);
     }
 
-    /// Forgets what waits for the clock at none of the `kept` epochs, and the former times that none has.
-    pub fn keep_ahead(&mut self, kept: &Retention) {
+    /// Forgets the former times that none of the `kept` epochs has.
+    pub fn keep_former(&mut self, kept: &Retention) {
         self.row_times.iter_mut().for_each(|(_, times)| times.former.keep(kept));
         self.change_former_activity(|former| former.keep(kept));
+    }
+
+    /// Forgets what waits for the clock at none of the `kept` epochs, and what has been [`moved`](crate::waited) to disk.
+    pub fn forget_waited(&mut self, kept: &Retention, moved: Time, schema: &Schema) {
         let clock_from = |epoch| self.timeline.at(kept.first_from(epoch)).clock;
-        self.ahead.iter_mut().for_each(|(_, it)| it.forget(clock_from));
-        self.waiting.iter_mut().for_each(|(_, it)| it.forget(clock_from));
+        for (table, ahead) in self.ahead.iter_mut() {
+            schema.only(table).inspect(|own| ahead.forget(clock_from, moved, own));
+        }
+        self.waiting.iter_mut().for_each(|(_, it)| it.forget(clock_from, moved));
+    }
+
+    /// The memory of what has waited for the clock, and no longer does.
+    pub fn reached_bytes(&self) -> u64 {
+        let clock = self.timeline.last().clock;
+        let of_others = self.waiting.values().map(|it| it.bytes_by(clock));
+        self.ahead.values().map(|it| it.bytes_by(clock)).chain(of_others).sum()
     }
 
     /// Brings `count` up to the last epoch that was applied. `filled` gives the slots that have got a node

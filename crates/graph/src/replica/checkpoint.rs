@@ -65,6 +65,7 @@ impl Replica {
         save_log(&unsaved, &set, &mut manifest.files, pacer)?;
         archive.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
         let archive_files = archive.prepare(&self.folder, &manifest)?;
+        let waited = self.move_waited(saver, order, &mut manifest, pacer)?;
         let mut first = Some(set);
         let (mut saved, mut gone) = (Vec::new(), Vec::new());
         let (schema, mut manifest) = (manifest.schema.clone(), ByGroup::new(manifest));
@@ -100,11 +101,12 @@ impl Replica {
         self.publish(&mut applier, |state| {
             state.unsaved_bytes -= order.unsaved_bytes;
             for nodes in &mut state.nodes {
-                nodes.keep_ahead(&readable.epochs);
+                nodes.keep_former(&readable.epochs);
                 nodes.forget_needless_bars(&self.manifest.load());
             }
             state.rows.retain(|rows| !gone.contains(&rows.table()));
             state.readable = readable;
+            self.adopt_waited(state, waited);
             state.archive.adopt(archive_files, epoch);
         });
         Ok(())
@@ -138,7 +140,7 @@ fn save_log(
 /// Picks the latest files of a kind that the new file of `bytes` should absorb, and removes them from
 /// `files`. It takes those that are small and not much larger than the new one, so each byte is copied
 /// only a logarithmic number of times.
-fn take_small(files: &mut Vec<FileEntry>, kind: Kind, mut bytes: u64) -> Vec<FileEntry> {
+pub(super) fn take_small(files: &mut Vec<FileEntry>, kind: Kind, mut bytes: u64) -> Vec<FileEntry> {
     let mut taken = Vec::new();
     while let Some(last) = files.iter().rposition(|file| file.is(kind))
         && files[last].bytes < SMALL_FILE_BYTES.min(2 * bytes)

@@ -32,6 +32,7 @@ mod sealed_memory;
 mod sealing;
 mod sizes;
 mod versions;
+mod waited;
 mod work;
 
 use std::fs::File;
@@ -92,6 +93,7 @@ pub struct Replica {
     /// See [`Replica::set_disk_short`].
     is_disk_short: AtomicBool,
     sealed: SealedMemory,
+    recalls: waited::Recalls,
     leftovers: Mutex<Leftovers>,
 }
 
@@ -194,7 +196,10 @@ impl Replica {
             || load::load(dir, &manifest),
             || groups::open_all(&folder, &manifest),
         );
-        let ((nodes, appenders), rows) = (loaded?, rows?);
+        let ((mut nodes, appenders), rows) = (loaded?, rows?);
+        let waited = crate::waited::Files::of(dir, &manifest)?;
+        waited.all.iter().try_for_each(|(file, _)| file.open(dir).map(drop))?;
+        nodes.iter_mut().for_each(|it| it.forget_waited(&layout.kept, waited.clock, &schema));
         let free = nodes.iter().map(|nodes| nodes::free_slots(dir, &manifest, nodes));
         let free: Vec<_> = free.collect::<Result<_, _>>()?;
         rows.iter().for_each(|it| it.store.forget_earlier_nodes(nodes[it.of_type].births()));
@@ -230,6 +235,7 @@ impl Replica {
             applied: epoch,
             logged: layout.logged,
             nodes,
+            waited: waited.into(),
             lists,
             rows,
             archive: Archive::open(&folder, &manifest)?,
@@ -261,6 +267,7 @@ impl Replica {
             seals_lists: false.into(),
             is_disk_short: false.into(),
             sealed,
+            recalls: Default::default(),
             leftovers: Mutex::new(leftovers),
             manifest: ArcSwap::new(manifest),
         };
@@ -323,6 +330,7 @@ impl Replica {
         self.settled_bytes()
             + state.lists.iter().map(|it| it.tail_bytes).sum::<u64>()
             + state.unsaved_bytes
+            + self.leaving_bytes()
             + state.rows.iter().map(|it| it.recent.bytes()).sum::<u64>()
             + self.row_memory().index_bytes
     }
@@ -341,7 +349,12 @@ impl Replica {
             .iter()
             .map(|it| it.lists.stripe_bytes() + it.shelves.resident_bytes + it.expiry_bytes)
             .sum::<u64>()
-            + state.nodes.iter().map(|it| it.bytes()).sum::<u64>()
+            + state
+                .nodes
+                .iter()
+                .map(|it| it.bytes())
+                .sum::<u64>()
+                .saturating_sub(self.leaving_bytes())
             + state.archive.memory_bytes()
     }
 
@@ -370,13 +383,13 @@ impl Replica {
         self.wanted.store(Arc::new(Retention::new(horizon, pins.iter().copied())));
     }
 
-    /// The partition as it was at `epoch`. [`View::of`] chooses a table.
+    /// The partition as it was at `epoch`. [`View::of`] chooses a table. It [may block](Replica::must_recall).
     pub fn view(&self, epoch: Epoch) -> Result<View, ViewError> {
         let state = self.state.load_full();
         if epoch > state.applied {
             Err(ViewError::NotYet)
         } else if self.wanted.load().holds(epoch) && state.readable.epochs.holds(epoch) {
-            View::new(state, epoch)
+            View::new(self.recall(state, epoch)?, epoch)
         } else {
             Err(ViewError::Expired)
         }

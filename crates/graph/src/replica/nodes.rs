@@ -29,9 +29,11 @@ impl Replica {
         }
         let readable = Readable::new(kept, order.timeline(), &self.state.load().schema);
         let (set, mut files) = (saver.next_files(), Vec::new());
+        let moved = self.state.load().waited.clock;
         for (at, (nodes, frozen)) in order.nodes.iter().zip(&*order.frozen).enumerate() {
             let mut nodes = nodes.clone();
             let freed = self.drop_idle((at, &nodes), &readable, order.epoch)?;
+            nodes.forget_waited(&readable.epochs, moved, &self.schema);
             nodes.keep(&readable.epochs);
             nodes.forget_needless_bars(&self.manifest.load());
             nodes.save((&readable, frozen), &set, &mut files, &mut |bytes| pacer.add(bytes))?;

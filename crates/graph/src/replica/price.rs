@@ -160,8 +160,10 @@ impl Replica {
         let written_nodes = state.nodes.iter().map(|it| it.slot_count).max().unwrap_or(0).into();
         let held = Counts { written_nodes, versions: self.row_versions(), ..Counts::default() };
         // While feeds keep something ahead of the clock, any of its rows may have to wait too.
+        let may_wait =
+            !state.waited.all.is_empty() || state.nodes.iter().any(Nodes::has_had_to_wait);
         let waiting = Part::outline(part).filter_map(|(table, section)| match section {
-            Outline::Rows(rows) if state.nodes.iter().any(Nodes::has_had_to_wait) => {
+            Outline::Rows(rows) if may_wait => {
                 Some(Waitlist::cost(state.schema.group_of(table)?.row_bytes()) * rows)
             }
             _ => None,
@@ -189,7 +191,7 @@ impl Replica {
         let of_lists = self.due_merge(true).map_or(0, |_| {
             of_tails.sum::<u64>() + state.unsaved_bytes + self.manifest.load().replaying_bytes()
         });
-        self.unsaved_bytes() + of_rows + of_lists
+        self.unsaved_bytes() + self.leaving_bytes() + of_rows + of_lists
     }
 
     /// What it has yet to take for the writes that it has applied, besides its

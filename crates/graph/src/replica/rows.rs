@@ -95,6 +95,7 @@ impl Replica {
             store.pack();
         }
         self.evict_lists();
+        self.recalls.cache.lock().evict();
     }
 
     /// Whether some rows have not been loaded since the replica was opened, and there is room for them.

@@ -60,10 +60,11 @@ impl Replica {
     pub fn wants_checkpoint(&self) -> bool {
         let manifest = self.manifest.load();
         let kept = manifest.layout.kept.narrowed(&self.wanted.load(), manifest.epoch);
-        self.unsaved_bytes() >= UNSAVED_BYTES
+        self.unsaved_bytes().max(self.leaving_bytes()) >= UNSAVED_BYTES
             || (kept != manifest.layout.kept
                 && self.row_memory().unsaved_bytes == 0
                 && self.stores().any(|it| it.awaits_expiry(&kept, &|it| self.horizon_at(it))))
+            || self.has_needless_waited(&kept)
             || self.state.load().rows.iter().any(|it| !is_needed(it.schema.group(), &kept))
     }
 
@@ -116,6 +117,7 @@ impl Replica {
                 let jobs = work.row_jobs();
                 state.rows.iter().filter_map(|it| Some(it.bytes_of(jobs.get(&it.table())?))).sum()
             }
+            Work::Waited => state.nodes.iter().map(|nodes| nodes.reached_bytes()).sum(),
             Work::Strings => manifest.layout.stripe_bytes.min(manifest.bytes()),
         }
     }

@@ -27,7 +27,7 @@ const FADING: f64 = 31.0 / 32.0;
 /// The memory of a replica's sealed neighbor lists.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ListMemory {
-    /// What they take.
+    /// What they take, with what has been recalled from the disk for earlier epochs.
     pub used_bytes: u64,
     /// What they would take if all were in memory.
     pub all_bytes: u64,
@@ -91,7 +91,8 @@ fn shelves(state: &State) -> impl Iterator<Item = &Shelf> {
 impl Replica {
     /// The memory that the sealed lists use, and what they would like to.
     pub fn list_memory(&self) -> ListMemory {
-        let (cached, plan) = (self.sealed.cache.bytes(), self.sealed.plan.lock());
+        let cached = self.sealed.cache.bytes() + self.recalls.cache.lock().bytes();
+        let plan = self.sealed.plan.lock();
         ListMemory {
             used_bytes: plan.memory.used_bytes + plan.leaving_bytes() + cached,
             ..plan.memory

@@ -55,12 +55,14 @@ pub enum Work {
         /// A slot of each relation's stripe.
         slots: BTreeMap<TableId, u32>,
     },
+    /// Moving what has waited for the clock to the disk, as every checkpoint does from then on. It needs format 14.
+    Waited,
 }
 shoal_wire::oneof! {
     Work {
         1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
         9: Seal { 1: through, 2: table }, 12: Shelf { 1: shelf, 2: table }, 19: SealSpan { 1: through, 2: table },
-        20: Groups { 1: jobs }, 21: Relations { 1: slots },
+        20: Groups { 1: jobs }, 21: Relations { 1: slots }, 80: Waited,
     }
 }
 
@@ -109,6 +111,7 @@ impl Work {
             | Self::Relations { .. }
             | Self::Shelf { .. }
             | Self::Nodes
+            | Self::Waited
             | Self::Strings => BTreeMap::new(),
         }
     }

@@ -23,4 +23,5 @@ mod sealed;
 mod sealed_lists;
 mod tables;
 mod upkeep;
+mod waited;
 mod window;

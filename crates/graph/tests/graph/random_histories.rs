@@ -222,6 +222,9 @@ fn check_history(
     let new = if seals_lists { Pair::sealing } else { Pair::with_stripes_of };
     let mut pair = new(stripe_bytes, schema.clone(), degrees, seed);
     pair.model.lead = [0, 0, 5, 40][seed as usize % 4];
+    if pair.model.lead > 0 && !seed.is_multiple_of(3) {
+        pair.replica.save_alone(Some(Work::Waited), &mut |_| ()).unwrap();
+    }
     let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
     let mut run =
         Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at, seals_lists };

@@ -47,14 +47,22 @@ impl Holdings for Held {
         let (At::Exactly(wanted) | At::AtLeast(wanted)) = at;
         let slot = self.replicas.slot(partition).ok_or(Refusal::NotServing)?;
         let replica = slot.serving_at(wanted, until.into()).await.ok_or(Refusal::NotServing)?;
+        let refusal = |error| match error {
+            ViewError::NotYet => Refusal::Behind,
+            ViewError::Expired => Refusal::Expired,
+            ViewError::Unreadable(damage) => {
+                damage.inspect(|damage| self.damaged(partition, damage));
+                Refusal::NotServing
+            }
+        };
         match at {
             // Refuse an expired epoch even if the replica still has it, so that all replicas answer
             // alike.
             At::Exactly(epoch) if self.mirror.state().is_expired(epoch) => Err(Refusal::Expired),
-            At::Exactly(epoch) => replica.view(epoch).map_err(|error| match error {
-                ViewError::NotYet => Refusal::Behind,
-                ViewError::Expired => Refusal::Expired,
-            }),
+            At::Exactly(epoch) if replica.must_recall(epoch) => {
+                self.replicas.ports.disk.run(move || replica.view(epoch)).await.map_err(refusal)
+            }
+            At::Exactly(epoch) => replica.view(epoch).map_err(refusal),
             At::AtLeast(epoch) => {
                 replica.view(replica.applied().max(epoch)).map_err(|_| Refusal::Behind)
             }

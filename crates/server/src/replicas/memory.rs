@@ -26,6 +26,8 @@ const WARMING_BYTES: u64 = 128 << 20;
 const WARMING_STEP_BYTES: u64 = 1 << 20;
 /// Rows are read in whole blocks, so such a step loads up to about this much.
 const LOADED_STEP_BYTES: u64 = 2 << 20;
+/// What has waited for the clock at earlier epochs may be cached in the free memory divided by this.
+const RECALLED_SHARE: u64 = 8;
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
@@ -97,8 +99,11 @@ impl Replicas {
         let in_use = oldest_in_use(&state);
         // The budget also has the replicas of other graphs. Skip those, since `in_use` is an epoch of
         // this graph.
-        for replica in self.budget.divide(&*self.ports.disk) {
+        let replicas = self.budget.divide(&*self.ports.disk);
+        let spare = self.budget.loadable_bytes() / RECALLED_SHARE / replicas.len().max(1) as u64;
+        for replica in replicas {
             if state.schema().is_some_and(|own| own.graph == replica.schema().graph) {
+                replica.limit_recalled_memory(spare.max(self.budget.unsaved_bytes()));
                 replica.evict(in_use);
             }
         }

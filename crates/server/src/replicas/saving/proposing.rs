@@ -100,7 +100,8 @@ impl Replicas {
         ];
         due.rotate_left(number as usize % 2);
         let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
-        let work = due.into_iter().flatten().next().filter(|_| !is_resting);
+        let first = replica.due_move_of_waited().filter(|_| state.layout.uses(14));
+        let work = first.or(due.into_iter().flatten().next()).filter(|_| !is_resting);
         let is_due = saves_anyway || work.is_some();
         next_save(state, slot, &replica, work).filter(|save| is_due && save.number == number)
     }

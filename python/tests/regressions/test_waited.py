@@ -1,0 +1,68 @@
+"""What has waited for the clock leaves memory, and what still waits leaves room for writes."""
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import eventually
+from feeds import PAYS, USES, declare, load
+from test_reclaiming import MIB
+from test_waiting_feeds import refusal
+
+IDS, WIDE = np.arange(1000), np.ones((1000, 1024), np.float32)
+
+
+@pytest.fixture
+def cluster(servers):
+    cluster = servers(1)
+    cluster.wrappers[0] = ["prlimit", f"--rss={400 * MIB}"]
+    return cluster.up()
+
+
+def wide(cluster):
+    nodes = {"id": IDS, "t": 0 * IDS, "x": 0 * WIDE}
+    return load(cluster, nodes, {"src": [1], "dst": [2], "t": [0]}, partitions=1)
+
+
+def taken(write, **fields):
+    """The acknowledgement of a write, which may have to wait for a checkpoint."""
+    eventually(lambda: not refusal(write, **fields))
+    return write(**fields)
+
+
+def test_feeds_that_take_turns_can_write_more_rows_than_fit_in_memory(cluster):
+    graph = wide(cluster)
+    feeds = declare(graph)
+    acks = {
+        time: taken(feeds[time % 2], ids=IDS, x=time * WIDE, row_time=time, key=str(time))
+        for time in range(1, 81)
+    }
+    for time, ack in acks.items():
+        snapshot = graph.snapshot(ack.epoch)
+        assert snapshot.clock < time
+        assert (snapshot.features(IDS[::100]).x == time).all()
+
+
+def test_an_epoch_keeps_what_waited_in_every_kind_of_table_through_a_restart(cluster):
+    first = {"src": [1], "dst": [1]}
+    nodes = {"account": {"id": [1], "t": [0], "x": [0.0]}}
+    graph = load(cluster, nodes, {PAYS: first | {"t": [0]}, USES: first}, name="default")
+    feeds, batches = declare(graph), {}
+
+    def batch(snapshot, time):
+        found = snapshot.sample(("shop", [1]), [-1, -1], seed=1, input_time=[time])
+        return found["account"].x.ravel().tolist(), found["device"].n_id.tolist()
+
+    for time in range(2, 8):
+        ends = {"src": [time], "dst": [time]}
+        ack = feeds[time % 2](
+            nodes={"account": {"ids": [time], "x": [[float(time)]]}},
+            edges={PAYS: ends | {"dst": [1], "time": time}, USES: ends},
+            create_missing=True,
+        )
+        batches[ack.epoch, time] = batch(graph.snapshot(ack.epoch), time)
+        assert batches[ack.epoch, time] == ([0, *range(2, time + 1)], list(range(1, time + 1)))
+    eventually(lambda: any(cluster.data(0).rglob("waited.*")))
+    cluster.stop(0)
+    graph = cluster.up().connect()
+    assert {it: batch(graph.snapshot(it[0]), it[1]) for it in batches} == batches
