@@ -12,7 +12,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
 | [late_row_after_an_undated_record_is_first_in_a_sequence](bug-late_row_after_an_undated_record_is_first_in_a_sequence.md) | In a sequence, a late row after a record without a time counts as its node's first | no |
 | [row_without_a_time_is_superseded_by_an_imported_one](bug-row_without_a_time_is_superseded_by_an_imported_one.md) | A row without a time is superseded by an imported one that is ahead of the clock | no |
-| [rows_that_have_waited_stay_in_memory_and_stop_level_feeds](bug-rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md) | Rows that have waited for the clock stay in memory for the retention time | no |
 | [write_is_refused_or_taken_by_the_speed_of_feeds](bug-write_is_refused_or_taken_by_the_speed_of_feeds.md) | The speed of feeds decides whether a write is refused | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
@@ -33,6 +32,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [rows_that_have_waited_stay_in_memory_and_stop_level_feeds](bug-rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md) | Rows that have waited for the clock stay in memory for the retention time | no |
 | [two_string_hints_in_a_tuple_are_taken_for_a_type](bug-two_string_hints_in_a_tuple_are_taken_for_a_type.md) | A tuple of two string hints is taken for a type and its ids | no |
 | [lightning_resumed_twice_repeats_half_a_pass](bug-lightning_resumed_twice_repeats_half_a_pass.md) | A Lightning run that is resumed twice repeats part of a pass | no |
 | [import_of_features_with_a_long_past_never_fits](bug-import_of_features_with_a_long_past_never_fits.md) | `import_features` needed memory for every version of its past | no |
