@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-import shoal
 from cluster import eventually
 from feeds import PAYS, USES, declare, load
 from test_reclaiming import MIB
