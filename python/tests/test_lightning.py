@@ -90,6 +90,8 @@ def check_uneven_runs(address: str, seeds: list[int], folder: Path) -> None:
             assert fit(make, "rest", 2 * STEPS, 1, f"whole/step={step}.ckpt") == whole[step:], step
         fit(make, "cut", 5, None)
         assert fit(make, "rest", STEPS, None, "cut/step=5.ckpt") == whole[5:STEPS]
+        fit(make, "end", STEPS, None)
+        assert fit(make, "rest", 2 * STEPS, None, f"end/step={STEPS}.ckpt") == whole[STEPS:]
 
 
 @pytest.mark.filterwarnings("ignore")

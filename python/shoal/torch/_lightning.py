@@ -28,6 +28,12 @@ def begin_epoch(loop: Any) -> bool:
         for epochs in (loop.epoch_progress.current, loop.epoch_progress.total):
             epochs.ready = epochs.started = epochs.processed + 1
     progress, length = loop.epoch_loop.batch_progress, loop.trainer.num_training_batches
+    if getattr(loop, "restarted_on_epoch_end", False) and progress.current.ready >= length:
+        # `max_steps` ended a whole epoch. Lightning would go on with it for one more step.
+        loop.epoch_progress.increment_completed()
+        loop.reset_restart_stage()
+        loop.epoch_loop.reset_restart_stage()
+        loop.epoch_loop.restarting = False
     is_short = bool(0 < progress.current.ready < length)
     if is_short and progress.is_last_batch:
         # The loader has grown since the last step of an epoch. Lightning would begin the next one

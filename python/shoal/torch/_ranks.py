@@ -153,10 +153,14 @@ class Comparison:
         with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
             if self._entry.steps < count <= BRIEF + 1:
                 self._ledger.log(self._entry.number, steps=count)
-            if count > BRIEF and (ranks := self._ledger.ranks_at_siblings(self._entry)):
+                self._tell("steps", count, count)
+            if count <= BRIEF or not (ranks := self._ledger.ranks_at_siblings(self._entry)):
+                return
+            # They may only have warmed up on the other loader, and be on their way to this one.
+            if absent := self._wait_for("steps", 2, "begun this loader")[1].keys() & ranks:
                 raise InvalidArgument(
                     "all ranks have made this loader, so it has only one rank's share of its seeds,"
-                    f" but rank {ranks[0]} uses another loader in its place. If each rank should"
+                    f" but rank {min(absent)} uses another loader in its place. If each rank should"
                     " take all the seeds of the loader that it uses, pass rank=0, world_size=1"
                 )
 

@@ -577,7 +577,9 @@ def parts_in_advance_in_order_of_use():
 
 def parts_in_advance_that_all_ranks_share():
     loaders = [loader_of(np.arange(it, COUNT, 2)) for it in range(2)]
-    assert rank or len(list(itertools.islice(loaders[1], 3))) == 3
+    assert rank or len(list(itertools.islice(loaders[1], 5))) == 5
+    dist.barrier()
+    time.sleep(2 * (rank == 0))
     return [[it.n_id[: it.batch_size].tolist() for loader in loaders for it in loader]]
 
 
