@@ -246,3 +246,12 @@ def test_a_type_that_has_dropped_x_has_done_so_in_the_copy_of_a_copy(one: Server
     with pytest.raises(shoal.InvalidArgument, match="x"):
         last.sample(("merchant", [2]), [-1])
     assert last.sample(("merchant", [2]), [-1], features=False)["account"].n_id.tolist() == [1]
+
+
+def test_a_swap_needs_the_feeds_that_were_declared_after_the_export(one: Servers) -> None:
+    old = payments(one)
+    new = copy(one)
+    old.set_feeds(["a", "b"], "1h")
+    assert 'has the feed "a"' in refusal(one, "swap", "default", "next")
+    new.set_feeds(["a", "b"], "1h")
+    one.must("swap", "default", "next")

@@ -6,7 +6,7 @@
 //!
 //! An *heir* has the graph's [origin](ORIGIN), has had the same records, and has a clock that is no earlier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_protocol::bookmarks::{
     EXPORTED_ORIGIN, FEEDS_PREFIX, FILES_PREFIX, GIVEN_TIMES, LATEST_WRITER, NOT_YET_PASSED,
@@ -26,6 +26,8 @@ enum Lack<'a> {
     Digest(&'a str),
     Bookmark(&'a str),
     Clock,
+    /// It has not declared this feed.
+    Feed(String),
 }
 
 impl Catalog {
@@ -112,9 +114,18 @@ impl Catalog {
             _ if self.is_unwritten_child_of(heir) => None,
             _ if heir.origin() != self.origin() => Some(Lack::Origin),
             Some(name) if count(heir, name) > count(self, name) => Some(Lack::Digest(name)),
-            name => name.map(Lack::Bookmark),
+            Some(name) => Some(Lack::Bookmark(name)),
+            None => self.feed_lacked_by(heir).map(Lack::Feed),
         };
         lack.or((heir.clock_time() < self.clock_time()).then_some(Lack::Clock))
+    }
+
+    fn feed_lacked_by(&self, heir: &Self) -> Option<String> {
+        let [own, heirs] = [self, heir].map(|graph| {
+            let feeds = graph.clock.iter().flat_map(|it| it.status(graph.state.now).feeds);
+            BTreeSet::from_iter(feeds.map(|it| it.name))
+        });
+        own.difference(&heirs).next().filter(|_| self.state.layout.uses(14)).cloned()
     }
 
     fn is_unwritten_child_of(&self, other: &Self) -> bool {
@@ -180,6 +191,9 @@ impl Lack<'_> {
             Self::Bookmark(bookmark) => unproved(
                 &format!("under the bookmark {bookmark:?}"),
                 "Stop that writer, and give the other graph the same records",
+            ),
+            Self::Feed(ref feed) => format!(
+                "{name:?} has the feed {feed:?}, which would be late in {heir:?}. Declare it there too"
             ),
             Self::Clock => format!(
                 "the clock of {heir:?} is earlier than that of {name:?}. Let its feeds catch up, or move it \
