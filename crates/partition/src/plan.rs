@@ -230,3 +230,63 @@ fn partition(
     scratch.save(&name("closeness"), &assignment.closeness)?;
     Ok(assignment)
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_types::Dtype;
+
+    use super::*;
+    use crate::Silent;
+    use crate::source::{EdgeColumns, EdgeSink, NodeSink, Shape, Source};
+
+    const ROWS: u64 = (1 << 32) + 5;
+
+    /// Says that it has more rows than 32 bits can count, and fails when they are read.
+    struct Huge {
+        has_times: bool,
+    }
+
+    impl Source for Huge {
+        fn shape(&self) -> Shape {
+            let (edge_data, dtype) =
+                (EdgeColumns { time: self.has_times, ..EdgeColumns::default() }, Dtype::Float32);
+            Shape {
+                nodes: ROWS,
+                edges: 0,
+                node_chunks: 1,
+                edge_chunks: 0,
+                dim: 0,
+                dtype,
+                edge_data,
+            }
+        }
+
+        fn identity(&self) -> Option<u64> {
+            None
+        }
+
+        fn read_nodes(&self, _: usize, _: NodeSink<'_>) -> Result<()> {
+            Err(Error::input("the rows", "they were read", "Stop"))
+        }
+
+        fn read_edges(&self, _: usize, _: EdgeSink<'_>) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn more_rows_than_32_bits_count_need_only_memory_and_disk() {
+        let failure = |has_times, memory_bytes| {
+            let options =
+                Options { memory_bytes, scratch: std::env::temp_dir(), ..Options::default() };
+            Plan::new(&Huge { has_times }, 64, &options, &Silent).err().unwrap()
+        };
+        assert!(matches!(failure(false, 1 << 30), Error::Memory { nodes: ROWS, .. }));
+        for error in [failure(true, 1 << 30), failure(false, 1 << 40)].map(|it| it.to_string()) {
+            assert!(
+                error.contains("they were read") || error.contains(&format!("sorting {ROWS} rows")),
+                "{error}"
+            );
+        }
+    }
+}
