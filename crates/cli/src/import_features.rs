@@ -102,18 +102,23 @@ fn import(args: &Args) -> Result<(u64, u64)> {
     let (sorted, latest) = sort(&source)?;
     check_unit(&client, latest)?;
 
+    let explain = |error: anyhow::Error| match (error.downcast_ref(), &names) {
+        (Some(Error::UnknownNode { .. }), Some(names)) => {
+            anyhow!(names.put_names_in(&error.to_string(), &call))
+        }
+        _ => error,
+    };
+    if client.schema().drops_idle() {
+        check_nodes(client.table(nodes.table)?, &sorted, source.row_bytes()).map_err(explain)?;
+    }
+
     let Features { columns, dtype, .. } = source.groups().remove(0);
     let job =
         client.import_features_in_order(&args.node_type, &args.name, columns, dtype, &call)?;
     if let Err(error) = send(&sorted, source.row_bytes(), &job, *args.patience) {
         // If this fails too, the group stays hidden until the next run replaces it.
         let _ = job.abandon(&call);
-        return Err(match (error.downcast_ref(), names) {
-            (Some(Error::UnknownNode { .. }), Some(names)) => {
-                anyhow!(names.put_names_in(&error.to_string(), &call))
-            }
-            _ => error,
-        });
+        return Err(explain(error));
     }
     Ok((source.shape().nodes, job.finish(&call)?.0))
 }
@@ -167,6 +172,25 @@ fn check_unit(client: &Client, latest: Time) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a row is of an unknown node. That must show before any is sent, since each keeps its node from going idle.
+fn check_nodes(of_type: Client, sorted: &Sorted, row_bytes: usize) -> Result<()> {
+    of_type.catch_up(&Call::default())?;
+    let graph = shoal_client::Source::Live(of_type);
+    for page in sorted.share(0)? {
+        let mut ids =
+            Vec::from_iter(page?.chunks_exact(HEAD_BYTES + row_bytes).map(|it| number(it, 1)));
+        ids.sort_unstable();
+        ids.dedup();
+        graph.community(&ids, &Call::default())?;
+    }
+    Ok(())
+}
+
+/// The time of a sorted row, at 0, or its id, at 1.
+fn number(record: &[u8], at: usize) -> i64 {
+    i64::from_le_bytes(record.as_chunks().0[at])
+}
+
 /// Also returns the latest time.
 fn sort(source: &Tables) -> Result<(Sorted, Time)> {
     let (folder, row_bytes) = (std::env::temp_dir(), source.row_bytes());
@@ -197,7 +221,6 @@ fn sort(source: &Tables) -> Result<(Sorted, Time)> {
 }
 
 fn send(sorted: &Sorted, row_bytes: usize, job: &FeatureImport, patience: Duration) -> Result<()> {
-    let number = |record: &[u8], at: usize| i64::from_le_bytes(record.as_chunks().0[at]);
     for page in sorted.share(0)? {
         let page = page?;
         let records = Vec::from_iter(page.chunks_exact(HEAD_BYTES + row_bytes));
