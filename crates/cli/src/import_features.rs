@@ -98,6 +98,7 @@ fn import(args: &Args) -> Result<(u64, u64)> {
         nodes.names.map(|_| client.table(nodes.table)?.connect_to_names(&call)).transpose()?;
     let names = names.map(Arc::new);
     let source = open(args, &client, names.clone())?;
+    source.check_kinds_of_time()?;
     check_rows(&source)?;
     let (sorted, latest) = sort(&source)?;
     check_unit(&client, latest)?;

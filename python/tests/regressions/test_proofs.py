@@ -255,3 +255,14 @@ def test_a_swap_needs_the_feeds_that_were_declared_after_the_export(one: Servers
     assert 'has the feed "a"' in refusal(one, "swap", "default", "next")
     new.set_feeds(["a", "b"], "1h")
     one.must("swap", "default", "next")
+
+
+def test_a_first_row_from_the_horizons_step_holds_in_the_copy(one: Servers) -> None:
+    edges, rules = {PAYS: {"src": [1], "dst": [1], "t": [10]}}, {"row_step": 100, "max_jump": 5000}
+    old = shoal.import_graph(one.address, edges=edges, time="t", window=1000, **rules)
+    old.add_features("risk", 1, node_type="merchant")
+    old.write(nodes={"merchant": {"ids": [2], "features": {"risk": [[7]]}, "row_time": 120}})
+    old.write(edges={PAYS: {"src": [1], "dst": [2], "time": 1130}})
+    for graph in old, copy(one):
+        rows = graph.features(("merchant", [2, 2]), features="risk", input_time=[140, 200])
+        assert rows.features["risk"].tolist() == [[7], [7]]

@@ -41,7 +41,7 @@ pub struct Contents {
     pub has_times: bool,
     /// Whether any has none.
     pub lacks_times: bool,
-    /// The least of their [`Record::known_at`].
+    /// The least of their times.
     pub earliest: Option<Time>,
     /// The first record and the two with the least hashes, each with its hash.
     picked: Vec<(u64, Record)>,
@@ -71,7 +71,7 @@ impl Contents {
         self.records += 1;
         self.has_times |= record.time().is_some();
         self.lacks_times |= record.time().is_none();
-        self.earliest = self.earliest.into_iter().chain(record.known_at()).min();
+        self.earliest = self.earliest.into_iter().chain(record.time()).min();
         self.digest = record.chain(self.digest ^ salt);
         self.sum = self.sum.wrapping_add(hash);
         self.changes += u64::from(!self.ends_with(hash));

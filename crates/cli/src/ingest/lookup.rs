@@ -66,11 +66,14 @@ impl Lookup<'_> {
         patiently(self.patience, || self.client.catch_up(&Call::default()))?;
         let mut found = HashSet::new();
         // An edge lies at its own time in its list, unless it was late.
-        for is_at_its_time in [true, false] {
+        let times: [fn(&Record) -> Option<Time>; 2] =
+            [Record::time, |it| it.known_at().filter(|_| it.known_at() != it.time())];
+        for time_of in times.map(Some).into_iter().chain([None]) {
             let missing = edges.iter().filter(|it| !found.contains(it.0));
             let lists = BTreeSet::from_iter(missing.filter_map(|(_, edge)| match *edge {
-                Record::Edge { dst, .. } if is_at_its_time => Some((dst, Some(edge.known_at()?))),
-                Record::Edge { dst, .. } => Some((dst, None)),
+                Record::Edge { dst, .. } => {
+                    time_of.map_or(Some((dst, None)), |it| Some((dst, Some(it(edge)?))))
+                }
                 Record::Row { .. } => None,
             }));
             let most = MOST_NEIGHBORS.min(MOST_IN_ALL / lists.len().max(1));
@@ -137,14 +140,14 @@ fn suspects(
 ) -> Result<Edges> {
     let mut edges = Edges::new();
     read_piece(source, from, schema, |edge| {
-        if edge.known_at() <= latest {
+        if edge.time() <= latest {
             edges.insert(edge.hash(), edge);
         }
         if edges.len() > share {
             edges.pop_last();
         }
     })?;
-    edges.extend(from.contents.samples().filter(|it| it.1.known_at() <= latest).cloned());
+    edges.extend(from.contents.samples().filter(|it| it.1.time() <= latest).cloned());
     Ok(edges)
 }
 
@@ -161,7 +164,7 @@ fn are_old(
     if from.contents.has_ids() && 2 * ids.len() >= suspects.len() {
         return suspects.keys().any(|it| found.contains(it));
     }
-    let late = Vec::from_iter(suspects.iter().filter(|it| it.1.known_at() < latest));
+    let late = Vec::from_iter(suspects.iter().filter(|it| it.1.time() < latest));
     let repeats = late.iter().filter(|it| found.contains(it.0)).count();
     let mut all = suspects.keys().chain(from.contents.samples().map(|it| &it.0));
     (repeats > 0 && all.all(|it| found.contains(it)))

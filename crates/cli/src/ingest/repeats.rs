@@ -142,7 +142,7 @@ impl<'a> Old<'a> {
                 let ((sketch, home), (samples, is_late)) =
                     (self.sketches[at], met.entry(at).or_default());
                 samples.insert(hash);
-                *is_late |= record.known_at() < self.latest;
+                *is_late |= record.time() < self.latest;
                 let is_proved =
                     sketch.has_ids || (*is_late && samples.len() == sketch.samples.len());
                 // Files that were found together are not compared, and nor is a file with itself.

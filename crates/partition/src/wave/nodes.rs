@@ -144,7 +144,7 @@ impl<'a> NodeFiles<'a> {
                 versions.stored.push((Time::MIN, records));
             }
             versions.begin_at(creation, &steps, &zeros);
-            let Versions { stored, row_time, waiting } = versions;
+            let Versions { stored, row_time, waiting, .. } = versions;
             let newest = stored.last().map(|it| it.0);
             let row_time =
                 row_time.filter(|&it| Some(it) < newest && self.plan.options.format >= 13);

@@ -35,6 +35,8 @@ pub(super) struct Versions<'a> {
     /// The latest `row_time` of those, or [`Time::MIN`], if the table has times.
     pub row_time: Option<Time>,
     pub waiting: Vec<(Time, &'a [u8], Wait)>,
+    /// Whether an export marks the oldest of them as the node's first.
+    has_first: bool,
 }
 
 impl<'a> Versions<'a> {
@@ -55,6 +57,7 @@ impl<'a> Versions<'a> {
             stored: stored.iter().map(|&(head, row)| (head.time, row)).collect(),
             row_time: stored.iter().map(|it| it.0.row_time).max(),
             waiting: waiting.collect(),
+            has_first: stored.first().is_some_and(|it| it.0.tie_break == 0),
         }
     }
 
@@ -83,7 +86,8 @@ impl<'a> Versions<'a> {
         rows.drain(..rows.partition_point(early).saturating_sub(1));
         rows.iter_mut().for_each(|(time, _)| *time = start.max(*time));
         if rows.first().is_none_or(|first| first.0 > start) {
-            rows.insert(0, (start, zeros));
+            // An export does not say when a node was created before its horizon. Its first row holds from then on.
+            rows.insert(0, (start, if self.has_first { rows[0].1 } else { zeros }));
         }
     }
 }

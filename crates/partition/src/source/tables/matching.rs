@@ -33,6 +33,12 @@ impl<'a> Role<'a> {
         given.is_empty() || given == [self.whole]
     }
 
+    /// Whether the graph's own columns are read if the input has that of whole rows too. Only `--features x` is
+    /// surely a choice, since the other roles are given their whole column by default.
+    pub fn prefers_own(self, given: &[String]) -> bool {
+        given != [Self::FEATURES.whole]
+    }
+
     /// Which of the `available` columns to read, in the order of the `graph`'s. `given` are the user's
     /// names, which may be none.
     pub fn choose(
@@ -59,7 +65,7 @@ impl<'a> Role<'a> {
         let own = Vec::from_iter(graph.names().map(str::to_owned));
         let has = |name: &str| available.iter().any(|it| is_same_name(it, name));
         if self.is_whole(given) {
-            let has_own = given.is_empty() && graph.names().all(has);
+            let has_own = self.prefers_own(given) && graph.names().all(has);
             return Ok(if has(self.whole) && !has_own { vec![self.whole.into()] } else { own });
         }
         // The numbers of a single column have no names, so a list of others gives their order.

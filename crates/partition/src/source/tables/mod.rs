@@ -206,6 +206,11 @@ impl Tables {
         self.nodes.has_times
     }
 
+    /// Fails if some of its times are timestamps and others integers.
+    pub fn check_kinds_of_time(&self) -> Result<()> {
+        whole::check_kinds_of_time(std::slice::from_ref(self))
+    }
+
     /// Whether the nodes are those of an export of a graph with times.
     pub fn is_timed_export(&self) -> bool {
         self.nodes.marks_first_rows()

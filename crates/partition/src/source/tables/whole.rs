@@ -9,6 +9,7 @@ use arrow_schema::DataType;
 use foldhash::HashSet;
 use shoal_types::{Time, TimeUnit};
 
+use super::columns::KNOWN_AT;
 use super::naming::{self, IdColumn, Naming};
 use super::{Tables, ids, times};
 use crate::source::{Names, Source};
@@ -23,6 +24,27 @@ pub(super) struct Whole<'a> {
     pub relations: Vec<(usize, [usize; 2])>,
     /// Whether the graph gets the tables' columns, and none of their rows.
     pub is_empty: bool,
+}
+
+/// Fails if some times are timestamps and others integers, since nothing says what those integers count.
+pub(super) fn check_kinds_of_time(tables: &[Tables]) -> Result<()> {
+    let mut all = Vec::new();
+    for Tables { nodes, edges, columns, .. } in tables {
+        let (time, known_at) = (columns.time.as_deref(), edges.has_known_at.then_some(KNOWN_AT));
+        for (table, name) in [(&edges.table, time), (&nodes.table, time), (&edges.table, known_at)]
+        {
+            let Some(name) = name else { continue };
+            all.extend(
+                table.value_types_of(name).into_iter().map(|(file, kind)| (name, file, kind)),
+            );
+        }
+    }
+    let timestamps = all.iter().find(|(.., kind)| times::unit_for(kind).is_some());
+    let integers = all.iter().find(|(.., kind)| ids::holds_integers(kind));
+    timestamps.zip(integers).map_or(Ok(()), |((_, one, _), (name, other, _))| {
+        let problem = format!("{one} has timestamps, and {other} integers");
+        Err(Error::input(format!("the column {name}"), problem, "Write both in the same way"))
+    })
 }
 
 impl Whole<'_> {
@@ -49,26 +71,16 @@ impl Whole<'_> {
     }
 
     /// The finest unit that the times have in any file of edges, or `None` if they are plain integers.
-    /// It is an error if one file has timestamps and another integers, since nothing says what those
-    /// integers count.
     fn time_unit(&self) -> Result<Option<TimeUnit>> {
         if let Some(chosen) = self.tables.iter().find_map(|it| it.columns.time_unit) {
             return Ok(Some(chosen));
         }
+        check_kinds_of_time(self.tables)?;
         let (mut edges, mut nodes) = (Vec::new(), Vec::new());
         for tables in &*self.tables {
             let Some(name) = &tables.columns.time else { continue };
-            let named = |(file, kind)| (name, file, kind);
-            edges.extend(tables.edges.table.value_types_of(name).into_iter().map(named));
-            nodes.extend(tables.nodes.table.value_types_of(name).into_iter().map(named));
-        }
-        let all = || edges.iter().chain(&nodes);
-        let timestamps = all().find(|(.., kind)| times::unit_for(kind).is_some());
-        let integers = all().find(|(.., kind)| ids::holds_integers(kind));
-        if let (Some((name, one, _)), Some((_, other, _))) = (timestamps, integers) {
-            let problem = format!("{one} has timestamps, and {other} integers");
-            let place = format!("the column {name}");
-            return Err(Error::input(place, problem, "Write both in the same way"));
+            edges.extend(tables.edges.table.value_types_of(name));
+            nodes.extend(tables.nodes.table.value_types_of(name));
         }
         let timed =
             self.tables.iter().filter_map(|it| Some((&it.edges.table, it.columns.time.as_ref()?)));

@@ -8,6 +8,8 @@ use std::io::{self, BufRead};
 
 /// A quote that is still open after this much is a mistake, and must not take a large file into memory.
 const MAX_QUOTED_BYTES: usize = 64 << 20;
+/// Snowflake, Hive and MySQL write this for a null. Without quotes, it is read as an empty field.
+const WAREHOUSE_NULL: &[u8] = br"\N";
 const ADVICE: &str = "put such a field in quotes, and double each quote within it";
 
 /// Why no further record can be read.
@@ -233,6 +235,10 @@ impl Parser {
         // A plain field begins with something other than a space, so this stays within it.
         while self.state == State::Plain && matches!(record.bytes.last(), Some(b' ' | b'\t')) {
             record.bytes.pop();
+        }
+        let start = record.ends.last().copied().unwrap_or(0);
+        if self.state == State::Plain && record.bytes[start..] == *WAREHOUSE_NULL {
+            record.bytes.truncate(start);
         }
         record.ends.push(record.bytes.len());
         self.state = State::FieldStart;
