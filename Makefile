@@ -61,7 +61,7 @@ test-python: build .venv/.test .venv/.torch ## Run only the Python tests
 	$(PYTEST)
 
 test-old-releases: build old-releases .venv/.test ## Build the earlier releases from git, and upgrade their clusters in place
-	SHOAL_OLD_RELEASES=$(OLD) $(BIN)/pytest --numprocesses $$(($(JOBS) * 2)) --maxschedchunk 1 python/tests/test_old_folders.py python/tests/test_old_programs.py python/tests/test_old_replays.py python/tests/test_rolling_upgrade.py
+	SHOAL_OLD_RELEASES=$(OLD) $(BIN)/pytest --numprocesses $$(($(JOBS) * 2)) --maxschedchunk 1 python/tests/regressions/test_old_exports.py python/tests/test_old_folders.py python/tests/test_old_programs.py python/tests/test_old_replays.py python/tests/test_rolling_upgrade.py
 
 # They share one folder of built dependencies. Their files get new times, so that cargo builds each release's own.
 old-releases:

@@ -32,6 +32,11 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [warehouse_null_becomes_a_device_that_links_accounts](bug-warehouse_null_becomes_a_device_that_links_accounts.md) | A warehouse's null became a node | no |
+| [seconds_beside_timestamps_are_taken_for_1970](bug-seconds_beside_timestamps_are_taken_for_1970.md) | Epoch seconds beside timestamps were taken for 1970 | no |
+| [ingest_doubles_edges_with_ids_that_return_with_a_later_known_at](bug-ingest_doubles_edges_with_ids_that_return_with_a_later_known_at.md) | An ingest doubled edges that came again with a later `known_at` | no |
+| [swap_forgets_feeds_declared_after_the_export](bug-swap_forgets_feeds_declared_after_the_export.md) | A swap lost the feeds that were declared after the export | no |
+| [copy_zeroes_first_rows_of_an_added_group_at_the_horizon](bug-copy_zeroes_first_rows_of_an_added_group_at_the_horizon.md) | A copy had zeros for first rows from the horizon's step | no |
 | [rows_that_have_waited_stay_in_memory_and_stop_level_feeds](bug-rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md) | Rows that have waited for the clock stay in memory for the retention time | no |
 | [two_string_hints_in_a_tuple_are_taken_for_a_type](bug-two_string_hints_in_a_tuple_are_taken_for_a_type.md) | A tuple of two string hints is taken for a type and its ids | no |
 | [lightning_resumed_twice_repeats_half_a_pass](bug-lightning_resumed_twice_repeats_half_a_pass.md) | A Lightning run that is resumed twice repeats part of a pass | no |
