@@ -45,7 +45,7 @@ pub struct WriteTimes {
     /// The latest time that the writer gave.
     pub latest: Time,
     /// Set if the write creates a node and gives it an edge that is earlier than its first row. It is
-    /// the latest time of such a row. A node must not have an edge before it has a row, so the write is
+    /// the latest time of such a row. Without feeds that is a mistake, so the write is
     /// valid only if the clock has reached that time, so that both become known together.
     pub first_row_after_edge: Option<Time>,
 }
@@ -55,7 +55,7 @@ shoal_wire::message! { WriteTimes { 1: earliest, 2: latest, 3: first_row_after_e
 struct Feed {
     /// The latest time that it has written.
     reached: Option<Time>,
-    /// When it was last declared or wrote a time. While it waits, this is in the future.
+    /// When it was last declared or wrote a record. While it waits, this is in the future.
     active: crate::Time,
 }
 shoal_wire::message! { Feed { 1: reached, 2: active } }
@@ -145,6 +145,12 @@ impl Clock {
     /// The latest time that the graph has been given, with what the graph that it is a copy of had ahead of its clock.
     pub fn latest_with_copied(&self, rules: &Timed) -> Time {
         self.latest.max(rules.last_edge_ahead.unwrap_or(Time::MIN))
+    }
+
+    /// Where the clock would be if no other feed were slower than the writer with this bookmark.
+    pub fn reached_by(&self, name: Option<&str>) -> Time {
+        let own = name.and_then(|name| self.feeds.get(name)?.reached);
+        own.map_or(self.now, |it| it.max(self.now))
     }
 
     pub fn has_feeds(&self) -> bool {
@@ -264,6 +270,13 @@ impl Clock {
     pub fn note_waiting(&mut self, name: Option<&str>, at: crate::Time) {
         if let Some(feed) = name.and_then(|name| self.feeds.get_mut(name)) {
             feed.active = at.after(WAITING);
+        }
+    }
+
+    /// Notes that the writer with this bookmark has written records without times, and so is not idle.
+    pub fn note_undated(&mut self, name: Option<&str>, at: crate::Time) {
+        if let Some(feed) = name.and_then(|name| self.feeds.get_mut(name)) {
+            feed.active = at;
         }
     }
 

@@ -14,6 +14,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use shoal_types::dating::Dating;
 use shoal_types::{Epoch, PartitionId, Position, Settlement};
 
 use crate::{PartitionSet, State, Time, WriteId};
@@ -38,8 +39,20 @@ pub struct WriteRecord {
     pub latest: Option<shoal_types::Time>,
     /// Whether feeds were declared. From that version on too.
     pub has_feeds: bool,
+    /// See [`Dating::reached`].
+    pub reached: Option<shoal_types::Time>,
 }
-shoal_wire::message! { WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes, 6: latest, 7: has_feeds } }
+shoal_wire::message! {
+    WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes, 6: latest, 7: has_feeds, 60: reached }
+}
+
+impl WriteRecord {
+    /// What dates its records, in a graph with times. From format version 13 on.
+    pub fn dating(&self) -> Option<Dating> {
+        let &Self { has_feeds, reached, .. } = self;
+        Some(Dating { clock: self.clock?, latest: self.latest?, has_feeds, reached })
+    }
+}
 
 /// One epoch after the import.
 #[derive(Clone, Debug, PartialEq, Eq)]

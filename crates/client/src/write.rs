@@ -51,7 +51,7 @@ pub struct Write<'a> {
     pub row_time: &'a [Time],
     /// Optionally, when each edge became known, if that is later than its time, as it may be in an export.
     pub known_at: &'a [Time],
-    /// The same for each row, with `edges_before`. [`Time::MIN`] in `row_time` then stands for no time.
+    /// The same for each row, with `edges_before`. [`Time::MIN`] then stands for no time, here and in `row_time`.
     pub row_known_at: &'a [Time],
     /// Creates each end of an edge that does not exist and is not among `ids`, with a row of zeros.
     pub create_missing: bool,
@@ -299,7 +299,9 @@ impl Client {
             ids_have_names: write.ids_have_names,
             nodes: write.nodes.iter().map(WriteNodes::encoded).collect(),
             edges: write.edges.iter().map(WriteEdges::encoded).collect(),
-            sequence: write.edges_before.map(|it| proto::Sequence { edges_before: it.to_vec() }),
+            sequence: write
+                .edges_before
+                .map(|it| proto::Sequence { edges_before: it.to_vec(), known_at_dates_rows: true }),
             bookmark,
             backfill,
             encoded_for: write.encoded_for.to_vec(),

@@ -1,5 +1,7 @@
 //! The times, attributes and ids that go with the entries of neighbor lists.
 
+use shoal_types::dating::known_at;
+
 use crate::packed::columns;
 use crate::{Schema, Time};
 
@@ -38,7 +40,7 @@ impl EdgeData {
     /// Makes every edge known no earlier than `clock`.
     pub fn delay_until(&mut self, clock: Time) {
         if self.known().iter().any(|&known| known < clock) {
-            self.spell_out_known().iter_mut().for_each(|known| *known = clock.max(*known));
+            self.spell_out_known().iter_mut().for_each(|known| *known = known_at(*known, clock));
         }
     }
 

@@ -1,5 +1,6 @@
 //! What one write changes in one partition.
 
+use shoal_types::dating::Dating;
 use shoal_types::{Position, Settlement};
 use shoal_wire::{Fields, Malformed, Wire};
 
@@ -32,10 +33,12 @@ pub struct Part {
     pub lifts_bars: bool,
     /// Whether what it has beyond the clock waits for slower feeds, as from format 13 on. [`Part::date`] sets it.
     pub may_wait: bool,
+    /// What [`Part::date`] was given.
+    pub dating: Option<Dating>,
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars; may_wait, position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars; may_wait, dating, position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.
@@ -61,6 +64,8 @@ pub struct NodesPart {
     pub sources: Vec<(Handle, Time)>,
     /// The same for the relations without times.
     pub untimed_sources: Vec<(Handle, Time)>,
+    /// In a sequence, if the graph drops idle nodes: this partition's nodes, each with the latest time before its first record.
+    pub reached: Vec<(Handle, Time)>,
     /// More `active_ids`, each of which counts only if the node with that handle is new.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
     /// More `active_ids`, each of which counts only if the node turns out to exist already.
@@ -68,7 +73,7 @@ pub struct NodesPart {
 }
 columns! {
     NodesPart {
-        1: created, 2: named, 3: active_ids, 4: active_sources, 7: sources, 8: untimed_sources;
+        1: created, 2: named, 3: active_ids, 4: active_sources, 7: sources, 8: untimed_sources, 60: reached;
         5: active_if_new, 6: active_if_existing
     }
 }
@@ -110,6 +115,8 @@ bitflags::bitflags! {
         const FOLLOWS_UNDATED = 1 << 4;
         /// It is the zeros of a node that an edge creates, and is left out unless it is that node's first row.
         const ONLY_IF_FIRST = 1 << 5;
+        /// It is known no earlier than its node's imported rows, which the graph's latest time leaves out.
+        const FOLLOWS_IMPORTED = 1 << 6;
     }
 }
 
@@ -219,8 +226,9 @@ impl Part {
     ///
     /// If the graph `has_feeds`, a slower one may yet turn the row that creates a node into an ordinary one. So the
     /// node counts as active at the time that the row would then have.
-    pub fn date(&mut self, latest: Time, has_feeds: bool, schema: &Schema) {
-        self.may_wait = true;
+    pub fn date(&mut self, dating: Dating, schema: &Schema) {
+        let Dating { latest, has_feeds, .. } = dating;
+        (self.may_wait, self.dating) = (true, Some(dating));
         if self.is_backfill {
             return;
         }
@@ -233,7 +241,7 @@ impl Part {
             nodes.untimed_sources.iter_mut().for_each(|(_, time)| *time = least.max(*time));
         }
         for (_, rows) in self.rows.iter_mut() {
-            rows.date(latest, has_feeds);
+            rows.date(dating);
         }
         for (table, lists) in self.lists.iter_mut() {
             if schema.relation_of(table).is_some_and(|it| it.is_untimed) {
@@ -243,6 +251,11 @@ impl Part {
         }
     }
 
+    /// See [`Dating::reached`].
+    pub(crate) fn reached(&self) -> Option<Time> {
+        self.dating?.reached
+    }
+
     /// Until the commit, the write's new nodes have placeholders for handles. This replaces those by
     /// the handles that the catalog chose, which `settlements` give for each type. A node that turned out to
     /// exist already is not created again.
@@ -250,7 +263,7 @@ impl Part {
         if settlements.iter().all(Settlement::is_empty) {
             return;
         }
-        let owners = schema.owners();
+        let (owners, may_recreate) = (schema.owners(), self.reached().is_some());
         let of =
             |table| Settlement::of(settlements, schema.type_of(table).map_or(table, |it| it.table));
         let settle = |by: &Settlement, node: &mut Handle| *node = by.handle(*node, owners);
@@ -262,7 +275,7 @@ impl Part {
         }
         for (table, rows) in self.rows.iter_mut() {
             let (own, width) = (of(table), schema.group_of(table).map_or(0, Group::row_bytes));
-            rows.change_first_rows(width, |node| own.existed(node, owners));
+            rows.change_first_rows(width, may_recreate, |node| own.existed(node, owners));
             rows.nodes.iter_mut().for_each(|node| settle(own, node));
         }
         for (table, lists) in self.lists.iter_mut() {
@@ -332,7 +345,11 @@ impl NodesPart {
     }
 
     fn all_sources(&mut self) -> impl Iterator<Item = &mut (Handle, Time)> {
-        self.active_sources.iter_mut().chain(&mut self.sources).chain(&mut self.untimed_sources)
+        self.active_sources
+            .iter_mut()
+            .chain(&mut self.sources)
+            .chain(&mut self.untimed_sources)
+            .chain(&mut self.reached)
     }
 
     /// Leaves out the new nodes that `existed`.
@@ -368,7 +385,7 @@ impl RowsPart {
         self.traits.get(at).copied().unwrap_or_default()
     }
 
-    fn date(&mut self, latest: Time, has_feeds: bool) {
+    fn date(&mut self, Dating { clock, latest, has_feeds, reached }: Dating) {
         self.traits.resize(self.row_times.len(), RowTraits::empty());
         let mut ordinary = self.if_existing.iter().filter(|_| has_feeds).peekable();
         let rows = self.nodes.iter().zip(&mut self.row_times).zip(&mut self.traits);
@@ -377,14 +394,24 @@ impl RowsPart {
             if traits.contains(RowTraits::FOLLOWS_LATEST) || *time == Time::MIN {
                 *time = latest.max(*time);
             }
+            if reached.is_some() {
+                *time = clock.max(*time);
+                traits.set(RowTraits::FOLLOWS_IMPORTED, traits.contains(RowTraits::FOLLOWS_LATEST));
+            }
             if traits.contains(RowTraits::FOLLOWS_UNDATED) && *time >= latest {
                 traits.insert(RowTraits::FOLLOWS);
             }
         }
     }
 
-    /// Does what `if_existing` says for the new nodes that `existed`.
-    fn change_first_rows(&mut self, width: usize, existed: impl Fn(Handle) -> bool) {
+    /// Does what `if_existing` says for the new nodes that `existed`. With `may_recreate` it keeps the writer's rows,
+    /// since a faster feed may have created their nodes for a later time.
+    fn change_first_rows(
+        &mut self,
+        width: usize,
+        may_recreate: bool,
+        existed: impl Fn(Handle) -> bool,
+    ) {
         let changes = std::mem::take(&mut self.if_existing).into_iter();
         let mut changes = changes.filter(|it| existed(it.0)).peekable();
         if changes.peek().is_none() {
@@ -392,7 +419,10 @@ impl RowsPart {
         }
         let Self { nodes, rows, row_times, given_row_times, traits, .. } = std::mem::take(self);
         for (at, node) in nodes.into_iter().enumerate() {
+            let is_kept = may_recreate
+                && traits.get(at).is_some_and(|it| !it.contains(RowTraits::ONLY_IF_FIRST));
             let time = match changes.next_if(|change| change.0 == node) {
+                Some((_, None)) if is_kept => row_times.get(at).copied(),
                 Some((_, None)) => continue,
                 Some((_, time)) => time,
                 None => row_times.get(at).copied(),
@@ -441,6 +471,7 @@ mod tests {
                 active_sources: vec![(node, 9); 7],
                 sources: vec![(node, 8)],
                 untimed_sources: vec![(node, 7)],
+                reached: vec![(node, 6)],
                 active_if_new: vec![(node, id, 3)],
                 active_if_existing: vec![(node, id, -3)],
             };

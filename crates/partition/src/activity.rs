@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_types::Time;
+use shoal_types::dating::TIMELESS;
 use zerocopy::IntoBytes;
 
 use crate::adjacency::find_ends;
@@ -57,10 +58,9 @@ impl Activity {
             workers::run(budget.threads, chunks, Default::default, |ends, chunk| {
                 relation.edges.read_edges(chunk, &mut |run| {
                     find_ends(&outline.input, &known, route, &run, ends)?;
-                    // An edge without a time never leaves, and so keeps its ends for ever.
                     let has_times = !run.data.times.is_empty();
                     let time =
-                        |edge: usize| if has_times { run.data.known()[edge] } else { Time::MAX };
+                        |edge: usize| if has_times { run.data.known()[edge] } else { TIMELESS };
                     let both = ends.iter().flat_map(|ranks| ranks.iter().enumerate());
                     both.for_each(|(edge, &rank)| note(rank, time(edge)));
                     Ok(())

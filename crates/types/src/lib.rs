@@ -5,6 +5,7 @@
 
 mod casts;
 mod column_names;
+pub mod dating;
 mod dtype;
 mod ids;
 mod lives;

@@ -110,6 +110,25 @@ impl Timed {
         }
     }
 
+    /// Says what is wrong with the `latest` time of a graph's first write, from which no jump can be measured. If its
+    /// `earliest` time or an imported row's seems to count from 1970, a far larger one is in a finer unit.
+    pub fn check_first(&self, earliest: Time, latest: Time) -> Result<(), String> {
+        /// The seconds from 1970 to 1973.
+        const LEAST_SINCE_1970: Time = 100_000_000;
+        const FINER: Time = 100;
+        let others = self.last_time.into_iter().chain([earliest]);
+        let other = others.filter(|&it| self.unit.is_none() && it >= LEAST_SINCE_1970).min();
+        match other.zip(self.max_jump) {
+            Some((other, limit)) if latest / other >= FINER && latest - other > limit => {
+                Err(format!(
+                    "the time {latest} is more than --max-jump ({limit}) after the time {other}: check its unit, or \
+                 after a real gap run `shoal clock --move-to`"
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether an edge or a row may have this time. The two extremes mean "no time" and "no bound".
     pub fn is_valid(time: Time) -> bool {
         time != Time::MIN && time != Time::MAX

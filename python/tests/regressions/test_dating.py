@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
@@ -239,3 +240,112 @@ def test_neighbors_that_do_not_exist_yet_count_against_no_limit(cluster):
     # Each seed reads the whole list, and together that is more than a batch may have.
     batch = graph.sample(("country", [0] * 900), [-1], input_time=1, timeout=300)
     assert sorted(batch["account"].n_id.tolist()) == [0] * 900 + [1] * 900
+
+
+@pytest.mark.parametrize("group", ["x", "score"])
+def test_a_row_without_a_time_follows_an_imported_one_that_is_ahead(cluster, group):
+    nodes, name = {"id": [1, 2, 1], "t": [0, 0, 50], "v": [0.0, 0.0, 1.0]}, f"ahead-{group}"
+    load(cluster, nodes, {"src": [1], "dst": [2], "t": [10]}, name=name, features="v")
+    graph = shoal.import_features(cluster.address, nodes, name="score", time="t", graph=name)
+    for value in 2.0, 3.0:
+        assert graph.write(ids=[1, 2], features={group: [[value]] * 2}).superseded == 0
+    for clock in 10, 60:
+        graph.write(src=[1], dst=[2], time=clock)
+        assert rows(graph, 1, [10, 49, 50, None], group) == [0, 0, 3, 3]
+        assert rows(graph, 2, [9, 10], group) == [0, 3]
+
+
+def test_a_late_row_does_not_become_the_first_of_a_node_that_its_sequence_has_created(cluster):
+    graph = with_logins(cluster, row_step=4)
+    nodes = {"account": {"ids": [6], "features": {"score": [[2.0]]}, "row_time": 7}}
+    login = {USES: {"src": [6], "dst": [1]}}
+    graph.add_features("score", dim=1, node_type="account")
+    graph.write(nodes=nodes, edges=login, edges_before=[1], create_missing=True)
+    read = graph.features(("account", [6, 6]), features=["score"], input_time=[11, 12])
+    assert read.features["score"].tolist() == [[0], [2]]
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_a_feeds_edge_may_precede_its_row_whichever_feed_creates_the_node(cluster, order):
+    graph = small(cluster)
+    feeds = declare(graph)
+    edge = {"src": [1], "dst": [7], "time": 10}
+    writes = [edge | {"x": [[20.0]], "row_time": 20}, {"x": [[5.0]], "row_time": 5}]
+    feeds[order[0]](ids=[7], **writes[order[0]])
+    assert rows(graph, 7, [9, 10, 20]) == [[None, 0, 20], [5, 5, 5]][order[0]]
+    feeds[order[1]](ids=[7], **writes[order[1]])
+    assert rows(graph, 7, [4, 5, 10, 20]) == [None, 5, 5, 20]
+
+
+@pytest.mark.parametrize("has_dated_rows", [False, True])
+def test_a_first_time_in_a_finer_unit_is_refused(cluster, has_dated_rows):
+    now, edges = 1_735_689_600, dict.fromkeys(["src", "dst", "t"], np.zeros(0, int))
+    graph = load(cluster, {"id": [1], "x": [1.0]} | ({"t": [now]} if has_dated_rows else {}), edges)
+    with pytest.raises(shoal.InvalidArgument, match="check its unit"):
+        graph.write(
+            src=[1, 1], dst=[1, 1], time=[1000 * now, 1000 * now if has_dated_rows else now]
+        )
+    assert graph.write(src=[1, 1], dst=[1, 1], time=[now, now + 10**7]).late == 0
+
+
+def ingest(cluster, graph, feed, *options, **more):
+    place = ["--cluster", cluster.address, "--graph", graph, "--name", feed]
+    command("ingest", *place, "--create-missing", *options, check=True, **more)
+
+
+def tables(folder, **texts):
+    for table, text in texts.items():
+        (folder / f"{table}.csv").write_text(text)
+    return [f"--{table}={folder / table}.csv" for table in texts]
+
+
+def test_an_ingest_dates_rows_by_its_own_edges_beside_a_faster_feed(cluster, tmp_path):
+    graph = small(cluster, name="daily")
+    declare(graph)[0](src=[2, 6], dst=[3, 3], time=100, create_missing=True)
+    day = {"nodes": "id,x\n1,1\n5,5\n6,6\n", "edges": "src,dst,time\n5,6,5\n1,2,10\n"}
+    ingest(cluster, "daily", "slow", *tables(tmp_path, **day))
+    graph.bookmark("slow")
+    found = [rows(graph, node, [4, 5, 10]) for node in (1, 5, 6)]
+    assert found == [[0, 0, 1], [None, 5, 5], [None, 6, 6]]
+
+
+def test_a_label_among_ingested_lines_follows_a_faster_feed(cluster):
+    graph = small(cluster, name="lines")
+    declare(graph)[0](src=[1], dst=[3], time=100)
+    lines = [{"src": 1, "dst": 2, "time": 5}] * 20 + [
+        {"id": 1, "x": [1]},
+        {"id": 2, "x": [2], "time": 6},
+    ]
+    ingest(cluster, "lines", "slow", input="".join(json.dumps(it) + "\n" for it in lines))
+    graph.bookmark("slow")
+    assert (rows(graph, 1, [99, 100]), rows(graph, 2, [5, 6])) == ([0, 1], [0, 2])
+
+
+@pytest.mark.parametrize("prefix", ["", "account"])
+def test_one_nodes_history_moves_back_no_other_nodes_row(cluster, tmp_path, prefix):
+    a, b, c = (f"{prefix}{it}" if prefix else it for it in (1, 2, 3))
+    name, nodes = f"history{prefix}", {"id": [a, c], "t": [0, 0], "x": [0.0, 0.0]}
+    graph = load(cluster, nodes, {"src": [a], "dst": [c], "t": [1]}, name=name)
+    nodes, edges = f"id,time,x\n{a},,9\n{b},,5\n{b},15,7\n", f"src,dst,time\n{a},{c},20\n"
+    ingest(cluster, name, "days", *tables(tmp_path, nodes=nodes, edges=edges))
+    graph.bookmark("days")
+    assert (rows(graph, a, [19, 20]), rows(graph, b, [2, 15, 20])) == ([0, 9], [5, 7, 7])
+
+
+@pytest.mark.parametrize("way", ["write", "file", "lines"])
+def test_an_edge_without_a_time_keeps_its_known_at(cluster, tmp_path, way):
+    graph = with_logins(cluster, name=f"known-{way}")
+    fast, slow = declare(graph)
+    fast(edges={PAYS: {"src": [1], "dst": [1], "time": 100}})
+    logins = [{"src": 1, "dst": 7, "known_at": 50}, {"src": 1, "dst": 8, "known_at": None}]
+    run = partial(ingest, cluster, f"known-{way}", "slow", "--edge-type", ",".join(USES))
+    if way == "write":
+        for login in logins:
+            slow(edges={USES: login | {"src": [1], "dst": [login["dst"]]}}, create_missing=True)
+    elif way == "file":
+        run(*tables(tmp_path, edges="src,dst,known_at\n1,7,50\n1,8,\n"))
+    else:
+        run(input="".join(json.dumps(it) + "\n" for it in logins))
+    graph.bookmark("slow")
+    assert [len(devices(graph, it)) for it in (49, 50, 99, 100)] == [6, 7, 7, 8]
+    assert (graph.clock, graph.created(("device", [7, 8])).tolist()) == (50, [50, 100])

@@ -135,7 +135,17 @@ fn recompute_timed(
                 &timed.columns(graph, &written.stream, write, written.place);
             let (src, dst, ids, time, attr) =
                 (&write.src, &write.dst, &write.ids, &edges.time, &edges.attr);
-            let write = timed::Write { src, dst, time, attr, e_id: &[], ids, x: &x, row_time };
+            let write = timed::Write {
+                src,
+                dst,
+                time,
+                known_at: &[],
+                attr,
+                e_id: &[],
+                ids,
+                x: &x,
+                row_time,
+            };
             match &mut activity {
                 Some(activity) => Ok(activity.apply(&mut history, written.ack.epoch, &write)?),
                 None => Ok(history.apply(written.ack.epoch, &write)?),

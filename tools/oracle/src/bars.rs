@@ -19,13 +19,18 @@ impl Bars {
         self.reached[node as usize] = self.reached[node as usize].max(given);
     }
 
+    /// A node's latest `row_time`, as far as the clock had got at the last write.
+    pub fn of(&self, node: u32) -> i64 {
+        self.reached.get(node as usize).copied().unwrap_or(i64::MIN)
+    }
+
     /// Whether a row of this `time` is kept, if it is written when the clock is at `clock`. Notes it if it `is_given`.
     pub fn admit(&mut self, node: u32, (time, is_given): (i64, bool), clock: i64) -> bool {
         while let Some(&(time, node)) = self.ahead.first().filter(|it| it.0 <= clock) {
             self.ahead.pop_first();
             self.raise(node, time);
         }
-        let is_kept = self.reached.get(node as usize).is_none_or(|&bar| bar <= time);
+        let is_kept = self.of(node) <= time;
         self.ahead.extend((is_kept && is_given).then_some((time, node)));
         is_kept
     }

@@ -9,7 +9,7 @@ use crate::keys::Remembered;
 use crate::races::Ruling;
 use crate::{
     Ack, Commit, Digest, EpochRecord, Listing, Outcome, Receipt, Refusal, Server, Unsettled,
-    Verdict, WriteRecord,
+    Verdict, WriteRecord, WriteTimes,
 };
 
 const NO_TIME_YET: &str = "nothing was written: this graph has not been given any time yet, so with --drop-idle the \
@@ -79,15 +79,24 @@ impl Catalog {
             }
         }
         let feed = commit.bookmark.as_ref().map(|bookmark| bookmark.name.as_str());
+        let is_undated = commit.times.is_none()
+            && commit.edges.max(commit.rows) > 0
+            && self.state.layout.uses(14);
         if let (Some(times), Some(clock), Some(rules)) =
-            (commit.times, &mut self.clock, schema.timed)
+            (self.times_to_check(commit), &mut self.clock, schema.timed)
         {
             clock.check(times, &rules)?;
+            if self.state.layout.uses(14) && clock.latest_with_copied(&rules) == Time::MIN {
+                let first = rules.check_first(times.earliest, times.latest);
+                first
+                    .map_err(|problem| Refusal::Time(format!("nothing was written: {problem}")))?;
+            }
             clock.admit(feed, times.latest, schema.partitions, self.state.now)?;
         }
         let dating = self.clock.as_ref().zip(schema.timed).filter(|_| self.state.layout.uses(13));
         let latest = dating.map(|(clock, rules)| clock.latest_with_copied(&rules));
         let has_feeds = dating.is_some_and(|(clock, _)| clock.has_feeds());
+        let reached = dating.filter(|_| self.state.layout.uses(14)).map(|it| it.0.reached_by(feed));
         let has_undated_rows = commit.times.is_none() && commit.groups.iter().any(|it| !it.1);
         if has_undated_rows && latest == Some(Time::MIN) && schema.drops_idle() {
             return Err(Refusal::Time(NO_TIME_YET.into()));
@@ -122,6 +131,7 @@ impl Catalog {
             nodes: self.settle(commit, ruling, &schema, record.epoch),
             latest,
             has_feeds,
+            reached,
         });
         if let (Some((end, bytes)), Some(clock)) = (rows, &mut self.clock) {
             clock.note_rows(end, bytes);
@@ -129,7 +139,18 @@ impl Catalog {
         if let (Some(times), Some(clock)) = (commit.times, &mut self.clock) {
             clock.note_write(feed, times, commit.edges, self.state.now);
         }
+        if let Some(clock) = self.clock.as_mut().filter(|_| is_undated) {
+            clock.note_undated(feed, self.state.now);
+        }
         Ok(ack)
+    }
+
+    /// A write's times. With feeds it is chance which write creates a node, so any may give it an edge before its row.
+    fn times_to_check(&self, commit: &Commit) -> Option<WriteTimes> {
+        let mut times = commit.times?;
+        let has_feeds = self.clock.as_ref().is_some_and(|it| it.has_feeds());
+        times.first_row_after_edge.take_if(|_| has_feeds && self.state.layout.uses(14));
+        Some(times)
     }
 
     pub(super) fn withdraw(&mut self, key: Digest, call: u64) -> Verdict {
@@ -163,7 +184,8 @@ impl Catalog {
         // A row whose time is later than its node's first edge is an error only if the node is new. If
         // some node that the gateway took for new exists after all, the catalog cannot tell whether it
         // is the one with that row. The gateway must then look up the nodes again.
-        let has_late_row = commit.times.is_some_and(|it| it.first_row_after_edge > Some(clock));
+        let has_late_row =
+            self.times_to_check(commit).is_some_and(|it| it.first_row_after_edge > Some(clock));
         let earlier = record.writes.iter().flat_map(|it| &it.nodes).map(|it| it.existing.len());
         let existing: usize = ruling.types.values().map(|it| it.existing.len()).sum();
         let fits = existing == 0 || earlier.sum::<usize>() + existing <= Listing::MOST_EXISTING;

@@ -168,3 +168,19 @@ fn paused_feeds_make_no_epoch_until_a_restore_has_given_them_their_time_again() 
     }
     assert_eq!(status(&mut rig).time, Some(150));
 }
+
+#[test]
+fn a_feed_is_not_idle_while_it_writes_records_without_times() {
+    let mut rig = with_feeds();
+    feed(&mut rig, "a", [110, 110], 1).unwrap();
+    for (edges, clock) in [(1, 110), (0, 150)] {
+        for _ in 0..2 * IDLE_AFTER.as_secs() {
+            feed(&mut rig, "b", [150, 150], 1).unwrap();
+            let bookmark = Some(BookmarkMove { name: "a".into(), from: vec![], to: vec![] });
+            let commit = Commit { bookmark, edges, rows: 0, ..rig.stored(&[0], &[0, 1, 2]) };
+            rig.commit(&commit).unwrap();
+            rig.entry(Duration::from_secs(1), Vec::new());
+        }
+        assert_eq!(status(&mut rig).time, Some(clock));
+    }
+}

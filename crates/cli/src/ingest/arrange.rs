@@ -8,13 +8,11 @@ use std::ops::Range;
 
 use anyhow::{Result, anyhow, ensure};
 use shoal_import::source::Tables;
-use zerocopy::IntoBytes;
 
 use super::contents::Contents;
-use super::input::{Record, read_piece};
+use super::input::read_piece;
 use super::order::{File, Group, Order, Piece, PieceSource, Placed, Standing, Table};
 use super::progress::{Progress, differs};
-use super::scratch::Scratch;
 use super::target::Target;
 
 pub struct Arranger<'a> {
@@ -126,7 +124,7 @@ impl Arranger<'_> {
                 Piece::default(),
             );
         }
-        new.group.rows_come_last = rows_may_come_last && self.has_rows_to_date(&new)?;
+        new.group.rows_come_last = rows_may_come_last && new.sources.iter().any(has_undated_rows);
         groups.push(new);
         groups.retain(|it| !it.sources.is_empty());
         Ok(groups)
@@ -178,34 +176,6 @@ impl Arranger<'_> {
             }
         }
         Ok(groups)
-    }
-
-    /// Whether a group has rows without a time that may reflect its edges. If a node has such a row and a dated one
-    /// too, the table is a history, as in an import, and rows without a time are the oldest.
-    fn has_rows_to_date(&self, placed: &Placed) -> Result<bool> {
-        let of_nodes = || placed.sources.iter().filter(|it| it.is_of(Table::Nodes));
-        if of_nodes().all(|it| !it.contents.has_times) {
-            return Ok(of_nodes().next().is_some());
-        } else if of_nodes().all(|it| !it.contents.lacks_times) {
-            return Ok(false);
-        }
-        let mut rows = Scratch::new(2 * size_of::<i64>())?;
-        for from in of_nodes().filter(|it| it.fault.is_none()) {
-            read_piece(self.source, from, self.schema, |record| {
-                if let Record::Row { id, .. } = record {
-                    rows.add(&[[id, record.time().is_some().into()].as_bytes()], false);
-                }
-            })?;
-        }
-        let rows = rows.finish()?;
-        let (mut rows, mut previous) = (rows.cursor()?, None);
-        while let Some(row) = rows.integer(0).zip(rows.integer(1)) {
-            if previous.replace(row) == Some((row.0, 1 - row.1)) {
-                return Ok(false);
-            }
-            rows.advance()?;
-        }
-        Ok(true)
     }
 
     /// Looks for a saved piece in the file that has its name, from some row on. Returns `None` if the piece is
@@ -299,10 +269,8 @@ impl Arranger<'_> {
     fn cut_in_time(&self, placed: &Placed) -> Option<(usize, Vec<u64>)> {
         let has_times =
             placed.ends_with_edges() || placed.sources.iter().any(|it| it.contents.has_times);
-        let comes_last = |from: &PieceSource| {
-            let is_undated = from.contents.lacks_times || !from.contents.has_times;
-            placed.group.rows_come_last && has_times && from.is_of(Table::Nodes) && is_undated
-        };
+        let comes_last =
+            |from: &PieceSource| placed.group.rows_come_last && has_times && has_undated_rows(from);
         // Records are ordered by their time, and then by the number of their piece.
         let (mut faults, mut is_in_order) = (Vec::new(), placed.group.is_sorted);
         for (number, from) in placed.sources.iter().enumerate() {
@@ -325,4 +293,8 @@ impl Arranger<'_> {
         });
         Some((end.1, kept.collect::<Option<_>>()?))
     }
+}
+
+fn has_undated_rows(from: &PieceSource) -> bool {
+    from.is_of(Table::Nodes) && (from.contents.lacks_times || !from.contents.has_times)
 }

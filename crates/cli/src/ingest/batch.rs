@@ -12,6 +12,7 @@
 
 use shoal_client::{Time, Timed, Write, WriteEdges, WriteNodes};
 use shoal_types::Group;
+use shoal_types::dating::known_at;
 
 use super::input::{NO_HINT, Record};
 use super::target::Target;
@@ -94,6 +95,8 @@ impl Batch {
             + self.x.len()
             + self.edge_attr.len();
         let is_alike = match record {
+            // Either all of a write's edges say when they became known, or none do.
+            Record::Edge { .. } if record.known_at().is_none() => self.times.is_empty(),
             Record::Edge { first_rows, .. } => {
                 first_rows.is_empty() || self.first_rows == self.ids.len()
             }
@@ -122,7 +125,7 @@ impl Batch {
     }
 
     pub fn push(&mut self, record: &Record) {
-        let given = self.latest().max(record.known_at());
+        let given = record.known_at().map(|it| known_at(it, self.latest().unwrap_or(Time::MIN)));
         self.times.extend(record.known_at().zip(given));
         match record {
             Record::Edge { src, dst, attr, e_id, near, first_rows, .. } => {
@@ -153,8 +156,10 @@ impl Batch {
         self.near[2].push(near);
         self.ids.push(id);
         self.x.extend_from_slice(x);
-        self.row_time.extend(known_at.map(|_| time.unwrap_or(Time::MIN)));
-        self.row_known_at.extend(known_at);
+        if !self.times.is_empty() {
+            self.row_time.push(time.unwrap_or(Time::MIN));
+            self.row_known_at.push(known_at.unwrap_or(Time::MIN));
+        }
         self.edges_before.push(self.src.len() as u32);
     }
 

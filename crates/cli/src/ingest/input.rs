@@ -160,6 +160,7 @@ pub fn read_piece(
                 let attr = run.data.attrs[at * schema.attr_bytes()..][..schema.attr_bytes()].into();
                 let [time, known_at, e_id] = [&run.data.times, &run.data.known_at, &run.data.ids]
                     .map(|it| it.get(at).copied());
+                let known_at = known_at.filter(|&it| it != Time::MIN);
                 let near = run.near.map(|hints| hint(hints, at));
                 each(Record::Edge {
                     src,

@@ -11,6 +11,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use shoal_client::{Dtype, Time};
 use shoal_import::source::{Casts, Columns, KNOWN_AT, Role};
+use shoal_types::dating;
 use shoal_types::{ColumnMatch, ColumnSet, Given, Group, Unfit};
 
 use super::input::{NO_HINT, Record};
@@ -209,7 +210,12 @@ impl<'a> Parser<'a> {
         let (mut time, mut known_at, mut e_id) = (None, None, None);
         if let Some(name) = &columns.time {
             time = Some(self.time(line, name)?.with_context(|| missing(name))?);
-            known_at = self.time(line, KNOWN_AT)?.max(time);
+        }
+        let is_edge_data =
+            columns.edge_attr.iter().chain(&columns.edge_id).any(|it| it == KNOWN_AT);
+        if time.is_some() || (columns.graph_has_times && !is_edge_data) {
+            let arrived = self.time(line, KNOWN_AT)?;
+            known_at = arrived.map(|it| dating::known_at(time.unwrap_or(Time::MIN), it));
         }
         if let Some(name) = &columns.edge_id {
             e_id = Some(integer(name, &line.value(name)?.with_context(|| missing(name))?)?);
@@ -258,7 +264,7 @@ impl<'a> Parser<'a> {
     }
 
     fn time(&self, line: &Fields, name: &str) -> Result<Option<Time>> {
-        let unit = self.schema.timed.and_then(|timed| timed.unit);
+        let unit = self.schema.graph_times.and_then(|timed| timed.unit);
         let time = line.value(name)?.map(|value| match &value {
             Value::String(text) => parse_time(text, unit, self.columns.casts.round),
             number => integer(name, number),

@@ -16,6 +16,7 @@ mod line;
 mod lines;
 mod lookup;
 mod names;
+mod oldest;
 mod order;
 mod passing;
 mod progress;
@@ -223,7 +224,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let (schema, salt) = (target.clone(), target.salt());
     let rules = Rules {
-        timed: schema.timed,
+        timed: schema.graph_times,
         create_missing,
         clock: None,
         has_feeds: false,

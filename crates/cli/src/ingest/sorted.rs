@@ -5,18 +5,21 @@
 //! written. Times that are plainly wrong are therefore refused here, before any of the group is written.
 //!
 //! Rows without times are dated as in one write with the edges. They come after the last edge, and
-//! the first edge of each node brings that node's row along, in case the node is new.
+//! the first edge of each node brings that node's row along, in case the node is new. But such a row
+//! is the [oldest](OldestRows) of a node that has dated rows too.
 
 use std::time::SystemTime;
 
 use anyhow::{Result, bail};
 use shoal_client::Time;
 use shoal_import::source::Tables;
+use shoal_types::dating::Undated;
 use shoal_types::{format_span, format_time};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::input::{NO_HINT, Record, read_piece};
 use super::names::Registrar;
+use super::oldest::OldestRows;
 use super::order::{PieceSource, Placed, Table};
 use super::scratch::{Cursor, Items, Scratch};
 use super::target::Target;
@@ -42,6 +45,8 @@ pub struct SortedGroup {
     tables: [Items; 2],
     /// The rows that edges bring along. Each follows its [slot] and its placement hint.
     first_rows: Option<Items>,
+    /// What dates the rows that come last.
+    undated: Undated,
 }
 
 /// Where the row begins in an item of [`SortedGroup::first_rows`].
@@ -65,11 +70,15 @@ impl SortedGroup {
         clock: Time,
         registrar: Option<&Registrar>,
     ) -> Result<Self> {
-        let sort = |table| sort(source, schema, group, table);
+        let oldest =
+            group.group.rows_come_last.then(|| OldestRows::find(source, schema, group, registrar));
+        let oldest = oldest.transpose()?.flatten();
+        let sort = |table| sort(source, schema, group, table, oldest.as_ref());
         let tables = [sort(Table::Nodes)?, sort(Table::Edges)?];
         let first_rows = (group.group.rows_come_last && group.ends_with_edges())
             .then(|| first_rows(source, schema, group, &tables[1], registrar));
-        let sorted = Self { first_rows: first_rows.transpose()?, tables };
+        let undated = Undated::ByLatest(Time::MIN);
+        let mut sorted = Self { first_rows: first_rows.transpose()?, tables, undated };
         let rules = schema.timed.unwrap_or_default();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Placed { group, sources, .. } = group;
@@ -108,6 +117,12 @@ impl SortedGroup {
             }
             Ok(())
         })?;
+        sorted.undated =
+            Undated::beside(sorted.first_rows.as_ref().and(group.latest).as_slice(), &[]);
+        // Without one of the files of nodes, the rows of another might be in another order.
+        for (end, from) in ends.iter_mut().zip(&*sources) {
+            *end = if oldest.is_some() && from.is_of(Table::Nodes) { count } else { *end };
+        }
         // The records of deleted files are all written, so they come before any that is not.
         let deleted: u64 = group.pieces.iter().filter(|it| it.is_gone).map(|it| it.records).sum();
         for (piece, end) in group.pieces.iter_mut().zip(ends).filter(|it| !it.0.is_gone) {
@@ -120,12 +135,15 @@ impl SortedGroup {
     pub fn read(&self, schema: &Target, mut each: impl FnMut(Record)) -> Result<()> {
         let (mut brought, mut edges) =
             (self.first_rows.as_ref().map(Items::cursor).transpose()?, 0);
-        self.merge(|table, Head { known_at, time, nodes: [src, dst], mut near, e_id, .. }, rest| {
-            let time = Some(time).filter(|&time| time != Time::MIN);
-            each(match table {
-                Table::Nodes => {
-                    let known_at = Some(known_at).filter(|&it| it != Time::MIN);
-                    Record::Row {
+        self.merge(
+            |table, Head { key, known_at, time, nodes: [src, dst], mut near, e_id, .. }, rest| {
+                let known_at = match self.undated {
+                    Undated::ByEdges(last) if key == Time::MAX => last,
+                    _ => known_at,
+                };
+                let [time, known_at] = [time, known_at].map(|it| (it != Time::MIN).then_some(it));
+                each(match table {
+                    Table::Nodes => Record::Row {
                         id: src,
                         x: rest.into(),
                         time,
@@ -134,33 +152,33 @@ impl SortedGroup {
                         is_first: false,
                         last_active: None,
                         is_reminder: false,
+                    },
+                    Table::Edges => {
+                        let e_id = schema.edge_ids().then_some(e_id);
+                        let mut first_rows = Vec::new();
+                        for (end, near) in near.iter_mut().enumerate() {
+                            let is_due = |it: &&mut Cursor| it.integer(0) == Some(slot(edges, end));
+                            let Some(rows) = brought.as_mut().filter(is_due) else { continue };
+                            *near = rows.integer(1).filter(|&it| it != NO_HINT).unwrap_or(*near);
+                            first_rows.extend(rows.item().map(|it| (end, it[ROW_AT..].into())));
+                            rows.advance()?;
+                        }
+                        edges += 1;
+                        Record::Edge {
+                            src,
+                            dst,
+                            time,
+                            known_at,
+                            attr: rest.into(),
+                            e_id,
+                            near,
+                            first_rows,
+                        }
                     }
-                }
-                Table::Edges => {
-                    let e_id = schema.edge_ids().then_some(e_id);
-                    let mut first_rows = Vec::new();
-                    for (end, near) in near.iter_mut().enumerate() {
-                        let is_due = |it: &&mut Cursor| it.integer(0) == Some(slot(edges, end));
-                        let Some(rows) = brought.as_mut().filter(is_due) else { continue };
-                        *near = rows.integer(1).filter(|&it| it != NO_HINT).unwrap_or(*near);
-                        first_rows.extend(rows.item().map(|it| (end, it[ROW_AT..].into())));
-                        rows.advance()?;
-                    }
-                    edges += 1;
-                    Record::Edge {
-                        src,
-                        dst,
-                        time,
-                        known_at: Some(known_at),
-                        attr: rest.into(),
-                        e_id,
-                        near,
-                        first_rows,
-                    }
-                }
-            });
-            Ok(())
-        })
+                });
+                Ok(())
+            },
+        )
     }
 
     fn merge(&self, mut each: impl FnMut(Table, Head, &[u8]) -> Result<()>) -> Result<()> {
@@ -178,7 +196,16 @@ impl SortedGroup {
 }
 
 /// Sorts the records of one of a group's tables.
-fn sort(source: &Tables, schema: &Target, placed: &Placed, table: Table) -> Result<Items> {
+fn sort(
+    source: &Tables,
+    schema: &Target,
+    placed: &Placed,
+    table: Table,
+    oldest: Option<&OldestRows>,
+) -> Result<Items> {
+    let mut are_oldest =
+        oldest.filter(|_| table == Table::Nodes).map(OldestRows::marks).transpose()?;
+    let mut marked = Ok(());
     let mut scratch = Scratch::new(width(table, schema))?;
     for (piece, from) in (0..).zip(&placed.sources).filter(|it| it.1.is_of(table)) {
         let mut rows = from.rows.clone();
@@ -187,8 +214,10 @@ fn sort(source: &Tables, schema: &Target, placed: &Placed, table: Table) -> Resu
                 [record.time(), record.known_at()].map(|it| it.unwrap_or(Time::MIN));
             let (key, known_at) =
                 if placed.group.is_sorted { (known_at, known_at) } else { (0, time) };
-            let key =
-                if placed.group.rows_come_last && known_at == Time::MIN { Time::MAX } else { key };
+            let is_oldest = are_oldest.as_mut().and_then(Iterator::next).unwrap_or(Ok(false));
+            let is_oldest = is_oldest.map_err(|error| marked = Err(error)) == Ok(true);
+            let comes_last = placed.group.rows_come_last && known_at == Time::MIN && !is_oldest;
+            let key = if comes_last { Time::MAX } else { key };
             let row = rows.next().unwrap_or(0);
             let head = Head { key, known_at, time, piece, row, ..Head::default() };
             let (head, rest, leads) = match record {
@@ -202,6 +231,7 @@ fn sort(source: &Tables, schema: &Target, placed: &Placed, table: Table) -> Resu
             scratch.add(&[head.as_bytes(), &rest], leads && placed.group.first_rows_lead);
         })?;
     }
+    marked?;
     scratch.finish()
 }
 

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use shoal_client::Schema;
+use shoal_client::{Schema, Timed};
 use shoal_import::source::Columns;
 use shoal_types::{Group, NodeType, Relation};
 
@@ -34,6 +34,8 @@ pub struct Target {
     pub strings: [bool; 3],
     /// Whether the edges' `src` and their `dst` are of the nodes' type.
     pub ends_have_rows: [bool; 2],
+    /// The graph's rules for times, which hold for the `known_at` of a relation without times too.
+    pub graph_times: Option<Timed>,
     /// See [`Columns::of_any_group`].
     of_any_group: Vec<String>,
 }
@@ -89,6 +91,7 @@ impl Target {
         Ok(Self {
             of_any_group: all_groups.flat_map(|it| it.columns.names()).map(str::to_owned).collect(),
             schema,
+            graph_times: graph.timed,
             node_type: node_type.map(str::to_owned),
             edge_type: relation.map(|it| <[&str; 3]>::from(graph.triple(it)).map(str::to_owned)),
             ends_have_rows: ends.map(|end| nodes.is_some_and(|it| Some(it.table) == end)),
@@ -113,9 +116,11 @@ impl Target {
             "this {} was imported without --time, so it cannot keep times",
             if self.is_typed() { "relation" } else { "graph" }
         );
-        if let Some(timed) = self.timed {
+        if self.timed.is_some() {
             columns.time.get_or_insert_with(|| tables::TIME.into());
-            columns.time_unit = timed.unit;
+        }
+        if let Some(timed) = self.graph_times {
+            (columns.time_unit, columns.graph_has_times) = (timed.unit, true);
         }
         if self.attr_dim() > 0 && columns.edge_attr.is_empty() {
             columns.edge_attr.push(tables::EDGE_ATTR.into());

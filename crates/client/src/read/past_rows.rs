@@ -118,6 +118,9 @@ impl PastRows {
                 let mut rows = self.distinct.iter().flatten().zip(self.starts.iter().flatten());
                 let is_any_unborn = rows.any(|(row, &created)| row.time.min(clock) < created);
                 self.question = is_any_unborn.then_some(Work::RowStarts);
+                // A node that has begun again after a gap keeps its handle, and may have had another row in that step.
+                let rows = self.distinct.iter_mut().flatten().zip(self.starts.iter().flatten());
+                rows.for_each(|(row, &created)| row.version.start = row.version.start.max(created));
             }
             Some(_) => self.group(deadline)?,
         }

@@ -26,6 +26,8 @@ pub(super) struct Arrival<'a> {
     /// Its `row_time`, if it was given one.
     pub given: Option<Time>,
     pub role: Role,
+    /// See [`RowTraits::FOLLOWS_IMPORTED`].
+    pub follows_imported: bool,
     pub bytes: &'a [u8],
     pub write: Position,
 }
@@ -44,6 +46,7 @@ struct Mentions {
     begins_dated: bool,
     /// When the write creates it, unless another has done so by then.
     creates_at: Option<Time>,
+    is_new: bool,
 }
 
 /// When the nodes of one type are created, as an epoch's writes go by.
@@ -76,7 +79,17 @@ impl<'a> Births<'a> {
     /// Goes on to a write whose `new` nodes have these slots. Note its edges, then its rows, and then settle it.
     pub fn begin(&mut self, new: impl Iterator<Item = u32>, may_wait: bool) {
         (self.created, self.may_wait) = (new.collect(), may_wait);
-        self.open = self.created.iter().map(|&slot| (slot, Mentions::default())).collect();
+        self.open = self
+            .created
+            .iter()
+            .map(|&slot| (slot, Mentions { is_new: true, ..Mentions::default() }))
+            .collect();
+    }
+
+    /// Whether a row keeps its node from being idle. One that is only for a new node does not, unless it finds none.
+    pub fn is_activity(&self, (part, slots): Placed, at: usize) -> bool {
+        !part.traits(at).contains(RowTraits::ONLY_IF_NEW)
+            || self.open.get(&slots[at]).is_some_and(|it| it.is_new)
     }
 
     fn mentions(&mut self, slot: u32) -> Option<&mut Mentions> {
@@ -157,7 +170,15 @@ impl<'a> Births<'a> {
     ) {
         let zeros = |slot, time| {
             let (given, role, bytes) = (None, Role::First(time), &group.zeros[..]);
-            (!group.is_sparse()).then_some(Arrival { slot, time, given, role, bytes, write })
+            (!group.is_sparse()).then_some(Arrival {
+                slot,
+                time,
+                given,
+                role,
+                follows_imported: false,
+                bytes,
+                write,
+            })
         };
         let creation = |&slot: &u32| Some((slot, self.open.get(&slot)?.creates_at?));
         rows.reserve(slots.len());
@@ -165,15 +186,18 @@ impl<'a> Births<'a> {
         for (at, &slot) in slots.iter().enumerate() {
             let bytes = &part.rows[at * group.zeros.len()..][..group.zeros.len()];
             let (time, given, traits) = (part.time(at), part.given_time(at), part.traits(at));
-            let row = Arrival { slot, time, given, role: Role::Plain, bytes, write };
+            let follows_imported = traits.contains(RowTraits::FOLLOWS_IMPORTED);
+            let row =
+                Arrival { slot, time, given, role: Role::Plain, follows_imported, bytes, write };
+            let is_for_new = traits.contains(RowTraits::ONLY_IF_NEW);
             let Some((_, created)) = creation(&slot) else {
                 // The past of a new group may have a row that its node had from the first moment.
                 let is_innate =
                     is_backfill && self.may_wait && time == self.of(slot) && time <= self.clock;
-                rows.push(Arrival { time: if is_innate { Time::MIN } else { time }, ..row });
+                let time = if is_innate { Time::MIN } else { time };
+                rows.extend((!is_for_new).then_some(Arrival { time, ..row }));
                 continue;
             };
-            let is_for_new = traits.contains(RowTraits::ONLY_IF_NEW);
             let may_be_first = !traits.contains(RowTraits::FOLLOWS)
                 && self.time_if_first(part, at, &self.open[&slot]) == created;
             if may_be_first && owed.remove(&slot).is_some() {
@@ -187,7 +211,7 @@ impl<'a> Births<'a> {
                 rows.extend(zeros(slot, created));
             }
             let role = if is_for_new { Role::IfCreated(created) } else { Role::Plain };
-            if !traits.contains(RowTraits::ONLY_IF_FIRST) {
+            if !traits.contains(RowTraits::ONLY_IF_FIRST) && self.is_activity((part, slots), at) {
                 rows.push(Arrival { role, ..row });
             }
         }

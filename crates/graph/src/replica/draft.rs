@@ -90,7 +90,8 @@ impl<'a, 'f> Draft<'a, 'f> {
                 births.note_rows((rows, &own));
             }
             if held.drops_idle && !part.is_backfill {
-                let active = own.iter().copied().zip(rows.row_times.iter().copied());
+                let active = (0..own.len()).filter(|&at| births.is_activity((rows, &own), at));
+                let active = active.map(|at| (own[at], rows.time(at)));
                 self.record.nodes[held.of_type].active_slots.extend(active);
             }
             slots.push((table, own));

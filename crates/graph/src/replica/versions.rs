@@ -45,6 +45,7 @@ impl<'a> Versions<'a, '_> {
             return Outcome { stored: rows, ..Outcome::default() };
         }
         self.keep_backfills(&mut rows);
+        self.follow_imported(&mut rows);
         let due = self.held.waiting[self.group.table()].due(self.before.clock..=self.clock);
         rows.splice(..0, due.map(|it| Arrival::of(it, self.group)));
         let may_hold = |row: &Arrival| {
@@ -81,6 +82,14 @@ impl<'a> Versions<'a, '_> {
             !(of_unborn(row) && have_rows.next() == Some(true))
                 || matches!(std::mem::replace(&mut row.role, Role::Plain), Role::IfOlder(_))
         });
+    }
+
+    /// An imported row may be later than any time that has been written. A row without a time still replaces it.
+    fn follow_imported(&self, rows: &mut [Arrival<'a>]) {
+        let follows = |row: &&mut Arrival| row.follows_imported && !(self.is_new)(row.slot);
+        let rows = Vec::from_iter(rows.iter_mut().filter(follows));
+        let newest = self.group.store.newest_times(&Vec::from_iter(rows.iter().map(|it| it.slot)));
+        rows.into_iter().zip(newest).for_each(|(row, newest)| row.time = row.time.max(newest));
     }
 
     fn waits(&self, row: &Arrival) -> bool {
@@ -172,6 +181,6 @@ impl<'a> Arrival<'a> {
     /// A row that has been waiting. Its write has been acknowledged, and is not named.
     fn of(item @ &Item { slot, time, given, role, .. }: &'a Item, group: &'a RowsState) -> Self {
         let bytes = item.row(&group.zeros);
-        Self { slot, time, given, role, bytes, write: Position::default() }
+        Self { slot, time, given, role, follows_imported: false, bytes, write: Position::default() }
     }
 }

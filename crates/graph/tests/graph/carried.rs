@@ -1,6 +1,7 @@
 //! What an import carries over from a graph whose feeds held its clock back.
 
 use shoal_graph::*;
+use shoal_types::dating::Dating;
 
 use crate::model::{PARTITION, schema};
 
@@ -19,7 +20,7 @@ fn an_imported_node_that_a_slower_feed_creates_sooner_stays_so_after_a_restart()
 
     let (mut replica, mut part) = (Replica::open(dir.path()).unwrap(), Part::default());
     part.nodes[TableId::NODES].sources.push((node, 20));
-    part.date(100, true, &schema);
+    part.date(Dating { clock: 0, latest: 100, has_feeds: true, reached: Some(0) }, &schema);
     replica.apply_at(Epoch(2), 10, [&part]).unwrap();
     replica.apply_at(Epoch(3), 200, []).unwrap();
     replica.retain(Epoch(3), &[Epoch::IMPORT]);

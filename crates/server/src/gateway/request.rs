@@ -75,8 +75,7 @@ impl Write {
             return invalid("only a sequence can have row_known_at".into());
         }
         let mut runs = Runs::take(&mut request, schema)?;
-        let edges_before = request.sequence.as_ref().map(|it| &it.edges_before[..]);
-        let times = Times::take(&mut runs, edges_before, schema);
+        let times = Times::take(&mut runs, request.sequence.as_ref(), schema);
         let Runs { edges: edge_runs, rows: row_runs, ids, near, ends_near, outdated, .. } = runs;
         let WriteRequest { key, bookmark, sequence, .. } = request;
         if let Some(sequence) = sequence.as_ref().filter(|_| schema.timed.is_some()) {

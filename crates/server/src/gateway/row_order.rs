@@ -33,7 +33,7 @@ impl RowOrder {
     ) -> Result<Self, Error> {
         let (ends, ids) = ids.split_at(2 * edges);
         let mut sorted = Vec::from_iter(ids.iter().copied().zip(0..));
-        if let Some(Sequence { edges_before }) = sequence {
+        if let Some(Sequence { edges_before, .. }) = sequence {
             let fits = edges_before.len() == ids.len()
                 && edges_before.iter().map(|&count| count as usize).chain([edges]).is_sorted();
             if !fits {

@@ -97,15 +97,15 @@ impl Runs {
         }
         let own = schema.only(relation.table).expect("the relation was found");
         let data = EdgeData { times: time, attrs: edge_attr.into(), ids: e_id, known_at };
-        check_edges([src.len(), dst.len()], &data, &own).map_err(|problem| {
-            match schema.is_typed() {
+        check_edges([src.len(), dst.len()], &data, &own, schema.timed.is_some()).map_err(
+            |problem| match schema.is_typed() {
                 true => format!(
                     "in the edges of {names:?}: {}",
                     problem.replace("this graph", "this relation")
                 ),
                 false => problem,
-            }
-        })?;
+            },
+        )?;
         let (first, reverse) =
             (self.ids.len(), schema.reverse_of(relation.table).map(|it| it.table));
         let ends = [
@@ -315,7 +315,12 @@ fn of_type(table: TableId, ids: &[i64]) -> impl Iterator<Item = Node> {
     ids.iter().map(move |&id| Node { table, id: NodeId(id) })
 }
 
-fn check_edges([src, dst]: [usize; 2], data: &EdgeData, schema: &Schema) -> Result<(), String> {
+fn check_edges(
+    [src, dst]: [usize; 2],
+    data: &EdgeData,
+    schema: &Schema,
+    graph_has_times: bool,
+) -> Result<(), String> {
     let count = |has_column: bool| has_column.then_some(src);
     check_column("time", "--time", data.times.len(), count(schema.timed.is_some()))?;
     check_column("e_id", "--edge-id", data.ids.len(), count(schema.edge_ids()))?;
@@ -324,7 +329,11 @@ fn check_edges([src, dst]: [usize; 2], data: &EdgeData, schema: &Schema) -> Resu
     }
     let floats = (schema.attr_dim() > 0).then(|| src.saturating_mul(schema.attr_dim() as usize));
     check_column("edge_attr", "--edge-attr", data.attrs.len() / size_of::<f32>(), floats)?;
-    check_known("known_at", &data.known_at, "time", &data.times)?;
+    if schema.timed.is_some() || data.known_at.is_empty() {
+        check_known("known_at", &data.known_at, "time", &data.times)?;
+    } else {
+        check_column("known_at", "--time", data.known_at.len(), count(graph_has_times))?;
+    }
     check_times(data.times.iter().chain(&data.known_at))?;
     // An export has seconds as milliseconds.
     let has_seconds = schema.timed.is_some_and(|it| it.unit == Some(TimeUnit::Seconds));
@@ -343,7 +352,8 @@ fn check_nodes(nodes: &Nodes, schema: &Schema) -> Result<(), String> {
         check_column("row_time", "--time", row_time.len(), schema.timed.map(|_| ids.len()))?;
     }
     check_known("row_known_at", row_known_at, "row_time", row_time)?;
-    check_times(known_or_own(row_known_at, row_time))?;
+    let is_given = |&&time: &&Time| row_known_at.is_empty() || time != Time::MIN;
+    check_times(known_or_own(row_known_at, row_time).iter().filter(is_given))?;
     check_hints("near", near.len(), ids.len())
 }
 

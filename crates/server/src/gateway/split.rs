@@ -10,6 +10,7 @@ use std::sync::Arc;
 use shoal_catalog::{Listing, Unsettled};
 use shoal_graph::{Part, RowTraits};
 use shoal_protocol::Error;
+use shoal_types::dating::TIMELESS;
 use shoal_types::{Epoch, Handle, Node, PartitionId, Schema, TableId, Time};
 
 use super::placing::Placed;
@@ -17,7 +18,6 @@ use super::request::Write;
 use super::resolved::Resolved;
 use super::room::Reservation;
 use super::runs::{EdgeRun, run_of, zero_row};
-use super::times::TIMELESS;
 use super::{Gateway, Job};
 use crate::parts::SealedPart;
 
@@ -53,17 +53,25 @@ impl Gateway {
         Placed { write, resolved, homes }: Placed,
     ) -> Result<(Split, Write), Error> {
         let schema = job.schema.clone();
-        let work = move || (Split::new(&schema, &write, resolved, &homes), write);
+        let may_recreate = schema.timed.is_some() && self.ports().state().layout.uses(14);
+        let work = move || (Split::new(&schema, &write, resolved, &homes, may_recreate), write);
         self.compute(&room, job.bytes, job.call.deadline, work).await
     }
 }
 
 impl Split {
-    /// `homes` has the partition of each node that the write may create.
-    fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
+    /// `homes` has the partition of each node that the write may create. With `may_recreate` the replicas can find
+    /// that it creates a node which has a handle already, because a faster feed has named that for a later time.
+    fn new(
+        schema: &Schema,
+        write: &Write,
+        resolved: Resolved,
+        homes: &[PartitionId],
+        may_recreate: bool,
+    ) -> Self {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
-        let edges_follow_latest = write.times.follows_latest && !write.times.edges.is_empty();
+        let edges_follow_latest = write.times.edges_follow_latest();
         let mut parts =
             vec![
                 Part { is_backfill: write.is_backfill, edges_follow_latest, ..Part::default() };
@@ -84,7 +92,10 @@ impl Split {
         }
         write.edge_runs.iter().for_each(|run| add_edges(run, write, handles, &mut parts));
         add_zeros(schema, write, &created[created.len() - zero_rows..], &unborn, &mut parts);
-        add_rows(schema, write, handles, &mut parts);
+        add_rows(schema, write, handles, &mut parts, may_recreate);
+        if may_recreate && schema.drops_idle() {
+            note_reached(schema, write, handles, &mut parts);
+        }
 
         let mut is_touched = vec![false; parts.len()];
         for (&id, &node) in write.ids().iter().zip(handles) {
@@ -182,11 +193,12 @@ fn add_zeros(
             firsts[at] = firsts[at].min(edge);
         }
     }
+    let follows_latest = times.edges_follow_latest();
     for (id, (time, date)) in nodes.iter().zip(firsts) {
         let (table, width) = zero_row(schema, id.table);
         let part = &mut parts[schema.owners().of(unborn[id]).index()].rows[table];
         let mut traits = RowTraits::ONLY_IF_NEW | RowTraits::ONLY_IF_FIRST;
-        traits.set(RowTraits::FOLLOWS_LATEST, time == TIMELESS && times.follows_latest);
+        traits.set(RowTraits::FOLLOWS_LATEST, time == TIMELESS && follows_latest);
         part.nodes.push(unborn[id]);
         part.row_times.extend(schema.timed.map(|_| date));
         part.traits.extend(schema.timed.map(|_| traits));
@@ -202,13 +214,21 @@ fn add_zeros(
 /// of its row. That partition and the one that owns the node each decide by themselves when the node is
 /// idle, so they must see exactly the same times. Otherwise the directory would go on giving out the
 /// handle of a node that its owner has dropped.
-fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
+fn add_rows(
+    schema: &Schema,
+    write: &Write,
+    handles: &[Handle],
+    parts: &mut [Part],
+    may_recreate: bool,
+) {
     let (owners, traits) = (schema.owners(), write.times.traits(write.ids(), &write.row_order));
     let kept = if write.keeps_rows { RowTraits::ONLY_IF_NEW } else { RowTraits::empty() };
     for place in write.row_order.places() {
         let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
         let is_unborn = node.unborn_place().is_some();
-        if write.keeps_rows && !(is_unborn && write.row_order.finds_no_node(id, place)) {
+        if write.keeps_rows
+            && !((is_unborn || may_recreate) && write.row_order.finds_no_node(id, place))
+        {
             continue;
         }
         let time = write.times.rows.get(place).copied();
@@ -227,7 +247,8 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
             owner.if_existing.extend(is_contingent.then_some((node, if_existing)));
         }
 
-        let Some(time) = time.filter(|_| schema.drops_idle()) else { continue };
+        let is_activity = schema.drops_idle() && (is_unborn || !write.keeps_rows);
+        let Some(time) = time.filter(|_| is_activity) else { continue };
         let Node { table, id } = id;
         if write.is_backfill {
             parts[owners.of(node).index()].nodes[table].active_sources.push((node, time));
@@ -241,6 +262,20 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
         } else {
             shard.active_ids.extend(times.map(|time| (id, time)));
         }
+    }
+}
+
+/// Tells the owner of each node of a sequence how far its records had got before they named that node.
+fn note_reached(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
+    let Some(edges_before) = &write.row_order.edges_before else { return };
+    let reached = write.times.reached(edges_before);
+    let reached = reached[write.src()].iter().chain(&reached);
+    for ((id, &node), &time) in write.ids().iter().zip(handles).zip(reached) {
+        parts[schema.owners().of(node).index()].nodes[id.table].reached.push((node, time));
+    }
+    for (_, nodes) in parts.iter_mut().flat_map(|it| it.nodes.iter_mut()) {
+        nodes.reached.sort_unstable();
+        nodes.reached.dedup_by_key(|it| it.0);
     }
 }
 

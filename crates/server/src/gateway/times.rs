@@ -1,28 +1,25 @@
 //! Dates a write's edges and rows, as far as the write itself can.
 //!
-//! What has no time gets that of the write's last edge. If no edge has a time, it gets the latest among the write's
-//! rows, and in a sequence the latest among the records before it. In those two cases the commit raises that to the
-//! latest time that the graph has been given ([`Part::date`](shoal_graph::Part::date)).
+//! [`shoal_types::dating`] has the rules, and [`Part::date`](shoal_graph::Part::date) does the rest after the commit.
 
 use std::collections::{HashMap, HashSet};
-use std::iter::repeat;
 use std::mem::take;
 
 use shoal_catalog::WriteTimes;
 use shoal_graph::RowTraits;
+use shoal_protocol::proto::Sequence;
+use shoal_types::dating::{TIMELESS, date_records, in_order};
 use shoal_types::{Node, Schema, Time, Timed};
 
 use super::row_order::RowOrder;
 use super::runs::Runs;
 
-/// Stands for the time of an edge whose relation has none. Such an edge is before no row, and keeps its ends from
-/// ever being idle.
-pub(super) const TIMELESS: Time = Time::MAX;
-
 /// Every column is empty in a graph without times.
 pub(crate) struct Times {
     /// When each edge became known, or [`TIMELESS`].
     pub edges: Vec<Time>,
+    /// The same with the `known_at` of edges without times, if the writer gave any.
+    known: Option<Vec<Time>>,
     /// The same, with a time for the edges that have none.
     pub dates: Vec<Time>,
     /// When each row became known. The commit raises that to the graph's clock.
@@ -35,34 +32,29 @@ pub(crate) struct Times {
     /// the write's edges, so a batch as of an earlier time must not see it.
     ordinary: Vec<Time>,
     /// Whether what has no time is known no earlier than the graph's latest time.
-    pub follows_latest: bool,
+    follows_latest: bool,
+    /// See [`Sequence::known_at_dates_rows`].
+    known_at_dates_rows: bool,
     first_row_after_edge: Option<Time>,
 }
 
 impl Times {
-    /// `edges_before` is set for a sequence.
-    pub(super) fn take(runs: &mut Runs, edges_before: Option<&[u32]>, schema: &Schema) -> Self {
-        let mut edges = Vec::new();
+    pub(super) fn take(runs: &mut Runs, sequence: Option<&Sequence>, schema: &Schema) -> Self {
+        let (mut edges, mut known) = (Vec::new(), Vec::new());
         for run in runs.edges.iter().filter(|_| schema.timed.is_some()) {
-            edges.extend(run.data.known());
+            edges.extend(run.data.known().iter().filter(|_| run.schema.timed.is_some()));
+            known.extend(run.data.known());
             edges.resize(run.places.end, TIMELESS);
+            known.resize(run.places.end, TIMELESS);
         }
         let rows =
             runs.rows.last().filter(|_| schema.timed.is_some()).map_or(0, |it| it.places.end);
         let (given, row_time) = (take(&mut runs.row_known), take(&mut runs.row_time));
-        let (mut dates, mut ordinary) = (edges.clone(), given.clone());
+        let (mut dates, mut ordinary) = (known.clone(), given.clone());
         ordinary.resize(rows, Time::MIN);
-
-        let latest = |times: &[Time]| times.iter().copied().filter(|&it| Timed::is_valid(it)).max();
-        let last_edge = latest(&edges).filter(|_| edges_before.is_none());
-        let whole = last_edge.or_else(|| latest(&given)).filter(|_| edges_before.is_none());
-        let mut so_far = whole.unwrap_or(Time::MIN);
-        for time in in_order(&mut dates, &mut ordinary, edges_before.unwrap_or_default()) {
-            match Timed::is_valid(*time) {
-                true => so_far = whole.unwrap_or(so_far.max(*time)),
-                false => *time = so_far,
-            }
-        }
+        let follows_latest =
+            date_records(&mut dates, &mut ordinary, sequence.map(|it| &it.edges_before[..]));
+        let known = (known != edges).then_some(known);
         Self {
             edges,
             dates,
@@ -70,7 +62,9 @@ impl Times {
             given,
             row_time,
             ordinary,
-            follows_latest: last_edge.is_none(),
+            follows_latest,
+            known,
+            known_at_dates_rows: sequence.is_some_and(|it| it.known_at_dates_rows),
             first_row_after_edge: None,
         }
     }
@@ -104,6 +98,30 @@ impl Times {
         }
     }
 
+    /// When each edge became known, if the writer said so.
+    fn known(&self) -> &[Time] {
+        self.known.as_ref().unwrap_or(&self.edges)
+    }
+
+    /// Whether the edges without times are known no earlier than the graph's latest time. They are not if each has a `known_at`.
+    pub(super) fn edges_follow_latest(&self) -> bool {
+        let is_any_undated =
+            self.known.as_ref().map_or(!self.edges.is_empty(), |it| it.contains(&TIMELESS));
+        self.follows_latest && is_any_undated
+    }
+
+    /// For each edge and then each row of a sequence, the latest time among the records before it.
+    pub(super) fn reached(&self, edges_before: &[u32]) -> Vec<Time> {
+        let (mut all, mut so_far) = ([self.known(), &self.given].concat(), Time::MIN);
+        all.resize(self.edges.len() + self.rows.len(), Time::MIN);
+        let (edges, rows) = all.split_at_mut(self.edges.len());
+        for time in in_order(edges, rows, edges_before) {
+            let own = std::mem::replace(time, so_far);
+            so_far = if Timed::is_valid(own) { own } else { so_far };
+        }
+        all
+    }
+
     fn given_at(&self, place: usize) -> Option<Time> {
         self.given.get(place).copied().filter(|&time| time != Time::MIN)
     }
@@ -115,7 +133,8 @@ impl Times {
 
     /// What the replicas must know of each row to settle its time. `ids` is as for [`Times::set_created`].
     pub(super) fn traits(&self, ids: &[Node], order: &RowOrder) -> Vec<RowTraits> {
-        let has_time = |place| self.row_time.get(place).is_some_and(|&it| it != Time::MIN);
+        let times = if self.known_at_dates_rows { &self.given } else { &self.row_time };
+        let has_time = |place| times.get(place).is_some_and(|&it| it != Time::MIN);
         let undated =
             if self.follows_latest { RowTraits::FOLLOWS_LATEST } else { RowTraits::DATED_BY_EDGES };
         let places = 0..self.rows.len();
@@ -130,7 +149,7 @@ impl Times {
         for record in in_order((0..count).map(Err), (0..all.len()).map(Ok), edges_before) {
             let (nodes, is_dated) = match record {
                 Ok(place) => ([ids[2 * count + place]; 2], has_time(place)),
-                Err(edge) => ([ids[edge], ids[count + edge]], self.edges[edge] != TIMELESS),
+                Err(edge) => ([ids[edge], ids[count + edge]], self.known()[edge] != TIMELESS),
             };
             if let (Ok(place), Some(&follows_dated)) = (record, named.get(&nodes[0])) {
                 all[place] |= match is_dated && !follows_dated {
@@ -173,7 +192,7 @@ impl Times {
 
     /// Refuses a sequence whose records are not in order of time.
     pub(super) fn check_sequence(&self, edges_before: &[u32]) -> Result<(), String> {
-        let all = in_order(&self.edges, &self.given, edges_before);
+        let all = in_order(self.known(), &self.given, edges_before);
         if all.filter(|&&time| Timed::is_valid(time)).is_sorted() {
             return Ok(());
         }
@@ -182,20 +201,6 @@ impl Times {
     }
 
     fn all_given(&self) -> impl Iterator<Item = Time> {
-        self.edges.iter().chain(&self.given).copied().filter(|&time| Timed::is_valid(time))
+        self.known().iter().chain(&self.given).copied().filter(|&time| Timed::is_valid(time))
     }
-}
-
-/// A write's edges and rows in the order that `edges_before` gives them. Rows that it lacks come before any further edge.
-fn in_order<T>(
-    edges: impl IntoIterator<Item = T>,
-    rows: impl IntoIterator<Item = T>,
-    edges_before: &[u32],
-) -> impl Iterator<Item = T> {
-    let mut edges = (0..).zip(edges).peekable();
-    let mut rows = edges_before.iter().copied().chain(repeat(0)).zip(rows).peekable();
-    std::iter::from_fn(move || {
-        let next_edge = edges.peek().map_or(u32::MAX, |it| it.0);
-        rows.next_if(|row| row.0 <= next_edge).or_else(|| edges.next()).map(|it| it.1)
-    })
 }

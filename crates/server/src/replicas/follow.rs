@@ -391,16 +391,15 @@ fn apply(
         let mut parts = Vec::with_capacity(writes.len());
         let records = log.record(*epoch).into_iter().flat_map(|record| &record.writes);
         let records = records.filter(|record| record.partitions.contains(slot.partition));
-        for (&WriteRecord { clock, position, ref nodes, latest, has_feeds, .. }, part) in
-            records.zip(sealed)
+        for (record @ &WriteRecord { clock, position, ref nodes, .. }, part) in records.zip(sealed)
         {
             // The part has passed its checksum, so these are the bytes that the gateway made. If they
             // cannot be decoded, that is a bug and not damage.
             let mut part = Part::decode(part.bytes())
                 .map_err(|error| BrokenInvariant { epoch: *epoch, problem: error.to_string() })?;
             part.position = position;
-            if let Some(latest) = latest {
-                part.date(latest, has_feeds, schema);
+            if let Some(dating) = record.dating() {
+                part.date(dating, schema);
             }
             part.place(nodes, slot.partition, schema);
             if let Some(clock) = clock {

@@ -64,7 +64,7 @@ fn with_times(
         let (Contents { src, dst, ids, .. }, x) =
             (&write.contents, &write.contents.rows(import.graph.row_bytes()));
         let Columns { time, attr, e_id, row_time } = &write.columns(&write.contents);
-        let contents = timed::Write { src, dst, time, attr, e_id, ids, x, row_time };
+        let contents = timed::Write { src, dst, time, known_at: &[], attr, e_id, ids, x, row_time };
         let (feed, told) = (time_rules.feed_of(write.writer), ack.superseded);
         let problem = match history.apply_of(feed, ack.epoch.max(Epoch::IMPORT).0, &contents) {
             Err(unknown) => unknown.to_string(),

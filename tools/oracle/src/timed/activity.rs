@@ -21,7 +21,7 @@ impl Activity {
     /// For a history that holds only its import.
     pub fn of(import: &History, row_bytes: usize) -> Self {
         let mut latest = vec![i64::MIN; import.ids.len()];
-        for (ends, &time) in import.ends.iter().zip(&import.time) {
+        for (ends, &time) in import.ends.iter().zip(&import.known_at) {
             ends.iter().for_each(|&end| latest[end as usize] = time.max(latest[end as usize]));
         }
         for row in &import.versions {
@@ -49,14 +49,14 @@ impl Activity {
     ) -> Result<(), Refused> {
         let arrival = history.clock();
         let mut first_edges = FxHashMap::default();
-        let known = Vec::from_iter(ends(write).map(|(&id, _)| history.number(id)));
+        let known = Vec::from_iter(write.ends().map(|(&id, _)| history.number(id)));
         known.iter().flatten().for_each(|&node| prefetch_index(&self.latest, node as usize));
-        for ((&id, &time), &node) in ends(write).zip(&known) {
+        for ((&id, &time), &node) in write.ends().zip(&known) {
             if !self.is_active(history, node) {
                 first_edges.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
             }
         }
-        let last_edge = write.time.iter().copied().max().unwrap_or(arrival);
+        let last_edge = write.known().iter().copied().max().unwrap_or(arrival);
         let given = write.ids.iter().map(|&id| (id, first_edges.remove(&id).unwrap_or(last_edge)));
         let (mut ids, mut row_time): (Vec<_>, Vec<_>) = given.unzip();
         (ids, row_time) = ids.into_iter().zip(row_time).chain(first_edges).unzip();
@@ -72,7 +72,7 @@ impl Activity {
         history.advance(None, epoch, write);
 
         self.latest.resize(history.ids.len(), i64::MIN);
-        let touched = ends(write).chain(ids.iter().zip(&row_time));
+        let touched = write.ends().chain(ids.iter().zip(&row_time));
         for ((&id, &time), node) in touched.zip(known.into_iter().chain(repeat(None))) {
             let node =
                 node.or_else(|| history.number(id)).ok_or(Refused::UnknownNode(id))? as usize;
@@ -80,9 +80,4 @@ impl Activity {
         }
         Ok(())
     }
-}
-
-/// Both ends of each edge, each with the edge's time.
-fn ends<'a>(write: &Write<'a>) -> impl Iterator<Item = (&'a i64, &'a i64)> {
-    write.src.iter().zip(write.time).chain(write.dst.iter().zip(write.time))
 }

@@ -31,6 +31,8 @@ pub struct Write<'a> {
     pub dst: &'a [i64],
     /// When each edge happened.
     pub time: &'a [i64],
+    /// When each edge became known, if that is not its time.
+    pub known_at: &'a [i64],
     /// Each edge's attributes.
     pub attr: &'a [u8],
     /// Each edge's id.
@@ -41,6 +43,18 @@ pub struct Write<'a> {
     pub x: &'a [u8],
     /// The time from which each row is valid. Imported rows without one are older than everything.
     pub row_time: &'a [i64],
+}
+
+impl<'a> Write<'a> {
+    /// When each edge became known, as far as the write says.
+    pub(super) fn known(&self) -> &'a [i64] {
+        if self.known_at.is_empty() { self.time } else { self.known_at }
+    }
+
+    /// Both ends of each edge, each with when the edge became known.
+    pub(super) fn ends(&self) -> impl Iterator<Item = (&'a i64, &'a i64)> + use<'a> {
+        self.src.iter().zip(self.known()).chain(self.dst.iter().zip(self.known()))
+    }
 }
 
 /// Why the service must have refused a request.
@@ -180,7 +194,7 @@ impl History {
     pub fn imported(graph: &Write, rules: Rules) -> Result<Self, Refused> {
         let mut history = Self::empty(rules);
         history.add(graph, true)?;
-        history.close(Self::IMPORT, graph.time.iter().copied().max().unwrap_or(i64::MIN));
+        history.close(Self::IMPORT, graph.known().iter().copied().max().unwrap_or(i64::MIN));
         Ok(history)
     }
 
@@ -223,7 +237,7 @@ impl History {
 
     /// Moves the clock as far as a write that has been added allows, and ends that write.
     pub(super) fn advance(&mut self, feed: Option<usize>, epoch: u64, write: &Write) {
-        let latest = write.time.iter().chain(write.row_time).copied().fold(i64::MIN, i64::max);
+        let latest = write.known().iter().chain(write.row_time).copied().fold(i64::MIN, i64::max);
         self.latest = self.latest.max(latest);
         feed.into_iter().for_each(|feed| self.feeds[feed] = self.feeds[feed].max(latest));
         let reached = self.feeds.iter().copied().min().unwrap_or(latest);
@@ -243,10 +257,23 @@ impl History {
         let mut superseded = 0;
         let row_bytes = write.x.len().checked_div(write.ids.len()).unwrap_or(self.row_bytes);
         self.row_bytes = row_bytes;
-        let (is_import, undated) = (self.extents.is_empty(), write.time.iter().copied().max());
+        let (is_import, undated) = (self.extents.is_empty(), write.known().iter().copied().max());
         let undated =
             if is_import { i64::MIN } else { undated.unwrap_or(self.latest).max(arrival) };
+        let mut first_edges = FxHashMap::default();
+        let dates_first_rows = !is_import && write.row_time.len() < write.ids.len();
+        for (&id, &time) in
+            write.ends().filter(|it| dates_first_rows && self.number(*it.0).is_none())
+        {
+            first_edges.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
+        }
         for (at, (&id, row)) in write.ids.iter().zip(row_hashes(write.x, row_bytes)).enumerate() {
+            let undated = match (first_edges.get(&id), self.number(id)) {
+                (Some(&first), _) => first.max(arrival),
+                // Its node's imported rows are among the times that the graph has been given.
+                (_, Some(node)) if write.time.is_empty() => undated.max(self.bars.of(node)),
+                _ => undated,
+            };
             let time = write.row_time.get(at).map_or(undated, |&time| time.max(arrival));
             let node = self.number(id).unwrap_or_else(|| {
                 let node = self.ids.len() as u32;
@@ -268,12 +295,12 @@ impl History {
 
         let attr_bytes = write.attr.len().checked_div(write.src.len()).unwrap_or(0);
         let mut order: Vec<usize> = (0..write.src.len()).collect();
-        order.sort_by_key(|&at| time_at(write.time, at));
+        order.sort_by_key(|&at| time_at(write.known(), at));
         for at in order {
             let number = |id| self.number(id).expect("every end was found above");
             let ends = [write.src[at], write.dst[at]].map(number);
             self.ends.push(ends);
-            let time = time_at(write.time, at);
+            let time = time_at(write.known(), at);
             for node in ends {
                 if self.create_by(node, time) {
                     let row = row_hashes(&vec![0; row_bytes], row_bytes)[0];
@@ -281,7 +308,7 @@ impl History {
                 }
             }
             self.time.extend(write.time.get(at));
-            self.known_at.extend(write.time.get(at).map(|&time| time.max(arrival)));
+            self.known_at.extend(write.time.get(at).map(|_| time));
             self.attr.extend(&write.attr[at * attr_bytes..][..attr_bytes]);
             self.e_id.extend(write.e_id.get(at));
         }

@@ -80,7 +80,7 @@ impl Oracle {
             },
             |entry| match (entry / 2) as usize {
                 edge if edge < imported => Ok((
-                    history.time.get(edge).copied(),
+                    history.known_at.get(edge).copied(),
                     history.ids[history.ends[edge][entry as usize % 2] as usize],
                     history.e_id.get(edge),
                     history.attr_of(edge),

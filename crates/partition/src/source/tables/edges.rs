@@ -2,6 +2,7 @@
 
 use arrow_schema::DataType;
 use shoal_graph::EdgeData;
+use shoal_types::dating::known_at;
 use shoal_types::{Dtype, Time};
 
 use super::columns::{Columns, KNOWN_AT};
@@ -92,7 +93,7 @@ impl EdgeTable {
                 data.known_at
                     .iter_mut()
                     .zip(&data.times)
-                    .for_each(|(known, &time)| *known = time.max(*known));
+                    .for_each(|(known, &time)| *known = known_at(time, *known));
             }
             for (name, edge_ids) in columns.edge_id.iter().zip(&mut rest) {
                 data.ids = ids::integers(edge_ids, name, place)?.into_owned();

@@ -183,7 +183,10 @@ impl Dice {
             write.time.partition_point(|it| it < time || (it == time && tie_is_before)) as u32
         }));
         edges_before.sort_unstable();
-        WriteRequest { sequence: Some(Sequence { edges_before }), ..write }
+        WriteRequest {
+            sequence: Some(Sequence { edges_before, known_at_dates_rows: true }),
+            ..write
+        }
     }
 
     /// Makes a mistake in one column.

@@ -73,7 +73,10 @@ fn a_sequence_does_not_keep_a_node_that_is_created_meanwhile_and_goes_idle_befor
                 ids: ids.into(),
                 row_time: times.into(),
                 keep_rows: true,
-                sequence: Some(Sequence { edges_before: vec![0; ids.len()] }),
+                sequence: Some(Sequence {
+                    edges_before: vec![0; ids.len()],
+                    known_at_dates_rows: true,
+                }),
                 ..WriteRequest::default()
             };
             world.model.lock().sent.insert(Digest::of(key.as_bytes()), write.clone());

@@ -35,22 +35,63 @@ pub struct Node {
     pub active: Time,
     /// The time of its last imported row, if it was imported.
     imported: Option<Time>,
-    /// The same rows, in order of commit.
-    written: Vec<Written>,
+    /// What each write of its present life has said of it, in order of commit.
+    visits: Vec<Visit>,
+}
+
+/// One write's records of a node. It does not depend on which feed was faster.
+#[derive(Clone)]
+struct Visit {
+    /// Where the clock would have been before them, if all feeds had kept pace with the writer.
+    reached: Time,
+    /// The times of the first and of the last.
+    first: Time,
+    last: Time,
+    /// Its rows if no write has named the node for an earlier time, and if one has.
+    creating: Vec<Row>,
+    otherwise: Vec<Row>,
 }
 
 #[derive(Clone)]
-struct Written {
+struct Row {
     time: Time,
     given: Option<Time>,
-    row: Vec<u8>,
-    /// Its time if a slower feed turns out to create its node sooner, or `None` if it is then left out.
-    if_existing: Option<Time>,
+    bytes: Vec<u8>,
 }
 
-impl Written {
-    fn zeros(time: Time, width: usize) -> Self {
-        Self { time, given: None, row: vec![0; width], if_existing: None }
+impl Node {
+    fn new() -> Self {
+        Self {
+            rows: Vec::new(),
+            list: Vec::new(),
+            active: Time::MIN,
+            imported: None,
+            visits: Vec::new(),
+        }
+    }
+
+    /// Its rows in order of commit. The write with its earliest record creates it.
+    fn written(&self) -> impl Iterator<Item = &Row> {
+        let creator = (0..self.visits.len()).min_by_key(|&at| self.visits[at].first);
+        let visits = self.visits.iter().enumerate();
+        visits.flat_map(
+            move |(at, it)| if Some(at) == creator { &it.creating } else { &it.otherwise },
+        )
+    }
+
+    /// Forgets any life that had ended when its next record came, had all feeds kept pace, and has ended by the `clock`.
+    fn settle(&mut self, clock: Time, window: Option<i64>) {
+        let begins_life = |start: &Time| {
+            let (before, after): (Vec<_>, Vec<_>) =
+                self.visits.iter().partition(|it| it.first < *start);
+            let until = after.iter().map(|it| it.reached).fold(clock, Time::min);
+            let last = before.iter().map(|it| it.last).max();
+            last.zip(window).is_some_and(|(last, window)| last < until.saturating_sub(window))
+        };
+        let start = self.visits.iter().map(|it| it.first).filter(begins_life).max();
+        self.visits.retain(|it| Some(it.first) >= start);
+        self.rows = self.written().map(|it| (it.time, it.bytes.clone())).collect();
+        self.rows.sort_by_key(|it| it.0);
     }
 }
 
@@ -99,74 +140,16 @@ impl Graph {
         self.check_shape(write)?;
         self.check_times(write)?;
         self.check_none_goes_idle(write)?;
-        let (mut next, width) = (self.clone(), self.schema.row_bytes());
+        let mut next = self.clone();
         next.superseded = 0;
         let edges = 0..write.src.len();
         let edge_time = |edge: usize| write.time.get(edge).map_or(Time::MIN, |&it| self.stamp(it));
-        let first_edge = |id: i64| {
-            let own = edges.clone().filter(|&edge| write.src[edge] == id || write.dst[edge] == id);
-            own.map(edge_time).min()
-        };
-        let edges_before =
-            |at: usize| write.sequence.as_ref().map(|it| it.edges_before[at] as usize);
-        let row_time = |at: usize| match (write.row_time.get(at), edges_before(at)) {
-            (Some(&given), _) => self.stamp(given),
-            (None, Some(before)) => (0..before).map(edge_time).fold(self.latest, Time::max),
-            (None, None) => edges.clone().map(edge_time).max().unwrap_or(self.latest),
-        };
-
-        // A write that names a node before a faster feed created it counts as creating that node.
-        let mut sooner = BTreeSet::new();
-        for (&id, node) in next.nodes.iter_mut().filter(|it| it.1.imported.is_none()) {
-            let rows = (0..write.ids.len()).filter(|&at| write.ids[at] == id && !write.keep_rows);
-            if rows.map(row_time).chain(first_edge(id)).any(|time| time < node.rows[0].0) {
-                node.written.retain_mut(|it| it.if_existing.map(|time| it.time = time).is_some());
-                sooner.insert(id);
-            }
-        }
-        for at in Self::rows_in_order(write)? {
-            let (id, given) = (write.ids[at], write.row_time.get(at).copied());
-            let is_missing = !next.nodes.contains_key(&id);
-            let follows_edge = (0..edges_before(at).unwrap_or(0))
-                .any(|edge| write.src[edge] == id || write.dst[edge] == id);
-            if follows_edge && is_missing && !write.create_missing {
-                return Err("an end of an edge does not exist yet");
-            }
-            let mut time = row_time(at);
-            if (sooner.remove(&id) || is_missing)
-                && let Some(edge) = first_edge(id)
-            {
-                if edge < time && given.is_some() && is_missing && !follows_edge {
-                    return Err("an edge is earlier than the first row of its end");
-                } else if given.is_none()
-                    && write.sequence.is_none()
-                    && (is_missing || !write.keep_rows)
-                {
-                    time = edge;
-                } else if follows_edge || edge < time {
-                    next.write_row(id, Written::zeros(edge, width));
-                } else if write.keep_rows && !is_missing {
-                    sooner.insert(id);
-                }
-            }
-            // Each record of a sequence finds the nodes that the records before it have created.
-            let exists = match write.sequence {
-                Some(_) => !is_missing || follows_edge,
-                None => self.nodes.contains_key(&id),
-            };
-            if !(write.keep_rows && exists) {
-                let if_existing = (!write.keep_rows).then(|| row_time(at));
-                let row = write.x[at * width..][..width].to_vec();
-                next.write_row(id, Written { time, given, row, if_existing });
-            }
-        }
-        for &id in write.src.iter().chain(&write.dst) {
-            if !(next.nodes.contains_key(&id) || write.create_missing) {
-                return Err("an end of an edge does not exist");
-            }
-            if sooner.remove(&id) || !next.nodes.contains_key(&id) {
-                next.write_row(id, Written::zeros(first_edge(id).unwrap(), width));
-            }
+        let places = Self::rows_in_order(write)?;
+        for &id in BTreeSet::from_iter(write.src.iter().chain(&write.dst).chain(&write.ids)) {
+            let own = Vec::from_iter(places.iter().copied().filter(|&at| write.ids[at] == id));
+            let (visit, superseded) = self.visit(write, id, &own)?;
+            next.superseded += superseded;
+            visit.into_iter().for_each(|it| next.add_visit(id, it));
         }
         if self.schema.names().is_some()
             && !write.ids_have_names
@@ -200,6 +183,80 @@ impl Graph {
         }
         next.move_clock(next.feeds.values().copied().min().unwrap_or(latest));
         Ok(next)
+    }
+
+    /// What a write says of a node whose rows are at these `places`, and how many of those are superseded.
+    fn visit(
+        &self,
+        write: &WriteRequest,
+        id: i64,
+        places: &[usize],
+    ) -> Result<(Option<Visit>, u64), &'static str> {
+        let (node, width) = (self.nodes.get(&id), self.schema.row_bytes());
+        let edge_time = |edge: usize| write.time.get(edge).map_or(Time::MIN, |&it| self.stamp(it));
+        let edges = Vec::from_iter(
+            (0..write.src.len()).filter(|&it| [write.src[it], write.dst[it]].contains(&id)),
+        );
+        let edge_times = || edges.iter().copied().map(edge_time);
+        let edges_before =
+            |at: usize| write.sequence.as_ref().map(|it| it.edges_before[at] as usize);
+        let edge_is_first = places
+            .first()
+            .is_none_or(|&at| edges.first().is_some_and(|&it| Some(it) < edges_before(at)));
+        if node.is_none() && edge_is_first && !write.create_missing {
+            return Err("an end of an edge does not exist");
+        }
+
+        let last_edge =
+            (0..write.src.len()).map(edge_time).max().filter(|_| write.sequence.is_none());
+        let imported = node.and_then(|it| it.imported).unwrap_or(Time::MIN);
+        let mut otherwise = Vec::from_iter(places.iter().map(|&at| {
+            let given = write.row_time.get(at).copied();
+            let latest = (0..edges_before(at).unwrap_or(0))
+                .map(edge_time)
+                .fold(self.latest.max(imported), Time::max);
+            let time = given.map(|it| self.stamp(it)).or(last_edge).unwrap_or(latest);
+            Row { time, given, bytes: write.x[at * width..][..width].to_vec() }
+        }));
+        let mut creating = otherwise.clone();
+        let first = edge_times().chain(otherwise.iter().map(|it| it.time)).min().unwrap();
+        if let Some(row) = creating.first_mut().filter(|_| !edge_is_first) {
+            if row.given.is_none() && write.sequence.is_none() {
+                row.time = first;
+            } else if row.given.is_some()
+                && first < row.time
+                && node.is_none()
+                && self.feeds.is_empty()
+            {
+                return Err("an edge is earlier than the first row of its end");
+            }
+        }
+        let has_first = !edge_is_first && creating[0].time == first;
+        if write.keep_rows {
+            otherwise.clear();
+            // Each record of a sequence finds the nodes that the records before it have created.
+            if write.sequence.is_some() || node.is_some() {
+                creating.truncate(has_first.into());
+            }
+        }
+        if !has_first {
+            creating.insert(0, Row { time: first, given: None, bytes: vec![0; width] });
+        }
+
+        let creates = node.is_none_or(|it| it.visits.iter().all(|it| first < it.first));
+        let may_be_older = node.is_some() || !self.feeds.is_empty();
+        let rows =
+            otherwise.iter().filter(|_| may_be_older).chain(creating.iter().filter(|_| creates));
+        let last = edge_times().chain(rows.map(|it| it.time)).max();
+        let is_superseded = |row: &mut Row| {
+            let earlier = node.into_iter().flat_map(Node::written).filter(|it| it.time <= row.time);
+            row.given.unwrap_or(row.time)
+                < earlier.filter_map(|it| it.given).fold(imported, Time::max)
+        };
+        let superseded = otherwise.extract_if(.., is_superseded).count() as u64;
+        let reached = write.bookmark.as_ref().and_then(|it| self.feeds.get(&it.name));
+        let reached = self.stamp(reached.map_or(Time::MIN, |&it| it.min(first)));
+        Ok((last.map(|last| Visit { reached, first, last, creating, otherwise }), superseded))
     }
 
     /// The records of a sequence on a graph that drops idle nodes, in order. Each is a time and its nodes.
@@ -258,31 +315,24 @@ impl Graph {
     }
 
     /// Adds an imported row.
-    pub fn add_row(&mut self, id: i64, time: Time, row: Vec<u8>) {
-        self.write_row(id, Written { time, given: Some(time), row, if_existing: Some(time) });
+    pub fn add_row(&mut self, id: i64, time: Time, bytes: Vec<u8>) {
+        let creating = vec![Row { time, given: Some(time), bytes }];
+        let (first, otherwise) = (Time::MIN, creating.clone());
+        self.add_visit(id, Visit { reached: first, first, last: time, creating, otherwise });
         self.nodes.get_mut(&id).unwrap().imported = Some(time);
     }
 
-    fn write_row(&mut self, id: i64, new: Written) {
-        let empty = Node {
-            rows: Vec::new(),
-            list: Vec::new(),
-            active: new.time,
-            imported: None,
-            written: Vec::new(),
-        };
-        let node = self.nodes.entry(id).or_insert(empty);
-        let active = new.if_existing.filter(|_| !self.feeds.is_empty()).unwrap_or(new.time);
-        node.active = node.active.max(active);
-        let earlier = node.written.iter().filter(|it| it.time <= new.time);
-        let bar = earlier.filter_map(|it| it.given).chain(node.imported).max();
-        if Some(new.given.unwrap_or(new.time)) < bar {
-            self.superseded += 1;
-            return;
-        }
-        node.written.push(new);
-        node.rows = node.written.iter().map(|it| (it.time, it.row.clone())).collect();
-        node.rows.sort_by_key(|it| it.0);
+    fn add_visit(&mut self, id: i64, visit: Visit) {
+        let node = self.nodes.entry(id).or_insert_with(Node::new);
+        // Its imported edges count with its imported rows.
+        node.visits
+            .last_mut()
+            .filter(|it| it.first == Time::MIN)
+            .into_iter()
+            .for_each(|it| it.last = node.active);
+        node.active = node.active.max(visit.last);
+        node.visits.push(visit);
+        node.settle(self.clock, None);
     }
 
     /// Adds an edge from the entry's neighbor to `dst`.

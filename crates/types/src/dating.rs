@@ -1,0 +1,80 @@
+//! The rules by which records get their times. The write, the import and the ingest all take them from here.
+//!
+//! A write's own records decide what they can ([`date_records`]), and its commit decides the rest ([`Dating`]).
+
+use std::iter::repeat;
+
+use crate::{Time, Timed};
+
+/// Stands for the time of an edge whose relation has none. Such an edge is before no row, and keeps its ends from
+/// ever being idle.
+pub const TIMELESS: Time = Time::MAX;
+
+/// What the catalog knew when it committed a write, from which every replica dates that write's records alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dating {
+    /// The graph's clock just before the write.
+    pub clock: Time,
+    /// The latest time that the graph had been given.
+    pub latest: Time,
+    /// Whether feeds were declared.
+    pub has_feeds: bool,
+    /// Where the clock would have been if no other feed had been slower than the writer. From format 14 on.
+    pub reached: Option<Time>,
+}
+
+/// When a record of this `time` became known, if it `arrived` at another. [`Time::MIN`] stands for none in both.
+#[inline]
+pub fn known_at(time: Time, arrived: Time) -> Time {
+    time.max(arrived)
+}
+
+/// What dates the records that have no time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Undated {
+    /// They may reflect any of the edges beside them, and get the time of the last.
+    ByEdges(Time),
+    /// They get the latest time that the graph has been given, and at least this one.
+    ByLatest(Time),
+}
+
+impl Undated {
+    /// For the records that are written together with edges and rows of these times.
+    pub fn beside(edges: &[Time], rows: &[Time]) -> Self {
+        let last = |times: &[Time]| times.iter().copied().filter(|&it| Timed::is_valid(it)).max();
+        last(edges).map_or_else(|| Self::ByLatest(last(rows).unwrap_or(Time::MIN)), Self::ByEdges)
+    }
+}
+
+/// Gives a time to each of a write's edges and rows that has no [valid](Timed::is_valid) one. In a sequence, for which
+/// `edges_before` is set, only the records before it count. Returns whether the commit must raise those times to the
+/// graph's latest.
+pub fn date_records(edges: &mut [Time], rows: &mut [Time], edges_before: Option<&[u32]>) -> bool {
+    let undated = match edges_before {
+        Some(_) => Undated::ByLatest(Time::MIN),
+        None => Undated::beside(edges, rows),
+    };
+    let (Undated::ByEdges(mut date) | Undated::ByLatest(mut date)) = undated;
+    for time in in_order(edges, rows, edges_before.unwrap_or_default()) {
+        if !Timed::is_valid(*time) {
+            *time = date;
+        } else if edges_before.is_some() {
+            date = date.max(*time);
+        }
+    }
+    matches!(undated, Undated::ByLatest(_))
+}
+
+/// A write's edges and rows in the order that `edges_before` gives them. Rows that it lacks come before any further edge.
+pub fn in_order<T>(
+    edges: impl IntoIterator<Item = T>,
+    rows: impl IntoIterator<Item = T>,
+    edges_before: &[u32],
+) -> impl Iterator<Item = T> {
+    let mut edges = (0..).zip(edges).peekable();
+    let mut rows = edges_before.iter().copied().chain(repeat(0)).zip(rows).peekable();
+    std::iter::from_fn(move || {
+        let next_edge = edges.peek().map_or(u32::MAX, |it| it.0);
+        rows.next_if(|row| row.0 <= next_edge).or_else(|| edges.next()).map(|it| it.1)
+    })
+}
