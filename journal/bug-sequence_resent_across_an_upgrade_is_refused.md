@@ -13,7 +13,7 @@ write.
 **Fix.** Before its first such write, a client makes sure that the cluster uses version 9 or later, and otherwise raises `InvalidArgument`. It finds out by
 listing the bookmarks, which needs the same version and which every release either does or refuses.
 
-**Test.** crates/cli/tests/upgrade.rs::a_sequence_is_refused_until_every_server_understands_it. Without the fix the write is sent.
+**Test.** It was removed with the case itself: since format 11, no client or server works with a server of format 8.
 
 **Cost.** One more call for each client that writes with `edges_before=`. Such a write is refused until `shoal upgrade` has been run on a cluster of version 8.
 
