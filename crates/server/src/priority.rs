@@ -8,6 +8,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use rustix::process::{getpid, getpriority_process, setpriority_process};
+
 /// How much nicer than the async runtime the read threads are at least.
 pub(crate) const READS: i32 = 5;
 
@@ -22,15 +24,17 @@ const WRITES: i32 = -10;
 /// Whether the async runtime's threads have got [`WRITES`].
 static ARE_WRITES_AHEAD: AtomicBool = AtomicBool::new(false);
 
-/// Makes the calling thread nicer, for the rest of its life.
+/// Makes the calling thread nicer than the process was started, whichever thread has started it.
 ///
 /// If writes are ahead of other programs, reads need not step back for them. They then stay level with those
 /// programs, which would otherwise starve them on a busy machine.
 pub(crate) fn lower(by: i32) {
     let by = if ARE_WRITES_AHEAD.load(Relaxed) { by - READS } else { by };
-    // On Linux, `nice` affects only the calling thread. If it fails, the thread just keeps its
-    // priority.
-    rustix::process::nice(by).ok();
+    // On Linux, the process's id names its first thread, and no id the calling one. If this fails, the thread just
+    // keeps its priority.
+    getpriority_process(Some(getpid()))
+        .and_then(|given| setpriority_process(None, given + by))
+        .ok();
 }
 
 /// Asks the kernel to run the calling thread sooner after it wakes, and ahead of other programs if
@@ -44,7 +48,7 @@ pub fn be_prompt() {
     #[cfg(target_os = "linux")]
     {
         const SLICE: std::time::Duration = std::time::Duration::from_micros(300);
-        let given = rustix::process::getpriority_process(None).unwrap_or(0);
+        let given = getpriority_process(None).unwrap_or(0);
         let attributes = |sched_nice| libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,

@@ -116,7 +116,7 @@ impl Pool {
         let waiting = Mutex::default();
         let pool = Arc::new(Self { epoll, wake_up, queue, waiting, timers, cores });
         for _ in 0..FIRST_THREADS {
-            pool.add_thread(priority::READS)?;
+            pool.add_thread()?;
         }
         Ok(pool)
     }
@@ -167,11 +167,10 @@ impl Pool {
         rustix::io::write(&self.wake_up, &1u64.to_ne_bytes()).ok();
     }
 
-    /// Starts a thread, whose nice value is its parent's plus `nicer`.
-    fn add_thread(self: &Arc<Self>, nicer: i32) -> io::Result<()> {
+    fn add_thread(self: &Arc<Self>) -> io::Result<()> {
         let pool = self.clone();
         let work = move || {
-            priority::lower(nicer);
+            priority::lower(priority::READS);
             let (_timers, observer) = (pool.timers.enter(), pool.clone());
             shoal_graph::observe_disk_waits(Box::new(move |begins| observer.note_disk(begins)));
             while !pool.retire() {
@@ -198,7 +197,7 @@ impl Pool {
         queue.threads += usize::from(grows);
         drop(queue);
         // Under a limit on threads, the pool does all of its work with those that it has.
-        if grows && self.add_thread(0).is_err() {
+        if grows && self.add_thread().is_err() {
             self.queue.lock().threads -= 1;
         }
     }
