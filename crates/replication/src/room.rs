@@ -11,7 +11,7 @@ use crate::types::{Entry, LogId, Types};
 /// The memory that must stay free besides the copies.
 const SPARE_BYTES: u64 = 32 << 20;
 /// Copies of up to this size are too small to be the cause of a shortage.
-const HARMLESS_BYTES: u64 = 4 << 20;
+pub const HARMLESS_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Abstention {
@@ -30,6 +30,13 @@ pub struct Shortfall {
     pub free_bytes: u64,
     /// What must be free for the member to hold a longer log.
     pub needed_bytes: u64,
+}
+
+impl Shortfall {
+    /// Whether half of the memory that was to stay free has been taken since the member became short.
+    pub(crate) fn is_grave(self) -> bool {
+        self.needed_bytes - self.free_bytes > SPARE_BYTES / 2
+    }
 }
 
 /// The memory that a member takes for a moment, besides what it holds. Its next snapshot may be as large as

@@ -5,6 +5,9 @@
 //!
 //! A member that is [overburdened](crate::abstaining) does not wait for its log to reach any size, since large
 //! commands are held back until it has room again. Nor does a leader whose snapshot such a member waits for.
+//!
+//! A member that is needed only now and then is never overburdened, yet its log grows each time. So one that is
+//! about to run out of memory replaces its log with a snapshot at once.
 
 use std::time::Duration;
 
@@ -14,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::abstaining;
 use crate::member::{Member, Raft};
-use crate::room::bytes;
+use crate::room::{HARMLESS_BYTES, bytes, copy_bytes, shortfall};
 
 const TICK: Duration = Duration::from_millis(500);
 
@@ -29,14 +32,28 @@ const KEPT_BYTES: usize = SNAPSHOT_EVERY_BYTES / 4;
 /// of recent commands, so the snapshot is small.
 const LASTING_BURDEN: Duration = Duration::from_secs(45);
 
+/// Whether the member is about to run out of memory, and a snapshot would be smaller than the applied commands.
+fn must_drop_log(member: &Member, unapplied: u64) -> bool {
+    let is_worthwhile = {
+        let contents = member.store.contents();
+        let applied: usize = contents.entries.range(..unapplied).map(|(_, it)| bytes(it)).sum();
+        applied > contents.snapshot_bytes().max(HARMLESS_BYTES as usize)
+    };
+    is_worthwhile
+        && shortfall(&member.config, copy_bytes(&member.store)).is_some_and(|it| it.is_grave())
+}
+
 /// Has Raft take snapshots and drop entries whenever their size calls for it. It never returns.
 pub async fn trim(member: &Member, raft: &Raft) {
     let mut hurry = member.store.hurry().subscribe();
     loop {
         let is_awaited = *hurry.borrow() > member.store.contents().purged.next_index();
         timeout(if is_awaited { TICK / 10 } else { TICK }, hurry.changed()).await.ok();
-        let wanted = *hurry.borrow();
         let unapplied = raft.metrics().borrow_watched().last_applied.next_index();
+        if !is_awaited && must_drop_log(member, unapplied) {
+            member.store.hurry().send_modify(|entries| *entries = unapplied.max(*entries));
+        }
+        let wanted = *hurry.borrow();
         let is_pressed = abstaining::burden(member).is_some_and(|(_, time)| time > LASTING_BURDEN);
         let (is_snapshot_due, last_needless) = {
             let contents = member.store.contents();

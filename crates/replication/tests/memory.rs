@@ -65,11 +65,30 @@ async fn a_member_that_is_short_of_memory_skips_the_entries_that_it_has_missed()
     assert!(fall_behind_and_catch_up(80).await < 20_000_000);
 }
 
-/// Commits this many large commands, and returns the size of the small member's log once it has caught up.
-async fn fall_behind_and_catch_up(commands: usize) -> u64 {
+/// Such a member may be needed for only a few seconds at a time, so it cannot wait to be overburdened for long.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_needed_member_that_runs_out_of_memory_drops_its_log() {
+    let (members, folder, [_, _, third]) = start();
+    let story = async {
+        members.commit(0).await;
+        members.0.lock().remove("third");
+        third.shutdown().await;
+        for _ in 0..24 {
+            members.commit(500_000).await;
+        }
+        while folder.path().join("small/log").metadata().unwrap().len() > 6_000_000 {
+            members.commit(0).await;
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), story).await.unwrap();
+}
+
+/// Starts three members, of which the first has no memory to spare.
+fn start() -> (Members, TempDir, [Group; 3]) {
     let (members, folder) = (Members::default(), TempDir::new().unwrap());
     let names = ["small", "second", "third"].map(String::from);
-    let [small, second, third] = names.clone().map(|name| {
+    let groups = names.clone().map(|name| {
         let mut config = Config::new(&name, names.to_vec());
         config.snapshot_delay = Duration::from_secs(3600);
         config.free_memory = Some(if name == "small" { || 0 } else { || u64::MAX });
@@ -78,6 +97,12 @@ async fn fall_behind_and_catch_up(commands: usize) -> u64 {
         members.0.lock().insert(name, group.clone());
         group
     });
+    (members, folder, groups)
+}
+
+/// Commits this many large commands, and returns the size of the small member's log once it has caught up.
+async fn fall_behind_and_catch_up(commands: usize) -> u64 {
+    let (members, folder, [small, second, third]) = start();
     let story = async {
         for _ in 0..12 {
             members.commit(500_000).await;
