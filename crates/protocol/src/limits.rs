@@ -16,7 +16,7 @@ pub const MAX_BATCH_EDGES: usize = 1 << 25;
 pub const MAX_BATCH_ROW_BYTES: usize = 8 << 30;
 /// Bytes of ids, rows, times and edge data in one write.
 pub const MAX_WRITE_BYTES: usize = 64 << 20;
-/// How long a server works on one write. It is well within the time that the catalog allows for a commit.
+/// How long a server works on one write, besides preparing a large one. It is well within the time that the catalog allows for a commit.
 pub const LONGEST_WRITE: Duration = Duration::from_secs(30);
 /// Bytes in a write's key or a pin's name.
 pub const MAX_NAME_BYTES: usize = 256;

@@ -20,7 +20,7 @@ import pytest
 
 import shoal
 from cluster import eventually
-from hazards import small_disks
+from hazards import IoErrors, small_disks
 
 MIB = 1 << 20
 
@@ -206,8 +206,6 @@ def test_a_small_member_catches_up_within_its_memory_after_millions_of_new_nodes
     time.sleep(15)
     peaks = [peak_mib(cluster, server) for server in small]
     print(f"After {sum(written)} new nodes, the small members peaked at {peaks} MiB.")
-    if 100 < max(peaks) <= 115:
-        pytest.xfail(f"an open bug: a member went slightly over its 100 MiB, to {max(peaks)}")
     assert max(peaks) <= 100
 
 
@@ -275,6 +273,17 @@ def test_writes_to_a_partition_with_full_disks_leave_room_for_others(servers):
         eventually(lambda: " ".join(cluster.status()["problems"]).count("disk is nearly full") >= 2)
 
     check_that_stuck_writes_give_way(cluster, fill_disks)
+
+
+def test_writes_to_a_slow_partition_leave_room_for_others(servers: Any) -> None:
+    cluster = servers(5)
+    errors = IoErrors(cluster)
+
+    def slow_down(*servers: int) -> None:
+        for server in servers:
+            errors.slow_down(server, "sync", "*/parts/*", milliseconds=1_000_000)
+
+    check_that_stuck_writes_give_way(cluster, slow_down)
 
 
 def check_that_stuck_writes_give_way(cluster, harm):

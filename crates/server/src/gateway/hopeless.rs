@@ -16,7 +16,7 @@ use super::{Gateway, no_majority};
 /// Why a write gave up its place.
 pub(super) const CROWDED: &str = ", and too many writes are waiting";
 /// How often a waiting write looks whether it must give up its place.
-const CHECK_EVERY: Duration = Duration::from_millis(100);
+pub(super) const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 impl Gateway {
     /// The outcome of a `step` that needs these `partitions`, unless it must give up its place. The step

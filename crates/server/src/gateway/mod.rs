@@ -39,6 +39,7 @@ mod fading;
 pub(crate) mod future;
 mod held_up;
 mod hopeless;
+mod laggards;
 mod locate;
 mod losses;
 mod members;
@@ -80,6 +81,7 @@ use tokio::time::{Instant, timeout_at};
 use self::commit::Verdict;
 use self::future::{check_backfill, refuse_future};
 use self::held_up::HeldUp;
+use self::laggards::Laggards;
 use self::locate::Directory;
 use self::losses::Losses;
 use self::members::Members;
@@ -127,6 +129,7 @@ pub struct Gateway {
     /// When a large write was last told that it is not its turn yet.
     put_off: Arc<Mutex<Option<Instant>>>,
     look_ups: Semaphore,
+    laggards: Laggards,
     attempts: AtomicU32,
 }
 
@@ -139,6 +142,13 @@ pub struct Call {
     pub began: Instant,
     /// When its answer is due.
     pub deadline: Instant,
+}
+
+impl Call {
+    /// Leaves the write no more than [`LONGEST_WRITE`] from now on.
+    fn limit(&mut self) {
+        self.deadline = self.deadline.min(Instant::now() + LONGEST_WRITE);
+    }
 }
 
 /// What a write's steps share.
@@ -175,6 +185,7 @@ impl Gateway {
             put_off: Arc::default(),
             replicas,
             look_ups: Semaphore::new(repeats::MAX_LOOK_UPS),
+            laggards: Laggards::default(),
             attempts: 0.into(),
         }
     }
@@ -197,7 +208,10 @@ impl Gateway {
     }
 
     async fn take(&self, request: WriteRequest, mut call: Call) -> Result<(Ack, u64), Error> {
-        call.deadline = call.deadline.min(Instant::now() + LONGEST_WRITE);
+        // Preparing a large write may take a slow server as long as its caller allows.
+        if request.checked_size()? <= INLINE_BYTES {
+            call.limit();
+        }
         let is_urgent = request.urgent;
         let (mut ticket, mut job, write) = self.admit(request, call).await?;
         let servers = self.ports().state().layout.servers.len();
@@ -206,7 +220,7 @@ impl Gateway {
         let outcome = self.unless_committed(&name, carrying, call.deadline).await;
         ticket.end(outcome.is_ok());
 
-        let outcome = outcome.map_err(|error| job.losses.explain(error, call.deadline));
+        let outcome = outcome.map_err(|error| job.losses.explain(error, job.call.deadline));
         self.held_up.note(&name, matches!(outcome, Err(Error::Unavailable { .. })));
         let ack = self.note_stall(&job.schema, &name, outcome)?;
         let counting = job.rows.superseded(&self.replicas, &self.counts, &job.schema, ack);
@@ -272,9 +286,9 @@ impl Gateway {
                 self.ports().catalog.propose(note, job.call.deadline).await?;
             }
         }
-        let (given, deadline) = (Counts::of(&write, job.bytes, &job.schema), job.call.deadline);
+        let given = Counts::of(&write, job.bytes, &job.schema);
         loop {
-            let began = Instant::now();
+            let (began, deadline) = (Instant::now(), job.call.deadline);
             let room = self.reserve(given.price(&job.schema), deadline).await?;
             let resolved = self.resolve(job, &write, given.bytes).await?;
             job.bytes = given.bytes + resolved.zero_bytes;
@@ -286,6 +300,7 @@ impl Gateway {
             (split, write) = self.split(job, room, placed).await?;
             let servers = self.ports().state().layout.servers.len();
             self.cost.lock().note(job.bytes, split.touched.len(), servers);
+            job.call.limit();
             loop {
                 let attempt = self.store(job, &split).await?;
                 match self.commit(job, &split, attempt).await? {
@@ -294,7 +309,7 @@ impl Gateway {
                     Verdict::LostRace => break,
                 }
             }
-            job.losses.note(began, deadline)?;
+            job.losses.note(began, job.call.deadline)?;
         }
     }
 

@@ -126,6 +126,11 @@ impl Queue {
         self.0.lock().is_crowded()
     }
 
+    /// Whether any write is waiting to start.
+    pub fn has_waiters(&self) -> bool {
+        !self.0.lock().lines.is_empty()
+    }
+
     /// Whether the gateway is crowded or all its writes are slow, and it commits writes all the same.
     pub fn has_backlog(&self) -> bool {
         let writes = self.0.lock();

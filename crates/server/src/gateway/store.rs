@@ -17,6 +17,7 @@
 //! wait for another's, would wait for ever. So such a write soon gives up, which frees its room.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -66,6 +67,7 @@ impl Gateway {
     /// Stores a write's parts under a new name. The error names the partitions without a majority.
     pub(super) async fn store(&self, job: &Job, split: &Split) -> Result<Attempt, Error> {
         let (Job { schema, name, .. }, deadline) = (job, job.call.deadline);
+        self.laggards.check(&self.queue, job.bytes, &split.touched)?;
         if !split.pieces.is_empty() {
             self.check_members(schema.graph, deadline).await?;
         }
@@ -131,8 +133,19 @@ async fn gather_receipts(
     let patience =
         YIELD_AFTER + 2 * YIELD_AFTER * u32::from(xxh3_64(&write.nonce.to_le_bytes()) as u8) / 256;
     let mut waiting: BTreeSet<PartitionId> = split.touched.clone();
+    let mut in_the_way = pin!(gateway.laggards.until_in_the_way(&gateway.queue, job.bytes).fuse());
     while !waiting.is_empty() {
-        let Ok(Some((server, answer))) = timeout_at(job.call.deadline, calls.next()).await else {
+        let next = tokio::select! {
+            biased;
+            next = timeout_at(job.call.deadline, calls.next()) => next,
+            () = &mut in_the_way => {
+                if !has_quicker_partition(state, &holders, &waiting) {
+                    continue;
+                }
+                return Err(gateway.laggards.give_up(waiting));
+            }
+        };
+        let Ok(Some((server, answer))) = next else {
             let needed = holders.values().filter(|h| h.touched.iter().any(|p| waiting.contains(p)));
             // A full disk or memory is named first, since waiting longer would not cure it.
             let worst = needed.filter(|it| it.problem.is_some()).min_by_key(|it| !it.is_full());
@@ -250,6 +263,18 @@ fn starved(
     let is_starved =
         |&it: &PartitionId| state.placement(it).is_some_and(|it| !it.is_durable(has_room));
     split.parts.keys().copied().filter(is_starved).collect()
+}
+
+/// Whether there is a partition that a write is not `waiting` for, and that can do without the servers which have
+/// given it no receipt. Otherwise no write would fare better in its place.
+fn has_quicker_partition(
+    state: &State,
+    holders: &BTreeMap<ServerId, Holder>,
+    waiting: &BTreeSet<PartitionId>,
+) -> bool {
+    let is_quick = |server| holders.get(&server).is_none_or(|it| it.receipt.is_some());
+    let mut placements = (0..).map(PartitionId).zip(state.layout.placements());
+    placements.any(|(partition, it)| !waiting.contains(&partition) && it.is_durable(is_quick))
 }
 
 /// Whether some part cannot become durable without one of these servers.

@@ -114,3 +114,18 @@ fn a_write_whose_caller_leaves_while_it_waits_is_never_begun() {
         others.into_iter().for_each(Result::unwrap);
     });
 }
+
+#[test]
+fn a_large_write_may_take_as_long_to_prepare_as_its_caller_allows() {
+    simulate(0, 3, schema(1), async |world| {
+        world.import(None).await;
+        let write = world.compose(&vec![(1, 2); 20_000], &[]);
+        world.machines[0].drive.lock().is_slow = true;
+        let hold_up = async {
+            sleep(Duration::from_millis(1)).await;
+            world.freeze(0, 45 * SECOND);
+        };
+        let (outcome, ()) = futures::join!(world.write_as(0, 0, &write, 120 * SECOND), hold_up);
+        outcome.unwrap();
+    });
+}
