@@ -6,8 +6,10 @@ The server is given `ulimit -m`, as in `test_budget.py`.
 import os
 import re
 import resource
+import shutil
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -15,7 +17,7 @@ import pytest
 
 import shoal
 from cluster import eventually
-from hazards import IoErrors
+from hazards import IoErrors, small_disks
 from test_budget import MIB, assert_within, fill, is_acknowledged, limited
 
 EDGES, ATTRS = 3_200_000, 16  # The hub's list takes 208 MiB.
@@ -74,6 +76,25 @@ def test_writes_are_refused_until_the_second_copy_fits(servers, tmp_path):
     write_batches(graph, BATCHES_UNTIL_DUE)
     eventually(lambda: is_compacted(cluster))
     assert_within(cluster, 700)
+
+
+@pytest.mark.isolated
+def test_writes_leave_the_disk_room_for_the_second_copy(servers: Any, tmp_path: Path) -> None:
+    cluster = servers(1)
+    small_disks(cluster, 600)
+    graph = import_hub(cluster.up(), tmp_path, dim=1024)
+    write_batches(graph, 1)
+    firsts, x = iter(range(NODES, 1 << 30, NODES)), np.ones((NODES, 1024), np.float32)
+
+    def is_refused() -> bool:
+        try:
+            while True:
+                graph.write(ids=next(firsts) + np.arange(NODES), x=x, timeout=5)
+        except (shoal.Unavailable, shoal.WriteInDoubt) as error:
+            return "disk is nearly full" in str(error)
+
+    eventually(is_refused)
+    assert shutil.disk_usage(cluster.data(0)).free > EDGES * (ATTRS + 1) * 4
 
 
 def test_a_restarted_server_puts_off_a_merge_until_it_fits(servers, tmp_path):

@@ -13,6 +13,7 @@ import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -222,6 +223,28 @@ def test_a_graph_whose_files_hang_holds_up_no_checkpoint_of_another(servers):
     # An epoch is saved as soon as later ones have made it expire.
     eventually(lambda: stuck.write(src=NODES[:99], dst=NODES[1:100]) and len(errors.failed(0)) > 15)
     eventually(lambda: other.write(src=[1], dst=[2]) and is_other_saved())
+
+
+def test_two_graphs_whose_files_hang_do_not_stop_the_checkpoints_of_a_third(servers: Any) -> None:
+    cluster = servers(1, "--retention", "1s")
+    errors, edges = IoErrors(cluster), {"src": NODES, "dst": (NODES + 1) % 1000}
+    how = {"edges": edges, "partitioner": "hash", "scratch": cluster.folder}
+    shoal.import_graph(cluster.up().address, name="other", partitions=1, **how)
+    (folder,) = cluster.data(0).glob("graphs/*/replicas")
+    x = np.zeros((len(NODES), 1), np.float32)
+    for name in "ab":
+        shoal.import_graph(cluster.address, {"id": NODES, "x": x}, name=name, partitions=12, **how)
+    other, *stuck = (cluster.connect(graph=name) for name in ("other", "a", "b"))
+    # Only the graphs that are written rows make such files.
+    errors.slow_down(0, "sync", "*/versions.*", milliseconds=1_000_000)
+
+    def have_every_place() -> bool:
+        for graph in stuck:
+            graph.write(ids=NODES, x=x)
+        return len(errors.failed(0)) >= 20
+
+    eventually(have_every_place)
+    eventually(lambda: other.write(src=[1], dst=[2]) and any(folder.glob("*/*/log.*")))
 
 
 def test_a_replica_serves_while_a_slow_disk_loads_its_rows(servers):
@@ -574,6 +597,37 @@ def test_a_partition_that_cannot_be_listed_costs_its_server_no_other(servers):
     eventually(cluster.is_healthy)
     assert values(cluster, ack) == {7}
     assert not any(cluster.data(0).glob("graphs/*/until-*"))
+
+
+@pytest.mark.parametrize("folder", ["earlier", "parts"])
+def test_a_server_starts_with_a_folder_that_cannot_be_listed(servers: Any, folder: str) -> None:
+    cluster = servers(3)
+    errors = IoErrors(cluster)
+    write_rows(cluster.up().load(1000, 5000, 4, "--partitions", 1), 7)
+    eventually(lambda: any(cluster.data(0).glob(f"graphs/*/{folder}/[0-9]*")))
+    cluster.kill(0)
+    errors.fail(0, "list", f"*/{folder}")
+    cluster.up(0).kill(1)
+    assert errors.failed(0)
+    assert values(cluster, write_rows(cluster, 8)) == {8}
+
+
+def test_the_parts_in_a_folder_that_could_not_be_listed_are_found_later(servers: Any) -> None:
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+    errors.fail(0, "write", "*/versions.*")
+    ack = write_rows(cluster, 7)
+    cluster.kill(0)
+    errors.clear()
+    errors.fail(0, "list", "*/parts")
+    cluster.start(0)
+    eventually(lambda: sum(it.startswith("list") for it in errors.failed(0)) > 3)
+    errors.clear()
+    assert values(cluster, ack) == {7}
+    ack = write_rows(cluster, 8)
+    cluster.kill(0)
+    assert values(cluster.up(), ack) == {8}
 
 
 def test_a_replica_that_can_be_neither_read_nor_renamed_costs_its_server_no_other(servers):

@@ -67,6 +67,12 @@ impl Replica {
         let clock = state.timeline().last().clock;
         state.lists.iter().map(|it| it.largest_merge_bytes(clock)).max().unwrap_or(0)
     }
+
+    /// The same for the disk.
+    pub fn largest_merge_disk_bytes(&self) -> u64 {
+        let state = self.state.load();
+        state.lists.iter().flat_map(ListsState::changing).map(|it| it.bytes).max().unwrap_or(0)
+    }
 }
 
 impl ListsState {
@@ -78,12 +84,17 @@ impl ListsState {
                 + u64::from(layout.nodes) * LOADING_NODE_BYTES
                 + past.bytes()
         };
+        self.changing().map(bytes).max().unwrap_or(0)
+    }
+
+    /// The stripes that may come to be merged.
+    fn changing(&self) -> impl Iterator<Item = &Stripe> {
         let has_window = self.schema.timed.is_some_and(|it| it.window.is_some());
         let stripes = self.lists.stripes.iter().zip(&*self.filled);
-        let changing = stripes.filter(|(live, filled)| {
+        let changing = stripes.filter(move |(live, filled)| {
             has_window || filled.entries > 0 || live.stripe.epoch() > Epoch::IMPORT
         });
-        changing.map(|(live, _)| bytes(&live.stripe)).max().unwrap_or(0)
+        changing.map(|(live, _)| &*live.stripe)
     }
 }
 

@@ -131,7 +131,7 @@ impl PartStore {
     /// Opens the store, with the parts that earlier processes left in `dir`. Blocks.
     pub fn open(dir: PathBuf) -> io::Result<(Arc<Self>, Appender)> {
         dirs::create(&dir)?;
-        let numbers = dirs::numbered(&dir)?;
+        let numbers = dirs::numbered(&dir);
         let (sender, queue) = mpsc::unbounded_channel();
         let store = Arc::new(Self {
             dir,
@@ -144,7 +144,14 @@ impl PartStore {
             arrivals: Notify::new(),
             file_bytes: FILE_BYTES.into(),
         });
-        for number in &numbers {
+        let next_file = match &numbers {
+            Ok(numbers) => numbers.last().map_or(0, |last| last.saturating_add(1)),
+            Err(error) => {
+                tracing::error!(folder = %store.dir.display(), %error, "cannot list the files of parts yet");
+                store.unread.lock().add_folder()
+            }
+        };
+        for number in numbers.iter().flatten() {
             let path = store.dir.join(number.to_string());
             match store.load(&path) {
                 Ok(()) => {}
@@ -155,7 +162,6 @@ impl PartStore {
                 }
             }
         }
-        let next_file = numbers.last().map_or(0, |last| last.saturating_add(1));
         Ok((store.clone(), Appender { store, queue, next_file, open: None, is_failing: false }))
     }
 

@@ -5,19 +5,34 @@
 //! they are no longer needed. The server works on meanwhile, and fetches what it lacks from its peers.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use super::file::{self, Place};
 use super::{PartName, PartStore};
+use crate::dirs;
+
+/// No process makes so many files.
+const MOST_FILES: u64 = 1 << 32;
 
 #[derive(Default)]
 pub(super) struct Unread {
     /// Files of earlier processes, of which it is not known what parts they hold.
     pub files: Vec<PathBuf>,
     parts: HashMap<PartName, Place>,
+    /// While the folder has not been listed, the numbers that this process gives its own files.
+    unlisted: Option<Range<u64>>,
 }
 
 impl Unread {
+    /// Notes that the folder cannot be listed, and returns a number for the first new file. It is far from any that
+    /// is in use.
+    pub fn add_folder(&mut self) -> u64 {
+        let first = rand::random_range(1..MOST_FILES / 2) * MOST_FILES;
+        self.unlisted = Some(first..first + MOST_FILES);
+        first
+    }
+
     pub fn add(&mut self, name: PartName, place: Place) {
         self.parts.insert(name, place);
     }
@@ -31,12 +46,22 @@ impl PartStore {
     /// Whether there is anything for [`PartStore::read_again`] to do.
     pub(crate) fn has_unread(&self) -> bool {
         let unread = self.unread.lock();
-        !(unread.files.is_empty() && unread.parts.is_empty())
+        !(unread.files.is_empty() && unread.parts.is_empty() && unread.unlisted.is_none())
+    }
+
+    fn list_again(&self) {
+        let Some(own) = self.unread.lock().unlisted.clone() else { return };
+        let Ok(numbers) = dirs::numbered(&self.dir) else { return };
+        let earlier = numbers.iter().filter(|number| !own.contains(number));
+        let unread = &mut *self.unread.lock();
+        unread.files.extend(earlier.map(|number| self.dir.join(number.to_string())));
+        unread.unlisted = None;
     }
 
     /// Tries once more to read what could not be read. With `are_earlier_needless`, which says that no
     /// part stored by an earlier process is needed, it deletes such files instead. Blocks.
     pub(crate) fn read_again(&self, are_earlier_needless: bool) {
+        self.list_again();
         let files = std::mem::take(&mut self.unread.lock().files);
         for path in files {
             if are_earlier_needless {

@@ -75,6 +75,7 @@ use self::reserved::Reserved;
 use self::slot::Slot;
 use crate::budget::Budget;
 use crate::budget::headroom::{Claim, Headroom};
+use crate::budget::small_jobs::OwnPlace;
 use crate::dirs;
 use crate::parts::{Appender, PartStore};
 use crate::ports::{Ports, next_beat};
@@ -108,6 +109,7 @@ pub struct Replicas {
     uncollected: relaying::Uncollected,
     roll_call: roll_call::Waiting,
     wakers: saving::Wakers,
+    own_place: OwnPlace,
     copies_made: AtomicU64,
     /// Held while an upload's folder is changed, since two importers may send the same partition.
     upload_locks: Mutex<BTreeMap<PartitionId, Arc<Mutex<()>>>>,
@@ -136,7 +138,7 @@ impl Replicas {
         let lineage = LineageFile::open(data.join("lineage"), &root, &ports).await?;
         let graph = ports.state().schema().map(|schema| schema.graph).unwrap_or_default();
         let (data, homes, shared) = (data.to_owned(), root.clone(), lineage.shared);
-        let job = move || Earlier::open(&data, shared, |it| Home::new(&homes, graph, it));
+        let job = move || Earlier::open(&data, shared, &homes, graph);
         let earlier = Arc::new(ports.disk.run(job).await?);
         let replicas = Arc::new(Self {
             lineage,
@@ -157,6 +159,7 @@ impl Replicas {
             roll_call: roll_call::Waiting::default(),
             budget,
             wakers: saving::Wakers::default(),
+            own_place: OwnPlace::default(),
             copies_made: AtomicU64::new(0),
             upload_locks: Mutex::default(),
         });

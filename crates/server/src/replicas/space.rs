@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::{EpochRecord, State, WriteId};
+use shoal_graph::Replica;
 use shoal_types::{Epoch, PartitionId};
 use tokio::time::Instant;
 
@@ -76,15 +77,19 @@ impl Replicas {
         // meanwhile is counted at least once.
         let budget = self.budget.clone();
         let job = move || {
-            let sizes =
-                budget.replicas().into_iter().map(|it| (it.stats().disk_bytes, it.owed().disk));
-            sizes.fold((0, 0), |sum, (held, owed)| (sum.0 + held, sum.1 + owed))
+            let replicas = budget.replicas();
+            let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
+            let largest = replicas.iter().map(|it| it.largest_merge_disk_bytes()).max();
+            (sum(|it| it.stats().disk_bytes), sum(|it| it.owed().disk), largest.unwrap_or(0))
         };
-        let (replica_bytes, owed_bytes) = self.ports.disk.run(job).await;
+        let (replica_bytes, owed_bytes, largest_merge) = self.ports.disk.run(job).await;
         let space = self.ports.disk.space(&self.root).await;
         let free = space.free.saturating_sub(owed_bytes);
         let reserve = reserve(space, replica_bytes);
-        self.headroom.measure_disk(Gauge::new(space.capacity, replica_bytes, free, reserve));
+        // A stripe is written again before the old one is deleted, and holds at least one whole list.
+        let for_merging = largest_merge.saturating_sub(reserve - reserve / 4).min(free);
+        let gauge = Gauge::new(space.capacity, replica_bytes, free - for_merging, reserve);
+        self.headroom.measure_disk(Gauge { for_merging, ..gauge });
     }
 
     /// Deletes the parts of writes that can no longer commit, and of epochs that the catalog has

@@ -55,7 +55,7 @@ pub(crate) struct Gauge {
     pub reserve: u64,
     /// No write that needs more than this will ever fit.
     pub most: u64,
-    /// The memory that would be free too, were it not kept for [merging](super::merging).
+    /// What would be free too, were it not kept for [merging](super::merging).
     pub for_merging: u64,
 }
 
@@ -226,8 +226,13 @@ impl Headroom {
 
     /// Whether memory is so short that the replicas should compact their lists early.
     pub(crate) fn is_memory_short(&self) -> bool {
-        let Estimate { memory, awaited, .. } = *self.0.lock();
-        memory.is_short() || awaited.is_some_and(|when| when.elapsed() < AFTER_REFUSAL)
+        let is_short = self.0.lock().memory.is_short();
+        is_short || self.is_compaction_awaited()
+    }
+
+    /// Whether a request has lately had to wait for the memory that compaction frees.
+    pub(crate) fn is_compaction_awaited(&self) -> bool {
+        self.0.lock().awaited.is_some_and(|when| when.elapsed() < AFTER_REFUSAL)
     }
 
     /// The memory that writes may still take before they are refused.
@@ -257,15 +262,15 @@ impl Headroom {
     /// replica may fetch from its peers before it stops following the log.
     pub(crate) fn overdraft_limit(&self) -> Option<u64> {
         let Estimate { disk, memory, .. } = *self.0.lock();
-        let critical = [disk, memory].into_iter().filter(|it| it.free < it.reserve / 2);
+        let critical = [disk.unkept(), memory].into_iter().filter(|it| it.free < it.reserve / 2);
         critical.map(|it| it.reserve / 16).min()
     }
 
     /// Accounts for storing parts that are committed already, unless they would cut into the disk's reserve.
     pub(crate) fn spend(&self, bytes: u64) -> Result<(), Shortage> {
         let disk = &mut self.0.lock().disk;
-        disk.require(Disk, bytes + disk.reserve)?;
-        disk.free -= bytes;
+        disk.unkept().require(Disk, bytes + disk.reserve)?;
+        disk.take(bytes);
         Ok(())
     }
 
@@ -320,7 +325,7 @@ impl Headroom {
     ) -> Result<(), Shortage> {
         let mut estimate = self.0.lock();
         estimate.disk.admit(Disk, bytes, margin)?;
-        estimate.disk.free -= bytes;
+        estimate.disk.take(bytes);
         let disk = bytes.min(claim.disk.load(Relaxed));
         claim.disk.fetch_sub(disk, Relaxed);
         claim.count(Need { disk, memory: 0 }, u64::sub);
@@ -366,7 +371,13 @@ impl Gauge {
         if bytes == 0 { Ok(()) } else { gauge.require(resource, bytes + kept) }
     }
 
-    /// The gauge in which the memory that is kept for merging counts as free.
+    /// Counts bytes as taken, from what is kept for merging if too few others are free.
+    fn take(&mut self, bytes: u64) {
+        self.for_merging = self.for_merging.saturating_sub(bytes.saturating_sub(self.free));
+        self.free = self.free.saturating_sub(bytes);
+    }
+
+    /// The gauge in which what is kept for merging counts as free.
     fn unkept(self) -> Self {
         Self { free: self.free.saturating_add(self.for_merging), for_merging: 0, ..self }
     }

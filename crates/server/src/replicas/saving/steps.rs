@@ -109,7 +109,9 @@ impl Replicas {
         let due = || lane.due(slot);
         let place = match (lane, due()) {
             (Lane::Small, None) => return,
-            (Lane::Small, Some(_)) => Some(self.budget.small_checkpoints.place().await),
+            (Lane::Small, Some(_)) => {
+                Some(self.budget.small_checkpoints.place(&self.own_place).await)
+            }
             (Lane::Work, step) if !self.is_its_turn(slot, step) => return,
             _ => None,
         };
@@ -164,8 +166,8 @@ impl Replicas {
         saving.turn.is_none()
     }
 
-    /// Runs a job on a replica, deals with its error, and returns whether there was none. The job's rate is
-    /// limited only until applying has to wait for it.
+    /// Runs a job on a replica, deals with its error, and returns whether there was none. The job has a limited rate
+    /// and a low priority, unless writes or their applying have to wait for it.
     pub(super) async fn attempt(
         &self,
         slot: &Slot,
@@ -175,7 +177,10 @@ impl Replicas {
         let (own, budget) = (replica.clone(), self.budget.clone());
         let job = move |pace: &mut dyn FnMut(u64)| {
             let is_awaited = || own.next_step().is_some_and(|step| step.is_awaited);
-            let is_hurried = || is_awaited() && own.unsaved_bytes() >= budget.unsaved_bytes();
+            let is_hurried = || {
+                budget.headroom.is_compaction_awaited()
+                    || (is_awaited() && own.unsaved_bytes() >= budget.unsaved_bytes())
+            };
             job(&own, &mut |bytes| pace(if is_hurried() { 0 } else { bytes }))
         };
         let outcome = self.ports.disk.paced(Some(BYTES_PER_S), job).await;
