@@ -71,6 +71,24 @@ fn moves_of_the_clock_stay_only_while_their_epochs_can_be_read() {
     assert!(log.epochs() as u64 <= RETENTION.as_secs() + 5, "it holds {} epochs", log.epochs());
 }
 
+/// An open bug: see journal/bug-lost_partition_keeps_every_move_of_the_clock.md.
+#[test]
+#[should_panic(expected = "the log is not bounded")]
+fn moves_of_the_clock_go_for_room_although_their_epochs_are_retained() {
+    let mut rig = timed();
+    for number in 0..1000 {
+        let write = timed_write(&mut rig, &[number.min(1)], true);
+        rig.entry(Duration::ZERO, vec![write]);
+    }
+    let through = rig.state().newest();
+    rig.checkpoint(1, &[2, 4], through);
+    rig.wait(100);
+    rig.must(Command::CutLog { through });
+    let log = &rig.state().log;
+    assert_eq!(log.after(Epoch(0)).map(|record| record.writes.len()).sum::<usize>(), 2);
+    assert!(log.epochs() < 100, "the log is not bounded");
+}
+
 #[test]
 fn a_mirror_gets_a_long_thinned_log_in_pieces_while_that_changes() {
     let mut rig = Rig::imported(5, PARTITIONS);
