@@ -9,7 +9,7 @@
 **Cause.** A write keeps its place until its deadline, so that it outlasts a restart.
 
 **Fix.** Once a gateway is half full, a write that needs a partition whose majority the catalog's leader does not hear gives up its place, with an error that names the partition (`gateway/hopeless.rs`).
-A partition whose servers are heard but do not keep up is not covered.
+A partition whose servers are heard but do not keep up [was covered later](bug-slow_partition_crowds_out_other_writes.md).
 
 **Test.** `python/tests/regressions/test_budget.py::test_writes_to_a_dead_partition_leave_room_for_others`. Without the fix no write gives up its place before its deadline.
 

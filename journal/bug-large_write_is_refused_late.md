@@ -1,6 +1,6 @@
 # Large writes to full servers are refused late
 
-**Status:** fixed, as far as it can be known before a write's turn that it will not fit
+**Status:** open, where it cannot be known before a write's turn that it will not fit
 
 **Found by.** An independent audit of the promises.
 
@@ -77,3 +77,9 @@ We weighed refusing every write that would not fit after the worst case of those
 
 **Test.** `test_passing_shortages.py::test_a_write_that_cannot_fit_does_not_wait_for_the_turn_of_another` replaces both scripts, and is less strict: they also timed the writes of the last paragraph, and so the machine.
 On two busy cores one turn took over 5 s, against their limit of 3, and in one run of CI neither reached a verdict.
+
+## The two scripts, run again
+
+With a development build on five cores that a compiler shared, the first said `BUG`, with refusals of 1.4 to 9.3 s. The second said `ok`, with 1.0 to 1.4 s.
+So the bug is open. Two new scripts in `known_bugs/4-memory-and-disk` have the same limit of three seconds. They slow the sync of the write ahead, and so fail on any machine:
+`write_that_loses_its_room_is_refused_late.py` and `write_of_too_many_new_nodes_is_refused_late.py`. Each took 9.9 s, and under 2 s with no write ahead.

@@ -15,3 +15,7 @@
 **Cost.** None. A server of an earlier release still refuses such a message.
 
 **Review.** An independent review could not commit 2.7 million edges between new nodes on a very busy machine, with either release: placing and splitting them took most of the 30 seconds that a server gives a write. No message was too large. On a slow server such a write must still be split.
+
+**Since then** the 30 seconds of a write of over 256 KiB begin only when its parts are first stored. Looking it up, placing it and splitting it may take as long as its caller allows, up to ten minutes.
+The test is `a_large_write_may_take_as_long_to_prepare_as_its_caller_allows` in the server's simulation. Two limits stay. Storing and committing must take under 30 s, since a write in doubt must be settled within a minute.
+And a write whose look-up is over 40 s old starts again if others have created nodes since.

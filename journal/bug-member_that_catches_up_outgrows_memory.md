@@ -1,6 +1,6 @@
 # A small member of the catalog outgrows its memory as it catches up
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** An independent review of earlier fixes.
 
@@ -49,4 +49,14 @@ The unchanged script then peaked at 54, 59, 65 and 72 MiB in four runs of a debu
 **Cost.** A restore from the leader's log, or the small member's, cannot undo the minute before such a snapshot. With servers of 100 MiB and 100,000 to 300,000 new nodes a second, the log was a tenth to two fifths longer, since more writes were sent back to their look-up.
 A limit that is lowered reaches the roster within two seconds, and the list is long until then.
 
-**It has come back in part.** In one run of all tests on a busy machine, the members peaked at 87 and 101 MiB. The cause has not been traced. A peak of 101 to 115 MiB, as in the runs above, is an expected failure, and a higher one fails the test.
+## It came back on a busy machine
+
+In one run of all tests the members peaked at 87 and 101 MiB. We traced memory and the size of the log while a large member was paused for three seconds in every seven, as a busy machine may do. One small member then reached 111 MiB.
+
+**Cause.** Each pause made it needed, so it took a few megabytes of entries, which were too few for the leader to offer a snapshot. Its own snapshot waited for its minute, and it was never relied on for the 45 s that end that wait. Its log grew to 32 MiB.
+
+**Fix.** A member that has used half of its spare 32 MiB replaces its log with a snapshot at once, if the log is the larger (`replication/src/trimming.rs`). The same run then peaked at 74 and 81 MiB.
+
+**Test.** `a_needed_member_that_runs_out_of_memory_drops_its_log` in `replication/tests/memory.rs`. The test above allows no more than 100 MiB again.
+
+**Cost.** A restore from that member's log cannot undo the minute before.

@@ -34,7 +34,7 @@ and each merge walks its lists once more to count them. No format changes.
 **What was rejected.** Only putting the merge off, with no room kept, accepts more writes at first. But the server could then never compact, and a window would never free that list.
 Keeping the room from the import on made a graph that is only read show as full.
 
-**What is left.** The disk's reserve does not grow with the longest list. A merge that finds the disk full fails, says so in the status, and is tried again.
+**The disk** had [the same bug](bug-full_disk_has_no_room_to_merge_a_hub.md).
 
 **Review.** A tester who had not seen the fix fed single servers of 300 MiB to 2 GiB, with and without hubs, times, windows, rows and reads, and compared most runs with the programs from before it.
 No server outgrew its limit through a merge, as the earlier ones did, and where those stayed within it the writes were refused at most 6% earlier, except for one passing refusal in a graph with a window.

@@ -1,6 +1,6 @@
-# Two graphs whose files hang stop the small checkpoints of all others
+# Two graphs whose files hung stopped the small checkpoints of all others
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** An independent review.
 
@@ -8,6 +8,10 @@
 
 **Cause.** All graphs share twenty places for such jobs, and each may take sixteen.
 
-**Fix.** In `51d25f2b` a job gave up its place after 15 s. That was undone, since nothing showed that it works. Its test waited for twenty syncs to hang, and in most runs did not get that far, even on a quiet machine. In one, only twelve hung. Why is not known.
+**Fix.** Each graph has one more place of its own, which a job takes once it has waited a second for a shared one (`budget/small_jobs.rs`).
 
-**Test.** None. The one that failed is in `d07f2076`, as `test_two_graphs_whose_files_hang_do_not_stop_the_checkpoints_of_a_third`.
+In `51d25f2b` a job gave up its place after 15 s. That was undone, since its test seldom got twenty syncs to hang. The test chose the files by a pattern that took a graph's id for a small number, but ids are random.
+
+**Test.** `test_storage.py::test_two_graphs_whose_files_hang_do_not_stop_the_checkpoints_of_a_third`.
+
+**Cost.** If the whole disk hangs, each graph holds one more thread.

@@ -1,0 +1,15 @@
+# Writes to a slow partition crowded out those to others
+
+**Status:** fixed
+
+**Found by.** An independent review.
+
+**How it showed.** With the syncs of two of five servers hanging, 1,500 writes to their partition kept every place at a gateway until their deadlines.
+
+**Cause.** A write gave up its place only for [servers that are silent or full](bug-dead_partition_starves_other_writes.md).
+
+**Fix.** Of the writes that have waited two seconds for a partition, 32 keep their places. The others give way as soon as a write is waiting, unless no other partition could do better. Meanwhile further writes to that partition are refused before they are stored (`gateway/laggards.rs`). Without that last rule, the flood took 30 s to drain.
+
+**Test.** `test_budget.py::test_writes_to_a_slow_partition_leave_room_for_others`.
+
+**Cost.** On a crowded gateway such a write fails early, and its client sends it again.
