@@ -9,13 +9,18 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [small_server_stays_behind_until_it_is_restarted](bug-small_server_stays_behind_until_it_is_restarted.md) | A server whose memory barely holds its replicas stays behind until it is restarted | no |
+| [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
+| [checkpoint_of_expired_rows_never_fits](bug-checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
+| [moved_cluster_waits_for_the_full_disk_with_the_longest_log](bug-moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
+| [sealing_after_an_upgrade_doubles_the_disk_in_use](bug-sealing_after_an_upgrade_doubles_the_disk_in_use.md) | Sealing after an upgrade from format 11 can double the disk in use for a while | no |
+| [graph_backfilled_under_format_11_cannot_change_its_row_step](bug-graph_backfilled_under_format_11_cannot_change_its_row_step.md) | A graph that was backfilled under format 11 cannot change its row step | no |
 | [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
 | [late_row_after_an_undated_record_is_first_in_a_sequence](bug-late_row_after_an_undated_record_is_first_in_a_sequence.md) | In a sequence, a late row after a record without a time counts as its node's first | no |
 | [row_without_a_time_is_superseded_by_an_imported_one](bug-row_without_a_time_is_superseded_by_an_imported_one.md) | A row without a time is superseded by an imported one that is ahead of the clock | no |
 | [write_is_refused_or_taken_by_the_speed_of_feeds](bug-write_is_refused_or_taken_by_the_speed_of_feeds.md) | The speed of feeds decides whether a write is refused | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
-| [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB can outgrow it while it catches up | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 
 ## Shown impossible
@@ -32,6 +37,12 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [read_threads_come_to_outrank_writes](bug-read_threads_come_to_outrank_writes.md) | Read threads came to outrank writes, Raft and compaction | no |
+| [writes_wait_for_a_compaction_that_gives_way](bug-writes_wait_for_a_compaction_that_gives_way.md) | Writes waited for a compaction that gave way to every other program | no |
+| [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others | no |
+| [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting | no |
+| [full_disk_has_no_room_to_merge_a_hub](bug-full_disk_has_no_room_to_merge_a_hub.md) | Writes could leave a disk no room to merge a hub | no |
+| [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB could outgrow it while it caught up | no |
 | [warehouse_null_becomes_a_device_that_links_accounts](bug-warehouse_null_becomes_a_device_that_links_accounts.md) | A warehouse's null became a node | no |
 | [seconds_beside_timestamps_are_taken_for_1970](bug-seconds_beside_timestamps_are_taken_for_1970.md) | Epoch seconds beside timestamps were taken for 1970 | no |
 | [ingest_doubles_edges_with_ids_that_return_with_a_later_known_at](bug-ingest_doubles_edges_with_ids_that_return_with_a_later_known_at.md) | An ingest doubled edges that came again with a later `known_at` | no |
