@@ -52,6 +52,8 @@ So we estimate 225 minutes for a machine of two cores, or nearly two hours. That
 - Two tests in `test_row_versions.py` give each version a time of its own. With shared times they are sealed, and fit.
 - `test_the_strings_of_dropped_nodes_take_little_disk` also waits for the save that releases freed slots. Its limit is the same.
 
+A review found `test_a_restart_of_several_partitions_takes_no_room_from_writes` weaker than it was. It waits until its versions are sealed, so its restarts load less. Keeping them ahead of the clock should restore that, and has not been tried.
+
 ## A count of reads that held for half a second
 
 `test_a_server_with_more_data_than_memory` wanted one read of a file for each row, and now and then saw 85 for 741 rows. The guess was that rows stayed in memory until the first eviction.

@@ -33,7 +33,11 @@ fn lose_power_while_rebuilding(deaths: usize) -> bool {
         Admin::new(service.cluster.address(), &Dialer::from_environment().unwrap()).unwrap();
     let (writer, reader, before) = (service.client(), service.client(), service.placement());
     let wait = if deaths == 1 { REPLACE_AFTER } else { REPLACE_AFTER / 100 };
-    let dead = &before[0][..deaths];
+    // A member that restarts must hear from three of the other four, so only one member dies.
+    let members = service.status().unwrap().catalog.members;
+    let spare = (0..SERVERS).find(|&id| members.iter().all(|it| it.0 as usize != id)).unwrap();
+    let peers = before.iter().filter(|servers| servers.contains(&spare)).flatten();
+    let dead = &[peers.copied().find(|&id| id != spare).unwrap(), spare][..deaths];
     let (writes, ids) = (Vec::from_iter((0..20_000).map(|n| service.nth_write(n))), payments().ids);
     let sample =
         Sample { seeds: &ids[..40], fanouts: &[5, 5], features: true, ..Sample::default() };
@@ -74,11 +78,14 @@ fn lose_power_while_rebuilding(deaths: usize) -> bool {
         };
         for lasts_ms in [300, 2000, 0] {
             service.cut_power();
-            // A member that restarts must hear from three of the other four, so only one stays dead.
-            let living = (0..SERVERS).filter(|&server| server != dead[0]);
+            let living = (0..SERVERS).filter(|server| !dead.contains(server));
             living.for_each(|server| service.cluster.restart(server).unwrap());
             sleep(Duration::from_millis(lasts_ms));
         }
+        eventually("the new replicas serve", || {
+            let added = admin.status().map(|status| new_replicas(&status, &before));
+            added.is_ok_and(|it| !it.is_empty() && it.iter().all(|&it| it == ReplicaState::Serving))
+        });
         let seen = writer.seen().0;
         eventually("writes go on", || writer.seen().0 > seen + 10);
         is_over.store(true, SeqCst);
