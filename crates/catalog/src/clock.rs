@@ -241,6 +241,20 @@ impl Clock {
         self.admit_if(has_room || self.replayed.is_some(), name, latest, at)
     }
 
+    /// Like [`Self::admit`], for all that is ahead together, given the memory of an edge and this graph's share of the
+    /// smallest server's.
+    pub fn admit_within(
+        &mut self,
+        name: Option<&str>,
+        latest: Time,
+        (edge_bytes, memory_bytes): (u64, u64),
+        at: crate::Time,
+    ) -> Result<(), Refusal> {
+        let bytes = self.ahead_edges.saturating_mul(edge_bytes).saturating_add(self.ahead_bytes);
+        let has_room = bytes < memory_bytes.div_ceil(MEMORY_PER_AHEAD_BYTE);
+        self.admit_if(has_room || self.replayed.is_some(), name, latest, at)
+    }
+
     /// Notes the rows of a committed write, which end at `latest`.
     pub fn note_rows(&mut self, latest: Time, bytes: u64) {
         if latest > self.now {

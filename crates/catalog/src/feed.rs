@@ -46,6 +46,7 @@ pub struct Update {
     horizon: Epoch,
     nodes: u64,
     edges: u64,
+    epochs_digest: u64,
     layout: Option<Arc<Layout>>,
     /// If this is set, it has the placements that have changed. `layout` then has none, no manifests, and only the
     /// servers that have changed.
@@ -59,7 +60,7 @@ pub struct Update {
 shoal_wire::message! {
     Update {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: base,
-        9: last_cut, 10: records, 11: newest, 12: moved, 15: saves, 16: last_change
+        9: last_cut, 10: records, 11: newest, 12: moved, 15: saves, 16: last_change, 80: epochs_digest
     }
 }
 
@@ -135,6 +136,7 @@ impl State {
             horizon: self.horizon,
             nodes: self.nodes,
             edges: self.edges,
+            epochs_digest: self.epochs_digest,
             layout: (cursor.layout != self.layout.version).then(|| self.layout.clone()),
             moved: None,
             base: self.log.base,
@@ -159,6 +161,7 @@ impl State {
             horizon,
             nodes,
             edges,
+            epochs_digest,
             layout,
             moved,
             base,
@@ -170,6 +173,7 @@ impl State {
         self.saves.absorb(saves);
         (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
         (self.nodes, self.edges, self.last_change) = (nodes, edges, last_change);
+        self.epochs_digest = epochs_digest;
         if let Some(mut layout) = layout {
             moved
                 .into_iter()

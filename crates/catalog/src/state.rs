@@ -30,6 +30,8 @@ pub struct State {
     /// Edges imported and written, counting those that have since left the window or been merged with a
     /// repeat of the same edge.
     pub edges: u64,
+    /// A hash of the records of all the epochs that were made in format 14 or later.
+    pub epochs_digest: u64,
     /// The roster, placement and pins, which change seldom.
     pub layout: Arc<Layout>,
     /// The writes of recent epochs.
@@ -40,7 +42,7 @@ pub struct State {
 shoal_wire::message! {
     State {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: log, 15: saves,
-        16: last_change
+        16: last_change, 80: epochs_digest
     }
 }
 
@@ -111,14 +113,14 @@ impl State {
 
     /// A hash that every member must get for the same log, whichever release it runs.
     ///
-    /// It covers only counters, so it is cheap. But every accepted write or change of the layout raises
-    /// one of them. So if a member has ever decided a command differently from the others, its hash
+    /// Besides what was logged for each epoch it covers only counters, so it is cheap. But every change of the layout
+    /// raises one of them. So if a member has ever decided a command differently from the others, its hash
     /// differs from then on.
     pub fn fingerprint(&self) -> u64 {
         let (newest, layout) = (self.newest().0, self.layout.version);
         [newest, layout, self.horizon.0, self.nodes, self.edges]
             .into_iter()
-            .fold(0, |hash, it| mix(hash ^ it))
+            .fold(self.epochs_digest, |hash, it| mix(hash ^ it))
     }
 
     /// The graph's schema, from the moment that its import is begun.

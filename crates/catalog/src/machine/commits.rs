@@ -40,6 +40,15 @@ fn rows_of(
     (if bytes == 0 { Time::MIN } else { commit.times.map_or(latest, |it| it.latest) }, bytes)
 }
 
+/// About the most memory that an edge takes while it waits for the clock.
+fn edge_bytes(schema: &Schema) -> u64 {
+    let bytes = schema.relations.iter().map(|it| {
+        let overhead = if it.is_untimed { 256 } else { 112 };
+        overhead + 4 * it.attr_bytes() as u64
+    });
+    bytes.max().unwrap_or(0)
+}
+
 impl Catalog {
     /// Commits one write. `listing` names its nodes that may or may not exist by now, because another
     /// write may have created them or they may have been dropped as idle. It is empty unless the
@@ -106,6 +115,14 @@ impl Catalog {
             let size = (schema.partitions, self.state.layout.least_memory_bytes());
             clock.admit_rows(feed, end, size, self.state.now)?;
         }
+        let edge_bytes = (has_feeds && self.state.layout.uses(14)).then(|| edge_bytes(&schema));
+        let end = commit.times.map(|it| it.latest).or(latest.filter(|_| is_undated));
+        if let (Some(edge_bytes), Some(end), Some(clock)) = (edge_bytes, end, &mut self.clock)
+            && let Some(memory) = self.state.layout.least_memory_bytes()
+        {
+            let share = memory / (1 + self.other_graphs_with_feeds);
+            clock.admit_within(feed, end, (edge_bytes, share), self.state.now)?;
+        }
         self.require_durable(commit)?;
         if let Some(bookmark) = &commit.bookmark {
             self.bookmarks.apply(bookmark)?;
@@ -141,6 +158,9 @@ impl Catalog {
         }
         if let Some(clock) = self.clock.as_mut().filter(|_| is_undated) {
             clock.note_undated(feed, self.state.now);
+            if let Some((end, bytes)) = end.zip(edge_bytes).filter(|_| commit.edges > 0) {
+                clock.note_rows(end, commit.edges.saturating_mul(bytes));
+            }
         }
         Ok(ack)
     }

@@ -76,12 +76,14 @@ pub struct Catalog {
     is_swapped_out: bool,
     /// The clock and the feeds that an unfinished import is to begin with.
     imported_clock: Option<ClockStatus>,
+    /// They share the memory for what is ahead of their clocks. It is counted anew before each entry.
+    other_graphs_with_feeds: u64,
 }
 shoal_wire::message! {
     Catalog {
         1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
         8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals, 30: replaced, 60: last_changes,
-        20: begun, 21: is_swapped_out, 45: imported_clock
+        20: begun, 21: is_swapped_out, 45: imported_clock; other_graphs_with_feeds
     }
 }
 
@@ -157,6 +159,10 @@ impl Catalog {
             || self.state.schema().is_some_and(has_changed)
         {
             self.extend_history(record.epoch);
+            if self.state.layout.uses(14) {
+                let (logged, digest) = (shoal_wire::encode(&record), &mut self.state.epochs_digest);
+                *digest = xxhash_rust::xxh3::xxh3_64_with_seed(&logged, *digest);
+            }
             self.state.log.records.push_back(Arc::new(record));
         }
         self.checkpoints.cut(&mut self.state, Epoch(0));

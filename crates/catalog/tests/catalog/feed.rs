@@ -132,3 +132,14 @@ fn a_member_with_an_old_disk_cannot_take_a_mirror_back() {
     rig.write(0);
     assert!(old.update_for(rig.state().cursor()).is_none());
 }
+
+#[test]
+fn states_whose_counters_agree_have_other_fingerprints_if_their_epochs_differ() {
+    let [one, other] = [0, 1].map(|partition| {
+        let mut rig = Rig::imported(3, 2);
+        rig.write(partition);
+        rig.write(0);
+        rig.state().fingerprint()
+    });
+    assert_ne!(one, other);
+}
