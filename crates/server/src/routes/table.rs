@@ -7,8 +7,8 @@ use self::Size::{Bulk, Costly, List, Small};
 /// The most bytes in the request of a call that is [`Size::Small`] or costly. Those carry a few names and
 /// numbers.
 pub(super) const MAX_SMALL_BYTES: usize = 4 << 10;
-/// The same for a call that is a [`Size::List`].
-pub(super) const MAX_LIST_BYTES: usize = 64 << 10;
+/// The same for a call that is a [`Size::List`]. It has room for 64 KiB of names, and their framing.
+pub(super) const MAX_LIST_BYTES: usize = 80 << 10;
 
 pub(super) struct Route {
     pub path: &'static str,
