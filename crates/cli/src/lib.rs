@@ -178,7 +178,8 @@ pub fn exit_status(outcome: anyhow::Result<()>) -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            let lines = Vec::from_iter(format!("{error:#}").split('\n').map(text::printable));
+            eprintln!("error: {}", lines.join("\n"));
             match error.downcast_ref() {
                 Some(shoal_server::StartError::Removed(_)) => shoal_local::REMOVED_STATUS.into(),
                 _ => ExitCode::FAILURE,

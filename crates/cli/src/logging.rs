@@ -1,8 +1,14 @@
 //! Logs go to standard error, one event a line, as text for people or JSON for collectors.
 
+use std::fmt;
 use std::io::{IsTerminal, stderr};
 
+use tracing::field::Field;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::field::MakeExt;
+use tracing_subscriber::fmt::format::{Writer, debug_fn};
+
+use crate::text::printable;
 
 /// Logs Shoal's own messages but not the Raft library's, which reports every missed heartbeat.
 const DEFAULT_FILTER: &str = "info,openraft=off";
@@ -39,8 +45,20 @@ impl Args {
             .with_writer(stderr)
             .log_internal_errors(false);
         let _ = match self.log_format {
-            Format::Text => logs.with_ansi(stderr().is_terminal()).try_init(),
+            Format::Text => logs
+                .with_ansi(stderr().is_terminal())
+                .fmt_fields(debug_fn(write_field).delimited(" "))
+                .try_init(),
             Format::Json => logs.json().try_init(),
         };
+    }
+}
+
+/// Escapes control characters, so that a name which a client chose can neither act on a terminal nor forge a line.
+fn write_field(out: &mut Writer, field: &Field, value: &dyn fmt::Debug) -> fmt::Result {
+    let value = printable(&format!("{value:?}"));
+    match field.name() {
+        "message" => write!(out, "{value}"),
+        name => write!(out, "{name}={value}"),
     }
 }

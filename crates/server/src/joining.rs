@@ -35,6 +35,9 @@ const GREETED_AT_RANDOM: usize = 8;
 /// A server that waits to start greets others again, but more seldom in a larger cluster, so
 /// that the greetings do not keep the catalog's members from their work.
 const GREETING_PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
+/// A cold start waits at most this long for servers that the folder does not know, and greets them this often.
+const STRANGERS_PATIENCE: Duration = Duration::from_secs(30);
+const STRANGERS_PAUSE: Duration = Duration::from_secs(2);
 
 /// Asks the servers on the `list` and on the folder's saved roster which cluster they belong to. If the
 /// data folder belongs to no cluster yet, it adopts that of a server which has started.
@@ -153,6 +156,7 @@ impl Server {
         founders: &[String],
         list: &[String],
     ) -> Result<Receipt, StartError> {
+        timeout(STRANGERS_PATIENCE, self.await_unknown_servers(founders, list)).await.ok();
         let mut next_greeting = Instant::now();
         loop {
             let attempt = Instant::now() + ATTEMPT;
@@ -174,6 +178,38 @@ impl Server {
                     let servers = self.contacts.len() as u32;
                     next_greeting = Instant::now() + GREETING_PAUSE_PER_SERVER * servers;
                 }
+            }
+        }
+    }
+
+    /// Waits for the servers on the `list` that the folder has never heard of, unless some server has started. The
+    /// folder may be an image from before they joined, which they can tell and it cannot.
+    async fn await_unknown_servers(&self, founders: &[String], list: &[String]) {
+        let roster = self.folder.roster();
+        let others = || list.iter().filter(|&it| *it != self.address);
+        let is_unknown = |it: &&String| !roster.contains(it) && !founders.contains(it);
+        let unknown = Vec::from_iter(others().filter(is_unknown).take(GREETED_AT_RANDOM));
+        if !roster.contains(&self.address) || unknown.is_empty() {
+            return;
+        }
+        loop {
+            let known = others().filter(|it| !is_unknown(it)).take(GREETED_AT_RANDOM);
+            let asked = unknown.iter().copied().chain(known);
+            let greetings = join_all(asked.map(|it| self.peers.greet(it))).await;
+            if greetings.iter().flatten().any(|it| it.started) {
+                return;
+            }
+            let silent = unknown.iter().zip(&greetings).find(|it| it.1.is_none());
+            if let Some((address, _)) = silent {
+                tracing::warn!(
+                    "waiting up to {STRANGERS_PATIENCE:?} for {address}, which is on the --cluster list \
+                     but unknown to the data folder, in case that is an old image"
+                );
+            }
+            // This also gives those that answer the time to call this server.
+            sleep(STRANGERS_PAUSE).await;
+            if silent.is_none() {
+                return;
             }
         }
     }

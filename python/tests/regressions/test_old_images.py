@@ -58,12 +58,25 @@ def test_old_images_of_a_minority_give_way_to_the_majority(servers, first, total
     assert not any(list(cluster.data(server).glob("lost-*")) for server in added)
 
 
+def test_an_image_waits_for_the_servers_on_its_list_that_it_does_not_know(servers):
+    cluster, old, added, written = grown_and_put_back(servers, 1, 3)
+    cluster.kill(*old)
+    cluster.start(*old, cluster=cluster.address)
+    eventually(lambda: "in case that is an old image" in cluster.log(0) or read(cluster, old))
+    early = read(cluster, old)
+    cluster.start(*added)
+    assert not early
+    eventually(lambda: read(cluster, old) == written)
+
+
 def test_old_images_of_a_majority_stop_for_servers_with_a_later_write(servers):
     cluster, old, added, _ = grown_and_put_back(servers, 3, 5, restarts=5)
     value, history = eventually(lambda: read(cluster, old))
     cluster.start(*added)
     await_stop(cluster, *cluster.all)
     assert not has_set_files_aside(cluster, cluster.all)
+    (problem,) = cluster.status()["problems"]
+    assert "two histories" in problem
     keep(cluster, 0)
     kept = eventually(lambda: read(cluster, added))
     assert kept[0] == value

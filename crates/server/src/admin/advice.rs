@@ -31,8 +31,12 @@ pub(super) fn status(survey: &Survey) -> ClusterStatus {
 }
 
 fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
-    let mut problems = Vec::from_iter(survey.histories.clone());
-    problems.extend((!status.catalog.majority).then(|| of_catalog(status, survey)));
+    // All else follows from that, and the usual remedies would not help.
+    if let Some(histories) = &survey.histories {
+        return vec![histories.clone()];
+    }
+    let mut problems =
+        Vec::from_iter((!status.catalog.majority).then(|| of_catalog(status, survey)));
     problems.extend(of_partitions(&status.partitions));
     problems.extend(of_moves(&status.partitions, survey));
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status, survey)));

@@ -15,6 +15,8 @@ use crate::vitals::{Cause, Vitals};
 /// How long a report waits for this server's replicas to apply the newest epoch, so that the status
 /// counts the nodes and edges of the last write.
 const SETTLE: Duration = Duration::from_millis(200);
+/// A server is not ready once it has heard from no majority of the catalog for this long. An election is far shorter.
+const CUT_OFF: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct Report {
@@ -139,6 +141,9 @@ impl Server {
         let Some(me) = state.layout.server_at(&self.address).filter(|_| report.started) else {
             return Some("waiting for the catalog".into());
         };
+        if self.mirror.confirmed(Epoch(u64::MAX)).is_some_and(|at| at.elapsed() > CUT_OFF) {
+            return Some("no majority of the catalog answers, so writes fail".into());
+        }
         self.mirror.graphs().into_iter().find_map(|(name, graph, mirror)| {
             let serves = |partition| {
                 report
