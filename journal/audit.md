@@ -110,7 +110,7 @@ It followed format 11, feeds, the new rules for histories, relays, readers, fast
 | `stragglers`, seed 811 | One fault was left out for lack of time | The load | |
 | the probes | Three expected the old default of `--max-jump`, or no induced subgraphs. **A batch of 2²⁵ edges took over 60 s** | The three were out of date. The fourth is not explained, and the load was over 200 | The three follow the new rules. That batch took 4.5 and 6.6 s alone, and its probe passed later |
 
-While the servers are stopped for another history, the status also says to wait for an election, and to start the rival server, which is running. Its first line is right. That was not changed.
+While the servers are stopped for another history, the status also says to wait for an election, and to start the rival server, which is running. Its first line is right. That was [changed later](bug-status_of_two_histories_gives_useless_advice.md).
 
 ### What the seventh did not check
 

@@ -8,8 +8,8 @@
 
 **Cause.** `shoal status` printed it raw.
 
-**Fix.** All text that the commands lay out has its control characters escaped. Logs and error messages have not been searched for the same.
+**Fix.** All text that the commands lay out has its control characters escaped. So has every field of a log line, and a command's error but for its line breaks.
 
-**Test.** `control_characters_stay_text`.
+**Test.** `control_characters_stay_text`, and `regressions/test_signals.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Cause.** The limit on waiting rows ignored the servers' memory, and only the slowest feed's writes release them.
 
-**Fix.** The limit is at most a sixteenth of the smallest server's memory. It is for each graph, so many graphs whose feeds all lag can still fill a server.
+**Fix.** The limit is at most a sixteenth of the smallest server's memory. Edges and other graphs were [counted later](bug-waiting_edges_or_graphs_lock_out_the_slowest_feed.md).
 
 **Test.** `regressions/test_waiting_feeds.py::test_a_fast_feeds_rows_leave_memory_for_the_slow_one`.
 

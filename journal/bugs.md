@@ -22,6 +22,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
+| [renewal_does_not_free_the_room_of_rule_changes](bug-renewal_does_not_free_the_room_of_rule_changes.md) | With hundreds of windowed relations, the rules cannot be changed 1,000 times | no |
 
 ## Shown impossible
 
@@ -37,6 +38,11 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [diverged_member_with_equal_counters_goes_unnoticed](bug-diverged_member_with_equal_counters_goes_unnoticed.md) | A member that had diverged went unnoticed if its counters agreed | no |
+| [status_of_two_histories_gives_useless_advice](bug-status_of_two_histories_gives_useless_advice.md) | With two histories, the status gave advice that could not help | no |
+| [set_feeds_refuses_a_list_within_its_limits](bug-set_feeds_refuses_a_list_within_its_limits.md) | `set_feeds` refused a list that was within its limits | no |
+| [ready_stays_200_without_a_catalog](bug-ready_stays_200_without_a_catalog.md) | `/ready` stayed 200 without a catalog | no |
+| [waiting_edges_or_graphs_lock_out_the_slowest_feed](bug-waiting_edges_or_graphs_lock_out_the_slowest_feed.md) | A fast feed's edges, or the rows of many graphs, locked out the slowest feed | no |
 | [read_threads_come_to_outrank_writes](bug-read_threads_come_to_outrank_writes.md) | Read threads came to outrank writes, Raft and compaction | no |
 | [writes_wait_for_a_compaction_that_gives_way](bug-writes_wait_for_a_compaction_that_gives_way.md) | Writes waited for a compaction that gave way to every other program | no |
 | [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others | no |

@@ -254,3 +254,8 @@ In the test's first run, nothing was acknowledged for 730 ms. Now no gap in its 
 
 `processes_and_links_fail` failed once, while several builds and test runs shared the machine. After the leader was killed, the next one needed about 2.8 s to be elected and commit, where it usually needs one.
 A read of a pinned epoch gave up just before that. The test's `--slack` widens the limits that a record is judged by, but not the timeouts of its calls, so it does not cover this. We found no cause in the service, and changed neither it nor the test.
+
+## Zones
+
+`--zones` puts the servers in three zones, and adds the fault `zone-down`, which owes full service. A cluster then counts as healed only once no partition has two replicas in a zone.
+It is a switch because one more kind of fault would change what every existing seed plays.

@@ -52,7 +52,8 @@ end in six minutes, so the test allows one meeting for each side at a time. It h
 - A stray image that took one write stops the cluster until an operator chooses. So does a member that returns with a later write after a restore that reached at most half of the members. That includes an entry which was never acknowledged, since nobody can tell.
 - A server that has stopped cannot serve an export after a restart, because starting needs the catalog.
 - A server without a seat knows only what its note has. That can lack the last 0.2 s, and a folder that has just been converted from format 10 has none until it has joined once. It then joins any catalog of its cluster, as before.
-- Waiting at a cold start for addresses on `--cluster` that the roster lacks would narrow the impossible case, but only for a list that is kept up to date. The documents say that it need not be, so this was not built.
+- A cold start waits up to 30 s for addresses on `--cluster` that its folder has never heard of. That narrows the impossible case to lists that are as old as the image, and to servers that stay away for longer.
+  A wait without a limit would stop a healthy cluster whose list names a server that has yet to be installed. The test is `test_an_image_waits_for_the_servers_on_its_list_that_it_does_not_know`.
 
 ## Found by the first full run of the tests
 
