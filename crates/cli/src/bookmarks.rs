@@ -37,7 +37,7 @@ pub struct Export {
     /// Whether the user has named its description, and so says that the input is that export.
     is_named: bool,
     /// Whether the input is all of its own tables.
-    is_whole: bool,
+    pub is_whole: bool,
 }
 
 impl Export {

@@ -23,7 +23,7 @@ def given(as_file, table, record, folder):
     return [f"--{table}", file], None
 
 
-@pytest.mark.parametrize("as_file", [True])
+@pytest.mark.parametrize("as_file", [True, False])
 def test_the_graphs_columns_beat_one_that_is_named_as_their_group(one, tmp_path, as_file):
     tables = {"id": [1, 2], "age": [1, 2]}, {"src": [2], "dst": [2], "amount": [1]}
     graph = shoal.import_graph(one.address, *tables, features=["age"], edge_attr=["amount"])
@@ -38,6 +38,21 @@ def test_the_graphs_columns_beat_one_that_is_named_as_their_group(one, tmp_path,
     graph.bookmark("c")
     batch = graph.sample([1], [-1], features=["x", "risk"])
     assert (batch.x[0, 0], batch.features["risk"][0, 0], batch.edge_attr.item()) == (30, 0.5, 50)
+
+
+@pytest.mark.parametrize("as_file", [True, False])
+def test_rows_are_refused_while_their_group_is_dropped(one, tmp_path, as_file):
+    tables = {"id": [1], "age": [1]}, {"src": [1], "dst": [1]}
+    graph = shoal.import_graph(one.address, *tables, features=["age"])
+    graph.drop_features("x")
+    words, lines = given(as_file, "nodes", {"id": 2}, tmp_path)
+    one.must("ingest", "--name", "bare", *words, input=lines)
+    words, lines = given(as_file, "nodes", {"id": 1, "age": 30}, tmp_path)
+    assert "would not be stored" in refusal(one, "ingest", "--name", "rows", *words, input=lines)
+    graph.add_features("x", columns=["age"])
+    one.must("ingest", "--name", "rows", *words, input=lines)
+    graph.bookmark("rows")
+    assert graph.features([1, 2]).x.tolist() == [[30], [0]]
 
 
 def test_edges_that_return_with_a_later_known_at_are_refused(one, tmp_path):
@@ -56,6 +71,7 @@ def test_epoch_seconds_beside_timestamps_are_refused(one, tmp_path):
     (edges := tmp_path / "e.csv").write_text(f"src,dst,time,known_at\n1,2,{days[0]},{seconds}\n")
     assert "known_at" in refusal(one, "import", "--edges", edges, "--time", "time")
     shoal.import_graph(one.address, edges={"src": [1, 1], "dst": [2, 2], "time": days}, time="time")
+    assert "known_at" in refusal(one, "ingest", "--name", "pay", "--edges", edges)
     (rows := tmp_path / "rows").mkdir()
     for name, time in ("1.csv", days[0]), ("2.csv", seconds):
         (rows / name).write_text(f"id,time,v\n1,{time},1\n")

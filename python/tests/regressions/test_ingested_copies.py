@@ -2,9 +2,11 @@
 
 import os
 
+import numpy as np
 import pytest
 
 import shoal
+from cluster import eventually
 from copies import export, load
 from test_random_copies import FEEDS, Story
 
@@ -13,10 +15,11 @@ pytestmark = pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 
 
 def ingested(cluster):
-    options = export(cluster)[1]
+    out, options = export(cluster)
+    tables = ["--nodes", out / "nodes", "--edges", out / "edges"]
     graph = load(cluster, *options, "--empty")
     for _ in range(2):
-        cluster.must("ingest", "--graph", "next", "--name", "load", *options[:4])
+        cluster.must("ingest", "--graph", "next", "--name", "load", *tables)
     graph.bookmark("load")
     return graph
 
@@ -49,20 +52,57 @@ def test_the_part_of_a_window_that_the_export_lacks_cannot_be_read(servers):
 
 
 @pytest.mark.parametrize("seed", range(FIRST, END))
-def test_a_random_graph_and_its_ingested_copy_answer_alike(servers, seed):
+@pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "types or groups"])
+def test_a_random_graph_and_its_ingested_copy_answer_alike(servers, seed, is_simple):
     stories = map(Story, range(100 * seed, 100 * (seed + 1)))
-    story = next(it for it in stories if not it.is_typed and len(it.groups[None]) == 1)
+    story = next(
+        it for it in stories if (not it.is_typed and len(it.groups[None]) == 1) == is_simple
+    )
     old = story.begin((cluster := servers(1).up()).address)
     if story.is_timed:
         # A write cannot put a row ahead of the clock as an import can.
         cluster.must("clock", "--move-to", now := 12)
         story.now = now
         old.set_feeds(FEEDS * (seed % 2), "1h")
-    for _ in range(story.dice.randint(0, 25)):
-        story.send(old)
+    if is_simple:
+        for _ in range(story.dice.randint(0, 25)):
+            story.send(old)
+    else:
+        story.live(cluster, old)
     new = ingested(cluster)
     assert story.answers(new) == story.answers(old)
     for _ in range(8):
         of_old, of_new = story.send(old, new)
         assert of_new == of_old
     assert story.answers(new) == story.answers(old)
+
+
+@pytest.mark.parametrize("has_groups", [False, True])
+def test_a_slower_feeds_row_replaces_the_zeros_of_a_node_that_is_ahead(servers, has_groups):
+    old = original(cluster := servers(1).up())
+    if has_groups:
+        old.add_features("risk", 1)
+    old.set_feeds(FEEDS, "1h")
+    old.write(src=[3], dst=[2], time=120, create_missing=True, bookmark=("fast", "", "1"))
+    for graph in old, ingested(cluster):
+        graph.write(ids=[3], x=[[7]], row_time=110, bookmark=("slow", "", "1"))
+        graph.write(ids=[1], x=[[1]], row_time=125, bookmark=("slow", "1", "2"))
+        assert graph.features([3]).x.item() == 7
+
+
+def test_a_killed_ingest_of_a_typed_export_goes_on_and_gives_the_proof(servers):
+    cluster, ids, times = servers(1).up(), np.arange(100), np.arange(20_000)
+    relations = ("account", "pays", "account"), ("account", "asks", "account")
+    edges = {it: {"src": times % 100, "dst": times % 7, "t": times} for it in relations}
+    nodes, groups = {"account": {"id": ids, "a": ids, "b": -ids}}, {"x": "a", "codes": "b"}
+    old = shoal.import_graph(cluster.address, nodes, edges, features=groups, time="t")
+    old.write(edges={relations[0]: {"src": [1], "dst": [2], "time": 5}})
+    out, options = export(cluster)
+    new = load(cluster, *options, "--empty")
+    ingest = ["ingest", "--graph", "next", "--name", "load"]
+    ingest += ["--nodes", out / "nodes", "--edges", out / "edges"]
+    running = cluster.begin(*ingest)
+    eventually(lambda: new.bookmark("load"))
+    running.kill()
+    cluster.must(*ingest)
+    cluster.must("swap", "default", "next")

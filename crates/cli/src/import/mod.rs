@@ -20,7 +20,7 @@ use shoal_types::{ColumnSet, Dtype, GraphId, Repeats, Schema, TimeUnit};
 use shoal_workload::{Graph, Shape, Spec, Typed};
 
 use self::dtypes::Dtypes;
-use self::schema::SchemaFile;
+pub use self::schema::SchemaFile;
 use crate::bookmarks::{Bookmarks, Export};
 use crate::cluster::{Cluster, GraphName};
 use crate::generator::WithTimes;
@@ -222,13 +222,8 @@ impl Args {
         }
         let origin = export.map(|it| &it.origin);
         let Some(file) = file else { return self.source(origin).map(Opened::Plain) };
-        anyhow::ensure!(
-            !self.empty
-                || origin.is_none_or(|it| it.nodes == Some(0))
-                || !export.is_some_and(Export::is_awaited),
-            "an export with types or groups cannot be ingested with its bookmarks: import it without --empty"
-        );
-        let opened = file.open(&self.columns(), &Dtypes(self.dtype.clone()), self.empty)?;
+        let mut opened = file.open(&self.columns(), &Dtypes(self.dtype.clone()), self.empty)?;
+        origin.filter(|_| self.empty).into_iter().for_each(|it| opened.await_export(it));
         for (title, tables) in opened.tables() {
             columns::report_left_out(tables, Some(&title[..]).filter(|it| !it.is_empty()));
         }

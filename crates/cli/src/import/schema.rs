@@ -102,6 +102,26 @@ impl SchemaFile {
             .collect()
     }
 
+    /// Each type of node, with the path of each of its tables and the first group that it names.
+    pub fn tables_of_nodes(&self) -> impl Iterator<Item = (&str, Vec<(&str, Option<&str>)>)> {
+        self.contents.nodes.iter().map(|(name, first)| {
+            let tables =
+                [first.get_ref()].into_iter().chain(&first.get_ref().more).filter_map(|it| {
+                    let group = it.features.as_ref().and_then(|it| it.as_table()?.keys().next());
+                    Some((it.path.as_deref()?, group.map(String::as_str)))
+                });
+            (name.as_str(), tables.collect())
+        })
+    }
+
+    /// Each relation that has a table, with its path, and its window if that is a plain number.
+    pub fn tables_of_edges(&self) -> impl Iterator<Item = ([&str; 3], &str, Option<i64>)> {
+        self.contents.edges.iter().filter_map(|it| {
+            let window = it.window.as_ref().and_then(Value::as_integer);
+            Some((it.r#type.each_ref().map(String::as_str), it.path.as_deref()?, window))
+        })
+    }
+
     /// The options at the top of the file, as they would be typed.
     pub fn flags(&self) -> Vec<String> {
         let mut flags = Vec::new();

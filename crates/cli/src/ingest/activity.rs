@@ -110,8 +110,10 @@ impl Reminders {
                     known_at: Some(head.last_active),
                     near: NO_HINT,
                     is_first: false,
+                    only_creates: false,
                     last_active: None,
                     is_reminder: true,
+                    target: None,
                 });
                 outcome = due.advance();
             }

@@ -10,6 +10,9 @@
 //! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
 //! is put first in a new write, where it is judged as if it had come alone.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use shoal_client::{Time, Timed, Write, WriteEdges, WriteNodes};
 use shoal_types::Group;
 use shoal_types::dating::known_at;
@@ -19,6 +22,8 @@ use super::target::Target;
 
 /// No further record joins a write of this size.
 const WRITE_BYTES: usize = 1 << 20;
+/// Nor one that has so many [runs](Batch::runs).
+const MOST_RUNS: usize = 1024;
 
 /// What decides how many records one write can hold.
 #[derive(Clone, Copy)]
@@ -55,6 +60,10 @@ pub struct Batch {
     times: Vec<(Time, Time)>,
     /// How many of the rows came with an edge, only to create its node. Either all did, or none.
     first_rows: usize,
+    /// Whether the rows that are records only create their nodes too.
+    only_creates: bool,
+    /// If the records name their own tables, the rows and the edges once more, in runs that have the same.
+    runs: [Vec<(Arc<Target>, Batch)>; 2],
 }
 
 impl Batch {
@@ -63,6 +72,8 @@ impl Batch {
         let (edges_before, near, times) = Default::default();
         Self {
             first_rows: 0,
+            only_creates: false,
+            runs: Default::default(),
             known_at: Vec::new(),
             row_known_at: Vec::new(),
             rules,
@@ -100,11 +111,14 @@ impl Batch {
             Record::Edge { first_rows, .. } => {
                 first_rows.is_empty() || self.first_rows == self.ids.len()
             }
-            Record::Row { .. } => self.first_rows == 0,
+            Record::Row { only_creates, .. } => {
+                self.first_rows == 0 && (self.ids.is_empty() || self.only_creates == *only_creates)
+            }
         };
         self.records() == 0
             || (self.records() < self.rules.most_records
                 && bytes < WRITE_BYTES
+                && self.runs.iter().all(|it| it.len() < MOST_RUNS)
                 && is_alike
                 && record.known_at().is_none_or(|time| self.takes_time(time)))
     }
@@ -125,6 +139,19 @@ impl Batch {
     }
 
     pub fn push(&mut self, record: &Record) {
+        self.push_columns(record);
+        if let Record::Row { target: Some(target), .. }
+        | Record::Edge { target: Some(target), .. } = record
+        {
+            let runs = &mut self.runs[usize::from(matches!(record, Record::Edge { .. }))];
+            let same = runs.pop_if(|last| Arc::ptr_eq(&last.0, target));
+            let mut run = same.unwrap_or_else(|| (target.clone(), Self::new(self.rules)));
+            run.1.push_columns(record);
+            runs.push(run);
+        }
+    }
+
+    fn push_columns(&mut self, record: &Record) {
         let given = record.known_at().map(|it| known_at(it, self.latest().unwrap_or(Time::MIN)));
         self.times.extend(record.known_at().zip(given));
         match record {
@@ -141,7 +168,10 @@ impl Batch {
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
             }
-            Record::Row { id, x, near, time, .. } => self.push_row(*id, x, *near, *time, given),
+            Record::Row { id, x, near, time, only_creates, .. } => {
+                self.only_creates = *only_creates;
+                self.push_row(*id, x, *near, *time, given);
+            }
         }
     }
 
@@ -168,61 +198,40 @@ impl Batch {
         if self.records() == 0 {
             return send(&Write::default());
         }
-        let encoded_for = &Vec::from_iter(
-            target.groups().iter().filter(|_| !self.ids.is_empty()).map(|it| it.table.0),
-        );
-        let whole = Write { encoded_for, ..self.write() };
-        if !target.is_typed() && matches!(target.groups(), [only] if only.name == Group::DEFAULT) {
+        let is_of_one_target = self.runs.iter().all(Vec::is_empty);
+        let [mut rows, mut edges] = self
+            .runs
+            .each_ref()
+            .map(|runs| Vec::from_iter(runs.iter().map(|(target, run)| (&**target, run))));
+        rows.extend((is_of_one_target && !self.ids.is_empty()).then_some((target, self)));
+        let is_plain = is_of_one_target && !target.is_typed();
+        edges.extend((is_of_one_target && !is_plain).then_some((target, self)));
+        let groups =
+            BTreeSet::from_iter(rows.iter().flat_map(|it| it.0.groups()).map(|it| it.table.0));
+        let whole = Write { encoded_for: &Vec::from_iter(groups), ..self.write() };
+        if is_plain && matches!(target.groups(), [only] if only.name == Group::DEFAULT) {
             return send(&whole);
         }
-        let mut matrices = vec![Vec::new(); target.groups().len()];
-        for mut row in self.x.chunks(target.row_bytes().max(1)) {
-            for (matrix, group) in matrices.iter_mut().zip(target.groups()) {
-                matrix.extend(row.split_off(..group.row_bytes()).expect("a row has every group"));
-            }
+        let matrices = Vec::from_iter(rows.iter().map(|(target, run)| run.matrices(target)));
+        let nodes =
+            rows.iter().zip(&matrices).filter_map(|((target, run), it)| run.nodes(target, it));
+        let nodes = &Vec::from_iter(nodes);
+        if is_plain {
+            return send(&Write {
+                nodes,
+                ids: &[],
+                x: &[],
+                near: &[],
+                row_time: &[],
+                row_known_at: &[],
+                ..whole
+            });
         }
-        let features =
-            target.groups().iter().zip(&matrices).map(|(it, rows)| (&it.name[..], &rows[..]));
-        let Write {
-            ids,
-            near,
-            row_time,
-            row_known_at,
-            src,
-            dst,
-            time,
-            edge_attr,
-            e_id,
-            known_at,
-            ..
-        } = whole;
-        let nodes = target.node_type.as_deref().filter(|_| !ids.is_empty()).map(|node_type| {
-            let features = features.collect();
-            WriteNodes { node_type, ids, features, row_time, row_known_at, near, near_type: "" }
-        });
-        let without_rows =
-            Write { ids: &[], x: &[], near: &[], row_time: &[], row_known_at: &[], ..whole };
-        let Some([source, name, end]) = target.edge_type.as_ref().filter(|_| target.is_typed())
-        else {
-            return send(&Write { nodes: nodes.as_slice(), ..without_rows });
-        };
-        let edge_type = (&source[..], &name[..], &end[..]);
-        let (near, near_types) = ([whole.src_near, whole.dst_near], [""; 2]);
-        let edges = &[WriteEdges {
-            edge_type,
-            src,
-            dst,
-            time,
-            edge_attr,
-            e_id,
-            known_at,
-            near,
-            near_types,
-        }];
-        let Write { edges_before, create_missing, keep_rows, ids_have_names, .. } = whole;
+        let Write { edges_before, create_missing, keep_rows, ids_have_names, encoded_for, .. } =
+            whole;
         send(&Write {
-            nodes: nodes.as_slice(),
-            edges,
+            nodes,
+            edges: &Vec::from_iter(edges.iter().filter_map(|(target, run)| run.edges(target))),
             edges_before,
             create_missing,
             keep_rows,
@@ -230,6 +239,37 @@ impl Batch {
             encoded_for,
             ..Write::default()
         })
+    }
+
+    /// Its rows of each of the `target`'s groups.
+    fn matrices(&self, target: &Target) -> Vec<Vec<u8>> {
+        let mut matrices = vec![Vec::new(); target.groups().len()];
+        for mut row in self.x.chunks(target.row_bytes().max(1)) {
+            for (matrix, group) in matrices.iter_mut().zip(target.groups()) {
+                matrix.extend(row.split_off(..group.row_bytes()).expect("a row has every group"));
+            }
+        }
+        matrices
+    }
+
+    fn nodes<'a>(&'a self, target: &'a Target, matrices: &'a [Vec<u8>]) -> Option<WriteNodes<'a>> {
+        let (node_type, Write { ids, near, row_time, row_known_at, .. }) =
+            (target.node_type.as_deref()?, self.write());
+        let features = target
+            .groups()
+            .iter()
+            .zip(matrices)
+            .map(|(it, rows)| (&it.name[..], &rows[..]))
+            .collect();
+        Some(WriteNodes { node_type, ids, features, row_time, row_known_at, near, near_type: "" })
+    }
+
+    fn edges<'a>(&'a self, target: &'a Target) -> Option<WriteEdges<'a>> {
+        let edge_type = target.edge_type.as_ref()?.each_ref().map(String::as_str).into();
+        let Write { src, dst, time, edge_attr, e_id, known_at, src_near, dst_near, .. } =
+            self.write();
+        let (near, near_types) = ([src_near, dst_near], [""; 2]);
+        Some(WriteEdges { edge_type, src, dst, time, edge_attr, e_id, known_at, near, near_types })
     }
 
     /// The write for a graph that has one table of each kind.
@@ -254,7 +294,7 @@ impl Batch {
             known_at: if self.known_at == *time { &[] } else { &self.known_at },
             row_known_at: if self.row_known_at == *row_time { &[] } else { &self.row_known_at },
             create_missing: rules.create_missing,
-            keep_rows: self.first_rows > 0,
+            keep_rows: self.first_rows > 0 || self.only_creates,
             ids_have_names: true,
             ..Write::default()
         }

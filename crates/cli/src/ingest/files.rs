@@ -15,7 +15,7 @@ use super::names::Registrar;
 use super::order::{self, Order, Placed, Standing};
 use super::progress::{Check, Progress, Start};
 use super::repeats;
-use super::replay::Replay;
+use super::replay::{Replay, check_export_clock};
 use super::returns;
 use super::sorted::SortedGroup;
 use super::target::Target;
@@ -59,6 +59,7 @@ impl Files {
             locations.join(" and ")
         );
         columns::report_left_out(&source, None);
+        schema.check_unread(source.unread_node_columns())?;
         check_widths(&source, &schema)?;
 
         // A file's digest must not depend on which of its strings the graph knows.
@@ -125,24 +126,13 @@ impl Files {
                 self.registrar.as_deref(),
             )?);
         }
-        self.check_export_clock(replay.map_or(clock, |it| it.latest.max(clock)))
-    }
-
-    /// Refuses an export whose records would move the graph's clock past its own, if that does harm. Edges would leave
-    /// the window, and the feeds that held the clock back would be late. Records up to `harmless` do not move it so.
-    fn check_export_clock(&self, harmless: Time) -> Result<()> {
-        let Self { source, schema, .. } = self;
-        let Some(exported) = source.clock() else { return Ok(()) };
         let latest = self.groups[self.skipped..].iter().filter_map(|it| it.group.latest).max();
-        let was_held = source.last_edge_ahead().or(source.last_row_ahead()).is_some();
-        let has_window = schema.timed.is_some_and(|it| it.window.is_some());
-        ensure!(
-            latest <= Some(exported.max(harmless)) || !(was_held || has_window),
-            "nothing was written: this export has records that are ahead of its clock. An ingest would move \
-             the clock to them, which expires edges and makes slower feeds late. Load it with the `shoal \
-             import` command that the export printed, without --empty"
-        );
-        Ok(())
+        check_export_clock(
+            &self.source,
+            &self.schema,
+            latest,
+            replay.map_or(clock, |it| it.latest.max(clock)),
+        )
     }
 
     /// The order of the files, as it is saved.

@@ -1,5 +1,7 @@
 //! An input as a sequence of records, the same every time that it is read.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use shoal_client::Time;
 use shoal_import::source::{Source, Tables};
@@ -26,6 +28,8 @@ pub enum Record {
         near: [i64; 2],
         /// Rows with which to create its ends, if those do not exist. 0 stands for `src`, and 1 for `dst`.
         first_rows: Vec<(usize, Box<[u8]>)>,
+        /// Its relation, if the input has several.
+        target: Option<Arc<Target>>,
     },
     Row {
         id: i64,
@@ -36,10 +40,14 @@ pub enum Record {
         near: i64,
         /// Whether an export marks it as its node's first.
         is_first: bool,
+        /// Whether an export says that it is left out if a slower feed creates its node sooner.
+        only_creates: bool,
         /// When its node was last active, if an export says so.
         last_active: Option<Time>,
         /// Whether it is a [reminder](super::activity), and so is not counted.
         is_reminder: bool,
+        /// Its type and its groups, if the input has several.
+        target: Option<Arc<Target>>,
     },
 }
 
@@ -149,8 +157,10 @@ pub fn read_piece(
                     known_at,
                     near: hint(run.near, at),
                     is_first,
+                    only_creates: run.only_creates(at),
                     last_active: run.last_active.get(at).copied(),
                     is_reminder: false,
+                    target: None,
                 });
             }
             Ok(())
@@ -171,6 +181,7 @@ pub fn read_piece(
                     e_id,
                     near,
                     first_rows: Vec::new(),
+                    target: None,
                 });
             }
             Ok(())

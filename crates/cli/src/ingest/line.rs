@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use shoal_client::{Dtype, Time};
 use shoal_import::source::{Casts, Columns, KNOWN_AT, Role};
 use shoal_types::dating;
-use shoal_types::{ColumnMatch, ColumnSet, Given, Group, Unfit};
+use shoal_types::{ColumnMatch, ColumnSet, Given, Group, Unfit, is_same_name};
 
 use super::input::{NO_HINT, Record};
 use super::target::Target;
@@ -82,6 +82,8 @@ struct Numbers {
     names: Vec<String>,
     /// The fields that may hold a whole row, in place of those.
     whole: Vec<String>,
+    /// Whether they do so only if some of those are missing.
+    prefers_names: bool,
     graph: ColumnSet,
     dtype: Dtype,
 }
@@ -103,11 +105,13 @@ impl Numbers {
         let names = role.choose(given, &Vec::from_iter(graph.names()), graph)?;
         let names = if names.is_empty() { vec![role.whole.into()] } else { names };
         let whole = whole.iter().filter(|_| role.is_whole(given)).map(|&it| it.into()).collect();
-        Ok(Self { names, whole, graph: graph.clone(), dtype })
+        let prefers_names = role.prefers_own(given);
+        Ok(Self { names, whole, prefers_names, graph: graph.clone(), dtype })
     }
 
     fn read(&self, line: &Fields, casts: Casts) -> Result<Box<[u8]>> {
-        let whole = self.whole.iter().find(|it| line.has(it));
+        let has_own = || self.prefers_names && self.names.iter().all(|it| line.has(it));
+        let whole = self.whole.iter().find(|it| line.has(it) && !has_own());
         let (names, dim) = (whole.map_or(&self.names[..], from_ref), self.graph.dim() as usize);
         let columns = Some(self.graph.named()).filter(|it| it.len() == names.len());
         let mut bytes = Vec::with_capacity(dim * self.dtype.bytes());
@@ -233,12 +237,16 @@ impl<'a> Parser<'a> {
             e_id,
             near,
             first_rows: Vec::new(),
+            target: None,
         })
     }
 
     fn row(&mut self, line: &Fields) -> Result<Record> {
         let Self { schema, columns, .. } = *self;
         ensure!(schema.node_type.is_some(), "it is a node: say its type with --node-type");
+        let read = [Some(&columns.id[..]), columns.time.as_deref(), Some("near")];
+        let is_unread = |name: &&str| !read.iter().flatten().any(|it| is_same_name(it, name));
+        schema.check_unread(line.0.iter().map(|(name, _)| &*name.0).filter(is_unread))?;
         let x = self.features.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
         let mut time = None;
         if let Some(name) = &columns.time {
@@ -258,8 +266,10 @@ impl<'a> Parser<'a> {
             known_at: None,
             near,
             is_first: false,
+            only_creates: false,
             last_active: None,
             is_reminder: false,
+            target: None,
         })
     }
 

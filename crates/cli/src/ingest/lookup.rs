@@ -125,6 +125,7 @@ impl Lookup<'_> {
             e_id: values.e_id.as_ref().map(|it| it[at]),
             near: [NO_HINT; 2],
             first_rows: Vec::new(),
+            target: None,
         });
         Ok(edges.map(|it| it.hash()).collect())
     }

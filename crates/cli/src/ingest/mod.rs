@@ -28,6 +28,7 @@ mod scratch;
 mod sorted;
 mod tally;
 mod target;
+mod typed;
 
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -41,14 +42,15 @@ use shoal_types::Group;
 
 use self::batch::{Batch, Rules};
 use self::files::Files;
-use self::input::is_unreadable;
+use self::input::{Record, is_unreadable};
 use self::lookup::Lookup;
 use self::names::Registrar;
 use self::passing::Passing;
 use self::progress::{Backlog, Progress, Start};
-use self::replay::Replay;
+use self::replay::{Replay, Window};
 use self::saved::Saved;
 use self::target::Target;
+use self::typed::TypedExport;
 use crate::bookmarks::{Bookmarks, Export};
 use crate::clock::parse_time;
 use crate::cluster::{Cluster, GraphName};
@@ -168,6 +170,11 @@ pub fn run(args: Args) -> Result<()> {
         ingest.send(&Write::default(), before, Progress::default())?;
         return ingest.sweep(&listed, &Saved::default());
     }
+    let export = edges.as_deref().map(|it| Export::of(nodes.as_deref(), it, None));
+    let mut export = export.transpose()?.flatten();
+    if let Some(export) = export.take_if(|it| it.is_whole && !it.origin.tables.is_empty()) {
+        return ingest.load_typed(export, create_missing, (before, saved));
+    }
     let named_time = columns.time.clone();
     let target = Target::new(ingest.client.schema(), &types, &columns)?;
     ensure!(
@@ -196,8 +203,6 @@ pub fn run(args: Args) -> Result<()> {
         ingest.check_undated(&files.source, nodes, named_time.as_deref(), edges.is_some())?;
     }
 
-    let export = edges.as_deref().map(|it| Export::of(nodes.as_deref(), it, None));
-    let export = export.transpose()?.flatten();
     export.iter().try_for_each(|it| it.check_direction(target.directed()))?;
     let has_nodes = nodes.as_deref().map(|it| Origin::of_table(it, "nodes"));
     let has_nodes = has_nodes.transpose()?.flatten().is_some();
@@ -221,49 +226,28 @@ pub fn run(args: Args) -> Result<()> {
     }
     let order = files.as_ref().map(Files::order);
     let start = files.as_ref().map_or(Start::after(after), Files::start);
+    let window = export.as_ref().and_then(|it| it.origin.time?.window);
+    let (windows, schema) =
+        (Vec::from_iter(window.map(|it| (target.relation().table, it))), target.clone());
+    let plan = Plan { target, start, order, create_missing, export, last_clock, windows };
+    ingest.carry_out(plan, (before, saved), move |each| match files {
+        None => lines::read(std::io::stdin(), &schema, &columns, registrar.as_deref(), each),
+        Some(files) => files.read(each),
+    })
+}
 
-    let (schema, salt) = (target.clone(), target.salt());
-    let rules = Rules {
-        timed: schema.graph_times,
-        create_missing,
-        clock: None,
-        has_feeds: false,
-        most_records: usize::MAX,
-    };
-    let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
-    let reader = std::thread::spawn(move || {
-        // Sending fails only when the command has already failed and is about to exit.
-        let each = |record| drop(records.send(record));
-        match files {
-            None => lines::read(std::io::stdin(), &schema, &columns, registrar.as_deref(), each),
-            Some(files) => files.read(each),
-        }
-    });
-    let mut backlog = Backlog::new(arrivals, start, ingest.registrar.clone(), salt);
-    backlog.passing = patiently(patience, || Passing::watch(&ingest.client, &ingest.name))?;
-    let written = ingest.write_all(&mut backlog, &target, (before, saved), order.as_deref(), rules);
-    // If reading the input failed, report that error rather than its consequences.
-    if written.is_ok() || reader.is_finished() {
-        reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-    }
-    let all = written?.records;
-    if let Some(passing) = &backlog.passing {
-        patiently(patience, || passing.look())?;
-    }
-    let last = backlog.latest.unwrap_or(Time::MIN);
-    if let Some(clock) = last_clock.filter(|&clock| clock > last) {
-        ingest.move_clock(last, clock)?;
-    }
-    if let Some(export) = export {
-        ingest.restore_horizon(&export)?;
-        export.finish_ingest(&ingest.client, |name| ingest.is_own(name), patience)?;
-    }
-    println!(
-        "{all} records of {:?} are in the graph, {} of them new.",
-        ingest.name,
-        all - before.records
-    );
-    Ok(())
+/// What a run is to do with its records.
+struct Plan {
+    /// The tables of the records that do not name their own.
+    target: Target,
+    start: Start,
+    /// The order of the files, if it is to be saved.
+    order: Option<Vec<u8>>,
+    create_missing: bool,
+    /// The export that the records are of, with its clock and its windows.
+    export: Option<Export>,
+    last_clock: Option<Time>,
+    windows: Vec<Window>,
 }
 
 struct Ingest {
@@ -280,6 +264,83 @@ struct Ingest {
 }
 
 impl Ingest {
+    /// Writes all the tables of an export with types or groups.
+    fn load_typed(
+        mut self,
+        export: Export,
+        create_missing: bool,
+        before: (Progress, Saved),
+    ) -> Result<()> {
+        let schema = self.client.schema().clone();
+        self.registrar =
+            Registrar::connect((&self.client, &self.name), [true; 3], self.patience)?.map(Arc::new);
+        let tables = TypedExport::open(&export, &schema, self.registrar.as_ref())?;
+        let last_clock = tables.clock();
+        self.is_export = schema.timed.is_some();
+        self.replay = last_clock.map(|clock| self.replay_of(&export, clock)).transpose()?.flatten();
+        let clock = last_clock.map_or(Ok(Time::MIN), |_| self.clock())?;
+        let harmless = self.replay.as_ref().map_or(clock, |it| it.latest.max(clock));
+        let last_activity = export.feeds()?.and_then(|it| it.latest).max(last_clock);
+        // A run that has written anything has passed the check of the clock.
+        let records =
+            tables.sort(last_activity, if before.0.records > 0 { Time::MAX } else { harmless })?;
+        let target = Target::of_groups(&schema, &schema.node_types[0], Vec::new());
+        let (start, export, windows) = (Start::after(0), Some(export), tables.windows);
+        let plan = Plan { target, start, order: None, create_missing, export, last_clock, windows };
+        self.carry_out(plan, before, move |each| records.read(each))
+    }
+
+    /// Writes the records that `read` passes on, and then gives the graph the rest of their export.
+    fn carry_out(
+        &self,
+        Plan { target, start, order, create_missing, export, last_clock, windows }: Plan,
+        (before, saved): (Progress, Saved),
+        read: impl FnOnce(&mut dyn FnMut(Record)) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let rules = Rules {
+            timed: target.graph_times,
+            create_missing,
+            clock: None,
+            has_feeds: false,
+            most_records: usize::MAX,
+        };
+        let row_bytes = match target.row_bytes() {
+            0 if target.edge_type.is_none() => {
+                self.client.schema().groups().map(|it| it.1.row_bytes()).max().unwrap_or(0)
+            }
+            bytes => bytes,
+        };
+        let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(row_bytes + 64));
+        // Sending fails only when the command has already failed and is about to exit.
+        let reader = std::thread::spawn(move || read(&mut |record| drop(records.send(record))));
+        let mut backlog = Backlog::new(arrivals, start, self.registrar.clone(), target.salt());
+        backlog.passing = patiently(self.patience, || Passing::watch(&self.client, &self.name))?;
+        let written =
+            self.write_all(&mut backlog, &target, (before, saved), order.as_deref(), rules);
+        // If reading the input failed, report that error rather than its consequences.
+        if written.is_ok() || reader.is_finished() {
+            reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        }
+        let all = written?.records;
+        if let Some(passing) = &backlog.passing {
+            patiently(self.patience, || passing.look())?;
+        }
+        let last = backlog.latest.unwrap_or(Time::MIN);
+        if let Some(clock) = last_clock.filter(|&clock| clock > last) {
+            self.move_clock(last, clock)?;
+        }
+        if let Some(export) = export {
+            self.restore_horizons(&export, &windows)?;
+            export.finish_ingest(&self.client, |name| self.is_own(name), self.patience)?;
+        }
+        println!(
+            "{all} records of {:?} are in the graph, {} of them new.",
+            self.name,
+            all - before.records
+        );
+        Ok(())
+    }
+
     /// Opens and checks the files. Meanwhile a finished one may be deleted, or another copy of the command may
     /// write the new ones. It then begins again, with the `progress` and the order that are `saved` by then.
     fn open(

@@ -129,6 +129,11 @@ impl Registrar {
         Ok(self.stand_ins.lock().fill_in(ids, names)?)
     }
 
+    /// The id of each string. It waits for the cluster, and gives no stand-ins.
+    pub fn register(&self, names: &[&str]) -> Result<Vec<i64>, Error> {
+        patiently(self.patience, || self.names.register(names, &Call::default()))
+    }
+
     /// Says that the records which are in the graph have been passed over.
     pub fn begin_writing(&self) {
         self.is_writing.store(true, Relaxed);

@@ -1,14 +1,18 @@
 //! What an ingest does besides writing records, so that an export with times gives the graph that was exported.
 
-use anyhow::{Context, Result};
-use shoal_client::{Call, Time};
+use anyhow::{Context, Result, ensure};
+use shoal_client::{Call, Schema, Time};
+use shoal_import::source::{Source as _, Tables};
 use shoal_protocol::bookmarks::{KINSHIP_PREFIX, ORIGIN};
 use shoal_protocol::status::ClockStatus;
-use shoal_types::{RuleChange, format_time};
+use shoal_types::{RuleChange, TableId, format_time};
 
 use super::Ingest;
 use crate::bookmarks::{AWAITED, Export};
 use crate::patience::patiently;
+
+/// A relation, and the length of its window.
+pub type Window = (TableId, i64);
 
 /// The ingest of a whole export into a graph that has been given nothing else.
 pub struct Replay {
@@ -43,25 +47,31 @@ impl Ingest {
         Ok(writers.bookmarks.keys().all(is_of_the_load).then_some(Replay { clock, latest }))
     }
 
-    /// If the exported window had been lengthened, makes the graph refuse reads of the part that it lacks. A horizon
-    /// never moves back, so a shorter window is set for a moment.
-    pub(super) fn restore_horizon(&self, export: &Export) -> Result<()> {
-        let horizon = export.origin.past_rules.as_ref().and_then(|it| it.horizon);
-        let (Some(Replay { clock, .. }), Some(horizon), Some(exported), Some(own)) =
-            (&self.replay, horizon, export.origin.time, self.client.schema().timed)
+    /// If some of the exported `windows` had been lengthened, makes the graph refuse reads of the parts that it lacks.
+    /// A horizon never moves back, so shorter windows are set for a moment.
+    pub(super) fn restore_horizons(&self, export: &Export, windows: &[Window]) -> Result<()> {
+        let schema = self.client.schema();
+        let (Some(Replay { clock, .. }), Some(past)) = (&self.replay, &export.origin.past_rules)
         else {
             return Ok(());
         };
-        let filled = clock.saturating_sub(horizon);
-        let Some(window) = exported.window.filter(|&it| filled < it && own.unit == exported.unit)
-        else {
+        let filled = windows.iter().map(|&(table, window)| {
+            let filled = clock
+                .saturating_sub(past.horizon_of(schema, schema.relation_of(table)?)?)
+                .min(window);
+            [window, filled]
+                .contains(&schema.only(table)?.timed?.window?)
+                .then_some((table, filled))
+        });
+        let Some(filled) = filled.collect::<Option<Vec<_>>>().filter(|it| it != windows) else {
             return Ok(());
         };
-        if self.clock()? != *clock || own.window.is_none_or(|it| it != window && it != filled) {
+        if schema.timed.map(|it| it.unit) != export.origin.time.map(|it| it.unit)
+            || self.clock()? != *clock
+        {
             return Ok(());
         }
-        for length in [filled, window] {
-            let windows = vec![(self.client.schema().relation().table, length)];
+        for windows in [filled, windows.to_vec()] {
             let change = RuleChange { windows, row_step: None, may_shorten: true };
             patiently(self.patience, || self.client.change_rules(&change, &Call::default()))
                 .context("cannot give the graph the export's horizon: run this again")?;
@@ -101,4 +111,24 @@ impl Ingest {
             .with_context(gap)?;
         Ok(true)
     }
+}
+
+/// Refuses an export whose `latest` record would move the graph's clock past its own, if that does harm. Edges would leave
+/// the window, and the feeds that held the clock back would be late. Records up to `harmless` do not move it so.
+pub fn check_export_clock(
+    source: &Tables,
+    schema: &Schema,
+    latest: Option<Time>,
+    harmless: Time,
+) -> Result<()> {
+    let Some(exported) = source.clock() else { return Ok(()) };
+    let was_held = source.last_edge_ahead().or(source.last_row_ahead()).is_some();
+    let has_window = schema.timed.is_some_and(|it| it.window.is_some());
+    ensure!(
+        latest <= Some(exported.max(harmless)) || !(was_held || has_window),
+        "nothing was written: this export has records that are ahead of its clock. An ingest would move \
+         the clock to them, which expires edges and makes slower feeds late. Load it with the `shoal \
+         import` command that the export printed, without --empty"
+    );
+    Ok(())
 }

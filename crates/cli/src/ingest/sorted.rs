@@ -37,6 +37,7 @@ struct Head {
     row: u64,
     nodes: [i64; 2],
     near: [i64; 2],
+    /// For a row, this says whether it only creates its node.
     e_id: i64,
 }
 
@@ -150,8 +151,10 @@ impl SortedGroup {
                         known_at,
                         near: near[0],
                         is_first: false,
+                        only_creates: e_id != 0,
                         last_active: None,
                         is_reminder: false,
+                        target: None,
                     },
                     Table::Edges => {
                         let e_id = schema.edge_ids().then_some(e_id);
@@ -173,6 +176,7 @@ impl SortedGroup {
                             e_id,
                             near,
                             first_rows,
+                            target: None,
                         }
                     }
                 });
@@ -221,9 +225,11 @@ fn sort(
             let row = rows.next().unwrap_or(0);
             let head = Head { key, known_at, time, piece, row, ..Head::default() };
             let (head, rest, leads) = match record {
-                Record::Row { id, x, near, is_first, .. } => {
-                    (Head { nodes: [id; 2], near: [near; 2], ..head }, x, is_first)
-                }
+                Record::Row { id, x, near, is_first, only_creates, .. } => (
+                    Head { nodes: [id; 2], near: [near; 2], e_id: only_creates.into(), ..head },
+                    x,
+                    is_first,
+                ),
                 Record::Edge { src, dst, attr, e_id, near, .. } => {
                     (Head { nodes: [src, dst], near, e_id: e_id.unwrap_or(0), ..head }, attr, false)
                 }

@@ -38,6 +38,8 @@ pub struct Target {
     pub graph_times: Option<Timed>,
     /// See [`Columns::of_any_group`].
     of_any_group: Vec<String>,
+    /// Whether the nodes' type has a group of features, or has had one.
+    has_had_groups: bool,
 }
 
 impl Deref for Target {
@@ -74,10 +76,28 @@ impl Target {
             nodes.is_none() || relation.is_none_or(|it| !it.is_untimed),
             "these edges have no times, so they cannot be sorted with rows: ingest each under its own --name"
         );
+        let groups = nodes.map(|it| groups(it, columns)).transpose()?.unwrap_or_default();
+        Ok(Self::of(graph, nodes, groups, relation))
+    }
+
+    /// Some groups of a type. Without any, its rows only name their nodes.
+    pub fn of_groups(graph: &Schema, nodes: &NodeType, groups: Vec<Group>) -> Self {
+        Self::of(graph, Some(nodes), groups, None)
+    }
+
+    pub fn of_relation(graph: &Schema, relation: &Relation) -> Self {
+        Self::of(graph, None, Vec::new(), Some(relation))
+    }
+
+    fn of(
+        graph: &Schema,
+        nodes: Option<&NodeType>,
+        groups: Vec<Group>,
+        relation: Option<&Relation>,
+    ) -> Self {
         let table = relation.map(|it| it.table).or(nodes.map(|it| it.table));
         let mut schema =
             table.and_then(|table| graph.only(table)).expect("the graph has the table");
-        let groups = nodes.map(|it| groups(it, columns)).transpose()?.unwrap_or_default();
         let own = nodes.unwrap_or(schema.node_type());
         let ends = [relation.map(|it| it.source), relation.map(|it| it.target)];
         let types = [
@@ -88,15 +108,16 @@ impl Target {
         let names = types.iter().flatten().find_map(|it| it.names);
         schema.node_types = Arc::new(vec![NodeType { groups, names, ..own.clone() }]);
         let all_groups = nodes.iter().flat_map(|it| it.live_groups());
-        Ok(Self {
+        Self {
             of_any_group: all_groups.flat_map(|it| it.columns.names()).map(str::to_owned).collect(),
+            has_had_groups: nodes.is_some_and(|it| !it.groups.is_empty()),
             schema,
             graph_times: graph.timed,
-            node_type: node_type.map(str::to_owned),
+            node_type: nodes.map(|it| it.name.clone()),
             edge_type: relation.map(|it| <[&str; 3]>::from(graph.triple(it)).map(str::to_owned)),
             ends_have_rows: ends.map(|end| nodes.is_some_and(|it| Some(it.table) == end)),
             strings: types.map(|it| it.is_some_and(|it| it.names.is_some())),
-        })
+        }
     }
 
     /// The groups of features that a row has, side by side.
@@ -107,6 +128,18 @@ impl Target {
     /// The width of such a row.
     pub fn row_bytes(&self) -> usize {
         self.groups().iter().map(Group::row_bytes).sum()
+    }
+
+    /// If no group is written, refuses rows with `unread` columns that may be meant as features.
+    pub fn check_unread<'a>(&self, unread: impl IntoIterator<Item = &'a str>) -> Result<()> {
+        let may_be_lost = self.groups().is_empty() && self.has_had_groups;
+        match may_be_lost.then(|| unread.into_iter().next()).flatten() {
+            Some(name) => Err(anyhow!(
+                "these nodes have no features named \"x\", so {name:?} would not be stored. Name a group with \
+                 --group, or add one. To create nodes without features, give only their ids and times"
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Completes the user's choice of columns with what the graph needs.

@@ -218,6 +218,11 @@ impl<'a> NodeRun<'a> {
     pub(crate) fn tie_break(&self, at: usize) -> u8 {
         (self.is_first.get(at) != Some(&true)).into()
     }
+
+    /// Whether a row is its node's first, and is left out if a slower feed creates that node sooner.
+    pub fn only_creates(&self, at: usize) -> bool {
+        self.is_first.get(at) == Some(&true) && self.wait_of(at) == Some(Time::MIN)
+    }
 }
 
 /// Some edges, few enough to hold in memory.

@@ -20,6 +20,11 @@ pub struct PastRules {
 }
 
 impl PastRules {
+    /// The horizon of the relation that has the same names as this one of a `schema`.
+    pub fn horizon_of(&self, schema: &Schema, relation: &Relation) -> Option<Time> {
+        self.horizons.iter().find(|old| old.0 == schema.key_of(relation)).map(|old| old.1)
+    }
+
     /// The same for tables that may have been given older records.
     #[must_use]
     pub fn without_horizons(self) -> Self {
@@ -55,9 +60,8 @@ impl Schema {
         let (clock, own) = (timed.first_clock, self.past_rules(timed.first_clock));
         let window =
             |horizon: Option<Time>| Some(clock.saturating_sub(horizon.filter(|&it| it <= clock)?));
-        let horizon_of =
-            |it| past.horizons.iter().find(|old| old.0 == self.key_of(it)).map(|old| old.1);
-        let windows = Vec::from_iter(self.relations.iter().map(|it| window(horizon_of(it))));
+        let windows =
+            Vec::from_iter(self.relations.iter().map(|it| window(past.horizon_of(self, it))));
         let steps = match &past.steps[..] {
             [earlier @ .., (_, last)] if *last == timed.row_step && !earlier.is_empty() => earlier,
             _ => &[(Time::MIN, timed.row_step)],

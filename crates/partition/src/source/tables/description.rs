@@ -101,8 +101,7 @@ impl Description {
             }
             None if !description.tables.is_empty() => {
                 let problem = "it holds a table for each type or group of an export";
-                let remedy =
-                    "Import the export's graph.toml with --schema, or name one of the tables";
+                let remedy = "Import the export's graph.toml with --schema, ingest its nodes and edges together, or name one of the tables";
                 return Err(Error::input(location, problem, remedy));
             }
             None if path == "nodes" => description.nodes,
@@ -285,6 +284,11 @@ impl Origin {
             return Err(Error::input(edges, problem, "Give both tables of one export"));
         }
         Ok(Some(own))
+    }
+
+    /// The export's folder, which is empty or ends in a slash.
+    pub fn folder(&self) -> &str {
+        split(&self.source.0).0
     }
 
     /// Whether both describe the same epoch of the same history.

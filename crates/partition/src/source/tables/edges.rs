@@ -11,7 +11,7 @@ use super::matching::Role;
 use super::naming::Naming;
 use super::numbers::Numbers;
 use super::table::{RUN_BYTES, Table};
-use super::times::{optional_times, times};
+use super::times::{optional_times, times, unit_for};
 use crate::source::{EdgeRun, EdgeSink};
 use crate::{Error, Result};
 
@@ -90,6 +90,19 @@ impl EdgeTable {
                     columns.casts.round,
                     place,
                 )?;
+                let is_early = |(&known, &time): (&Time, &Time)| Time::MIN < known && known < time;
+                if let Some(at) = data.known_at.iter().zip(&data.times).position(is_early)
+                    && unit_for(read[2].data_type()).is_some()
+                    && unit_for(column.data_type()).is_none()
+                {
+                    let problem =
+                        format!("{KNOWN_AT} is a number, and is before the edge's timestamp");
+                    return Err(Error::input(
+                        place.after(at),
+                        problem,
+                        "Write both in the same way",
+                    ));
+                }
                 data.known_at
                     .iter_mut()
                     .zip(&data.times)

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use shoal_types::is_same_name;
 
 use super::columns::{Columns, expand};
-use super::description::Description;
+use super::description::{Description, Origin};
 use super::table::{Table, folder_value};
 use super::whole::Whole;
 use super::{Tables, files};
@@ -84,6 +84,11 @@ impl TypedTables {
             opened.tables[at].nodes.naming = opened.tables[first].nodes.naming.clone();
         }
         Ok(opened)
+    }
+
+    /// See [`Tables::await_export`].
+    pub fn await_export(&mut self, export: &Origin) {
+        self.tables.iter_mut().for_each(|it| it.await_export(export));
     }
 
     /// The graph that they hold.
