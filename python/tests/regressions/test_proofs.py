@@ -266,3 +266,16 @@ def test_a_first_row_from_the_horizons_step_holds_in_the_copy(one: Servers) -> N
     for graph in old, copy(one):
         rows = graph.features(("merchant", [2, 2]), features="risk", input_time=[140, 200])
         assert rows.features["risk"].tolist() == [[7], [7]]
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_feed_that_was_idle_holds_nothing_back_in_the_copy(one: Servers) -> None:
+    def write(graph: shoal.Graph, time: int) -> int:
+        return graph.write(src=[1], dst=[2], time=time, edge_attr=[1.0], e_id=[time]).late
+
+    old = payments(one)
+    old.set_feeds(["nightly"], "2s")
+    write(old, 60)
+    eventually(lambda: old.clock == 60)
+    for graph in old, copy(one):
+        assert [write(graph, it) for it in (80, 70)] == [0, 1]
