@@ -1,5 +1,5 @@
-//! Fails each file operation of a conversion in turn, or ends the process there. The folder is one that the
-//! release of format 10 wrote, with one of its replicas.
+//! Fails each file operation of a conversion in turn, or ends the process there. The folder is one that an
+//! earlier release wrote, with one of its replicas.
 
 #![allow(clippy::unwrap_used)]
 
@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{env, fs};
 
 use shoal_convert::convert;
+use shoal_injector::Machine;
 use tempfile::TempDir;
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -43,10 +44,10 @@ struct OldFolder {
 }
 
 impl OldFolder {
-    fn unpack() -> Self {
+    fn unpack(format: u8) -> Self {
         let (scratch, here) =
             (TempDir::new_in("/dev/shm").unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")));
-        let packed = here.join("../../python/tests/old_folders/format-10.tar.xz");
+        let packed = here.join(format!("../../python/tests/old_folders/format-{format}.tar.xz"));
         run(Command::new("tar").arg("-xf").arg(packed).current_dir(&scratch));
         let data = scratch.path().join("data-0");
         let graphs = list(&data.join("graphs"));
@@ -75,11 +76,11 @@ impl OldFolder {
 }
 
 /// `test` is the caller's name. It is run again as the process that meets the fault.
-fn sweep(test: &str, fault: &str) {
+fn sweep(test: &str, fault: &str, format: u8) {
     if let Some(data) = env::var_os("FAULT_FOLDER") {
         return drop(convert(data.as_ref()));
     }
-    let (old, built) = (OldFolder::unpack(), TempDir::new().unwrap());
+    let (old, built) = (OldFolder::unpack(format), TempDir::new().unwrap());
     let (library, source) = (
         built.path().join("nth_call.so"),
         concat!(env!("CARGO_MANIFEST_DIR"), "/tests/nth_call.c"),
@@ -90,8 +91,13 @@ fn sweep(test: &str, fault: &str) {
     let is_hit = |call: usize| {
         let (_dir, data) = old.copy();
         let mut process = Command::new(env::current_exe().unwrap());
-        process.args(["--exact", test]).env("LD_PRELOAD", &library).env("FAULT", fault);
+        let machine = (fault == "power").then(|| Machine::new(0, data.clone()).unwrap());
+        let mut variables = BTreeMap::from_iter(machine.iter().flat_map(Machine::environment));
+        let preloaded = variables.entry("LD_PRELOAD".into()).or_default();
+        *preloaded = env::join_paths([library.as_os_str(), preloaded]).unwrap();
+        process.args(["--exact", test]).envs(variables).env("FAULT", fault);
         run(process.env("FAULT_FOLDER", &data).env("FAULT_AT", call.to_string()));
+        machine.inspect(|it| it.lose_power().unwrap());
         let left = files(&data);
         let is_old = left[version] == old.files[version];
         for (path, contents) in old.files.iter().filter(|_| is_old) {
@@ -112,17 +118,25 @@ fn sweep(test: &str, fault: &str) {
     });
     let (still_old, new) = (still_old.into_inner(), new.into_inner());
     println!("{still_old} calls came before the point of no return, and {new} after it");
-    assert!(still_old > 50 && new > 20);
+    let least = if fault == "power" { (5, 2) } else { (50, 20) };
+    assert!(still_old > least.0 && new > least.1);
 }
 
 #[test]
 fn a_crash_at_any_call_loses_nothing() {
-    sweep("a_crash_at_any_call_loses_nothing", "crash");
+    sweep("a_crash_at_any_call_loses_nothing", "crash", 10);
 }
 
 #[test]
 fn a_full_disk_at_any_call_loses_nothing() {
-    sweep("a_full_disk_at_any_call_loses_nothing", "full");
+    sweep("a_full_disk_at_any_call_loses_nothing", "full", 10);
+}
+
+#[test]
+fn a_loss_of_power_at_any_sync_loses_nothing() {
+    for format in 8..=10 {
+        sweep("a_loss_of_power_at_any_sync_loses_nothing", "power", format);
+    }
 }
 
 fn spoil(path: &Path, bits: u8) {
@@ -134,7 +148,7 @@ fn spoil(path: &Path, bits: u8) {
 
 #[test]
 fn a_lost_version_or_a_flipped_bit_changes_nothing() {
-    let old = OldFolder::unpack();
+    let old = OldFolder::unpack(10);
     let whole = old.converted(|_| ());
     assert!(old.converted(|data| fs::remove_file(data.join("version")).unwrap()) == whole);
     assert!(old.converted(|data| spoil(&data.join("version"), 1)) == whole);
@@ -148,7 +162,7 @@ fn a_lost_version_or_a_flipped_bit_changes_nothing() {
 
 #[test]
 fn a_folder_whose_log_is_damaged_is_left_for_the_old_release() {
-    let old = OldFolder::unpack();
+    let old = OldFolder::unpack(10);
     let (_dir, data) = old.copy();
     spoil(&data.join("catalog/log"), 0xff);
     let before = files(&data);

@@ -1,5 +1,6 @@
 /* A library for LD_PRELOAD that counts the calls on files under $FAULT_FOLDER. Call number $FAULT_AT fails
- * with ENOSPC, or ends the process if $FAULT is "crash". Either way it creates the file $FAULT_FOLDER.hit. */
+ * with ENOSPC, or ends the process if $FAULT is "crash". Either way it creates the file $FAULT_FOLDER.hit.
+ * If $FAULT is "power", only syncs count and end the process, since only they change what a loss of power leaves. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -15,8 +16,10 @@
 
 #define REAL(function) ((__typeof__(&function))dlsym(RTLD_NEXT, #function))
 
+static int is_power(void) { return strcmp(getenv("FAULT"), "power") == 0; }
+
 /* Whether a call must fail. Its file is `path` if that is absolute, or else the one that is open as `fd`. */
-static int fails(const char *path, int fd) {
+static int is_hit(const char *path, int fd) {
     static _Atomic long calls;
     char buffer[PATH_MAX] = "", link[32], *folder = getenv("FAULT_FOLDER");
     if (!path || *path != '/') {
@@ -26,10 +29,12 @@ static int fails(const char *path, int fd) {
     if (strncmp(path, folder, strlen(folder)) != 0 || calls++ != atol(getenv("FAULT_AT"))) return 0;
     snprintf(buffer, sizeof buffer, "%s.hit", folder);
     close(creat(buffer, 0600));
-    if (strcmp(getenv("FAULT"), "crash") == 0) _exit(0);
+    if (strcmp(getenv("FAULT"), "crash") == 0 || is_power()) _exit(0);
     errno = ENOSPC;
     return 1;
 }
+
+static int fails(const char *path, int fd) { return !is_power() && is_hit(path, fd); }
 
 int open64(const char *path, int flags, ...) {
     va_list rest;
@@ -63,6 +68,6 @@ int rename(const char *from, const char *to) { return fails(to, -1) ? -1 : REAL(
 int unlink(const char *path) { return fails(path, -1) ? -1 : REAL(unlink)(path); }
 int unlinkat(int dir, const char *path, int flags) { return fails(path, dir) ? -1 : REAL(unlinkat)(dir, path, flags); }
 
-/* No power is lost in the test, so a sync need only be able to fail. */
-int fsync(int fd) { return -fails(NULL, fd); }
-int fdatasync(int fd) { return -fails(NULL, fd); }
+/* Unless power is lost, a sync need only be able to fail. */
+int fsync(int fd) { return is_hit(NULL, fd) ? -1 : is_power() ? REAL(fsync)(fd) : 0; }
+int fdatasync(int fd) { return is_hit(NULL, fd) ? -1 : is_power() ? REAL(fdatasync)(fd) : 0; }
