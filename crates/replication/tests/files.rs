@@ -258,7 +258,7 @@ fn so_has_one_whose_mark_gave_way_to_a_backup_without_any() {
     for _ in 0..2 {
         fs::read_dir(folder.path())
             .unwrap()
-            .for_each(|it| fs::remove_dir(it.unwrap().path()).unwrap());
+            .for_each(|it| fs::remove_dir_all(it.unwrap().path()).unwrap());
         let copied = disk_id();
         assert!(!seen.contains(&copied));
         assert_eq!(disk_id(), copied);
