@@ -9,6 +9,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [small_server_stays_behind_until_it_is_restarted](bug-small_server_stays_behind_until_it_is_restarted.md) | A server whose memory barely holds its replicas stays behind until it is restarted | no |
 | [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](bug-checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
@@ -42,7 +43,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [ingested_export_zeroes_a_slower_feeds_row](bug-ingested_export_zeroes_a_slower_feeds_row.md) | In an ingested export, a node's zeros replaced a slower feed's row | no |
 | [ingest_discards_rows_while_x_is_dropped](bug-ingest_discards_rows_while_x_is_dropped.md) | An ingest discarded its rows while `x` was dropped | no |
 | [ingest_reads_a_column_named_as_its_group_in_place_of_the_groups_own](bug-ingest_reads_a_column_named_as_its_group_in_place_of_the_groups_own.md) | An ingest read a column that had its group's name in place of the group's own | no |
-| [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export held back the copy's clock | no |
 | [diverged_member_with_equal_counters_goes_unnoticed](bug-diverged_member_with_equal_counters_goes_unnoticed.md) | A member that had diverged went unnoticed if its counters agreed | no |
 | [status_of_two_histories_gives_useless_advice](bug-status_of_two_histories_gives_useless_advice.md) | With two histories, the status gave advice that could not help | no |
 | [set_feeds_refuses_a_list_within_its_limits](bug-set_feeds_refuses_a_list_within_its_limits.md) | `set_feeds` refused a list that was within its limits | no |

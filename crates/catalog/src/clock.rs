@@ -36,8 +36,6 @@ const LATELY: Duration = Duration::from_secs(60);
 
 /// When a feed of a copy counts as active, until that copy has its first write.
 const PAUSED: crate::Time = crate::Time(u64::MAX - 1);
-/// The same for one that was idle at the export, until it writes.
-const LONG_AGO: crate::Time = crate::Time(u64::MAX - 2);
 
 /// What the catalog needs to know of a write's times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,13 +125,6 @@ impl Clock {
         if let Some(latest) = exported.latest.filter(|&it| is_same && it > self.now) {
             (self.latest, self.ahead_edges) = (latest, exported.ahead_edges);
             self.ahead.insert(latest, exported.ahead_edges);
-        }
-    }
-
-    /// Lets the feeds that were idle in the exported graph hold nothing back, as from format 14 on.
-    pub fn resume_idleness(&mut self, exported: &ClockStatus) {
-        for idle in exported.feeds.iter().filter(|it| it.state == FeedState::Idle) {
-            self.feeds.get_mut(&idle.name).into_iter().for_each(|it| it.active = LONG_AGO);
         }
     }
 
@@ -396,9 +387,7 @@ impl Clock {
     }
 
     fn state_of(&self, feed: &Feed, at: crate::Time) -> FeedState {
-        if feed.active == LONG_AGO {
-            FeedState::Idle
-        } else if feed.active > at {
+        if feed.active > at {
             FeedState::Waiting
         } else if at.since(feed.active) < self.idle_after {
             FeedState::Active

@@ -268,6 +268,11 @@ def test_a_first_row_from_the_horizons_step_holds_in_the_copy(one: Servers) -> N
         assert rows.features["risk"].tolist() == [[7], [7]]
 
 
+class HeldBack(AssertionError):
+    """A copy's clock has waited for a feed that the original's did not wait for."""
+
+
+@pytest.mark.xfail(raises=HeldBack, strict=True, reason="the feed may have woken since the export")
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 def test_a_feed_that_was_idle_holds_nothing_back_in_the_copy(one: Servers) -> None:
     def write(graph: shoal.Graph, time: int) -> int:
@@ -277,5 +282,8 @@ def test_a_feed_that_was_idle_holds_nothing_back_in_the_copy(one: Servers) -> No
     old.set_feeds(["nightly"], "2s")
     write(old, 60)
     eventually(lambda: old.clock == 60)
-    for graph in old, copy(one):
+    new = copy(one)
+    if one.status("--graph", "next")["clock"]["feeds"][0]["state"] == "waiting":
+        raise HeldBack
+    for graph in old, new:
         assert [write(graph, it) for it in (80, 70)] == [0, 1]

@@ -112,9 +112,6 @@ impl Catalog {
             self.state.schema().and_then(|schema| Some(Clock::at(schema.timed?.first_clock)));
         if let (Some(exported), Some(clock)) = (self.imported_clock.take(), &mut self.clock) {
             clock.resume(&exported);
-            if self.state.layout.uses(14) {
-                clock.resume_idleness(&exported);
-            }
         }
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;
