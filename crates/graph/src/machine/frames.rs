@@ -104,7 +104,7 @@ impl Frames {
         unsafe { std::slice::from_raw_parts(self.address(frame.number()), self.row_bytes) }
     }
 
-    /// Makes frames available again. Whole huge pages above the last one in use go back to the kernel.
+    /// Makes frames available again. Whole pages above the last one in use go back to the kernel.
     ///
     /// # Safety
     /// Each frame must be in use in this arena, and nobody may read it any more.
@@ -115,13 +115,14 @@ impl Frames {
             vacancies.free.pop_last();
             vacancies.last -= 1;
         }
-        if (vacancies.touched - vacancies.last) as usize * self.row_bytes < 2 * HUGE_PAGE_BYTES {
+        // No budget counts what is kept here, and a server has two arenas for each group of each replica.
+        let (first_size, offset) = self.place(vacancies.last + 1);
+        let grain = self.huge_pages.grain(self.mappings[first_size].get().map_or(0, MmapRaw::len));
+        if (vacancies.touched - vacancies.last) as usize * self.row_bytes < 2 * grain {
             return;
         }
-        let (first_size, offset) = self.place(vacancies.last + 1);
         for (size, mapping) in self.mappings.iter().enumerate().skip(first_size) {
-            let start =
-                if size == first_size { offset.next_multiple_of(HUGE_PAGE_BYTES) } else { 0 };
+            let start = if size == first_size { offset.next_multiple_of(grain) } else { 0 };
             if let Some(mapping) = mapping.get().filter(|mapping| start < mapping.len()) {
                 let (advice, length) = (UncheckedAdvice::DontNeed, mapping.len() - start);
                 // SAFETY: every frame in this range is free, and none can be taken while we hold the lock.
@@ -171,5 +172,23 @@ impl Frames {
         let memory = memory.unwrap_or_else(|error| panic!("cannot map memory for rows: {error}"));
         self.huge_pages.advise(&memory);
         memory.into()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_arena_gives_its_free_frames_back() {
+        let (frames, row) = (Frames::new(1024), [7; 1024]);
+        let filled =
+            Vec::from_iter(frames.take(3000, u32::MAX).into_iter().map(|it| it.fill(&row)));
+        // SAFETY: they are in use, and no slice of them exists.
+        unsafe { frames.free(&filled[100..]) };
+        // SAFETY: a free frame stays mapped, and nothing writes to it. A page that was given back reads as zeros.
+        let is_held = |frame: &Frame| unsafe { frames.get(*frame) } == row;
+        assert!(filled[..100].iter().all(is_held));
+        assert!(!filled[200..].iter().any(is_held));
     }
 }

@@ -18,6 +18,9 @@ const LARGE_BYTES: usize = 16 * HUGE_PAGE_BYTES;
 /// The partly filled pages of smaller tables take at most the process's memory divided by this.
 const SHARE: u64 = 64;
 
+/// Every machine's ordinary page size divides this.
+pub(super) const LARGEST_PAGE_BYTES: usize = 64 << 10;
+
 static PERMITS: AtomicU64 = AtomicU64::new(0);
 
 /// One table's right to huge pages, which it asks for when it first could fill one.
@@ -27,6 +30,13 @@ pub(super) struct HugePages {
 }
 
 impl HugePages {
+    /// The unit in which one of the table's mappings, of this length, can be given back to the kernel.
+    pub fn grain(&self, length: usize) -> usize {
+        let is_huge = length >= LARGE_BYTES
+            || (length >= HUGE_PAGE_BYTES && self.has_permit.get() == Some(&true));
+        if is_huge { HUGE_PAGE_BYTES } else { LARGEST_PAGE_BYTES }
+    }
+
     /// Tells the kernel which pages to use for the table's next mapping.
     pub fn advise(&self, mapping: &MmapMut) {
         let ask = || {
@@ -34,11 +44,12 @@ impl HugePages {
             PERMITS.fetch_update(Relaxed, Relaxed, |held| (held < most).then_some(held + 1)).is_ok()
         };
         // The kernel joins small mappings that lie side by side, and would give them a huge page together.
-        let _is_huge = mapping.len() >= LARGE_BYTES
-            || (mapping.len() >= HUGE_PAGE_BYTES && *self.has_permit.get_or_init(ask));
+        if (HUGE_PAGE_BYTES..LARGE_BYTES).contains(&mapping.len()) {
+            self.has_permit.get_or_init(ask);
+        }
         // This is only advice, and fails on a kernel that has no huge pages.
         #[cfg(target_os = "linux")]
-        let _ = mapping.advise(match _is_huge {
+        let _ = mapping.advise(match self.grain(mapping.len()) == HUGE_PAGE_BYTES {
             true => memmap2::Advice::HugePage,
             false => memmap2::Advice::NoHugePage,
         });

@@ -10,14 +10,12 @@ use std::sync::atomic::{AtomicPtr, AtomicU64};
 use memmap2::{MmapMut, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 
-use super::huge_pages::HugePages;
+use super::huge_pages::{HugePages, LARGEST_PAGE_BYTES};
 use super::prefetch;
 
 /// The first mapping holds this many words. It is small, since a server may have many thousands of tables, and
 /// `ulimit -d` and `-v` count all that is mapped.
 const FIRST_WORDS: u64 = 1 << 11;
-/// Every machine's ordinary page size divides this.
-const LARGEST_PAGE_BYTES: u64 = 64 << 10;
 const SMALLEST_PAGE_WORDS: usize = 512;
 
 /// One thread writes and any number read. Whoever reads a word also sees all that was written before it.
@@ -75,10 +73,10 @@ impl Words {
         for mapping in self.mappings.lock().iter() {
             let count = mapping.len() as u64 / 8;
             let offset = |index: u64| 8 * (index.saturating_sub(count - FIRST_WORDS)).min(count);
-            let start = offset(words.start).next_multiple_of(LARGEST_PAGE_BYTES);
-            let end = offset(words.end) / LARGEST_PAGE_BYTES * LARGEST_PAGE_BYTES;
+            let start = (offset(words.start) as usize).next_multiple_of(LARGEST_PAGE_BYTES);
+            let end = offset(words.end) as usize / LARGEST_PAGE_BYTES * LARGEST_PAGE_BYTES;
             if start < end {
-                let (start, length) = (start as usize, (end - start) as usize);
+                let (start, length) = (start, end - start);
                 // SAFETY: the range is whole pages of the mapping, and stays mapped. It is only ever
                 // reached through atomics, to which this is like storing zeros.
                 let _ = unsafe {
