@@ -10,7 +10,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
-| [small_server_stays_behind_until_it_is_restarted](bug-small_server_stays_behind_until_it_is_restarted.md) | A server whose memory barely holds its replicas stays behind until it is restarted | no |
 | [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](bug-checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
 | [moved_cluster_waits_for_the_full_disk_with_the_longest_log](bug-moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
@@ -39,6 +38,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [small_server_stays_behind_until_it_is_restarted](bug-small_server_stays_behind_until_it_is_restarted.md) | A server whose memory barely held its replicas stayed behind until it was restarted | no |
 | [typed_export_cannot_be_ingested](bug-typed_export_cannot_be_ingested.md) | An export with types or groups could not be ingested | no |
 | [ingested_export_zeroes_a_slower_feeds_row](bug-ingested_export_zeroes_a_slower_feeds_row.md) | In an ingested export, a node's zeros replaced a slower feed's row | no |
 | [ingest_discards_rows_while_x_is_dropped](bug-ingest_discards_rows_while_x_is_dropped.md) | An ingest discarded its rows while `x` was dropped | no |

@@ -47,4 +47,20 @@ Files now count with their checksums and parity. The figures are again for the l
 | 30 rows in each of 64 groups | 1,000 | 2,035 to 3,694 | 646 to 678 | none of 2,786 |
 | 25 rows in each of 25 types, and 100 edges in each of 40 relations | 400 | 2,065 to 2,470 | 162 to 251 | none of 2,037 |
 
-**Not shown.** With 64 groups the files rose until the ninth minute, so the run does not show that they level off. With types, writes slowed from 291 a minute to 65 and waited for up to 7 s, and replicas often fell behind for lack of room.
+**Not shown by those runs.** With 64 groups the files rose until the ninth minute, so the run does not show that they level off. With types, writes slowed from 291 a minute to 65 and waited for up to 7 s, and replicas often fell behind for lack of room.
+
+## Twelve minutes, after [two](bug-writes_wait_for_a_compaction_that_gives_way.md) [more](bug-small_server_stays_behind_until_it_is_restarted.md) fixes
+
+The settings were the same, with 2,000 nodes of each type and rows of 32 floats. All five clusters shared five cores with six other tests and a compiler. Files do not count their checksums and parity. The figures are for the last five minutes, and no write was refused.
+
+| written | limit, MiB | files | manifests a minute | the servers held, MiB | writes a minute |
+| --- | --- | --- | --- | --- | --- |
+| 1 group | 400 | 19 to 30 | 8 to 12 | 31 to 48 | 262 to 290 |
+| 4 groups | 400 | 54 to 85 | 11 to 15 | 77 to 96 | 260 to 290 |
+| 8 groups | 400 | 90 to 162 | 14 to 20 | 144 to 180 | 230 to 288 |
+| 64 groups | 1,000 | 835 to 1,541 | 11 to 14 | 473 to 549 | 224 to 288 |
+| 25 types, 40 relations | 400 | 712 to 951 | 22 to 34 | 201 to 238 | 133 to 255 |
+
+With 64 groups the files rise and fall as tiers of them are joined: 1,541 in the ninth minute, and at most 1,001 in the twelfth. In a run of 14 minutes before those fixes they did the same.
+With types, writes still slow down while the cores are short, and waited for up to 4.2 s. They were quickest in the last minute, when other work had ended.
+That graph nearly fills its servers, since none of its 80 tables of lists reaches the 2 MiB at which it would be sealed.

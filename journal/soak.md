@@ -29,3 +29,20 @@ Profiles of an aged and a young cluster, side by side, had 17,078 and 14,907 sam
 
 The memory that writes need follows their rate and not the graph's size: the second graph had grown from 10,000 nodes to 75,000. So a short turnover needs more than `--divisor` gives.
 Slow reads also held compaction up 31 times. Each disk held 4 GB for a graph of 0.6, of which the pin kept 0.6 and the stored parts 0.9.
+
+### Four more runs
+
+None passed, and none reached its verdict, so their batches were not checked. All had a release build, turnovers of 600 s, and a disk that other work shared.
+
+| run | code | cores | memory of a server | what happened |
+| --- | --- | --- | --- | --- |
+| unchanged | `28813b8f` | 5, shared with a compiler | 2,000 MiB | It was stopped after two minutes, at 28.7 GB of the 30 that we had. No sample was healthy. |
+| a quarter | `28813b8f` | 2 | 800 MiB | Writes were refused for memory, and the leader stepped down 13 times in eight minutes. It was stopped after twelve. |
+| a quarter | with [the](bug-read_threads_come_to_outrank_writes.md) [two](bug-writes_wait_for_a_compaction_that_gives_way.md) fixes of priorities | 3, shared with a compiler at first | 800 MiB | It was unhealthy from the first minute. Other work then filled the disk for minutes. Writes were refused for memory when it was stopped, after 16. |
+| a twelfth | the same | 2, shared with a compiler at times | 533 MiB | It was healthy for the whole first turnover. Then memory was full, and it was stopped after 13 minutes. |
+
+**What it needs.** It probably takes 70 to 95 GB of disk, since a quarter took 17.5 and a twelfth 7.8. Shrinking the graph does not shrink the trainers, who take all the CPU that they can get, so a few cores cannot stand in for 32.
+
+**What is left.** In the last run the nodes grew from 8,333 to 64,188, since the writes create one for every 200 edges. The replicas then counted 220 MiB, and the reserve was 150. What they owed took most of the rest.
+Part of that is every replica's whole log, which a start reads at once. Replaying it file by file would free that room, and was not built. Whether 2,000 MiB hold the full size is not known.
+Reads without a `time_window`, which [missed their deadline](../benchmarks/history), were not tried again.
