@@ -84,3 +84,35 @@ def test_a_warehouses_null_is_no_id_unless_it_is_quoted(one, tmp_path):
     assert "dst is null" in refusal(one, "import", "--edges", edges)
     edges.write_text('src,dst\na,phone\nb,"\\N"\n')
     assert shoal.import_graph(one.address, edges=edges).degree(["\\N"]).tolist() == [1]
+
+
+@pytest.mark.parametrize("as_file", [True, False])
+def test_a_column_that_the_user_names_is_read(one, tmp_path, as_file):
+    edges = {"src": [2], "dst": [2], "amount": [1]}
+    graph = shoal.import_graph(one.address, edges=edges, edge_attr=["amount"])
+    record = {"src": 2, "dst": 2, "edge_attr": 7, "amount": 50}
+    words, lines = given(as_file, "edges", record, tmp_path)
+    one.must("ingest", "--name", "pay", *words, "--edge-attr", "edge_attr", input=lines)
+    graph.bookmark("pay")
+    assert graph.sample([2], [-1]).edge_attr.ravel().tolist() == [1, 7]
+
+
+@pytest.mark.parametrize("case", ["times of a day", "lag", "straggler"])
+def test_new_edges_between_the_same_nodes_are_no_repeats(one, tmp_path, case):
+    edges = {"src": [100], "dst": [100], "time": [0]}
+    graph = shoal.import_graph(one.address, edges=edges, time="time")
+    ingest = ["ingest", "--name", "pay", "--create-missing", "--edges", tmp_path]
+    for start in 100, 200:
+        rows = {
+            "times of a day": [(it + start // 100, 0, start + it) for it in range(20)],
+            "lag": [(it, start + it, start + it + 200) for it in range(20)],
+            "straggler": [*((it, start + it, "") for it in range(19)), (70, start - 90, "")],
+        }[case]
+        file = tmp_path / (f"{start}.csv" if case == "times of a day" else "today.csv")
+        lines = "".join("{},100,{},{}\n".format(*it) for it in rows)
+        file.write_text("src,dst,time,known_at\n" + lines)
+        one.must(*ingest)
+        file.unlink()
+        one.must(*ingest)
+    graph.bookmark("pay")
+    assert graph.degree([100]).tolist() == [41]

@@ -287,3 +287,23 @@ def test_a_feed_that_was_idle_holds_nothing_back_in_the_copy(one: Servers) -> No
         raise HeldBack
     for graph in old, new:
         assert [write(graph, it) for it in (80, 70)] == [0, 1]
+
+
+def test_types_without_nodes_keep_their_features_or_the_lack_of_them(one: Servers) -> None:
+    none = np.array([], np.int64)
+    nodes = {"account": {"id": [1]}, "card": {"id": none, "x": np.zeros((0, 3), np.float32)}}
+    old = shoal.import_graph(one.address, nodes, {PAYS: {"src": none, "dst": none}})
+    old.write(nodes={"account": {"ids": [2]}})
+    assert copy(one).feature_names == old.feature_names
+    one.must("swap", "default", "next")
+
+
+def test_a_row_that_waits_before_its_imported_node_exists_is_kept(one: Servers) -> None:
+    tables = {"id": [1, 2], "x": [1, 2], "t": [3, 25]}, {"src": [1], "dst": [1], "t": [10]}
+    old = shoal.import_graph(one.address, *tables, time="t")
+    old.add_features("risk", 1)
+    old.set_feeds(["payments"], "1h")
+    old.write(ids=[2], features={"risk": [[15]]}, row_time=20)
+    for graph in copy(one), old:
+        graph.write(src=[1], dst=[2], time=26, bookmark=("payments", "", "1"))
+        assert graph.features([2], features="risk").features["risk"].item() == 15

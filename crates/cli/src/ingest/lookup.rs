@@ -14,7 +14,7 @@ use shoal_import::source::Tables;
 use super::contents::FEW_EDGES;
 use super::input::{NO_HINT, Record, read_piece};
 use super::order::{PieceSource, Placed, Standing};
-use super::repeats::{latest, repeated};
+use super::repeats::{Latest, latest, repeated};
 use super::target::Target;
 use crate::patience::patiently;
 
@@ -46,7 +46,7 @@ impl Lookup<'_> {
         let unwritten = groups.iter().filter(|it| written > 0 && it.start >= written);
         let pieces = Vec::from_iter(unwritten.flat_map(|it| &it.sources).filter(|it| {
             let (has_ids, earliest) = (it.contents.has_ids(), it.contents.earliest);
-            let may_be_old = earliest < latest || (has_ids && earliest == latest);
+            let may_be_old = earliest <= latest.time && (has_ids || earliest < latest.known_at);
             it.standing == Standing::New && it.contents.is_of_edges() && may_be_old
         }));
         if pieces.is_empty() {
@@ -136,36 +136,31 @@ fn suspects(
     source: &Tables,
     schema: &Target,
     from: &PieceSource,
-    latest: Option<Time>,
+    latest: Latest,
     share: usize,
 ) -> Result<Edges> {
     let mut edges = Edges::new();
     read_piece(source, from, schema, |edge| {
-        if edge.time() <= latest {
+        if edge.time() <= latest.time {
             edges.insert(edge.hash(), edge);
         }
         if edges.len() > share {
             edges.pop_last();
         }
     })?;
-    edges.extend(from.contents.samples().filter(|it| it.1.time() <= latest).cloned());
+    edges.extend(from.contents.samples().filter(|it| it.1.time() <= latest.time).cloned());
     Ok(edges)
 }
 
 /// Whether enough of a piece's `suspects` were `found` to show that it repeats old edges. With ids, one is enough.
 /// Without them two payments may look alike, so it takes the whole piece, or most of its late edges.
-fn are_old(
-    from: &PieceSource,
-    suspects: &Edges,
-    found: &HashSet<u64>,
-    latest: Option<Time>,
-) -> bool {
+fn are_old(from: &PieceSource, suspects: &Edges, found: &HashSet<u64>, latest: Latest) -> bool {
     // A payment may share its id with its fee. Ids that more edges share are only labels.
     let ids = HashSet::<_>::from_iter(suspects.values().map(Record::e_id));
     if from.contents.has_ids() && 2 * ids.len() >= suspects.len() {
         return suspects.keys().any(|it| found.contains(it));
     }
-    let late = Vec::from_iter(suspects.iter().filter(|it| it.1.time() < latest));
+    let late = Vec::from_iter(suspects.iter().filter(|it| latest.is_past(it.1)));
     let repeats = late.iter().filter(|it| found.contains(it.0)).count();
     let mut all = suspects.keys().chain(from.contents.samples().map(|it| &it.0));
     (repeats > 0 && all.all(|it| found.contains(it)))

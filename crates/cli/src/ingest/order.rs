@@ -87,6 +87,8 @@ pub struct Group {
     pub digest_before: Option<u64>,
     /// The latest time of its records.
     pub latest: Option<Time>,
+    /// The latest of their own times, if that is earlier, since they became known after it.
+    pub latest_own: Option<Time>,
     /// Whether the first rows of an export come before other rows of their time.
     pub first_rows_lead: bool,
     /// Whether its rows without times follow its other records, since they may reflect any of them.
@@ -94,7 +96,7 @@ pub struct Group {
 }
 
 shoal_wire::message! {
-    Group { 1: pieces, 2: is_sorted, 3: digest_before, 4: latest, 5: first_rows_lead, 6: rows_come_last }
+    Group { 1: pieces, 2: is_sorted, 3: digest_before, 4: latest, 5: first_rows_lead, 6: rows_come_last, 70: latest_own }
 }
 
 #[derive(Default)]

@@ -30,9 +30,25 @@ pub fn repeated(file: &File) -> anyhow::Error {
     )
 }
 
-/// The latest time in the groups that earlier runs have begun.
-pub fn latest(groups: &[Placed]) -> Option<Time> {
-    groups.iter().filter_map(|it| it.group.latest).max()
+/// How far the groups go that earlier runs have begun.
+#[derive(Clone, Copy, Default)]
+pub struct Latest {
+    pub time: Option<Time>,
+    pub known_at: Option<Time>,
+}
+
+impl Latest {
+    /// Whether either of a record's times is behind.
+    pub fn is_past(self, record: &Record) -> bool {
+        record.time() < self.time || record.known_at() < self.known_at
+    }
+}
+
+pub fn latest(groups: &[Placed]) -> Latest {
+    Latest {
+        time: groups.iter().filter_map(|it| it.group.latest_own.or(it.group.latest)).max(),
+        known_at: groups.iter().filter_map(|it| it.group.latest).max(),
+    }
 }
 
 pub fn check(source: &Tables, schema: &Target, groups: &[Placed]) -> Result<()> {
@@ -69,7 +85,7 @@ struct Old<'a> {
     runs: HashMap<u64, HashSet<(u64, u64)>>,
     /// The sum of the edges of the first so many deleted pieces, with that number.
     sums: HashMap<u64, usize>,
-    latest: Option<Time>,
+    latest: Latest,
 }
 
 impl<'a> Old<'a> {
@@ -84,7 +100,7 @@ impl<'a> Old<'a> {
                 let Some(sketch) = piece.sketch.as_ref().filter(|it| it.is_of_edges) else {
                     continue;
                 };
-                if sketch.has_ids || old.latest.is_some() {
+                if sketch.has_ids || old.latest.known_at.is_some() {
                     for &sample in &sketch.samples {
                         old.by_sample.entry(sample).or_default().push(old.sketches.len());
                     }
@@ -142,7 +158,7 @@ impl<'a> Old<'a> {
                 let ((sketch, home), (samples, is_late)) =
                     (self.sketches[at], met.entry(at).or_default());
                 samples.insert(hash);
-                *is_late |= record.time() < self.latest;
+                *is_late |= self.latest.is_past(&record);
                 let is_proved =
                     sketch.has_ids || (*is_late && samples.len() == sketch.samples.len());
                 // Files that were found together are not compared, and nor is a file with itself.

@@ -55,20 +55,23 @@ fn check_corrections(source: &Tables, schema: &Target, groups: &[Placed]) -> Res
     }
     for (piece, from, file) in new_edges(groups).filter(|it| it.0.begins_file) {
         let Some(old) = namesakes.get(&piece.tag) else { continue };
-        // The same accounts may pay each other again, later or under new ids.
-        let may_be_old = match from.contents.earliest {
-            None => !from.contents.has_ids(),
-            earliest => earliest < latest(groups),
-        };
+        let (latest, mut late) = (latest(groups), 0);
         let old_marks = || old.iter().flat_map(|it| &it.marks);
-        let old_ends = || old.iter().flat_map(|it| &it.ends).filter(|_| may_be_old);
+        let old_ends = || old.iter().flat_map(|it| &it.ends);
         let (mut marks, mut ends) = (Recount::of(old_marks()), Recount::of(old_ends()));
         read_piece(source, from, schema, |edge| {
             marks.add(edge.mark());
             ends.add(edge.ends());
+            late += u64::from(latest.is_past(&edge));
         })?;
+        // The same accounts may pay each other again, under new ids or later, if with a few stragglers.
+        let may_be_old = match from.contents.has_times {
+            true => 4 * late >= from.contents.records,
+            false => !from.contents.has_ids(),
+        };
         ensure!(
-            !old_marks().any(|it| marks.has_most(it)) && !old_ends().any(|it| ends.has_most(it)),
+            !old_marks().any(|it| marks.has_most(it))
+                && !old_ends().any(|it| may_be_old && ends.has_most(it)),
             "nothing was written: {} looks like a correction of the file that had its name. That one's edges are \
              in the graph and cannot be changed, so these would be added to them. Take them out of it. If it is a \
              new file, give it a name that no file has had",

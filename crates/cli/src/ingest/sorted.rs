@@ -89,6 +89,7 @@ impl SortedGroup {
             source.place(file.table == Table::Edges, file.chunks.start, head.row)
         };
         let (mut count, mut gap) = (0, None);
+        let mut latest_own = group.latest_own.or(group.latest);
         // The last row of each piece that comes before the first gap in the times.
         let mut last_rows = vec![0; sources.len()];
         let mut ends = vec![0; sources.len()];
@@ -97,6 +98,7 @@ impl SortedGroup {
             count += 1;
             ends[piece] = count;
             group.latest = group.latest.max(Some(head.known_at));
+            latest_own = latest_own.max(Some(head.time));
             let future = rules.check_future(head.known_at, now);
             if let (Err(problem), true) = (future, group.is_sorted) {
                 bail!("{}: {problem}. Check its unit and its time zone", place(&head));
@@ -124,6 +126,7 @@ impl SortedGroup {
         for (end, from) in ends.iter_mut().zip(&*sources) {
             *end = if oldest.is_some() && from.is_of(Table::Nodes) { count } else { *end };
         }
+        group.latest_own = latest_own.filter(|_| latest_own < group.latest);
         // The records of deleted files are all written, so they come before any that is not.
         let deleted: u64 = group.pieces.iter().filter(|it| it.is_gone).map(|it| it.records).sum();
         for (piece, end) in group.pieces.iter_mut().zip(ends).filter(|it| !it.0.is_gone) {

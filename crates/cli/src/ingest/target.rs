@@ -155,7 +155,8 @@ impl Target {
         if let Some(timed) = self.graph_times {
             (columns.time_unit, columns.graph_has_times) = (timed.unit, true);
         }
-        if self.attr_dim() > 0 && columns.edge_attr.is_empty() {
+        let has_no_names = self.relation().attributes.named().is_empty();
+        if self.attr_dim() > 0 && has_no_names && columns.edge_attr.is_empty() {
             columns.edge_attr.push(tables::EDGE_ATTR.into());
         }
         if self.edge_ids() {

@@ -80,7 +80,9 @@ impl<'a> Versions<'a> {
             }
             return;
         }
-        let (start, rows) = (if is_unborn { Time::MIN } else { created }, &mut self.stored);
+        // So are those of a node that was imported with a later time than that of a row which waits.
+        let keeps_times = is_unborn || self.waiting.first().is_some_and(|it| it.0 < created);
+        let (start, rows) = (if keeps_times { Time::MIN } else { created }, &mut self.stored);
         // Of the rows from before the node's first step, a read can see only the last.
         let early = |row: &(Time, _)| row.0 < start && row.0 <= steps.floor(start);
         rows.drain(..rows.partition_point(early).saturating_sub(1));

@@ -91,7 +91,9 @@ impl Description {
         let rows = match description.tables.remove(&path) {
             Some(mut own) => {
                 description.has_dropped_x = own.has_dropped_x;
-                description.dim = own.columns.is_empty().then_some(0).or(description.dim);
+                // The export's own `dim` is that of the first table of a graph without types.
+                let of_first = description.dim.filter(|_| path == "nodes/all");
+                description.dim = own.columns.is_empty().then_some(0).or(of_first);
                 description.feature_columns =
                     own.columns.remove(Group::DEFAULT).unwrap_or_default();
                 description.edge_attr_columns =

@@ -33,10 +33,10 @@ impl<'a> Role<'a> {
         given.is_empty() || given == [self.whole]
     }
 
-    /// Whether the graph's own columns are read if the input has that of whole rows too. Only `--features x` is
-    /// surely a choice, since the other roles are given their whole column by default.
+    /// Whether the graph's own columns are read if the input has that of whole rows too. They are unless the user has
+    /// named that one, which `--group NAME` does not mean.
     pub fn prefers_own(self, given: &[String]) -> bool {
-        given != [Self::FEATURES.whole]
+        given.is_empty() || self.flag == "--group"
     }
 
     /// Which of the `available` columns to read, in the order of the `graph`'s. `given` are the user's

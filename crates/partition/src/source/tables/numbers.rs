@@ -59,6 +59,7 @@ impl Numbers {
             let lists = first.get(at).and_then(|column| column.as_list_opt::<i32>());
             match lists.map(|lists| lists.value(0)) {
                 Some(row) if table.has_empty_rows && has_only_nulls(&row) => 0,
+                None if table.has_empty_rows && table.rows() == 0 => 0,
                 row => row.map_or(1, |row| row.len()),
             }
         };
