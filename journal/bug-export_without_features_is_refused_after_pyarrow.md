@@ -10,6 +10,8 @@
 
 **Fix.** Such a column now has ordinary lists. For earlier exports, lists of nulls count as empty if `export.json` says that there are no features.
 
+**What failed.** An empty table of ordinary lists has no width, so at first a type without nodes got an `x` of one column. A tester found that (`test_types_without_nodes_keep_their_features_or_the_lack_of_them`).
+
 **Test.** `regressions/test_edited_exports.py`: `test_an_export_without_features_can_be_written_again`.
 
 **Cost.** None.

@@ -10,6 +10,8 @@
 
 **Fix.** They are chosen by their own times, and looked for at both.
 
+**What failed.** The first fix compared an edge's time with the feed's latest `known_at`, and so refused new edges. The saved order now has both (`test_new_edges_between_the_same_nodes_are_no_repeats`).
+
 **Test.** `regressions/test_ambiguous_input.py`: `test_edges_that_return_with_a_later_known_at_are_refused`.
 
 **Cost.** A feed with `known_at` makes more look-ups, within the same limit.

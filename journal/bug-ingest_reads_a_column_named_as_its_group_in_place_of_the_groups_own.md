@@ -10,6 +10,8 @@
 
 **Fix.** Files and lines prefer them for every group and for attributes (`Role::prefers_own`).
 
+**What failed.** The first fix also overruled an explicit `--edge-attr edge_attr`. A tester found that (`test_a_column_that_the_user_names_is_read`).
+
 **Test.** `regressions/test_ambiguous_input.py`: `test_the_graphs_columns_beat_one_that_is_named_as_their_group`.
 
 **Cost.** None.

@@ -38,6 +38,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [copy_loses_a_waiting_row_of_a_node_imported_ahead_of_the_clock](bug-copy_loses_a_waiting_row_of_a_node_imported_ahead_of_the_clock.md) | A copy lost a waiting row of a node that was imported ahead of the clock | no |
 | [small_server_stays_behind_until_it_is_restarted](bug-small_server_stays_behind_until_it_is_restarted.md) | A server whose memory barely held its replicas stayed behind until it was restarted | no |
 | [typed_export_cannot_be_ingested](bug-typed_export_cannot_be_ingested.md) | An export with types or groups could not be ingested | no |
 | [ingested_export_zeroes_a_slower_feeds_row](bug-ingested_export_zeroes_a_slower_feeds_row.md) | In an ingested export, a node's zeros replaced a slower feed's row | no |
