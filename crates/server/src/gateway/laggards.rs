@@ -2,6 +2,8 @@
 //!
 //! Some of the writes that wait long for such a *laggard* keep their places, so that it still gets as much as it can
 //! take. The others give up theirs as soon as any write needs one, and their clients send them again.
+//!
+//! Only small writes do so. A few large ones fill a small gateway, and would give way to each other for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,10 +19,11 @@ use super::no_majority;
 use super::queue::Queue;
 
 /// A partition is slow if a write has waited this long for it to store a part.
-const SLOW_AFTER: Duration = Duration::from_secs(2);
-/// Such writes may keep half of the fewest places that a gateway has. Each needs one for so many of its bytes.
+const SLOW_AFTER: Duration = Duration::from_secs(8);
+/// Such writes may keep half of the fewest places that a gateway has.
 const PLACES: usize = 32;
-const PLACE_BYTES: usize = 64 << 10;
+/// A larger write never gives way.
+const MOST_BYTES: usize = 64 << 10;
 
 pub(super) struct Laggards {
     places: Semaphore,
@@ -32,10 +35,6 @@ impl Default for Laggards {
     fn default() -> Self {
         Self { places: Semaphore::new(PLACES), given_up: Mutex::default() }
     }
-}
-
-fn places_for(bytes: usize) -> usize {
-    bytes.div_ceil(PLACE_BYTES).clamp(1, PLACES)
 }
 
 fn refusal(partitions: Vec<PartitionId>) -> Error {
@@ -50,7 +49,7 @@ impl Laggards {
         bytes: usize,
         partitions: &BTreeSet<PartitionId>,
     ) -> Result<(), Error> {
-        if self.places.available_permits() >= places_for(bytes) || !queue.has_waiters() {
+        if bytes > MOST_BYTES || self.places.available_permits() > 0 || !queue.has_waiters() {
             return Ok(());
         }
         let given_up = &mut *self.given_up.lock();
@@ -61,9 +60,12 @@ impl Laggards {
 
     /// Ends once a write of this many `bytes`, which is being stored, has taken long and others need its place.
     pub async fn until_in_the_way(&self, queue: &Queue, bytes: usize) {
+        if bytes > MOST_BYTES {
+            return std::future::pending().await;
+        }
         sleep(SLOW_AFTER).await;
         loop {
-            if let Ok(_places) = self.places.try_acquire_many(places_for(bytes) as u32) {
+            if let Ok(_places) = self.places.try_acquire() {
                 return std::future::pending().await;
             }
             if queue.has_waiters() {

@@ -274,7 +274,10 @@ fn has_quicker_partition(
 ) -> bool {
     let is_quick = |server| holders.get(&server).is_none_or(|it| it.receipt.is_some());
     let mut placements = (0..).map(PartitionId).zip(state.layout.placements());
-    placements.any(|(partition, it)| !waiting.contains(&partition) && it.is_durable(is_quick))
+    // If no server has answered, all may be slow.
+    holders.values().any(|it| it.receipt.is_some())
+        && placements
+            .any(|(partition, it)| !waiting.contains(&partition) && it.is_durable(is_quick))
 }
 
 /// Whether some part cannot become durable without one of these servers.
