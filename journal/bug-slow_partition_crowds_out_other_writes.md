@@ -16,3 +16,4 @@
 
 **What failed.** At first writes of any size gave way, after two seconds. A tester then sent 60 writes of 0.9 MB to small servers whose syncs took 2.5 s. They gave way to each other's repeats, and 40 failed where none had before.
 So larger writes keep their places again, and can still crowd out others.
+The test of that is `test_passing_shortages.py::test_large_writes_to_slow_disks_do_not_give_way_to_each_other`, and `known_bugs/4-memory-and-disk/large_writes_to_a_slow_partition_crowd_out_others.py` shows what is left.

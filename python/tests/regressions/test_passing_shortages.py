@@ -73,3 +73,20 @@ def test_a_write_that_cannot_fit_does_not_wait_for_the_turn_of_another(
             return "MiB are free" in error and "overloaded" in later
 
     eventually(is_refused_in_the_queue)
+
+
+def test_large_writes_to_slow_disks_do_not_give_way_to_each_other(servers: Any) -> None:
+    cluster = servers(5)
+    errors = IoErrors(cluster)
+    graph = limited(cluster, *[700] * 5).load(100, 100, 1, "--partitions", 5).connect()
+    replicas = cluster.status()["partitions"][graph.owner([0])[0]]["replicas"]
+    for replica in replicas[:2]:
+        errors.slow_down(replica["server"], "sync", "*/parts/*", milliseconds=1_000_000)
+    with grpc.insecure_channel(cluster.addresses[0], [("grpc.enable_http_proxy", 0)]) as channel:
+        write, calls = channel.unary_unary("/shoal.v1.Graph/Write"), []
+        for key in range(50):
+            message = loops(55_000).replace(b"loops", b"%5d" % key)
+            calls.append(write.future(message, timeout=12 - key / 5))
+            time.sleep(0.2)
+        assert not any("they are slow" in str(call.exception()) for call in calls)
+    assert errors.failed(replicas[0]["server"])
