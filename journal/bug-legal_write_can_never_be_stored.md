@@ -19,3 +19,4 @@
 **Since then** the 30 seconds of a write of over 256 KiB begin only when its parts are first stored. Looking it up, placing it and splitting it may take as long as its caller allows, up to ten minutes.
 The test is `a_large_write_may_take_as_long_to_prepare_as_its_caller_allows` in the server's simulation. Two limits stay. Storing and committing must take under 30 s, since a write in doubt must be settled within a minute.
 And a write whose look-up is over 40 s old starts again if others have created nodes since.
+On a real server that ran for a twentieth of the time, 250,000 and 450,000 edges between new nodes committed in 55 and 95 s. Before, both failed with a timeout of 240 s. A million did not fit in that timeout either way.
