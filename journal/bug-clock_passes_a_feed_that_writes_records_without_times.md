@@ -1,6 +1,6 @@
 # A feed that writes only records without times goes idle
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of [what waits for the clock](waiting.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** Only a write with a time counts as a feed's activity.
 
-**What is left.** If every write counted, a feed that never again gives a time would hold the clock for ever, and in the end stop the others. That choice has not been made.
+**Fix.** From format 14 on, every write with a record counts. One that only moves its bookmark does not.
 
-**Test.** `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+**Cost.** A declared feed that keeps writing and never gives a time holds the clock, and in the end the others wait for it. We chose that since the error names the feed and nothing is lost, while a late record is late for good.
+
+**Test.** `crates/catalog/tests/catalog/clock.rs`: `a_feed_is_not_idle_while_it_writes_records_without_times`.

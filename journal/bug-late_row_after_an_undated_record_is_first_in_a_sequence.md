@@ -1,6 +1,6 @@
 # In a sequence, a late row after a record without a time counts as its node's first
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The seeded test of sequences, at the seeds 1679, 1751, 1877 and 1959.
 
@@ -9,6 +9,6 @@ Neither shows it before it was known.
 
 **Cause.** `RowsPart::date` lets such a row be the first if its time is before the graph's latest. It compares the row's own time, and not the later of that and the clock.
 
-**What is left.** `Part::date` must be given the clock.
+**Fix.** `Part::date` gets the clock, and from format 14 on raises the row to it first.
 
-**Test.** `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+**Test.** `regressions/test_dating.py`: `test_a_late_row_does_not_become_the_first_of_a_node_that_its_sequence_has_created`.

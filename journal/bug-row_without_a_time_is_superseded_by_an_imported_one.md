@@ -1,6 +1,6 @@
 # A row without a time is superseded by an imported one that is ahead of the clock
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of [what waits for the clock](waiting.md).
 
@@ -8,6 +8,9 @@
 
 **Cause.** The latest time that a graph has been given leaves out imported rows.
 
-**What is left.** Counting them would let one wrong time in an import hide every later label from reads as of a time. The row could instead follow only its own node's.
+**Fix.** From format 14 on, such a row is known no earlier than its own node's newest stored row in that group (`graph/src/replica/versions.rs`). Counting all imported rows in the graph's latest time was rejected,
+since one wrong time in an import would hide every later label. A row that its write's edges date is still superseded, as one with that `row_time` is.
 
-**Test.** `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+**Test.** `regressions/test_dating.py`: `test_a_row_without_a_time_follows_an_imported_one_that_is_ahead`.
+
+**Cost.** The row waits in memory until the clock reaches the imported one, and the catalog's limit on what is ahead does not count it.

@@ -1,6 +1,6 @@
 # The speed of feeds decides whether a write is refused
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of [what waits for the clock](waiting.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** The catalog refuses an edge before the first row of a node that the same write creates.
 
-**What is left.** From format 13 on, replicas could give the node zeros until its row. The refusal also catches wrong times, and the models that check the service expect it.
+**Fix.** From format 14 on, a graph with feeds takes such a write, and the node has zeros until its row. Without feeds no race decides it, and the refusal still catches wrong times.
 
-**Test.** `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+An edge without `create_missing` is still refused if the feed that creates its node has not done so yet. The writer has asked for that check.
+
+**Test.** `regressions/test_dating.py`: `test_a_feeds_edge_may_precede_its_row_whichever_feed_creates_the_node`.

@@ -36,6 +36,7 @@ pub(crate) enum Kind {
     Waiting,
     Dates,
     Former,
+    Gaps,
     Starts,
     Neighbors,
     EdgeTimes,
@@ -54,7 +55,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 37] = [
+const KINDS: [(Kind, &str); 38] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -76,6 +77,7 @@ const KINDS: [(Kind, &str); 37] = [
     (Kind::Waiting, "waiting"),
     (Kind::Dates, "dates"),
     (Kind::Former, "former"),
+    (Kind::Gaps, "gaps"),
     (Kind::Starts, "starts"),
     (Kind::Neighbors, "neighbors"),
     (Kind::EdgeTimes, "edge-times"),

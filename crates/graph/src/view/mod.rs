@@ -12,6 +12,7 @@ mod archived;
 mod dated;
 mod lists;
 mod picks;
+mod reborn;
 mod rows;
 mod runs;
 mod spans;
