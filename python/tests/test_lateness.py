@@ -66,8 +66,10 @@ def test_imported_rows_do_not_move_the_clock(load: Any, edge: Any, ahead: Any) -
     assert graph.write(src=[1], dst=[2], time=soon).late == 0
     assert len(graph.sample([1], [-1], input_time=soon).time) == 2
     with pytest.warns(shoal.LateWarning, match="superseded"):
-        assert graph.write(ids=[1, 2], x=X + 5).superseded == 1
+        assert graph.write(src=[1], dst=[2], time=soon, ids=[1, 2], x=X + 5).superseded == 1
     assert graph.features([1, 1], input_time=[soon, edge + ahead]).x.tolist() == [[0], [1]]
+    assert graph.write(ids=[1, 2], x=X + 5).superseded == 0
+    assert graph.features([1, 1], input_time=[soon, edge + ahead]).x.tolist() == [[0], [5]]
 
 
 def test_a_row_never_replaces_one_that_was_given_a_later_time(load: Any) -> None:

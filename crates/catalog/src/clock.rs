@@ -287,9 +287,11 @@ impl Clock {
         }
     }
 
-    /// Notes that the writer with this bookmark has written records without times, and so is not idle.
+    /// Notes that the writer with this bookmark has written records without times, and so is not idle. One that has
+    /// never given a time does go idle, since it would hold the clock for ever.
     pub fn note_undated(&mut self, name: Option<&str>, at: crate::Time) {
-        if let Some(feed) = name.and_then(|name| self.feeds.get_mut(name)) {
+        let feed = name.and_then(|name| self.feeds.get_mut(name));
+        if let Some(feed) = feed.filter(|it| it.reached.is_some()) {
             feed.active = at;
         }
     }

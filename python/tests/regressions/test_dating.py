@@ -349,3 +349,11 @@ def test_an_edge_without_a_time_keeps_its_known_at(cluster, tmp_path, way):
     graph.bookmark("slow")
     assert [len(devices(graph, it)) for it in (49, 50, 99, 100)] == [6, 7, 7, 8]
     assert (graph.clock, graph.created(("device", [7, 8])).tolist()) == (50, [50, 100])
+
+
+def test_rows_with_and_without_times_share_the_writes_of_an_ingest(cluster):
+    graph = small(cluster, name="mixed")
+    lines = [{"id": id, "x": [1]} | ({"time": 5} if id % 2 else {}) for id in range(600)]
+    ingest(cluster, "mixed", "rows", input="".join(json.dumps(it) + "\n" for it in lines))
+    graph.bookmark("rows")
+    assert graph.snapshot().epoch < 300

@@ -184,3 +184,16 @@ fn a_feed_is_not_idle_while_it_writes_records_without_times() {
         assert_eq!(status(&mut rig).time, Some(clock));
     }
 }
+
+#[test]
+fn a_feed_that_has_never_given_a_time_goes_idle_although_it_writes() {
+    let mut rig = with_feeds();
+    for _ in 0..2 * IDLE_AFTER.as_secs() {
+        feed(&mut rig, "b", [150, 150], 1).unwrap();
+        let bookmark = Some(BookmarkMove { name: "a".into(), from: vec![], to: vec![] });
+        let commit = Commit { bookmark, edges: 1, ..rig.stored(&[0], &[0, 1, 2]) };
+        rig.commit(&commit).unwrap();
+        rig.entry(Duration::from_secs(1), Vec::new());
+    }
+    assert_eq!(status(&mut rig).time, Some(150));
+}

@@ -292,7 +292,11 @@ impl Batch {
             row_time,
             edges_before: Some(&self.edges_before),
             known_at: if self.known_at == *time { &[] } else { &self.known_at },
-            row_known_at: if self.row_known_at == *row_time { &[] } else { &self.row_known_at },
+            row_known_at: if self.row_known_at == *row_time && !row_time.contains(&Time::MIN) {
+                &[]
+            } else {
+                &self.row_known_at
+            },
             create_missing: rules.create_missing,
             keep_rows: self.first_rows > 0 || self.only_creates,
             ids_have_names: true,

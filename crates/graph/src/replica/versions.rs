@@ -56,8 +56,8 @@ impl<'a> Versions<'a, '_> {
         };
         rows.retain(may_hold);
         rows.splice(..0, self.first_rows_after_gaps());
-        if self.may_wait && !rows.is_sorted_by_key(|it| it.time) {
-            rows.sort_by_key(|it| it.time);
+        if self.may_wait && !rows.is_sorted_by_key(|it| (self.waits(it), it.time)) {
+            rows.sort_by_key(|it| (self.waits(it), it.time));
         }
         let are_first = self.find_firsts(&mut rows);
         let claims = rows.iter().zip(are_first).map(|(row, creates)| {
@@ -135,15 +135,22 @@ impl<'a> Versions<'a, '_> {
     }
 
     /// An imported row may be later than any time that has been written. A row without a time still replaces it.
+    /// No row can get in between the two, so it need not wait. Only such rows keep their `follows_imported`.
     fn follow_imported(&self, rows: &mut [Arrival<'a>]) {
-        let follows = |row: &&mut Arrival| row.follows_imported && !(self.is_new)(row.slot);
-        let rows = Vec::from_iter(rows.iter_mut().filter(follows));
+        let rows = Vec::from_iter(rows.iter_mut().filter(|it| it.follows_imported));
         let newest = self.group.store.newest_times(&Vec::from_iter(rows.iter().map(|it| it.slot)));
-        rows.into_iter().zip(newest).for_each(|(row, newest)| row.time = row.time.max(newest));
+        let (waiting, When { epoch, clock, .. }) =
+            (&self.held.waiting[self.group.table()], self.before);
+        for (row, newest) in rows.into_iter().zip(newest) {
+            let follows = row.time <= newest && !(self.is_new)(row.slot);
+            row.time = if follows { newest } else { row.time };
+            row.follows_imported =
+                follows && waiting.of_slot(row.slot, (epoch, clock), newest).next().is_none();
+        }
     }
 
     fn waits(&self, row: &Arrival) -> bool {
-        self.may_wait && row.time > self.clock
+        self.may_wait && row.time > self.clock && !row.follows_imported
     }
 
     /// Says for each row whether the store has none of its node by then. In a group that was added later, a node's

@@ -98,6 +98,11 @@ impl Times {
         }
     }
 
+    /// Whether the writer gave a `known_at` to an edge without a time.
+    pub(super) fn dates_timeless_edges(&self) -> bool {
+        self.known.is_some()
+    }
+
     /// When each edge became known, if the writer said so.
     fn known(&self) -> &[Time] {
         self.known.as_ref().unwrap_or(&self.edges)
