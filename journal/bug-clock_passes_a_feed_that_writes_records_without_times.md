@@ -10,6 +10,8 @@
 
 **Fix.** From format 14 on, every write with a record counts. One that only moves its bookmark does not.
 
-**Cost.** A declared feed that keeps writing and never gives a time holds the clock, and in the end the others wait for it. We chose that since the error names the feed and nothing is lost, while a late record is late for good.
+At first that held for a feed that had never given a time too. A tester showed that a feed of logins alone then stopped the payments for good, so such a feed still goes idle.
+
+**Cost.** A feed that has given a time, and then keeps writing without any, holds the clock. In the end the others wait for it, with an error that names it.
 
 **Test.** `crates/catalog/tests/catalog/clock.rs`: `a_feed_is_not_idle_while_it_writes_records_without_times`.

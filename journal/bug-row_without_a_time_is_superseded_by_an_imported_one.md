@@ -13,4 +13,4 @@ since one wrong time in an import would hide every later label. A row that its w
 
 **Test.** `regressions/test_dating.py`: `test_a_row_without_a_time_follows_an_imported_one_that_is_ahead`.
 
-**Cost.** The row waits in memory until the clock reaches the imported one, and the catalog's limit on what is ahead does not count it.
+**What failed.** At first the row waited for the clock, outside the catalog's limit, and a tester filled a server's memory so. It is now stored at once, since no row can get in before it.

@@ -9,17 +9,16 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |
+| [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
+| [files_of_logins_with_known_at_make_each_other_late](bug-files_of_logins_with_known_at_make_each_other_late.md) | An ingest's files of edges without times make each other late | no |
+| [copy_keeps_a_node_that_goes_idle_in_a_gap](bug-copy_keeps_a_node_that_goes_idle_in_a_gap.md) | A copy keeps a node that goes idle in a gap | no |
 | [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](bug-checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
 | [moved_cluster_waits_for_the_full_disk_with_the_longest_log](bug-moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
 | [sealing_after_an_upgrade_doubles_the_disk_in_use](bug-sealing_after_an_upgrade_doubles_the_disk_in_use.md) | Sealing after an upgrade from format 11 can double the disk in use for a while | no |
 | [graph_backfilled_under_format_11_cannot_change_its_row_step](bug-graph_backfilled_under_format_11_cannot_change_its_row_step.md) | A graph that was backfilled under format 11 cannot change its row step | no |
-| [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
-| [late_row_after_an_undated_record_is_first_in_a_sequence](bug-late_row_after_an_undated_record_is_first_in_a_sequence.md) | In a sequence, a late row after a record without a time counts as its node's first | no |
-| [row_without_a_time_is_superseded_by_an_imported_one](bug-row_without_a_time_is_superseded_by_an_imported_one.md) | A row without a time is superseded by an imported one that is ahead of the clock | no |
-| [write_is_refused_or_taken_by_the_speed_of_feeds](bug-write_is_refused_or_taken_by_the_speed_of_feeds.md) | The speed of feeds decides whether a write is refused | no |
-| [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 | [renewal_does_not_free_the_room_of_rule_changes](bug-renewal_does_not_free_the_room_of_rule_changes.md) | With hundreds of windowed relations, the rules cannot be changed 1,000 times | no |
@@ -38,7 +37,16 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
 | [copy_loses_a_waiting_row_of_a_node_imported_ahead_of_the_clock](bug-copy_loses_a_waiting_row_of_a_node_imported_ahead_of_the_clock.md) | A copy lost a waiting row of a node that was imported ahead of the clock | no |
+| [first_integer_time_has_no_limit](bug-first_integer_time_has_no_limit.md) | A graph's first integer time could be in any unit | no |
+| [first_row_of_an_ingest_is_dropped_if_a_faster_feed_made_its_node](bug-first_row_of_an_ingest_is_dropped_if_a_faster_feed_made_its_node.md) | A new node's first row was dropped if a faster feed had named that node | no |
+| [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
+| [ingest_dates_a_days_rows_by_the_fastest_feed](bug-ingest_dates_a_days_rows_by_the_fastest_feed.md) | An ingest dated a day's rows by the fastest feed | no |
+| [ingest_ignores_known_at_of_a_relation_without_times](bug-ingest_ignores_known_at_of_a_relation_without_times.md) | An ingest ignored `known_at` in a relation without times | no |
+| [late_row_after_an_undated_record_is_first_in_a_sequence](bug-late_row_after_an_undated_record_is_first_in_a_sequence.md) | In a sequence, a late row after a record without a time counts as its node's first | no |
+| [one_nodes_two_rows_backdate_every_undated_row_of_an_ingest](bug-one_nodes_two_rows_backdate_every_undated_row_of_an_ingest.md) | One node's two rows moved back every row without a time in an ingest | no |
+| [row_without_a_time_is_superseded_by_an_imported_one](bug-row_without_a_time_is_superseded_by_an_imported_one.md) | A row without a time is superseded by an imported one that is ahead of the clock | no |
 | [small_server_stays_behind_until_it_is_restarted](bug-small_server_stays_behind_until_it_is_restarted.md) | A server whose memory barely held its replicas stayed behind until it was restarted | no |
 | [typed_export_cannot_be_ingested](bug-typed_export_cannot_be_ingested.md) | An export with types or groups could not be ingested | no |
 | [ingested_export_zeroes_a_slower_feeds_row](bug-ingested_export_zeroes_a_slower_feeds_row.md) | In an ingested export, a node's zeros replaced a slower feed's row | no |
@@ -50,6 +58,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [ready_stays_200_without_a_catalog](bug-ready_stays_200_without_a_catalog.md) | `/ready` stayed 200 without a catalog | no |
 | [waiting_edges_or_graphs_lock_out_the_slowest_feed](bug-waiting_edges_or_graphs_lock_out_the_slowest_feed.md) | A fast feed's edges, or the rows of many graphs, locked out the slowest feed | no |
 | [read_threads_come_to_outrank_writes](bug-read_threads_come_to_outrank_writes.md) | Read threads came to outrank writes, Raft and compaction | no |
+| [write_is_refused_or_taken_by_the_speed_of_feeds](bug-write_is_refused_or_taken_by_the_speed_of_feeds.md) | The speed of feeds decides whether a write is refused | no |
 | [writes_wait_for_a_compaction_that_gives_way](bug-writes_wait_for_a_compaction_that_gives_way.md) | Writes waited for a compaction that gave way to every other program | no |
 | [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others | no |
 | [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting | no |
