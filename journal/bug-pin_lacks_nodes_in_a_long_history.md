@@ -10,4 +10,7 @@
 
 **Fix.** That is fixed. This stays open until the command has passed twenty times.
 
+**Runs.** At 28813b8f, two at a time, six of six passed. Fourteen more ran up to six at a time, and all failed: together they stalled and then filled the disk, which needs several gigabytes for each.
+They missed deadlines and lost servers, and one could not make its last reads. None had a wrong answer, but they do not count.
+
 **Test.** None but that command.

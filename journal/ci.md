@@ -71,6 +71,11 @@ In one run, `servers_with_readers_fail` had two of five members killed, and its 
 
 The pool now has three workers for four cores. The tests of `faults::` follow it, with eight cores each. CI used to play them twice, and now plays them only in the stricter way, with no timeout excused. It also syncs the builds to disk before the first test.
 
+## A rebuild with the default `--replace-after`
+
+`shoal check` sets it to eight hours, so `crates/cli/tests/cli/rebuilds.rs` cuts all power three times during a rebuild, under load. Its first form killed two members of five, and never recovered: a member that restarts must hear from three of the other four.
+Its second let one of them return, and a review found that it then needed no rebuild. Now one member and one other server stay dead. That passed 16 times of 16, and the case that waits five minutes passed once. An earlier run of that case failed while the disk was full.
+
 ## Not explained
 
 Each of these failed once, at a load of about 180 on 32 cores.
