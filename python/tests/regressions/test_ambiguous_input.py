@@ -116,3 +116,17 @@ def test_new_edges_between_the_same_nodes_are_no_repeats(one, tmp_path, case):
         one.must(*ingest)
     graph.bookmark("pay")
     assert graph.degree([100]).tolist() == [41]
+
+
+def test_files_of_a_relation_without_times_are_merged_by_known_at(one, tmp_path):
+    pays, uses, edge = ("a", "pays", "b"), ("a", "uses", "c"), {"src": [1], "dst": [1]}
+    graph = shoal.import_graph(one.address, edges={pays: edge | {"t": [0]}, uses: edge}, time="t")
+    (folder := tmp_path / "logins").mkdir()
+    for files in [(10, 40), (20, 30)], [(35, 50)]:
+        for times in files:
+            lines = "".join(f"1,1,{it}\n" for it in times)
+            (folder / f"{times[0]}.csv").write_text("src,dst,known_at\n" + lines)
+        one.must("ingest", "--name", "logins", "--edge-type", ",".join(uses), "--edges", folder)
+    graph.bookmark("logins")
+    batches = [graph.sample(("c", [1]), [-1], input_time=it) for it in (10, 20, 30, 40, 50)]
+    assert [it[uses].edge_index.shape[1] for it in batches] == [2, 3, 4, 6, 7]

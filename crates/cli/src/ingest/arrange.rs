@@ -41,7 +41,7 @@ impl Arranger<'_> {
         files: &[File],
         rows_may_come_last: bool,
     ) -> Result<Vec<Placed>> {
-        let (written, has_times) = (self.written.records, self.schema.timed.is_some());
+        let (written, has_times) = (self.written.records, self.schema.sorts(self.source));
         let mut places = HashMap::<_, Vec<usize>>::new();
         for (place, file) in files.iter().enumerate() {
             places.entry(order.tag_of(file)).or_default().push(place);
@@ -240,7 +240,7 @@ impl Arranger<'_> {
         let placed = &mut groups[at];
         let mut kept =
             Vec::from_iter(placed.sources[..=faulty].iter().map(|it| it.contents.records));
-        if self.schema.timed.is_some() {
+        if self.schema.sorts(self.source) {
             match self.cut_in_time(placed) {
                 Some(cut) => (faulty, kept) = cut,
                 None => return placed.sources[faulty].fault.take().map_or(Ok(None), Err),

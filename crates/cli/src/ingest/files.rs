@@ -156,7 +156,7 @@ impl Files {
 
     /// Passes on the records, group after group.
     pub fn read(self, mut each: impl FnMut(Record)) -> Result<()> {
-        if self.schema.timed.is_some() {
+        if self.schema.sorts(&self.source) {
             let read = |each: &mut dyn FnMut(Record)| {
                 self.sorted.iter().try_for_each(|group| group.read(&self.schema, &mut *each))
             };

@@ -42,7 +42,7 @@ impl Lookup<'_> {
         groups: &[Placed],
         written: u64,
     ) -> Result<()> {
-        let latest = latest(groups);
+        let latest = latest(schema, groups);
         let unwritten = groups.iter().filter(|it| written > 0 && it.start >= written);
         let pieces = Vec::from_iter(unwritten.flat_map(|it| &it.sources).filter(|it| {
             let (has_ids, earliest) = (it.contents.has_ids(), it.contents.earliest);

@@ -221,7 +221,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some((export, clock)) = export.as_ref().zip(last_clock) {
         ingest.replay = ingest.replay_of(export, clock)?;
     }
-    if let Some(files) = files.as_mut().filter(|_| target.timed.is_some()) {
+    if let Some(files) = files.as_mut().filter(|it| target.sorts(&it.source)) {
         files.sort(ingest.clock()?, ingest.replay.as_ref())?;
     }
     let order = files.as_ref().map(Files::order);

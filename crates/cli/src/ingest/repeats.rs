@@ -44,7 +44,9 @@ impl Latest {
     }
 }
 
-pub fn latest(groups: &[Placed]) -> Latest {
+/// Edges without times of their own are never behind, since nothing tells an old one from a new one.
+pub fn latest(schema: &Target, groups: &[Placed]) -> Latest {
+    let groups = if schema.timed.is_some() { groups } else { &[] };
     Latest {
         time: groups.iter().filter_map(|it| it.group.latest_own.or(it.group.latest)).max(),
         known_at: groups.iter().filter_map(|it| it.group.latest).max(),
@@ -52,7 +54,7 @@ pub fn latest(groups: &[Placed]) -> Latest {
 }
 
 pub fn check(source: &Tables, schema: &Target, groups: &[Placed]) -> Result<()> {
-    let old = Old::new(groups);
+    let old = Old::new(schema, groups);
     let (mut all_new, mut changes) = (0u64, 0);
     for (group, placed) in groups.iter().enumerate() {
         for from in placed.sources.iter().filter(|it| it.standing != Standing::Same) {
@@ -89,9 +91,9 @@ struct Old<'a> {
 }
 
 impl<'a> Old<'a> {
-    fn new(groups: &'a [Placed]) -> Self {
+    fn new(schema: &Target, groups: &'a [Placed]) -> Self {
         let (mut old, mut deleted) =
-            (Self { latest: latest(groups), ..Self::default() }, Vec::new());
+            (Self { latest: latest(schema, groups), ..Self::default() }, Vec::new());
         for (group, placed) in groups.iter().enumerate() {
             for (piece, _) in placed.pieces().filter(|it| it.1.standing != Standing::New) {
                 if piece.is_gone {

@@ -55,7 +55,7 @@ fn check_corrections(source: &Tables, schema: &Target, groups: &[Placed]) -> Res
     }
     for (piece, from, file) in new_edges(groups).filter(|it| it.0.begins_file) {
         let Some(old) = namesakes.get(&piece.tag) else { continue };
-        let (latest, mut late) = (latest(groups), 0);
+        let (latest, mut late) = (latest(schema, groups), 0);
         let old_marks = || old.iter().flat_map(|it| &it.marks);
         let old_ends = || old.iter().flat_map(|it| &it.ends);
         let (mut marks, mut ends) = (Recount::of(old_marks()), Recount::of(old_ends()));

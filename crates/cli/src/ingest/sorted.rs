@@ -80,7 +80,7 @@ impl SortedGroup {
             .then(|| first_rows(source, schema, group, &tables[1], registrar));
         let undated = Undated::ByLatest(Time::MIN);
         let mut sorted = Self { first_rows: first_rows.transpose()?, tables, undated };
-        let rules = schema.timed.unwrap_or_default();
+        let rules = schema.graph_times.unwrap_or_default();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Placed { group, sources, .. } = group;
         let place = |head: &Head| {

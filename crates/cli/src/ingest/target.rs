@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use shoal_client::{Schema, Timed};
-use shoal_import::source::Columns;
+use shoal_import::source::{Columns, Source as _, Tables};
 use shoal_types::{Group, NodeType, Relation};
 
 use crate::tables;
@@ -128,6 +128,11 @@ impl Target {
     /// The width of such a row.
     pub fn row_bytes(&self) -> usize {
         self.groups().iter().map(Group::row_bytes).sum()
+    }
+
+    /// Whether the records of some files are sorted by when they became known.
+    pub fn sorts(&self, files: &Tables) -> bool {
+        self.timed.is_some() || files.shape().edge_data.known_at
     }
 
     /// If no group is written, refuses rows with `unread` columns that may be meant as features.
