@@ -1,13 +1,15 @@
-# An ingest's files of edges without times make each other late
+# Files of a relation without times made each other late
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
-**How it showed.** Two files of a relation without times were each in order of `known_at`. The second one's edges got the last time of the first. No read sees an edge too early.
+**How it showed.** Two files were each in order of `known_at`, and the second one's edges all got the first one's last time.
 
-**Cause.** The ingest sorts only relations with times.
+**Cause.** An ingest sorted its files only if their relation had times.
 
-**What is left.** It must sort such a relation by `known_at`. That has not been tried.
+**Fix.** It also sorts them if they have `known_at`. As with an import, edges whose `known_at` is null come first.
 
-**Test.** `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+**Test.** `regressions/test_ambiguous_input.py`: `test_files_of_a_relation_without_times_are_merged_by_known_at`.
+
+**Cost.** Such files need room in `TMPDIR`.

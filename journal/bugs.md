@@ -9,9 +9,9 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest writes a new node's undated row again, over another feed's later one | no |
 | [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
-| [files_of_logins_with_known_at_make_each_other_late](bug-files_of_logins_with_known_at_make_each_other_late.md) | An ingest's files of edges without times make each other late | no |
 | [copy_keeps_a_node_that_goes_idle_in_a_gap](bug-copy_keeps_a_node_that_goes_idle_in_a_gap.md) | A copy keeps a node that goes idle in a gap | no |
 | [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
@@ -37,6 +37,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [files_of_logins_with_known_at_make_each_other_late](bug-files_of_logins_with_known_at_make_each_other_late.md) | Files of a relation without times made each other late | no |
 | [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
 | [copy_loses_a_waiting_row_of_a_node_imported_ahead_of_the_clock](bug-copy_loses_a_waiting_row_of_a_node_imported_ahead_of_the_clock.md) | A copy lost a waiting row of a node that was imported ahead of the clock | no |
 | [first_integer_time_has_no_limit](bug-first_integer_time_has_no_limit.md) | A graph's first integer time could be in any unit | no |
