@@ -19,4 +19,4 @@ A server that must first go over to a restored history still waits for the folde
 **Cost.** One more kind of file, which exists only while a folder cannot be listed. The last release ignores it.
 
 **Review.** An independent review read the note's life through a crash, a move away and back, and a return to an earlier checkpoint, and found no way to serve a lost history. It ran no new case.
-From reading, a graph's folder `earlier/` or `parts/` that cannot be listed still kept the server waiting, which [was fixed later](bug-unlistable_parts_or_earlier_stop_a_server.md).
+From reading, a graph's folder `earlier/` or `parts/` that cannot be listed still kept the server waiting. That [was later fixed for `parts/`](bug-unlistable_parts_or_earlier_stop_a_server.md).

@@ -599,14 +599,13 @@ def test_a_partition_that_cannot_be_listed_costs_its_server_no_other(servers):
     assert not any(cluster.data(0).glob("graphs/*/until-*"))
 
 
-@pytest.mark.parametrize("folder", ["earlier", "parts"])
-def test_a_server_starts_with_a_folder_that_cannot_be_listed(servers: Any, folder: str) -> None:
+def test_a_server_starts_with_parts_that_cannot_be_listed(servers: Any) -> None:
     cluster = servers(3)
     errors = IoErrors(cluster)
     write_rows(cluster.up().load(1000, 5000, 4, "--partitions", 1), 7)
-    eventually(lambda: any(cluster.data(0).glob(f"graphs/*/{folder}/[0-9]*")))
+    eventually(lambda: any(cluster.data(0).glob("graphs/*/parts/[0-9]*")))
     cluster.kill(0)
-    errors.fail(0, "list", f"*/{folder}")
+    errors.fail(0, "list", "*/parts")
     cluster.up(0).kill(1)
     assert errors.failed(0)
     assert values(cluster, write_rows(cluster, 8)) == {8}

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use shoal_catalog::{Server, Standing, State};
 use shoal_graph::{Checkpoint, Manifest};
 use shoal_replication::durable::sync_parent;
-use shoal_types::{Epoch, GraphId, PartitionId};
+use shoal_types::{Epoch, PartitionId};
 
 use super::Replicas;
 use super::home::Home;
@@ -40,8 +40,6 @@ pub(crate) const REACH: Duration = Duration::from_secs(60);
 const TICK: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_secs(5);
 const FOLDER: &str = "earlier";
-/// The start of the name that the folder gets if it cannot be listed.
-const GIVEN_UP: &str = "earlier-unlistable";
 const DRAFT: &str = "draft";
 
 /// One checkpoint that is kept, in the folder `PARTITION.EPOCH.SERIAL`.
@@ -100,22 +98,6 @@ pub(super) fn list(data: &Path) -> io::Result<Vec<Kept>> {
     Ok(kept)
 }
 
-/// Moves the folder of earlier checkpoints away after this `error` in listing it, since some of them may be of a lost
-/// history. That fails while any partition lacks a sound checkpoint, and so may need one. Blocks.
-fn give_up_unlistable(data: &Path, homes: &Path, error: io::Error) -> io::Result<()> {
-    for home in Home::all(homes)? {
-        if !home.generations()?.iter().any(|it| it.checkpoint.is_ok()) {
-            return Err(error);
-        }
-    }
-    let aside = data.join(format!("{GIVEN_UP}-{}", rand::random::<u32>()));
-    tracing::error!(%error, to = %aside.display(), "the earlier checkpoints are given up, and may be deleted");
-    match fs::rename(data.join(FOLDER), &aside) {
-        Err(error) if dirs::is_absence(&error) => Ok(()),
-        moved => moved.and_then(|()| sync_parent(&aside)),
-    }
-}
-
 /// The earlier checkpoints of one graph.
 pub(super) struct Earlier {
     dir: PathBuf,
@@ -128,19 +110,19 @@ pub(super) struct Earlier {
 impl Earlier {
     /// Deletes the checkpoints after `shared`, the last epoch that is certainly of the present history.
     /// Then each partition whose replica has been set aside gets its latest earlier one in its place.
-    /// The partitions' folders are in `homes`. Blocks.
-    pub fn open(data: &Path, shared: Epoch, homes: &Path, graph: GraphId) -> io::Result<Self> {
+    /// `home` gives a partition's folder. Blocks.
+    pub fn open(
+        data: &Path,
+        shared: Epoch,
+        home: impl Fn(PartitionId) -> Home,
+    ) -> io::Result<Self> {
         let this =
             Self { dir: data.join(FOLDER), kept: Mutex::default(), drafts: Mutex::default() };
-        let names = match names(&this.dir) {
-            Ok(names) => names,
-            Err(error) => return give_up_unlistable(data, homes, error).map(|()| this),
-        };
-        for draft in names.iter().filter(|name| name.starts_with(DRAFT)) {
+        for draft in names(&this.dir)?.iter().filter(|name| name.starts_with(DRAFT)) {
             dirs::remove(&this.dir.join(draft));
         }
         for kept in list(data)?.into_iter().rev() {
-            let (home, dir) = (Home::new(homes, graph, kept.partition), this.dir.join(kept.name()));
+            let (home, dir) = (home(kept.partition), this.dir.join(kept.name()));
             if kept.epoch > shared {
                 this.delete(&kept)?;
             } else if home.generations().is_ok_and(|it| it.is_empty()) && fs::exists(home.path())? {

@@ -138,7 +138,7 @@ impl Replicas {
         let lineage = LineageFile::open(data.join("lineage"), &root, &ports).await?;
         let graph = ports.state().schema().map(|schema| schema.graph).unwrap_or_default();
         let (data, homes, shared) = (data.to_owned(), root.clone(), lineage.shared);
-        let job = move || Earlier::open(&data, shared, &homes, graph);
+        let job = move || Earlier::open(&data, shared, |it| Home::new(&homes, graph, it));
         let earlier = Arc::new(ports.disk.run(job).await?);
         let replicas = Arc::new(Self {
             lineage,
