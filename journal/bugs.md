@@ -9,6 +9,8 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
+| [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest writes a new node's undated row again, over another feed's later one | no |
 | [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
@@ -61,8 +63,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [read_threads_come_to_outrank_writes](bug-read_threads_come_to_outrank_writes.md) | Read threads came to outrank writes, Raft and compaction | no |
 | [write_is_refused_or_taken_by_the_speed_of_feeds](bug-write_is_refused_or_taken_by_the_speed_of_feeds.md) | The speed of feeds decides whether a write is refused | no |
 | [writes_wait_for_a_compaction_that_gives_way](bug-writes_wait_for_a_compaction_that_gives_way.md) | Writes waited for a compaction that gave way to every other program | no |
-| [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others | no |
-| [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting | no |
 | [full_disk_has_no_room_to_merge_a_hub](bug-full_disk_has_no_room_to_merge_a_hub.md) | Writes could leave a disk no room to merge a hub | no |
 | [catching_up_outgrows_128_mib](bug-catching_up_outgrows_128_mib.md) | A server of 128 MiB could outgrow it while it caught up | no |
 | [warehouse_null_becomes_a_device_that_links_accounts](bug-warehouse_null_becomes_a_device_that_links_accounts.md) | A warehouse's null became a node | no |
