@@ -10,7 +10,6 @@ use foldhash::quality::FixedState;
 
 use crate::ahead::NewEntries;
 use crate::dates::{Date, Dates, NewDates};
-use crate::nodes::rebirths::GapChange;
 use crate::packed::{columns, framed};
 use crate::sections::{Sections, sections};
 use crate::{Epoch, Handle, NodeId, NodeType, Schema, TableId, Time, row_times, waitlist};
@@ -29,20 +28,11 @@ pub struct Record {
     pub lists: Sections<ListChanges>,
     /// For tables of any kind.
     pub(crate) waiting: Sections<Arc<waitlist::Changes>>,
-    /// For each type of node.
-    pub(crate) gaps: Sections<GapChanges>,
     /// The checksum of the other fields, once it has been [sealed](Record::seal).
     checksum: u64,
 }
-shoal_wire::message! { Record { 1: epoch, 2: clock, 3: nodes, 4: rows, 5: lists, 6: waiting, 60: gaps; checksum } }
-sections!(NodeChanges, row_times::Changes, ListChanges, Arc<waitlist::Changes>, GapChanges);
-
-/// What an epoch changed in the gaps of one type's nodes.
-#[derive(Default, Hash)]
-pub(crate) struct GapChanges {
-    pub slots: Vec<Arc<GapChange>>,
-}
-shoal_wire::message! { GapChanges { 1: slots } }
+shoal_wire::message! { Record { 1: epoch, 2: clock, 3: nodes, 4: rows, 5: lists, 6: waiting; checksum } }
+sections!(NodeChanges, row_times::Changes, ListChanges, Arc<waitlist::Changes>);
 
 /// What an epoch changed among the nodes of one type.
 #[derive(Default, Hash)]
@@ -104,8 +94,8 @@ impl Record {
     }
 
     fn digest(&self) -> u64 {
-        let Self { epoch, clock, nodes, rows, lists, waiting, gaps, .. } = self;
-        FixedState::default().hash_one((epoch, clock, nodes, rows, lists, waiting, gaps))
+        let Self { epoch, clock, nodes, rows, lists, waiting, .. } = self;
+        FixedState::default().hash_one((epoch, clock, nodes, rows, lists, waiting))
     }
 
     /// What it costs to replay, in units of one entry.
@@ -118,13 +108,8 @@ impl Record {
             .lists
             .values()
             .map(|it| it.appended.lists.len() + it.ahead.lists.len() + it.dates.len());
-        let waiting = self.bytes_that_wait().map(|it| it as usize / 16);
+        let waiting = self.waiting.values().map(|it| it.bytes() as usize / 16);
         16 + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).sum::<usize>() as u64
-    }
-
-    fn bytes_that_wait(&self) -> impl Iterator<Item = u64> {
-        let of_gaps = self.gaps.values().flat_map(|it| &it.slots).map(|it| it.bytes());
-        self.waiting.values().map(|it| it.bytes()).chain(of_gaps)
     }
 
     /// Whether it changes no table.
@@ -145,7 +130,7 @@ impl Record {
                 + it.ahead.bytes()
                 + (it.dates.len() * size_of::<(u32, Date)>()) as u64
         });
-        let waiting = self.bytes_that_wait();
+        let waiting = self.waiting.values().map(|it| it.bytes());
         size_of::<Self>() as u64
             + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).sum::<u64>()
     }
@@ -168,10 +153,6 @@ impl Record {
         self.nodes.iter().all(has_slots)
             && self.rows.iter().all(|(table, _)| schema.group_of(table).is_some())
             && self.lists.iter().all(fits)
-            && self.gaps.iter().all(|(table, it)| {
-                schema.node_types.iter().any(|it| it.table == table)
-                    && it.slots.iter().all(|it| it.fits(slots_of(table), schema))
-            })
             && self.waiting.iter().all(|(table, it)| {
                 let fits = |own: &NodeType| it.fits(slots_of(own.table), item_width(table, schema));
                 schema.type_of(table).is_some_and(fits)

@@ -14,7 +14,7 @@ FEEDS = ["a", "b", "c"]
 PAYS, SENDS = ("account", "pays", "shop"), ("account", "sends", "account")
 USES = ("account", "uses", "device")
 GROUPS = {"account": ["x", "codes", "score"], "shop": ["x"], "device": []}
-WINDOW = 16
+WINDOW = 40
 # A stream's times and ids lie within this much of its start.
 SPAN = 1000
 
@@ -67,16 +67,13 @@ class Row(NamedTuple):
 
 
 class Stream:
-    """Draws records. Some nodes are named so seldom that they go idle in between."""
+    """Draws records. Each node is named only within a third of a window."""
 
     def __init__(self, seed):
         self.dice, self.start = random.Random(seed), (seed + 1) * SPAN
-        self.seldom = range(self.start + 100, self.start + 108)
         self._values = itertools.count(1)
 
     def node(self, time):
-        if self.chance(0.3):
-            return self.dice.choice(self.seldom)
         return self.start + (time - self.start) // 5 + self.dice.randrange(3)
 
     def edge(self, time, relations=(PAYS, SENDS, USES)):

@@ -60,13 +60,6 @@ def test_feeds_give_the_same_graph_in_any_interleaving(games):
         stored = contents(graphs[0], stream.start, end)
         assert stored == contents(graphs[1], stream.start, end)
         past = [key for key in stored if isinstance(key, tuple) and key[2] is not None]
-        # Reads from after the clock change if a node goes idle before them, and begins again.
-        seldom = set(stream.seldom if graphs[0].window[PAYS] else [])
-        past = [
-            key
-            for key in past
-            if key[2] < waiting["clock"] or seldom.isdisjoint(it[1] for it in waiting[key])
-        ]
         assert {key: waiting[key] for key in past} == {key: stored[key] for key in past}
 
 

@@ -36,7 +36,6 @@ pub(crate) enum Kind {
     Waiting,
     Dates,
     Former,
-    Gaps,
     Starts,
     Neighbors,
     EdgeTimes,
@@ -55,7 +54,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 38] = [
+const KINDS: [(Kind, &str); 37] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -77,7 +76,6 @@ const KINDS: [(Kind, &str); 38] = [
     (Kind::Waiting, "waiting"),
     (Kind::Dates, "dates"),
     (Kind::Former, "former"),
-    (Kind::Gaps, "gaps"),
     (Kind::Starts, "starts"),
     (Kind::Neighbors, "neighbors"),
     (Kind::EdgeTimes, "edge-times"),

@@ -46,11 +46,6 @@ impl Nodes {
             .collect()
     }
 
-    /// When the node in a slot was last active, as of the last epoch that was applied.
-    pub fn newest_activity(&self, slot: u32) -> Time {
-        self.slots.life(slot).active
-    }
-
     pub(super) fn note_activity(&self, record: &Record, schema: &Schema) {
         let mut ahead = record.activity(self.of_type, schema).skip(AHEAD);
         let mut later =

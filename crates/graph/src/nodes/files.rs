@@ -25,7 +25,6 @@ use super::directory::{Directory, PIECES};
 use super::frozen::Frozen;
 use super::imported::ImportedDirectory;
 use super::life::{Life, Readable};
-use super::rebirths::GapChange;
 use super::slots::{SlotTable, VACANT};
 use super::timeline::{Moment, Timeline};
 use super::{Nodes, When};
@@ -40,7 +39,7 @@ use crate::sections::Sections;
 use crate::{Damage, Epoch, Manifest, NodeId, NodeType, StoreError, Time, waitlist};
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 11] = [
+pub(crate) const KINDS: [Kind; 10] = [
     Kind::Slots,
     Kind::Created,
     Kind::CreatedSooner,
@@ -50,7 +49,6 @@ pub(crate) const KINDS: [Kind; 11] = [
     Kind::RowTimes,
     Kind::Waiting,
     Kind::Dates,
-    Kind::Gaps,
     Kind::Former,
 ];
 
@@ -77,7 +75,6 @@ impl Nodes {
             ahead: Sections::default(),
             waiting: Sections::default(),
             created_sooner: Default::default(),
-            rebirths: Default::default(),
             dates: Sections::default(),
             row_times: Sections::default(),
             former_activity: Arc::new(Former::load(load(Kind::Former)?.numbers()).into()),
@@ -100,11 +97,6 @@ impl Nodes {
         }
         Life::all_in(load(Kind::Slots)?.numbers()).for_each(|it| nodes.put(nodes.slot_count, it));
         Life::all_in(load(Kind::Names)?.numbers()).for_each(|it| nodes.directory.insert(it));
-        for change in items::<(_, GapChange)>(load(Kind::Gaps)?.bytes()) {
-            let change = change.filter(|(_, change)| change.fits(nodes.slot_count, schema));
-            let (epoch, change) = change.ok_or_else(nonsense)?;
-            nodes.rebirths.push(epoch, change.into());
-        }
         for table in schema.relations.iter().filter(|it| it.target == own.table).map(|it| it.table)
         {
             let schema = schema.only(table).ok_or_else(nonsense)?;
@@ -176,7 +168,7 @@ impl Nodes {
             created.push(if life.id == VACANT.id {
                 Time::MIN
             } else {
-                self.first_created(slot, &when)
+                self.created(slot, &when)
             })?;
             pace(Life::BYTES);
         }
@@ -184,7 +176,6 @@ impl Nodes {
         created.finish(files)?;
         let sooner = self.created_sooner.iter().map(|(&slot, &time)| (slot, time));
         save_items(sooner, set.create(Kind::CreatedSooner), files, pace)?;
-        save_items(self.rebirths.changes(), set.create(Kind::Gaps), files, pace)?;
 
         let mut names = set.create(Kind::Names);
         for piece in 0..PIECES {

@@ -11,7 +11,6 @@
 //! | `slots` | from a handle to a slot, and from a slot to an id |
 //! | `life`, `created` | at which epochs a node exists, and from what time |
 //! | `activity` | when a node was last active |
-//! | `gaps`, `rebirths` | the nodes that begin again in their slots |
 //! | `price` | what the nodes take |
 //! | `census` | how many nodes exist now, if idle ones are dropped |
 //! | `timeline` | the clock and the number of nodes at each epoch |
@@ -24,11 +23,9 @@ pub(crate) mod created;
 mod directory;
 pub(crate) mod files;
 pub(crate) mod frozen;
-pub(crate) mod gaps;
 pub(crate) mod imported;
 pub(crate) mod life;
 pub(crate) mod price;
-pub(crate) mod rebirths;
 mod slots;
 pub(crate) mod timeline;
 
@@ -40,7 +37,6 @@ use self::census::Census;
 use self::checked::BLOCK_WORDS;
 use self::directory::{Directory, PIECES};
 use self::life::{Life, Readable};
-use self::rebirths::Rebirths;
 use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
 use crate::ahead::Ahead;
@@ -81,7 +77,6 @@ pub(crate) struct Nodes {
     pub waiting: Sections<Waitlist>,
     /// The creations that a slower feed has brought forward, of the slots whose files never change.
     created_sooner: imbl::OrdMap<u32, Time>,
-    pub rebirths: Rebirths,
     /// For those of the relations that have no times.
     pub dates: Sections<Dates>,
     /// For each of the type's groups.
@@ -121,13 +116,6 @@ impl Nodes {
 
     /// The time at which the node in a slot is created, by the writes up to an epoch.
     pub fn created(&self, slot: u32, when: &When) -> Time {
-        self.rebirths
-            .last(slot, when)
-            .map_or_else(|| self.first_created(slot, when), |it| it.created)
-    }
-
-    /// The same, for the first life that the node has had in that slot.
-    fn first_created(&self, slot: u32, when: &When) -> Time {
         self.unborn(slot, when).map_or_else(|| self.slots.created.get(slot), |(_, time)| time)
     }
 
@@ -233,10 +221,8 @@ impl Nodes {
         let active = if self.drops_idle { Time::MIN } else { Time::MAX };
         for &(slot, id) in &changes.created {
             self.put(slot, Life { id, handle: self.handle_of_row(rows), born, active });
-            self.rebirths.clear(slot);
             rows += 1;
         }
-        record.gaps[self.of_type].slots.iter().for_each(|it| self.rebirths.push(born, it.clone()));
         let created = changes.created.iter().zip(&changes.created_at);
         created.for_each(|(&(slot, _), &time)| self.slots.created.set(slot, time));
         changes.created_sooner.iter().for_each(|&(slot, time)| self.create_sooner(slot, time));
@@ -393,7 +379,6 @@ impl Nodes {
             && self.timeline.is_intact()
             && self.ahead.values().all(Ahead::is_intact)
             && self.waiting.values().all(Waitlist::is_intact)
-            && self.rebirths.is_intact()
             && self.dates.values().all(Dates::is_intact)
             && self.row_times.values().all(RowTimes::is_intact)
     }
@@ -421,7 +406,6 @@ impl Nodes {
             .map(Ahead::bytes)
             .chain(self.waiting.values().map(Waitlist::bytes))
             .chain(self.dates.values().map(Dates::bytes))
-            .chain([self.rebirths.bytes()])
             .chain(self.row_times.values().map(RowTimes::bytes))
             .chain([self.former_activity.read().bytes()])
             .sum()

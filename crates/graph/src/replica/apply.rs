@@ -52,7 +52,6 @@ impl Replica {
         self.make_room(epoch)?;
         let mut applier = self.applier.lock();
         let state = self.state.load_full();
-        let mut gaps = Vec::new();
         let mut draft = Draft::new(&state, &applier.free, epoch, clock);
         draft.require(epoch > state.applied, || {
             format!("the replica is at epoch {}", state.applied)
@@ -60,7 +59,7 @@ impl Replica {
         let mut parts = parts.into_iter();
         let (archive, archived) = self.archive(&state, epoch, &mut parts)?;
         parts.try_for_each(|part| draft.add(part))?;
-        draft.finish(&mut gaps);
+        draft.finish();
         let can_number = draft.rows.iter().all(|it| RowStore::can_number(epoch, &it.rows));
         draft.require(can_number, || "its rows cannot be numbered".into())?;
         let still_vacant = Vec::from_iter(draft.nodes.iter().map(|it| it.vacant.len()));

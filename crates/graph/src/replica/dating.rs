@@ -8,19 +8,14 @@
 //! A group of the import has a first row for each node, which is zeros unless the creating write has one for
 //! the time of the creation. A group that was added later has rows only for the nodes that were written there.
 
-mod gaps;
-
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use shoal_types::dating::TIMELESS;
 
-use self::gaps::Gaps;
-use crate::nodes::gaps::FirstRow;
 use crate::nodes::{Nodes, When};
 use crate::part::{RowTraits, RowsPart};
 use crate::state::RowsState;
 use crate::waitlist::{self, Item, Role};
-use crate::{Epoch, Part, Position, Schema, Time};
+use crate::{Part, Position, Time};
 
 /// A row that an epoch commits.
 #[derive(Clone, Copy)]
@@ -40,7 +35,7 @@ pub(super) struct Arrival<'a> {
 /// The rows that a part gives to a table, and the slots of their nodes.
 pub(super) type Placed<'a, 's> = (&'a RowsPart, &'s [u32]);
 
-/// The earliest times at which one write names a node that is new or unborn, or may have a gap.
+/// The earliest times at which one write names a node that is new or unborn.
 #[derive(Clone, Copy, Default)]
 struct Mentions {
     /// In an edge that has a time, and in one that has none.
@@ -51,15 +46,7 @@ struct Mentions {
     begins_dated: bool,
     /// When the write creates it, unless another has done so by then.
     creates_at: Option<Time>,
-    /// When it ends a gap of the node.
-    ends_gap_at: Option<Time>,
-    /// The time of its last record that counts as activity.
-    last: Option<Time>,
-    /// See [`NodesPart::reached`](crate::NodesPart::reached).
-    reached: Option<Time>,
     is_new: bool,
-    /// Whether its creation can no longer be brought forward.
-    is_born: bool,
 }
 
 /// When the nodes of one type are created, as an epoch's writes go by.
@@ -76,21 +63,12 @@ pub(super) struct Births<'a> {
     created: Vec<u32>,
     /// See [`Part::may_wait`].
     may_wait: bool,
-    /// The [`Part::reached`] of the present write, if it may change any gap.
-    reached: Option<Time>,
-    pub gaps: Gaps<'a>,
 }
 
 impl<'a> Births<'a> {
-    pub fn new(
-        held: &'a Nodes,
-        schema: &'a Schema,
-        before: When,
-        (epoch, clock): (Epoch, Time),
-    ) -> Self {
-        let (changed, open, created, may_wait, reached) = Default::default();
-        let gaps = Gaps::new(held, schema, before, epoch);
-        Self { held, before, clock, changed, open, created, may_wait, reached, gaps }
+    pub fn new(held: &'a Nodes, before: When, clock: Time) -> Self {
+        let (changed, open, created, may_wait) = Default::default();
+        Self { held, before, clock, changed, open, created, may_wait }
     }
 
     /// When a node is created, by the writes so far.
@@ -99,16 +77,13 @@ impl<'a> Births<'a> {
     }
 
     /// Goes on to a write whose `new` nodes have these slots. Note its edges, then its rows, and then settle it.
-    pub fn begin(&mut self, new: impl Iterator<Item = u32>, part: &Part) {
-        (self.created, self.may_wait) = (new.collect(), part.may_wait);
-        let new = Mentions { is_new: true, ..Mentions::default() };
-        self.open = self.created.iter().map(|&slot| (slot, new)).collect();
-        let has_feeds = part.dating.is_some_and(|it| it.has_feeds);
-        self.reached = part.reached().filter(|_| self.gaps.are_followed(has_feeds));
-        self.created
+    pub fn begin(&mut self, new: impl Iterator<Item = u32>, may_wait: bool) {
+        (self.created, self.may_wait) = (new.collect(), may_wait);
+        self.open = self
+            .created
             .iter()
-            .filter(|_| self.reached.is_some())
-            .for_each(|&it| self.gaps.note_new(it));
+            .map(|&slot| (slot, Mentions { is_new: true, ..Mentions::default() }))
+            .collect();
     }
 
     /// Whether a row keeps its node from being idle. One that is only for a new node does not, unless it finds none.
@@ -123,11 +98,8 @@ impl<'a> Births<'a> {
             unborn.is_some_and(|it| it.may_have(slot, self.before.clock))
                 && self.held.unborn(slot, &self.before).is_some()
         };
-        let is_born = !(self.may_wait && (self.changed.contains_key(&slot) || was_unborn()));
-        match !is_born || self.reached.is_some() {
-            true => {
-                Some(self.open.entry(slot).or_insert(Mentions { is_born, ..Mentions::default() }))
-            }
+        match self.may_wait && (self.changed.contains_key(&slot) || was_unborn()) {
+            true => Some(self.open.entry(slot).or_default()),
             false => self.open.get_mut(&slot),
         }
     }
@@ -137,15 +109,7 @@ impl<'a> Births<'a> {
         for (&slot, &time) in slots.iter().zip(if self.may_wait { times } else { &[] }) {
             if let Some(node) = self.mentions(slot) {
                 lower(if have_times { &mut node.edge } else { &mut node.untimed_edge }, time);
-                node.last = node.last.max(Some(if have_times { time } else { TIMELESS }));
             }
-        }
-    }
-
-    /// Notes how far a sequence had got before it named each of some nodes.
-    pub fn note_reached(&mut self, slots: &[u32], times: &[Time]) {
-        for (&slot, &time) in slots.iter().zip(times) {
-            self.mentions(slot).into_iter().for_each(|node| node.reached = Some(time));
         }
     }
 
@@ -158,7 +122,6 @@ impl<'a> Births<'a> {
             }
             let time = self.time_if_first(part, at, &node);
             lower(&mut node.row, time);
-            node.last = node.last.max(self.is_activity((part, slots), at).then(|| part.time(at)));
             node.begins_dated |= part.given_time(at).is_some()
                 && !part.traits(at).intersects(RowTraits::FOLLOWS | RowTraits::FOLLOWS_UNDATED);
             self.open.insert(slot, node);
@@ -185,17 +148,8 @@ impl<'a> Births<'a> {
         let (mut open, new) = (std::mem::take(&mut self.open), self.created.len());
         for (&slot, node) in &mut open {
             let times = [node.edge, node.row, node.untimed_edge.filter(|_| !node.begins_dated)];
-            let (first, so_far) = (times.into_iter().flatten().min(), self.of(slot));
-            node.creates_at = first.filter(|&it| it < so_far && !node.is_born);
-            if let Some((first, reached)) = first.zip(self.reached) {
-                let creates = node.creates_at.is_some() || self.gaps.is_missing_at(slot, first);
-                let (last, reached) = (
-                    node.last.or(creates.then_some(first)),
-                    node.reached.map_or(reached, |it| it.max(reached)),
-                );
-                let ends_gap = last.is_some_and(|last| self.gaps.add(slot, reached, [first, last]));
-                node.ends_gap_at = ends_gap.then_some(first);
-            }
+            let so_far = self.of(slot);
+            node.creates_at = times.into_iter().flatten().min().filter(|&it| it < so_far);
             if let Some(time) = node.creates_at {
                 self.changed.insert(slot, time);
                 self.created.extend((so_far < Time::MAX).then_some(slot));
@@ -208,7 +162,7 @@ impl<'a> Births<'a> {
 
     /// Appends the rows that the settled write gives to a group, with the rows of zeros that it owes.
     pub fn add_rows(
-        &mut self,
+        &self,
         group: &'a RowsState,
         (part, slots): Placed<'a, '_>,
         &Part { position: write, is_backfill, .. }: &Part,
@@ -216,8 +170,15 @@ impl<'a> Births<'a> {
     ) {
         let zeros = |slot, time| {
             let (given, role, bytes) = (None, Role::First(time), &group.zeros[..]);
-            let row = Arrival { slot, time, given, role, follows_imported: false, bytes, write };
-            (!group.is_sparse()).then_some(row)
+            (!group.is_sparse()).then_some(Arrival {
+                slot,
+                time,
+                given,
+                role,
+                follows_imported: false,
+                bytes,
+                write,
+            })
         };
         let creation = |&slot: &u32| Some((slot, self.open.get(&slot)?.creates_at?));
         rows.reserve(slots.len());
@@ -228,31 +189,18 @@ impl<'a> Births<'a> {
             let follows_imported = traits.contains(RowTraits::FOLLOWS_IMPORTED);
             let row =
                 Arrival { slot, time, given, role: Role::Plain, follows_imported, bytes, write };
-            let (node, is_for_new) =
-                (self.open.get(&slot), traits.contains(RowTraits::ONLY_IF_NEW));
-            let if_first = node.filter(|_| !traits.contains(RowTraits::FOLLOWS));
-            let if_first = if_first.map(|node| self.time_if_first(part, at, node));
-            let gap_end = node.and_then(|it| it.ends_gap_at).filter(|&end| {
-                let (table, if_older) = (group.table(), (!is_for_new).then_some(time));
-                if_first == Some(end)
-                    && self.gaps.add_first_row(
-                        slot,
-                        end,
-                        FirstRow { table, given, if_older, bytes: bytes.to_vec() },
-                    )
-            });
+            let is_for_new = traits.contains(RowTraits::ONLY_IF_NEW);
             let Some((_, created)) = creation(&slot) else {
                 // The past of a new group may have a row that its node had from the first moment.
                 let is_innate =
                     is_backfill && self.may_wait && time == self.of(slot) && time <= self.clock;
-                let (time, role) = (
-                    if is_innate { Time::MIN } else { time },
-                    gap_end.map_or(Role::Plain, Role::IfOlder),
-                );
-                rows.extend((!is_for_new).then_some(Arrival { time, role, ..row }));
+                let time = if is_innate { Time::MIN } else { time };
+                rows.extend((!is_for_new).then_some(Arrival { time, ..row }));
                 continue;
             };
-            if if_first == Some(created) && owed.remove(&slot).is_some() {
+            let may_be_first = !traits.contains(RowTraits::FOLLOWS)
+                && self.time_if_first(part, at, &self.open[&slot]) == created;
+            if may_be_first && owed.remove(&slot).is_some() {
                 rows.push(Arrival { time: created, role: Role::First(created), ..row });
                 let otherwise = Arrival { role: Role::IfOlder(created), ..row };
                 rows.extend((self.may_wait && !is_for_new).then_some(otherwise));

@@ -8,9 +8,8 @@ use super::FreeSlots;
 use super::dating::{Arrival, Births};
 use super::versions::{Outcome, Versions};
 use crate::lists::count::EntryCount;
-use crate::nodes::rebirths::GapChange;
 use crate::nodes::{Nodes, When};
-use crate::part::ListsPart;
+use crate::part::{ListsPart, NodesPart};
 use crate::record::Record;
 use crate::row_times::Claim;
 use crate::rows::NewRow;
@@ -57,7 +56,7 @@ impl<'a, 'f> Draft<'a, 'f> {
         let clock = clock.max(state.timeline().last().clock);
         let nodes = state.nodes.iter().zip(free).map(|(held, free)| {
             let before = held.when(state.applied, &state.schema);
-            let births = Births::new(held, &state.schema, before, (epoch, clock));
+            let births = Births::new(held, before, clock);
             NodesDraft { held, vacant: &free.vacant, slot_count: held.slot_count, before, births }
         });
         Self {
@@ -78,7 +77,7 @@ impl<'a, 'f> Draft<'a, 'f> {
         self.may_wait = part.may_wait;
         self.lifts_bars = part.lifts_bars && schema.timed.is_some();
         for at in 0..self.nodes.len() {
-            self.add_nodes(at, part)?;
+            self.add_nodes(at, &part.nodes[self.nodes[at].held.of_type])?;
         }
         part.lists.iter().try_for_each(|(table, lists)| self.add_entries(table, lists))?;
         let mut slots = Vec::new();
@@ -94,10 +93,6 @@ impl<'a, 'f> Draft<'a, 'f> {
                 let active = (0..own.len()).filter(|&at| births.is_activity((rows, &own), at));
                 let active = active.map(|at| (own[at], rows.time(at)));
                 self.record.nodes[held.of_type].active_slots.extend(active);
-            } else if held.drops_idle && part.reached().is_some() {
-                own.iter()
-                    .zip(&rows.row_times)
-                    .for_each(|(&slot, &time)| births.gaps.add_backfill(slot, table, time));
             }
             slots.push((table, own));
         }
@@ -106,24 +101,16 @@ impl<'a, 'f> Draft<'a, 'f> {
         let (groups, epoch) = (rows.iter().zip(&mut self.rows), self.record.epoch);
         for (group, new) in groups.filter(|it| it.0.schema.group().is_stored_in(epoch)) {
             let slots = slots.iter().find(|it| it.0 == group.table()).map_or(&[][..], |it| &it.1);
-            let (births, rows) = (&mut self.nodes[group.of_type].births, &part.rows[group.table()]);
+            let (births, rows) = (&self.nodes[group.of_type].births, &part.rows[group.table()]);
             births.add_rows(group, (rows, slots), part, &mut new.arrivals);
         }
         Ok(())
     }
 
     /// Decides, once it has all the parts, what takes effect now and what waits for the clock.
-    /// `gaps` gets the changes to each type's gaps, which hold some of the rows to store.
-    pub fn finish(&mut self, gaps: &'a mut Vec<Vec<GapChange>>) {
-        for NodesDraft { held, births, .. } in &mut self.nodes {
-            let changes = births.gaps.finish(self.record.clock);
-            for change in &changes {
-                self.record.gaps[held.of_type].slots.push(change.clone().into());
-            }
-            gaps.push(changes);
-        }
+    pub fn finish(&mut self) {
         self.settle_births();
-        self.settle_rows(gaps);
+        self.settle_rows();
         self.hold_back();
         self.record.waiting.retain(|it| it.count() > 0);
     }
@@ -137,9 +124,8 @@ impl<'a, 'f> Draft<'a, 'f> {
         &self.record.nodes[self.nodes[of_type].held.of_type].created
     }
 
-    fn add_nodes(&mut self, at: usize, whole: &Part) -> Result<(), BrokenInvariant> {
+    fn add_nodes(&mut self, at: usize, part: &NodesPart) -> Result<(), BrokenInvariant> {
         let table = self.nodes[at].held.of_type;
-        let part = &whole.nodes[table];
         let first_new = self.created(at).len();
         for &id in &part.created {
             let own = &mut self.nodes[at];
@@ -149,10 +135,7 @@ impl<'a, 'f> Draft<'a, 'f> {
             self.record.nodes[table].created.push((slot, id));
         }
         let new = self.record.nodes[table].created[first_new..].iter().map(|it| it.0);
-        self.nodes[at].births.begin(new, whole);
-        let (named, times): (Vec<_>, Vec<_>) = part.reached.iter().copied().unzip();
-        let slots = self.slots_of(at, &named)?;
-        self.nodes[at].births.note_reached(&slots, &times);
+        self.nodes[at].births.begin(new, self.may_wait);
         for (ends, have_times) in [(&part.sources, true), (&part.untimed_sources, false)] {
             let (ends, times): (Vec<_>, Vec<_>) = ends.iter().copied().unzip();
             let slots = self.slots_of(at, &ends)?;
@@ -207,7 +190,7 @@ impl<'a, 'f> Draft<'a, 'f> {
         }
     }
 
-    fn settle_rows(&mut self, gaps: &'a [Vec<GapChange>]) {
+    fn settle_rows(&mut self) {
         let Record { epoch, clock, .. } = self.record;
         let groups = self.state.rows.iter().zip(&mut self.rows);
         for (group, new) in groups.filter(|it| it.0.schema.group().is_stored_in(epoch)) {
@@ -218,16 +201,7 @@ impl<'a, 'f> Draft<'a, 'f> {
             let is_new = &|slot| created.contains_key(&slot);
             // The past of a hidden group is stored as it comes.
             let may_wait = self.may_wait && group.schema.group().is_in(epoch);
-            let versions = Versions {
-                group,
-                held,
-                before,
-                clock,
-                may_wait,
-                births,
-                gaps: &gaps[group.of_type],
-                is_new,
-            };
+            let versions = Versions { group, held, before, clock, may_wait, births, is_new };
             let Outcome { stored, mut times, waiting } = versions.sort_out(take(&mut new.arrivals));
             if self.lifts_bars {
                 // Each row counts as the first of its node, and as given no time.
@@ -247,7 +221,7 @@ impl<'a, 'f> Draft<'a, 'f> {
             let written = written.chain(waiting.items.iter().map(|it| it.slot));
             // A creation that is brought forward may change which of its node's waiting rows is the newest.
             let sooner = &self.record.nodes[held.of_type].created_sooner;
-            let written = written.chain(sooner.iter().map(|it| it.0)).chain(births.gaps.slots());
+            let written = written.chain(sooner.iter().map(|it| it.0));
             new.recent.extend(written.map(|slot| (handle(slot), epoch)));
             new.rows =
                 Vec::from_iter(stored.into_iter().map(|Arrival { slot, time, bytes, .. }| {

@@ -35,7 +35,6 @@ impl Replica {
             let freed = self.drop_idle((at, &nodes), &readable, order.epoch)?;
             nodes.forget_waited(&readable.epochs, moved, &self.schema);
             nodes.keep(&readable.epochs);
-            nodes.rebirths.keep(&readable, &self.state.load().schema.row_steps());
             nodes.forget_needless_bars(&self.manifest.load());
             nodes.save((&readable, frozen), &set, &mut files, &mut |bytes| pacer.add(bytes))?;
             let layout = &self.manifest.load_full().layout;
@@ -81,10 +80,7 @@ impl Replica {
         let mut applier = self.applier.lock();
         // An attempt that failed has left its slots there.
         applier.free[of_type].freed.extend(idle);
-        self.publish(&mut applier, |state| {
-            state.nodes[of_type].keep(&readable.epochs);
-            state.nodes[of_type].rebirths.keep(readable, &state.schema.row_steps());
-        });
+        self.publish(&mut applier, |state| state.nodes[of_type].keep(&readable.epochs));
         Ok(applier.free[of_type].freed.clone())
     }
 }

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use foldhash::HashSet;
 
 use super::dating::{Arrival, Births};
-use crate::nodes::rebirths::GapChange;
 use crate::nodes::{Nodes, When};
 use crate::row_times::{self, Claim};
 use crate::state::RowsState;
@@ -26,8 +25,6 @@ pub(super) struct Versions<'a, 'd> {
     /// See [`Part::may_wait`](crate::Part::may_wait).
     pub may_wait: bool,
     pub births: &'d Births<'a>,
-    /// What the epoch makes of the gaps of the group's type.
-    pub gaps: &'a [GapChange],
     /// Whether the epoch has put a new node in a slot, which may still have the rows of an earlier one.
     pub is_new: &'d dyn Fn(u32) -> bool,
 }
@@ -52,10 +49,10 @@ impl<'a> Versions<'a, '_> {
         let due = self.held.waiting[self.group.table()].due(self.before.clock..=self.clock);
         rows.splice(..0, due.map(|it| Arrival::of(it, self.group)));
         let may_hold = |row: &Arrival| {
-            self.holds(row) || matches!(row.role, Role::IfOlder(time) if time > self.clock)
+            row.role.holds(|| self.births.of(row.slot))
+                || matches!(row.role, Role::IfOlder(time) if time > self.clock)
         };
         rows.retain(may_hold);
-        rows.splice(..0, self.first_rows_after_gaps());
         if self.may_wait && !rows.is_sorted_by_key(|it| (self.waits(it), it.time)) {
             rows.sort_by_key(|it| (self.waits(it), it.time));
         }
@@ -71,67 +68,20 @@ impl<'a> Versions<'a, '_> {
         let mut are_kept = are_kept.into_iter();
         rows.retain(|_| are_kept.next() == Some(true));
         let ahead = rows.split_off(rows.partition_point(|it| !self.waits(it)));
-        let mut waiting = self.enlist(ahead, &rows, &mut times);
-        self.withdraw_first_rows(&mut waiting);
+        let waiting = self.enlist(ahead, &rows, &mut times);
         Outcome { stored: rows, times, waiting }
     }
 
     /// A node that has yet to be created may have stored rows, from `import_features`. Its creation then brings no
     /// first row, which would replace them.
     fn keep_backfills(&self, rows: &mut Vec<Arrival<'a>>) {
-        let of_unborn = |row: &Arrival| match row.role {
-            Role::Plain => false,
-            Role::IfOlder(time) if self.births.gaps.ends_at(row.slot, time) => false,
-            _ => !(self.is_new)(row.slot),
-        };
+        let of_unborn = |row: &Arrival| row.role != Role::Plain && !(self.is_new)(row.slot);
         let slots = Vec::from_iter(rows.iter().filter(|it| of_unborn(it)).map(|it| it.slot));
         let mut have_rows = self.group.store.has_rows(&slots).into_iter();
         rows.retain_mut(|row| {
             !(of_unborn(row) && have_rows.next() == Some(true))
                 || matches!(std::mem::replace(&mut row.role, Role::Plain), Role::IfOlder(_))
         });
-    }
-
-    /// Whether a row holds by its role. A node that begins again after a gap gets its first rows from that.
-    fn holds(&self, &Arrival { slot, role, .. }: &Arrival) -> bool {
-        match self.births.gaps.passed(slot) {
-            Some(gap) => !role.is_first() && role.holds(|| gap.created),
-            None => role.holds(|| self.births.of(slot)),
-        }
-    }
-
-    /// The first row of each node that begins again in this epoch. It replaces no imported row of its time or later.
-    fn first_rows_after_gaps(&self) -> Vec<Arrival<'a>> {
-        let table = self.group.table();
-        let passed = self.gaps.iter().filter_map(|it| Some((it.slot, it.passed.as_ref()?)));
-        let passed = passed.filter(|(slot, gap)| {
-            let newest = self.group.store.newest_times(&[*slot])[0];
-            self.births.gaps.passed(*slot).is_some()
-                && gap.created > newest
-                && !gap.kept.contains(&table)
-        });
-        Vec::from_iter(passed.map(|(slot, gap)| Arrival {
-            slot,
-            time: gap.created,
-            given: gap.first_row(table).and_then(|it| it.given),
-            role: Role::First(gap.created),
-            follows_imported: false,
-            bytes: gap.first_row(table).map_or(&self.group.zeros, |it| &it.bytes),
-            write: Position::default(),
-        }))
-    }
-
-    /// A row that has become the first of a node's new life no longer waits for the later time that it would have had.
-    fn withdraw_first_rows(&self, changes: &mut waitlist::Changes) {
-        let waiting = &self.held.waiting[self.group.table()];
-        for &GapChange { slot, .. } in self.gaps {
-            let Some(gap) = self.births.gaps.passed(slot) else { continue };
-            for (key, row) in waiting.of_slot(slot, (self.before.epoch, self.clock), Time::MAX) {
-                if row.role == Role::IfOlder(gap.created) && !changes.withdrawn.contains(&key) {
-                    changes.withdrawn.push(key);
-                }
-            }
-        }
     }
 
     /// An imported row may be later than any time that has been written. A row without a time still replaces it.

@@ -12,7 +12,6 @@ mod archived;
 mod dated;
 mod lists;
 mod picks;
-mod reborn;
 mod rows;
 mod runs;
 mod spans;

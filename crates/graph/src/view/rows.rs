@@ -64,8 +64,7 @@ impl Rows<'_> {
         mut each: impl FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
         let view = self.view;
-        let is_all_stored =
-            !view.is_sparse() && self.waiting.is_none() && !view.may_hide_stored(self.as_of);
+        let is_all_stored = !view.is_sparse() && self.waiting.is_none();
         if view.state.archive.nodes == 0 && is_all_stored {
             return self.for_each_in_slots(count, each);
         }
@@ -93,13 +92,7 @@ impl Rows<'_> {
                 let waiting =
                     self.waiting.as_ref().and_then(|it| it.find(slot, as_of.map(|it| it[at])));
                 let zeros = || (view.is_sparse() && !view.has_row(slot)).then(|| view.zeros());
-                let reborn = view.reborn(slot).filter(|it| it.hides_stored(as_of.map(|it| it[at])));
-                let first = reborn.map(|it| it.row(view.zeros()));
-                waiting
-                    .map(|it| it.row(view.zeros()))
-                    .or(first)
-                    .or_else(zeros)
-                    .map(|row| with_id(at, row))
+                waiting.map(|it| it.row(view.zeros())).or_else(zeros).map(|row| with_id(at, row))
             }));
             let as_of = as_of.filter(|_| self.zeros_before_creation);
             for at in as_of.iter().flat_map(|it| view.unborn(slots, it)) {
@@ -208,9 +201,7 @@ impl View {
     /// The indices of the slots whose nodes were created after their times.
     fn unborn(&self, slots: &[u32], times: &[Time]) -> impl DoubleEndedIterator<Item = usize> {
         let created = &self.nodes().slots.created;
-        let doubtful = (0..slots.len()).filter(|&at| {
-            created.may_be_after(slots[at], times[at]) || !self.nodes().rebirths.is_empty()
-        });
+        let doubtful = (0..slots.len()).filter(|&at| created.may_be_after(slots[at], times[at]));
         doubtful.filter(|&at| self.nodes().created(slots[at], &self.when) > times[at])
     }
 
@@ -255,7 +246,7 @@ impl View {
             let (horizon, created) =
                 (self.when.horizon, |slot| self.nodes().created(slot, &self.when));
             let waiting = self.waiting_rows(None);
-            if !self.is_sparse() && waiting.is_none() && !self.may_hide_stored(Some(times)) {
+            if !self.is_sparse() && waiting.is_none() {
                 return self.lease().ranges((slots, times), horizon, created, ranges);
             }
             let places = Vec::from_iter((0..slots.len()).filter(|&at| self.has_row(slots[at])));
@@ -268,12 +259,6 @@ impl View {
             let first = ranges.len();
             ranges.resize(first + slots.len(), Time::MIN..=Time::MAX);
             places.into_iter().zip(found).for_each(|(at, range)| ranges[first + at] = range);
-            for ((&slot, &time), range) in slots.iter().zip(times).zip(&mut ranges[first..]) {
-                if let Some(reborn) = self.reborn(slot).filter(|it| it.hides_stored(Some(time))) {
-                    *range =
-                        reborn.created..=if reborn.waits { Time::MAX } else { reborn.step_end - 1 };
-                }
-            }
             for (at, waiting) in waiting.iter().flat_map(|it| (0..slots.len()).zip(repeat(it))) {
                 let (range, end) = (&mut ranges[first + at], waiting.end(slots[at], times[at]));
                 *range = match waiting.find(slots[at], Some(times[at])) {
@@ -350,29 +335,7 @@ impl View {
         wanted: Range<usize>,
         each: &mut impl FnMut(Time, &[u8], Option<Wait>),
     ) -> Result<(), ReadError> {
-        let reborn =
-            self.reborn(slot).filter(|it| it.created >= bounds.0 || it.step_end > bounds.0);
-        let repeats_first =
-            reborn.is_some() && waiting.first().is_some_and(|it| it.0.role.is_first());
-        let waiting = &waiting[usize::from(repeats_first)..];
-        let stored = if let Some(reborn) = reborn {
-            let (mut count, first) = (0, reborn.row(self.zeros()));
-            let mut pass = |time, row: &[u8], wait| {
-                if wanted.contains(&count) {
-                    each(time, row, wait);
-                }
-                count += 1;
-            };
-            pass(reborn.created, first, reborn.wait());
-            if self.has_row(slot) {
-                self.lease().versions(slot, bounds, 0..usize::MAX, |time, row| {
-                    if time > reborn.created || (time == reborn.created && row != first) {
-                        pass(time, row, None);
-                    }
-                })?;
-            }
-            count
-        } else if self.has_row(slot) {
+        let stored = if self.has_row(slot) {
             self.lease()
                 .versions(slot, bounds, wanted.clone(), |time, row| each(time, row, None))?
         } else if waiting.first().is_some_and(|it| it.0.role.is_first()) {
@@ -420,11 +383,10 @@ impl View {
                 let bar = former.get(&slot).copied().or_else(|| row_times.bar(slot));
                 let tied = waiting.iter().flat_map(|it| it.of_slot(slot, newest));
                 let bar = bar.map_or(newest, |bar| bar.min(newest));
-                let reborn = self.reborn(slot).filter(|it| it.waits).map(|it| it.created);
                 times.push([
                     tied.filter_map(|row| row.given).fold(bar, Time::max),
                     last_active,
-                    reborn.or(own.unborn(slot, &self.when).map(|it| it.1)).unwrap_or(Time::MIN),
+                    own.unborn(slot, &self.when).map_or(Time::MIN, |it| it.1),
                 ]);
             }
             Ok(())

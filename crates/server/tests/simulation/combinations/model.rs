@@ -37,8 +37,6 @@ pub struct Node {
     imported: Option<Time>,
     /// What each write of its present life has said of it, in order of commit.
     visits: Vec<Visit>,
-    /// The rows of its earlier lives, if a faster feed had named it again before those ended.
-    pub former_rows: Vec<(Time, Vec<u8>)>,
 }
 
 /// One write's records of a node. It does not depend on which feed was faster.
@@ -69,14 +67,7 @@ impl Node {
             active: Time::MIN,
             imported: None,
             visits: Vec::new(),
-            former_rows: Vec::new(),
         }
-    }
-
-    /// After an earlier life, an export need not repeat a first row that is written again for the same time.
-    pub fn distinct(&self, mut versions: Vec<(Time, Vec<u8>)>) -> Vec<(Time, Vec<u8>)> {
-        versions.dedup_by(|a, b| a == b && a.1.is_empty() && !self.former_rows.is_empty());
-        versions
     }
 
     /// Its rows in order of commit. The write with its earliest record creates it.
@@ -98,9 +89,7 @@ impl Node {
             last.zip(window).is_some_and(|(last, window)| last < until.saturating_sub(window))
         };
         let start = self.visits.iter().map(|it| it.first).filter(begins_life).max();
-        let ended = self.visits.extract_if(.., |it| Some(it.first) < start);
-        let ended = ended.flat_map(|it| [it.creating, it.otherwise]).flatten();
-        self.former_rows.extend(ended.map(|it| (it.time, it.bytes)));
+        self.visits.retain(|it| Some(it.first) >= start);
         self.rows = self.written().map(|it| (it.time, it.bytes.clone())).collect();
         self.rows.sort_by_key(|it| it.0);
     }
@@ -367,8 +356,6 @@ impl Graph {
         if self.schema.timed.is_some_and(|timed| timed.drop_idle) {
             let horizon = self.horizon();
             self.nodes.retain(|_, node| node.active >= horizon);
-            let window = self.schema.timed.and_then(|it| it.window);
-            self.nodes.values_mut().for_each(|node| node.settle(self.clock, window));
         }
     }
 
@@ -381,7 +368,7 @@ impl Graph {
     pub fn visible(&self) -> BTreeMap<i64, Visible> {
         let (horizon, times) = (self.horizon(), self.readable_times());
         let step = self.schema.timed.map_or(1, |timed| timed.row_step);
-        let visible = |node @ Node { rows, list, .. }: &Node| {
+        let visible = |Node { rows, list, .. }: &Node| {
             let version_at = |time: &Time| {
                 rows.iter().rposition(|row| row.0 <= time - time.rem_euclid(step)).unwrap_or(0)
             };
@@ -396,9 +383,7 @@ impl Graph {
                 list: list.iter().filter(is_in_window).cloned().collect(),
                 as_of: read.iter().map(|&at| rows[at].1.clone()).collect(),
                 created: rows[0].0.max(horizon),
-                versions: node.distinct(
-                    (0..rows.len()).filter(is_exported).map(|at| rows[at].clone()).collect(),
-                ),
+                versions: (0..rows.len()).filter(is_exported).map(|at| rows[at].clone()).collect(),
             }
         };
         self.nodes.iter().map(|(&id, node)| (id, visible(node))).collect()

@@ -98,11 +98,9 @@ fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, No
     view.row_versions(node, view.horizon(), |time, row| versions.push((time, row.to_vec())))
         .unwrap();
     // Which versions a replica still has from before the window is its own affair, but whose is not.
-    let own = &graph.nodes[&ids[&node].0];
+    let own = &graph.nodes[&ids[&node].0].rows;
     let check_own = |time, row: &[u8]| {
-        let version = (time, row.to_vec());
-        let is_former = time < view.horizon() && own.former_rows.contains(&version);
-        assert!(is_former || own.rows.contains(&version), "node {} has another's row", ids[&node]);
+        assert!(own.contains(&(time, row.to_vec())), "node {} has another's row", ids[&node]);
     };
     view.row_versions(node, Time::MIN, check_own).unwrap();
     Visible {
@@ -110,6 +108,6 @@ fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, No
         list: read_list(view, node, graph.schema.attr_bytes(), ids),
         as_of: rows,
         created: created[0].max(view.horizon()),
-        versions: own.distinct(versions),
+        versions,
     }
 }
