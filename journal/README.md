@@ -87,7 +87,7 @@ in the history, at the commit that its entry names.
 | [late-edges](late-edges.md) | A late edge keeps its own time in a sparse column beside its list. |
 | [feeds](feeds.md) | The clock follows the slowest feed, and edges that are ahead of it wait beside their lists, where reads find them. |
 | [superseded-rows](superseded-rows.md) | Replicas leave out a row that is older than its node's, and the gateway asks them for the count. |
-| [gaps](gaps.md) | A node that a fast feed names after it would have gone idle begins again in its slot. |
+| [gaps](gaps.md) | Letting an idle node begin again in its slot lost rows, and was undone. |
 | [dating](dating.md) | Writes, imports and ingests share the rules that date a record. |
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |

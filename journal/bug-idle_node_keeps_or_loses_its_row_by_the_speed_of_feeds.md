@@ -1,6 +1,6 @@
 # The speed of feeds decides whether an idle node is dropped
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A tester.
 
@@ -9,6 +9,6 @@ No row in the window is lost, and no batch sees its future.
 
 **Cause.** Whether a node is idle is judged by the clock at the commit. When the edge is committed at the clock 80, nobody can know whether a slower feed will yet name the node at 90.
 
-**Fix.** The write is taken, and the node [begins again in its slot](gaps.md) if no slower feed fills the gap.
+**What failed.** We had the node [begin again in its slot](gaps.md) if no slower feed filled the gap. That lost the rows of active nodes, and was undone.
 
-**Test.** `regressions/test_idle_gaps.py`. The seeded tests now name some nodes seldom enough for them to go idle.
+**Test.** `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.

@@ -9,12 +9,14 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [clock_passes_a_feed_that_begins_with_rows_without_times](bug-clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle | no |
+| [row_without_a_time_loses_to_an_earlier_one_of_its_sequence](bug-row_without_a_time_loses_to_an_earlier_one_of_its_sequence.md) | A row without a time can lose to an earlier row of its sequence | no |
+| [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
 | [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest writes a new node's undated row again, over another feed's later one | no |
 | [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
-| [copy_keeps_a_node_that_goes_idle_in_a_gap](bug-copy_keeps_a_node_that_goes_idle_in_a_gap.md) | A copy keeps a node that goes idle in a gap | no |
 | [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](bug-checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
@@ -39,12 +41,12 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [known_at_of_a_login_is_taken_and_dropped_before_the_upgrade](bug-known_at_of_a_login_is_taken_and_dropped_before_the_upgrade.md) | Before `shoal upgrade`, the `known_at` of an edge without a time was dropped | no |
 | [files_of_logins_with_known_at_make_each_other_late](bug-files_of_logins_with_known_at_make_each_other_late.md) | Files of a relation without times made each other late | no |
 | [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
 | [copy_loses_a_waiting_row_of_a_node_imported_ahead_of_the_clock](bug-copy_loses_a_waiting_row_of_a_node_imported_ahead_of_the_clock.md) | A copy lost a waiting row of a node that was imported ahead of the clock | no |
 | [first_integer_time_has_no_limit](bug-first_integer_time_has_no_limit.md) | A graph's first integer time could be in any unit | no |
 | [first_row_of_an_ingest_is_dropped_if_a_faster_feed_made_its_node](bug-first_row_of_an_ingest_is_dropped_if_a_faster_feed_made_its_node.md) | A new node's first row was dropped if a faster feed had named that node | no |
-| [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [ingest_dates_a_days_rows_by_the_fastest_feed](bug-ingest_dates_a_days_rows_by_the_fastest_feed.md) | An ingest dated a day's rows by the fastest feed | no |
 | [ingest_ignores_known_at_of_a_relation_without_times](bug-ingest_ignores_known_at_of_a_relation_without_times.md) | An ingest ignored `known_at` in a relation without times | no |
 | [late_row_after_an_undated_record_is_first_in_a_sequence](bug-late_row_after_an_undated_record_is_first_in_a_sequence.md) | In a sequence, a late row after a record without a time counts as its node's first | no |

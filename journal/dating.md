@@ -20,3 +20,9 @@ Two cases remain in which a read gets a first row before that row's time. These 
 | | Give zeros only if the row was dated by that payment. | A stored version does not say how it got its time, and an imported one cannot. |
 | A client of format 11 does not ask for zeros. | Give them anyway. | It asks for such an end and for neighbors in one request, so the server cannot tell them apart. |
 | | Give them if the node was created after `t + 1`. | That narrows the leak to one unit of time, but changes the bytes of that client's pinned batches. |
+
+## What testers found
+
+- `undated_rows_behind_an_imported_one_fill_the_memory` and `ingest_of_lines_with_and_without_times_is_refused_and_crawls` came with the first form of these rules, and were repaired before a release.
+- `late_row_without_row_time_overwrites_a_newer_one`: a row beside late edges gets their `known_at`, and so replaces a row with a later `row_time` than their times. We kept that, since every release has dated such rows so. The manual now says that a backfill must give `row_time`.
+- A reviewer read two leads in `catalog/src/clock.rs`, which nobody has tried. The slowest feed's records without times wait at the latest time with no limit. And only a dated write ends a copy's pause, so an undated one may wait for it.

@@ -1,9 +1,11 @@
 # Idle nodes and feeds
 
+This design was built in c9c83539, and [undone](#why-it-was-undone) before any release had it.
+
 **The problem.** With `--drop-idle`, [the speed of feeds decided whether a node was dropped](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md). When a fast feed names a node
 that would have gone by that feed's own time, nobody knows yet whether a slower one will name it in between.
 
-**The decision.** The write is taken, and the owner notes a *gap*. A slower feed may fill or shorten it. If the window passes its start, the node begins again at its end, in the same slot. This is format 14.
+**The decision.** The write is taken, and the owner notes a *gap*. A slower feed may fill or shorten it. If the window passes its start, the node begins again at its end, in the same slot.
 
 | option | why, or why not |
 | --- | --- |
@@ -37,4 +39,14 @@ These follow from the code, and were not measured.
 - Each change to a node's gaps takes about 350 bytes and its first rows, in memory, until the gap's end has left the window. Writes do not reserve that.
 - While a partition has any gap, its reads as of a time take the slower path that waiting rows take.
 
-[An export does not hold open gaps yet](bug-copy_keeps_a_node_that_goes_idle_in_a_gap.md).
+## Why it was undone
+
+Within minutes, a tester found three ways in which an active node lost its features. The old bug only keeps features too long, so it is the lesser one.
+
+| find | what happened |
+| --- | --- |
+| `payment_without_create_missing_zeroes_its_account` | A fast feed's edge was acknowledged, and its account later turned to zeros. A feed that keeps pace gets `UnknownNode`, and sends the row. |
+| `keep_rows_ahead_of_the_clock_leaves_an_active_node_with_zeros` | A fast feed's row was left out, since the node had one. The gap then cleared that one too. |
+| `longer_window_still_clears_a_node_that_was_never_idle` | `set_window` did not close the open gaps. |
+
+An export did not hold open gaps either. The first find is a fault of the design: a writer cannot react to a refusal that is decided only after its acknowledgement.

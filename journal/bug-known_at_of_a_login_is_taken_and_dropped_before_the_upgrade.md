@@ -1,0 +1,15 @@
+# Before `shoal upgrade`, the `known_at` of an edge without a time was dropped
+
+**Status:** fixed
+
+**Found by.** A tester, before any release had it.
+
+**How it showed.** Servers that still used format 12 acknowledged the edge, and every read of the past had it.
+
+**Cause.** The gateway took the column whatever the format.
+
+**Fix.** It refuses it before format 13.
+
+**Test.** None in the repository. The tester's script passes.
+
+**Cost.** None.
