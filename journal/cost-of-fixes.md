@@ -11,3 +11,15 @@ The fixes are kept whatever they cost, and nothing was tuned. We ran `shoal benc
 | the same, timed | 78 ms | 109 ms | 111 ms |
 
 The worst plain run of 77ff45b1 had 130 batches a second, so that rate has not changed. Nor has memory. We did not look for the fix that delays writes.
+
+We measured again at 1ce3f474 (format 14, with [a design that was then undone](gaps.md)), plain only, with phases of ten seconds. All 16,696 batches were right.
+
+| medians | 77ff45b1 | 1ce3f474 | its worst run |
+| --- | --- | --- | --- |
+| batches a second | 149 | 149 | 144 |
+| a trainer's wait, p99 | 227 ms | 207 ms | 213 ms |
+| a write's acknowledgement, p50 | 65 ms | 69 ms | 70 ms |
+| the servers' memory | 12.6 GB | 13.6 GB | 13.7 GB |
+| the trainers' memory, in the phase `waits` | 5.3 GB | 6.3 GB | 6.4 GB |
+
+Each rise in memory showed in only one of the two phases, and is not explained.
