@@ -27,8 +27,11 @@ def test_the_column_that_is_named_goes_before_the_graphs_own(server, tmp_path):
     pd.DataFrame([record]).to_parquet(path := tmp_path / "nodes.parquet")
     server.must("ingest", "--name", "file", "--features", "x", "--nodes", path)
     assert row(server) == [1, 2]
-    server.must("ingest", "--name", "feed", input=json.dumps(record | {"x": [3, 4]}) + "\n")
+    line = json.dumps(record | {"x": [3, 4]}) + "\n"
+    server.must("ingest", "--name", "feed", "--features", "x", input=line)
     assert row(server) == [3, 4]
+    server.must("ingest", "--name", "unnamed", input=line)
+    assert row(server) == [30, 900]
 
 
 def test_a_lines_x_does_not_fill_another_group(server):

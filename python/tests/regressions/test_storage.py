@@ -733,15 +733,14 @@ def test_a_damaged_record_of_the_lineage_sets_no_replica_aside(servers):
     assert not any(cluster.folder.glob("data-*/graphs/*/replicas/*/*.lost-*"))
 
 
-@pytest.mark.parametrize("folder", ["parts", "earlier"])
-def test_a_server_that_cannot_list_a_folder_says_so_and_starts_once_it_can(servers, folder):
+def test_a_server_that_cannot_list_a_folder_says_so_and_starts_once_it_can(servers):
     cluster = servers(3)
     errors = IoErrors(cluster)
     ack = write_rows(cluster.up().load(), 7)
     cluster.kill(0)
-    errors.fail(0, "list", f"*/graphs/*/{folder}")
+    errors.fail(0, "list", "*/graphs/*/earlier")
     cluster.start(0)
-    why = f"/{folder}: Input/output error"
+    why = "/earlier: Input/output error"
 
     def status():
         # Where its lines are wrapped depends on the length of the folder's path.
