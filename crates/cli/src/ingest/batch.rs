@@ -278,7 +278,7 @@ impl Batch {
         let is_given = |hints: &[i64]| hints.iter().any(|&hint| hint != NO_HINT);
         let [src_near, dst_near, near] =
             self.near.each_ref().map(|hints| if is_given(hints) { &hints[..] } else { &[] });
-        Write {
+        let sequence = Write {
             near,
             src_near,
             dst_near,
@@ -301,6 +301,12 @@ impl Batch {
             keep_rows: self.first_rows > 0 || self.only_creates,
             ids_have_names: true,
             ..Write::default()
+        };
+        // A sequence is refused if a node may go idle within it, and one record cannot be split. So an edge and
+        // the rows that it brings along are a plain write, which gives those rows the edge's time too.
+        match self.records() == 1 && self.first_rows > 0 {
+            true => Write { edges_before: None, row_time: &[], row_known_at: &[], ..sequence },
+            false => sequence,
         }
     }
 
