@@ -9,7 +9,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [ingest_stops_for_good_at_a_node_that_is_about_to_go_idle](bug-ingest_stops_for_good_at_a_node_that_is_about_to_go_idle.md) | An ingest stops for good at a node that is about to go idle | no |
 | [clock_passes_a_feed_that_begins_with_rows_without_times](bug-clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle | no |
 | [row_without_a_time_loses_to_an_earlier_one_of_its_sequence](bug-row_without_a_time_loses_to_an_earlier_one_of_its_sequence.md) | A row without a time can lose to an earlier row of its sequence | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
@@ -42,6 +41,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ingest_stops_for_good_at_a_node_that_is_about_to_go_idle](bug-ingest_stops_for_good_at_a_node_that_is_about_to_go_idle.md) | An ingest stopped for good at a node that was about to go idle | no |
 | [known_at_of_a_login_is_taken_and_dropped_before_the_upgrade](bug-known_at_of_a_login_is_taken_and_dropped_before_the_upgrade.md) | Before `shoal upgrade`, the `known_at` of an edge without a time was dropped | no |
 | [files_of_logins_with_known_at_make_each_other_late](bug-files_of_logins_with_known_at_make_each_other_late.md) | Files of a relation without times made each other late | no |
 | [clock_passes_a_feed_that_writes_records_without_times](bug-clock_passes_a_feed_that_writes_records_without_times.md) | A feed that writes only records without times goes idle | no |
