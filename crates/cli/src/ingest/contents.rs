@@ -3,6 +3,7 @@
 use anyhow::Result;
 use shoal_client::Time;
 use shoal_import::source::Tables;
+use shoal_types::mix;
 
 use super::input::{Record, is_unreadable, read_piece};
 use super::order::{FEW_RECORDS, PieceSource};
@@ -24,15 +25,19 @@ pub struct Sketch {
     pub marks: Option<Tally>,
     /// The same for their [ends](Record::ends), unless those are their marks.
     pub ends: Option<Tally>,
+    /// The same for their [ids with their ends](Record::id_and_ends), if their marks have times too.
+    pub ids: Option<Tally>,
 }
 
-shoal_wire::message! { Sketch { 1: samples, 3: is_of_edges, 4: has_ids, 5: marks, 6: ends } }
+shoal_wire::message! { Sketch { 1: samples, 3: is_of_edges, 4: has_ids, 5: marks, 6: ends, 70: ids } }
 
 /// A summary of some consecutive records.
 #[derive(Default)]
 pub struct Contents {
     pub records: u64,
     pub digest: u64,
+    /// A digest of when they became known, if the input says so of any. `digest` has never covered that.
+    pub arrivals: Option<u64>,
     /// The sum of their hashes, which does not depend on their order.
     pub sum: u64,
     /// How many of them differ from the one before.
@@ -49,6 +54,7 @@ pub struct Contents {
     ids_differ: bool,
     marks: Tally,
     ends: Tally,
+    ids: Tally,
 }
 
 impl Contents {
@@ -73,6 +79,10 @@ impl Contents {
         self.lacks_times |= record.time().is_none();
         self.earliest = self.earliest.into_iter().chain(record.time()).min();
         self.digest = record.chain(self.digest ^ salt);
+        if let Some(time) = record.arrival() {
+            let before = self.arrivals.unwrap_or(0) ^ self.records;
+            self.arrivals = Some(mix(mix(before) ^ time as u64));
+        }
         self.sum = self.sum.wrapping_add(hash);
         self.changes += u64::from(!self.ends_with(hash));
         self.ids_differ |= self.picked.first().is_some_and(|it| it.1.e_id() != record.e_id());
@@ -85,6 +95,7 @@ impl Contents {
         }
         self.marks.add(record.mark());
         self.ends.add(record.ends());
+        record.id_and_ends().into_iter().for_each(|it| self.ids.add(it));
         self.last = Some((hash, record));
     }
 
@@ -120,6 +131,7 @@ impl Contents {
             has_ids: self.has_ids(),
             marks: self.marks.if_useful().filter(|_| self.is_of_edges()),
             ends: self.ends.if_useful().filter(|it| self.is_of_edges() && *it != self.marks),
+            ids: self.ids.if_useful().filter(|_| self.has_times && self.has_ids()),
         })
     }
 }

@@ -85,6 +85,19 @@ impl Record {
         }
     }
 
+    /// A hash of an edge's id and its ends, which a correction of its time leaves as they are.
+    pub fn id_and_ends(&self) -> Option<u64> {
+        Some(digest(self.ends(), &[Some(self.e_id()?)], &[]))
+    }
+
+    /// When it became known, if the input says so beside its time.
+    pub fn arrival(&self) -> Option<Time> {
+        match *self {
+            Self::Edge { known_at, .. } => known_at,
+            Self::Row { time, known_at, .. } => known_at.filter(|_| known_at != time),
+        }
+    }
+
     pub fn e_id(&self) -> Option<i64> {
         if let Self::Edge { e_id, .. } = self { *e_id } else { None }
     }

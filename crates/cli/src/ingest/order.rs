@@ -60,6 +60,8 @@ pub struct Piece {
     pub records: u64,
     /// The digest of those records, if they could all be read.
     pub digest: Option<u64>,
+    /// See [`Contents::arrivals`]. Earlier releases saved none.
+    pub arrivals: Option<u64>,
     /// How many of its group's records come no later than its own last one.
     pub end: u64,
     /// A hash of when the file was last modified, if it is on this machine, and is small or has rows.
@@ -75,7 +77,7 @@ pub struct Piece {
     pub is_unlisted: bool,
 }
 
-shoal_wire::message! { Piece { 1: tag, 2: records, 3: digest, 4: end, 5: modified, 6: sum, 7: sketch, 8: begins_file; is_gone, is_unlisted } }
+shoal_wire::message! { Piece { 1: tag, 2: records, 3: digest, 4: end, 5: modified, 6: sum, 7: sketch, 8: begins_file, 70: arrivals; is_gone, is_unlisted } }
 
 /// Files that are read together.
 #[derive(Clone, Default)]
@@ -153,7 +155,7 @@ impl Order {
         for (at, piece) in groups.iter_mut().flat_map(|it| &mut it.pieces).enumerate() {
             piece.sketch.take_if(|_| at < first_sketched);
             if let Some(sketch) = piece.sketch.as_mut().filter(|_| at < first_tallied) {
-                (sketch.marks, sketch.ends) = (None, None);
+                (sketch.marks, sketch.ends, sketch.ids) = (None, None, None);
             }
             sums.extend((first_unfinished..first_sketched).contains(&at).then_some(piece.sum));
             if at < first_sketched || piece.sum_of_samples().is_some() {
@@ -239,6 +241,7 @@ impl Piece {
     /// Whether these are its records.
     pub fn has(&self, contents: &Contents) -> bool {
         (self.records, self.digest) == (contents.records, Some(contents.digest))
+            && self.arrivals.is_none_or(|it| Some(it) == contents.arrivals)
     }
 
     /// Whether it is known to lie within the first so many records of its group.
@@ -337,6 +340,7 @@ impl Placed {
                 tag: file.tag,
                 records: from.records(),
                 digest: Some(from.contents.digest),
+                arrivals: from.contents.arrivals,
                 end: if self.group.latest.is_some() { saved.end } else { in_turn },
                 modified: file
                     .modified

@@ -58,10 +58,13 @@ fn check_corrections(source: &Tables, schema: &Target, groups: &[Placed]) -> Res
         let (latest, mut late) = (latest(schema, groups), 0);
         let old_marks = || old.iter().flat_map(|it| &it.marks);
         let old_ends = || old.iter().flat_map(|it| &it.ends);
+        let old_ids = || old.iter().flat_map(|it| &it.ids);
         let (mut marks, mut ends) = (Recount::of(old_marks()), Recount::of(old_ends()));
+        let mut ids = Recount::of(old_ids());
         read_piece(source, from, schema, |edge| {
             marks.add(edge.mark());
             ends.add(edge.ends());
+            edge.id_and_ends().into_iter().for_each(|it| ids.add(it));
             late += u64::from(latest.is_past(&edge));
         })?;
         // The same accounts may pay each other again, under new ids or later, if with a few stragglers.
@@ -71,6 +74,7 @@ fn check_corrections(source: &Tables, schema: &Target, groups: &[Placed]) -> Res
         };
         ensure!(
             !old_marks().any(|it| marks.has_most(it))
+                && !old_ids().any(|it| ids.has_most(it))
                 && !old_ends().any(|it| may_be_old && ends.has_most(it)),
             "nothing was written: {} looks like a correction of the file that had its name. That one's edges are \
              in the graph and cannot be changed, so these would be added to them. Take them out of it. If it is a \

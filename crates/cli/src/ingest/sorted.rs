@@ -215,7 +215,7 @@ fn sort(
     let mut marked = Ok(());
     let mut scratch = Scratch::new(width(table, schema))?;
     for (piece, from) in (0..).zip(&placed.sources).filter(|it| it.1.is_of(table)) {
-        let mut rows = from.rows.clone();
+        let (mut rows, mut so_far) = (from.rows.clone(), Time::MIN);
         read_piece(source, from, schema, |record| {
             let [time, known_at] =
                 [record.time(), record.known_at()].map(|it| it.unwrap_or(Time::MIN));
@@ -224,7 +224,13 @@ fn sort(
             let is_oldest = are_oldest.as_mut().and_then(Iterator::next).unwrap_or(Ok(false));
             let is_oldest = is_oldest.map_err(|error| marked = Err(error)) == Ok(true);
             let comes_last = placed.group.rows_come_last && known_at == Time::MIN && !is_oldest;
-            let key = if comes_last { Time::MAX } else { key };
+            so_far = so_far.max(key);
+            let key = match table {
+                Table::Nodes if comes_last => Time::MAX,
+                // An edge without any time may reflect those before it in its file, as in a sequence.
+                Table::Edges if known_at == Time::MIN => so_far,
+                _ => key,
+            };
             let row = rows.next().unwrap_or(0);
             let head = Head { key, known_at, time, piece, row, ..Head::default() };
             let (head, rest, leads) = match record {
