@@ -106,3 +106,21 @@ def test_a_killed_ingest_of_a_typed_export_goes_on_and_gives_the_proof(servers):
     running.kill()
     cluster.must(*ingest)
     cluster.must("swap", "default", "next")
+
+
+@pytest.mark.parametrize("time", [None, "t"])
+@pytest.mark.parametrize("began_empty", [False, True])
+def test_the_zeros_of_a_typed_export_replace_a_live_graphs_rows(servers, began_empty, time):
+    cluster, pays = servers(1).up(), ("account", "pays", "account")
+    for day, flags in ("monday", [1, 1]), ("tuesday", [0, 2]):
+        edges = {pays: {"src": [1], "dst": [2]} | ({"t": [5]} if time else {})}
+        nodes = {"account": {"id": [1, 2], "flag": flags}}
+        shoal.import_graph(cluster.address, nodes, edges, features="flag", time=time, name=day)
+        out, options = export(cluster, day)
+        if day == "monday":
+            graph = load(cluster, *options, *["--empty"] * began_empty)
+        if day == "tuesday" or began_empty:
+            tables = ["--nodes", out / "nodes", "--edges", out / "edges"]
+            cluster.must("ingest", "--graph", "next", "--name", day, *tables)
+    graph.bookmark("tuesday")
+    assert graph.features(("account", [1, 2])).x.tolist() == [[0], [2]]

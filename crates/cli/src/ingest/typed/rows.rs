@@ -87,7 +87,8 @@ fn begin_at(versions: &mut Versions, created: Time, steps: &RowSteps) {
 }
 
 /// The records that create the nodes, and also their heads in order of node. Before its row of each group, such an
-/// item has a byte that says whether the row is written. Zeros without a `row_time` are what a node has anyway.
+/// item has a byte that says whether the row is written. Zeros without a `row_time` are what a new node has
+/// anyway. So if the graph began empty, they are left out where they would get another group's `row_time`.
 fn creations(
     schema: &Schema,
     own: &NodeType,
@@ -99,17 +100,22 @@ fn creations(
     let (mut heads, steps) = (Scratch::new(size_of::<Head>())?, schema.row_steps());
     let mut tables = by_node.iter().map(Items::cursor).collect::<Result<Vec<_>>>()?;
     while let Some(node) = tables.first().and_then(|it| it.integer(0)) {
-        let all =
+        let mut all =
             tables.iter_mut().map(|it| take_versions(it, node)).collect::<Result<Vec<_>>>()?;
         let (first, mut row_times, mut values) = (all[0][0].0, Vec::new(), Vec::new());
         let mut mark = None;
-        for (mut versions, &width) in all.into_iter().zip(&widths) {
-            begin_at(&mut versions, first.known_at, &steps);
-            let row = versions
+        all.iter_mut().for_each(|versions| begin_at(versions, first.known_at, &steps));
+        let firsts = || all.iter().flat_map(|it| it.first());
+        let has_row_time = firsts().any(|it| it.0.time > Time::MIN);
+        let writes_zeros = (schema.imported_nodes() > 0 || !has_row_time)
+            && firsts().all(|it| it.0.mark != ONLY_CREATES);
+        for (versions, &width) in all.iter().zip(&widths) {
+            let telling = versions
                 .first()
                 .filter(|(head, row)| head.time > Time::MIN || row.iter().any(|&it| it != 0));
-            row_times.extend(row.map(|it| it.0.time.min(first.known_at)));
-            mark = mark.max(row.map(|it| it.0.mark));
+            let row = telling.or(versions.first().filter(|_| writes_zeros && width > 0));
+            row_times.extend(telling.map(|it| it.0.time.min(first.known_at)));
+            mark = mark.max(telling.map(|it| it.0.mark));
             values.push(row.is_some().into());
             values.extend(row.map_or_else(|| vec![0; width], |it| it.1.clone()));
         }
