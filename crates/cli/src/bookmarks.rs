@@ -16,7 +16,9 @@ use anyhow::{Context, Result, bail, ensure};
 use shoal_client::{Bookmark, Call, Client, Error, Options, Write};
 use shoal_import::partition::Contents;
 use shoal_import::source::{DESCRIPTION, Origin};
-use shoal_protocol::bookmarks::{EXPORTED_ORIGIN, ORIGIN, PARENT, writes_of};
+use shoal_protocol::bookmarks::{
+    EXPORTED_ORIGIN, GIVEN_TIMES, LATEST_WRITER, ORIGIN, PARENT, writes_of,
+};
 use shoal_protocol::status::ClockStatus;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -191,7 +193,7 @@ fn decode<'a>(
 /// Gives the `proof` to a graph into which an export has been ingested, if it holds what was `exported`.
 fn prove(
     client: &Client,
-    (exported, proof): (Contents, shoal_import::Bookmarks),
+    (exported, mut proof): (Contents, shoal_import::Bookmarks),
     call: &Call,
 ) -> Result<()> {
     if !client.bookmark(ORIGIN, call)?.is_empty() {
@@ -200,6 +202,10 @@ fn prove(
     if let Some(warning) = exported.warning_for(&export::contents(client, call)?) {
         eprintln!("{warning}. An import of the export loses nothing");
         return Ok(());
+    }
+    // The ingest's own writes have set these, and the exported graph may have had neither.
+    for name in [GIVEN_TIMES, LATEST_WRITER] {
+        proof.entry(name.into()).or_default();
     }
     // The origin comes last, since it says that the rest is there.
     let own = writes_of(client.schema().graph);

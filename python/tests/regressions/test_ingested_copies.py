@@ -124,3 +124,37 @@ def test_the_zeros_of_a_typed_export_replace_a_live_graphs_rows(servers, began_e
             cluster.must("ingest", "--graph", "next", "--name", day, *tables)
     graph.bookmark("tuesday")
     assert graph.features(("account", [1, 2])).x.tolist() == [[0], [2]]
+
+
+def with_many_undated_nodes(cluster, **options):
+    """The first write of its ingest has no time."""
+    nodes = {"id": np.arange(150_000), "x": np.ones(150_000, np.float32)}
+    edges = {"src": [2], "dst": [1], "t": [100]}
+    return shoal.import_graph(cluster.address, nodes, edges, time="t", **options)
+
+
+def test_a_copy_with_undated_nodes_keeps_the_proof_after_an_undated_row(servers):
+    old = with_many_undated_nodes(cluster := servers(1).up())
+    for graph in old, ingested(cluster):
+        graph.write(src=[1], dst=[2], time=109, bookmark=("payments", "", "1"))
+        graph.write(ids=[1], x=[[7]], bookmark=("profiles", "", "1"))
+    cluster.must("swap", "default", "next")
+
+
+def test_a_killed_ingest_of_undated_nodes_gives_the_feeds_and_the_horizon(servers):
+    old = with_many_undated_nodes(cluster := servers(1).up(), window=60)
+    old.set_window(90)
+    old.set_feeds(FEEDS, "1h")
+    old.write(src=[1], dst=[2], time=120, bookmark=("fast", "", "1"))
+    out, options = export(cluster)
+    new = load(cluster, *options, "--empty")
+    ingest = ["ingest", "--graph", "next", "--name", "load"]
+    ingest += ["--nodes", out / "nodes", "--edges", out / "edges"]
+    running = cluster.begin(*ingest)
+    while not new.bookmark("load"):
+        assert running.poll() in (None, 0)
+    running.kill()
+    cluster.must(*ingest)
+    new.bookmark("load")
+    assert (new.clock, new.horizon) == (100, 40)
+    cluster.must("swap", "default", "next")

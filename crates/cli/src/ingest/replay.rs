@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use shoal_client::{Call, Schema, Time};
 use shoal_import::source::{Source as _, Tables};
-use shoal_protocol::bookmarks::{KINSHIP_PREFIX, ORIGIN};
+use shoal_protocol::bookmarks::{GIVEN_TIMES, KINSHIP_PREFIX, ORIGIN};
 use shoal_protocol::status::ClockStatus;
 use shoal_types::{RuleChange, TableId, format_time};
 
@@ -31,7 +31,7 @@ impl Ingest {
         let writers = patiently(self.patience, || self.client.writers(&Call::default()))?;
         let is_of_the_load = |name: &String| {
             self.is_own(name)
-                || name == AWAITED
+                || [AWAITED, GIVEN_TIMES].contains(&name.as_str())
                 || (name.starts_with(KINSHIP_PREFIX) && name != ORIGIN)
         };
         let reached = |clock: &ClockStatus| {
