@@ -307,3 +307,21 @@ def test_a_row_that_waits_before_its_imported_node_exists_is_kept(one: Servers) 
     for graph in copy(one), old:
         graph.write(src=[1], dst=[2], time=26, bookmark=("payments", "", "1"))
         assert graph.features([2], features="risk").features["risk"].item() == 15
+
+
+@pytest.mark.parametrize("has_a_row", [False, True])
+def test_an_added_group_takes_rows_from_before_a_node_was_imported(
+    one: Servers, has_a_row: bool
+) -> None:
+    tables = {"id": [1, 2], "x": [1, 2], "t": [0, 100]}, {"src": [1], "dst": [1], "t": [10]}
+    old = shoal.import_graph(one.address, *tables, time="t")
+    old.add_features("risk", 1)
+    if has_a_row:
+        old.write(ids=[2], features={"risk": [[5]]}, row_time=40, bookmark=("a", "", "1"))
+    for graph in copy(one), old:
+        assert graph.created([2]).item() == 100
+        assert graph.features([2], features="risk").features["risk"].item() == 5 * has_a_row
+        assert graph.write(ids=[2], features={"risk": [[7]]}, row_time=50).superseded == 0
+        assert graph.write(ids=[2], x=[[7]], row_time=50).superseded == 1
+        found = graph.features([2], features="risk", input_time=100)
+        assert found.features["risk"].item() == 7

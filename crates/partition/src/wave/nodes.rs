@@ -143,7 +143,9 @@ impl<'a> NodeFiles<'a> {
             if !(self.has_times || records.is_empty()) {
                 versions.stored.push((Time::MIN, records));
             }
-            versions.begin_at(creation, &steps, &zeros);
+            // The first table says when each node was created, so it has nothing from before that.
+            let open_after = if self.more.is_some() { clock } else { Time::MAX };
+            versions.begin_at(creation, (open_after, &steps), &zeros);
             let Versions { stored, row_time, waiting, .. } = versions;
             let newest = stored.last().map(|it| it.0);
             let row_time =

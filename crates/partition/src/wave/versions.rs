@@ -66,12 +66,26 @@ impl<'a> Versions<'a> {
         self.stored.first().map(|it| (it.0, false)).or(self.waiting.first().map(|it| (it.0, true)))
     }
 
+    /// Whether these are an exported node's rows of a group that was added later, and the node was `created` after
+    /// the `clock`. A write can still give it rows there from before that time, so its first row is made timeless.
+    fn open_past(&mut self, created: Time, clock: Time) -> bool {
+        if !self.has_first || created <= clock {
+            return false;
+        }
+        if let ([(time, row)], Some(Time::MIN)) = (&mut self.stored[..], self.row_time)
+            && row.iter().all(|&it| it == 0)
+        {
+            *time = Time::MIN;
+        }
+        self.stored[0].0 < created
+    }
+
     /// Makes them begin when the node is `created`, with `zeros` if need be. If it `is_unborn`, a slower feed may yet create
     /// it sooner, so its earlier rows are kept.
     pub fn begin_at(
         &mut self,
         (created, is_unborn): (Time, bool),
-        steps: &RowSteps,
+        (clock, steps): (Time, &RowSteps),
         zeros: &'a [u8],
     ) {
         if is_unborn && self.stored.is_empty() {
@@ -81,7 +95,9 @@ impl<'a> Versions<'a> {
             return;
         }
         // So are those of a node that was imported with a later time than that of a row which waits.
-        let keeps_times = is_unborn || self.waiting.first().is_some_and(|it| it.0 < created);
+        let keeps_times = is_unborn
+            || self.waiting.first().is_some_and(|it| it.0 < created)
+            || self.open_past(created, clock);
         let (start, rows) = (if keeps_times { Time::MIN } else { created }, &mut self.stored);
         // Of the rows from before the node's first step, a read can see only the last.
         let early = |row: &(Time, _)| row.0 < start && row.0 <= steps.floor(start);
