@@ -68,7 +68,9 @@ impl Args {
 
 fn group(text: &str) -> Result<GroupColumns, Infallible> {
     Ok(match text.split_once('=') {
-        Some((name, columns)) => GroupColumns::new(name, names(&[columns])),
+        Some((name, columns)) => {
+            GroupColumns { is_explicit: true, ..GroupColumns::new(name, names(&[columns])) }
+        }
         None => GroupColumns::new(text, vec![text.into()]),
     })
 }

@@ -130,3 +130,13 @@ def test_files_of_a_relation_without_times_are_merged_by_known_at(one, tmp_path)
     graph.bookmark("logins")
     batches = [graph.sample(("c", [1]), [-1], input_time=it) for it in (10, 20, 30, 40, 50)]
     assert [it[uses].edge_index.shape[1] for it in batches] == [2, 3, 4, 6, 7]
+
+
+@pytest.mark.parametrize("as_file", [True, False])
+def test_a_column_that_the_user_names_beats_the_groups_own(one, tmp_path, as_file):
+    graph = shoal.import_graph(one.address, edges={"src": [1], "dst": [1]})
+    graph.add_features("risk", columns=["score"])
+    words, lines = given(as_file, "nodes", {"id": 1, "risk": 7, "score": 3}, tmp_path)
+    one.must("ingest", "--name", "a", *words, "--group", "risk=risk", input=lines)
+    graph.bookmark("a")
+    assert graph.features([1], features="risk").features["risk"].item() == 7

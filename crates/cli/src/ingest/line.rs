@@ -180,7 +180,8 @@ impl<'a> Parser<'a> {
             let given = columns.groups.first().map_or(&columns.features, |it| &it.columns);
             let mut whole = vec![group.name.as_str()];
             whole.retain(|it| columns.may_be_whole(it));
-            Numbers::new(Role::group(&group.name), given, &whole, &group.columns, group.dtype)
+            let role = Role::group(&group.name, columns.groups.iter().any(|it| it.is_explicit));
+            Numbers::new(role, given, &whole, &group.columns, group.dtype)
         });
         let attributes = (schema.attr_dim() > 0).then(|| {
             let (role, graph) = (Role::ATTRIBUTES, &schema.relation().attributes);

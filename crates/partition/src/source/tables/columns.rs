@@ -80,6 +80,8 @@ pub struct GroupColumns {
     pub name: String,
     /// As [`Columns::features`].
     pub columns: Vec<String>,
+    /// Whether the user has spelled those out, and not only named the group.
+    pub is_explicit: bool,
     /// As [`Columns::dtype`].
     pub dtype: Option<Dtype>,
     /// If the records are for an existing graph, the group's columns there, which they are matched to.
@@ -89,7 +91,7 @@ pub struct GroupColumns {
 impl GroupColumns {
     /// A group of a new graph, in its default type.
     pub fn new(name: &str, columns: Vec<String>) -> Self {
-        Self { name: name.into(), columns, dtype: None, of_graph: None }
+        Self { name: name.into(), columns, is_explicit: false, dtype: None, of_graph: None }
     }
 }
 

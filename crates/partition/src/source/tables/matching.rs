@@ -11,20 +11,23 @@ pub struct Role<'a> {
     flag: &'static str,
     /// The column of lists that holds whole rows, as an export's does.
     pub whole: &'a str,
+    /// Whether the user's names, if there are any, are those of columns. `--group NAME` names only a group.
+    pub is_explicit: bool,
 }
 
 impl<'a> Role<'a> {
     /// The features of nodes.
-    pub const FEATURES: Self = Self { flag: "--features", whole: "x" };
+    pub const FEATURES: Self = Self { flag: "--features", whole: "x", is_explicit: true };
     /// The attributes of edges.
-    pub const ATTRIBUTES: Self = Self { flag: "--edge-attr", whole: "edge_attr" };
+    pub const ATTRIBUTES: Self =
+        Self { flag: "--edge-attr", whole: "edge_attr", is_explicit: true };
 
     /// The features of a named group.
-    pub fn group(name: &'a str) -> Self {
+    pub fn group(name: &'a str, is_explicit: bool) -> Self {
         if name == Self::FEATURES.whole {
             Self::FEATURES
         } else {
-            Self { flag: "--group", whole: name }
+            Self { flag: "--group", whole: name, is_explicit }
         }
     }
 
@@ -36,7 +39,7 @@ impl<'a> Role<'a> {
     /// Whether the graph's own columns are read if the input has that of whole rows too. They are unless the user has
     /// named that one, which `--group NAME` does not mean.
     pub fn prefers_own(self, given: &[String]) -> bool {
-        given.is_empty() || self.flag == "--group"
+        given.is_empty() || !self.is_explicit
     }
 
     /// Which of the `available` columns to read, in the order of the `graph`'s. `given` are the user's

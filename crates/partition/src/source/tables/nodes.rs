@@ -92,11 +92,11 @@ impl NodeTable {
         let x =
             GroupColumns { dtype: columns.dtype, ..GroupColumns::new(Group::DEFAULT, features) };
         let mut groups = Vec::new();
-        for GroupColumns { name, columns: names, dtype, of_graph } in
+        for GroupColumns { name, columns: names, is_explicit, dtype, of_graph } in
             [&x].into_iter().chain(&columns.groups)
         {
             let (role, graph) =
-                (Role::group(name), of_graph.as_ref().filter(|_| table.chunks() > 0));
+                (Role::group(name, *is_explicit), of_graph.as_ref().filter(|_| table.chunks() > 0));
             let names = &graph.map_or_else(|| Ok(names.clone()), |it| choose(role, names, it))?;
             let remedy = "Check the names given to --features";
             let numbers =
