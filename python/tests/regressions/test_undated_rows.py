@@ -16,7 +16,7 @@ def cluster(tmp_path_factory):
 
 
 def ingest(cluster, name, folder, new_rows, edges):
-    """Adds a file of rows and one of edges to the folders that the feed `fast` reads, and runs it."""
+    """Adds a file of rows and one of edges to the folders of the feed `fast`, and runs it."""
     options = ["--cluster", cluster.address, "--graph", name, "--name", "fast"]
     for table, head, lines in ("nodes", "id,x", new_rows), ("edges", "src,dst,time", edges):
         (files := folder / table).mkdir(exist_ok=True)
