@@ -41,6 +41,13 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ingest_of_a_group_ignores_the_column_that_the_user_names](bug-ingest_of_a_group_ignores_the_column_that_the_user_names.md) | An ingest read a group's own columns although the user had named another | no |
+| [renewed_graph_leaves_out_rows_of_an_added_group](bug-renewed_graph_leaves_out_rows_of_an_added_group.md) | A copy left out rows of an added group that the original stored | no |
+| [ingested_undated_nodes_count_as_another_writer](bug-ingested_undated_nodes_count_as_another_writer.md) | The undated nodes of an ingested export counted as another writer's records | no |
+| [ingest_of_a_typed_export_skips_rows_of_zeros](bug-ingest_of_a_typed_export_skips_rows_of_zeros.md) | An ingest of an export with types or groups skipped rows of zeros | no |
+| [ingest_doubles_a_deleted_file_whose_time_zone_is_corrected](bug-ingest_doubles_a_deleted_file_whose_time_zone_is_corrected.md) | An ingest wrote a deleted file again once its times had been shifted | no |
+| [ingest_of_a_file_backdates_logins_without_known_at](bug-ingest_of_a_file_backdates_logins_without_known_at.md) | An ingest dated edges with an empty `known_at` before all the others of their file | no |
+| [ingest_ignores_a_change_of_known_at](bug-ingest_ignores_a_change_of_known_at.md) | An ingest did not notice that a file's `known_at` had changed | no |
 | [ingest_stops_for_good_at_a_node_that_is_about_to_go_idle](bug-ingest_stops_for_good_at_a_node_that_is_about_to_go_idle.md) | An ingest stopped for good at a node that was about to go idle | no |
 | [known_at_of_a_login_is_taken_and_dropped_before_the_upgrade](bug-known_at_of_a_login_is_taken_and_dropped_before_the_upgrade.md) | Before `shoal upgrade`, the `known_at` of an edge without a time was dropped | no |
 | [files_of_logins_with_known_at_make_each_other_late](bug-files_of_logins_with_known_at_make_each_other_late.md) | Files of a relation without times made each other late | no |
