@@ -9,7 +9,7 @@ import pytest
 
 import shoal
 from cluster import Cluster, eventually
-from feeds import PAYS, USES, declare, load, rows, small
+from feeds import NAMES, PAYS, USES, declare, load, rows, small
 from servers import command
 from shoal.torch import LinkNeighborLoader
 
@@ -357,3 +357,17 @@ def test_rows_with_and_without_times_share_the_writes_of_an_ingest(cluster):
     ingest(cluster, "mixed", "rows", input="".join(json.dumps(it) + "\n" for it in lines))
     graph.bookmark("rows")
     assert graph.snapshot().epoch < 300
+
+
+@pytest.mark.parametrize("times", [(50, None), (None, 50), (None, 50, None), (40, None)])
+def test_the_last_row_of_a_sequence_wins_behind_an_imported_one_that_is_ahead(cluster, times):
+    nodes, name = {"id": [1, 2, 3], "t": [0, 0, 50], "x": [0.0] * 3}, next(NAMES)
+    graph = load(cluster, nodes, {"src": [1], "dst": [2], "t": [0]}, name=name)
+    declare(graph)
+    lines = [{"id": 3, "x": [at + 1], "time": time} for at, time in enumerate(times)]
+    ingest(cluster, name, "fast", input="".join(json.dumps(it) + "\n" for it in lines))
+    graph.bookmark("fast")
+    assert rows(graph, 3, [50, None]) == [len(times)] * 2
+    graph.set_feeds([])
+    graph.write(src=[1], dst=[2], time=60)
+    assert rows(graph, 3, [50, None]) == [len(times)] * 2

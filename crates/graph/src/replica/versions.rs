@@ -85,17 +85,23 @@ impl<'a> Versions<'a, '_> {
     }
 
     /// An imported row may be later than any time that has been written. A row without a time still replaces it.
-    /// No row can get in between the two, so it need not wait. Only such rows keep their `follows_imported`.
+    /// It need not wait, unless an earlier row of that time does. Only rows that need not keep their `follows_imported`.
     fn follow_imported(&self, rows: &mut [Arrival<'a>]) {
-        let rows = Vec::from_iter(rows.iter_mut().filter(|it| it.follows_imported));
+        let slots =
+            HashSet::from_iter(rows.iter().filter(|it| it.follows_imported).map(|it| it.slot));
+        let rows = Vec::from_iter(rows.iter_mut().filter(|it| slots.contains(&it.slot)));
         let newest = self.group.store.newest_times(&Vec::from_iter(rows.iter().map(|it| it.slot)));
         let (waiting, When { epoch, clock, .. }) =
             (&self.held.waiting[self.group.table()], self.before);
+        // The nodes for which this epoch has had a row that waits, with the time of their newest stored one.
+        let mut tied = HashSet::default();
         for (row, newest) in rows.into_iter().zip(newest) {
-            let follows = row.time <= newest && !(self.is_new)(row.slot);
+            let follows = row.follows_imported && row.time <= newest && !(self.is_new)(row.slot);
             row.time = if follows { newest } else { row.time };
-            row.follows_imported =
-                follows && waiting.of_slot(row.slot, (epoch, clock), newest).next().is_none();
+            row.follows_imported = follows
+                && !tied.contains(&row.slot)
+                && waiting.of_slot(row.slot, (epoch, clock), newest).next().is_none();
+            tied.extend((row.time == newest && self.waits(row)).then_some(row.slot));
         }
     }
 
