@@ -1,6 +1,6 @@
 # In a sequence, an edge's `known_at` can follow the fastest feed
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Part::edges_follow_latest` is one flag for the whole write.
 
-**What is left.** A part must say which dates the writer gave. That has not been tried.
+**Fix.** From format 14 on, a part says which dates the writer gave (`ListsPart::given_dates`), and the flag concerns only the others.
 
-**Test.** `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+**Test.** `regressions/test_dating.py`: `test_a_known_at_holds_in_a_sequence_beside_edges_without_one`.
+
+**Cost.** Eight more bytes for each such entry of a part, which writes had reserved already.

@@ -109,7 +109,7 @@ fn recode(part: &[u8]) -> Option<Part> {
             ids,
             known_at,
         },
-        dates: Vec::new(),
+        ..ListsPart::default()
     };
     Some(new)
 }

@@ -1,5 +1,7 @@
 //! What one write changes in one partition.
 
+use std::iter::repeat;
+
 use shoal_types::dating::Dating;
 use shoal_types::{Position, Settlement};
 use shoal_wire::{Fields, Malformed, Wire};
@@ -27,7 +29,7 @@ pub struct Part {
     /// Whether its rows are the past of a group that [nobody can read yet](Group::shown). They keep their times, and
     /// count as activity only through [`NodesPart::active_sources`].
     pub is_backfill: bool,
-    /// Whether its edges without times are known no earlier than the latest time that the graph has been given.
+    /// Whether its edges with neither a time nor a `known_at` are known no earlier than the latest time that the graph has been given.
     pub edges_follow_latest: bool,
     /// Whether it was converted from a format that kept no `row_time`, so that its rows supersede no later ones.
     pub lifts_bars: bool,
@@ -62,7 +64,7 @@ pub struct NodesPart {
     /// This partition's nodes that are the source of an edge which is in none of their lists, each with the time
     /// at which that became known. A node exists from then on.
     pub sources: Vec<(Handle, Time)>,
-    /// The same for the relations without times.
+    /// The same for the edges that have neither a time nor one of [`ListsPart::given_dates`].
     pub untimed_sources: Vec<(Handle, Time)>,
     /// In a sequence, if the graph drops idle nodes: this partition's nodes, each with the latest time before its first record.
     pub reached: Vec<(Handle, Time)>,
@@ -145,8 +147,11 @@ pub struct ListsPart {
     pub edges: EdgeData,
     /// When each of `entries` became known, if the graph has times and the relation has none.
     pub dates: Vec<Time>,
+    /// Those of `dates` that the writer gave, with [`Time::MIN`] for the others. Such an edge counts as one with a time.
+    /// It is empty if the writer gave none, and before format 14.
+    pub given_dates: Vec<Time>,
 }
-columns! { ListsPart { 1: entries, 3: dates; 2: edges } }
+columns! { ListsPart { 1: entries, 3: dates, 60: given_dates; 2: edges } }
 
 impl NodesPart {
     /// The bytes that a write's parts have for its `new` nodes, and for naming `mentioned` ones.
@@ -210,6 +215,7 @@ impl Part {
             let own = schema.relation_of(table).and_then(|_| schema.only(table));
             own.is_some_and(|own| it.edges.fits(it.entries.len(), &own))
                 && [0, it.entries.len()].contains(&it.dates.len())
+                && [0, it.dates.len()].contains(&it.given_dates.len())
         };
         let fits_rows = |(table, it): (_, &RowsPart)| {
             let width =
@@ -246,7 +252,9 @@ impl Part {
         for (table, lists) in self.lists.iter_mut() {
             if schema.relation_of(table).is_some_and(|it| it.is_untimed) {
                 lists.dates.resize(lists.entries.len(), latest);
-                lists.dates.iter_mut().for_each(|time| *time = least.max(*time));
+                let given = lists.given_dates.iter().chain(repeat(&Time::MIN));
+                let undated = lists.dates.iter_mut().zip(given).filter(|it| *it.1 == Time::MIN);
+                undated.for_each(|(time, _)| *time = least.max(*time));
             }
         }
     }

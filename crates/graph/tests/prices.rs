@@ -70,7 +70,7 @@ fn writes(schema: &Schema) -> [Vec<u8>; 4] {
         Part::from(ListsPart {
             entries,
             edges: edges(schema, lists.map(|_| CLOCK)),
-            dates: Vec::new(),
+            ..ListsPart::default()
         })
     };
     let (mut births, new) = (rows(NODES), NODES..2 * NODES);

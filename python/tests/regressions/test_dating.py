@@ -27,6 +27,10 @@ def devices(graph, time, fanout=-1, seed=0):
     return sorted(batch["device"].n_id.tolist())
 
 
+def users(graph, time):
+    return sorted(graph.sample(("device", [1]), [-1], input_time=time)["account"].n_id.tolist())
+
+
 def with_logins(cluster, **options):
     """Account 1 has always had the devices 0 to 5, and the clock is at 10."""
     table = {"id": [1], "t": [0], "x": np.float32([0])}
@@ -371,3 +375,39 @@ def test_the_last_row_of_a_sequence_wins_behind_an_imported_one_that_is_ahead(cl
     graph.set_feeds([])
     graph.write(src=[1], dst=[2], time=60)
     assert rows(graph, 3, [50, None]) == [len(times)] * 2
+
+
+@pytest.mark.parametrize("directed", [False, True])
+def test_a_known_at_holds_in_a_sequence_beside_edges_without_one(cluster, directed):
+    owns, one = ("account", "owns", "card"), {"src": [1], "dst": [1]}
+    edges = {PAYS: one | {"t": [0]}, USES: one, owns: one}
+    graph = load(cluster, {"account": {"id": [1], "t": [0], "x": [0.0]}}, edges, directed=directed)
+    fast, slow = declare(graph)
+    fast(edges={PAYS: one | {"time": 100}})
+    edges = {owns: {"src": [6], "dst": [6]}, USES: {"src": [5], "dst": [1], "known_at": [50]}}
+    slow(edges=edges, edges_before=[], create_missing=True)
+    assert graph.created(("account", [5, 6])).tolist() == [50, 100]
+    assert [users(graph, time) for time in (49, 50, 100)] == [[1], [1, 5], [1, 5]]
+    assert graph.created(("card", [6])).tolist() == [100]
+
+
+@pytest.mark.parametrize("directed", [False, True])
+@pytest.mark.parametrize("together", [False, True])
+def test_an_edge_with_a_known_at_creates_its_node_before_its_row(cluster, together, directed):
+    graph = with_logins(cluster, directed=directed)
+    login = {"edges": {USES: {"src": [5], "dst": [1], "known_at": [12]}}}
+    row = {"nodes": {"account": {"ids": [5], "x": [[5.0]], "row_time": 20}}}
+    for write in [login | row] if together else [login, row]:
+        assert graph.write(**write, create_missing=True).superseded == 0
+    assert graph.created(("account", [5])).tolist() == [12]
+    assert (users(graph, 11), users(graph, 12)) == ([1], [1, 5])
+    read = graph.features(("account", [5] * 3), input_time=[12, 19, 20])
+    assert read.x.tolist() == [[0], [0], [5]]
+
+
+def test_a_new_nodes_undated_row_gets_the_known_at_of_its_first_edge(cluster):
+    graph = with_logins(cluster)
+    logins = {USES: {"src": [5, 1], "dst": [1, 2], "known_at": [12, 30]}}
+    graph.write(nodes={"account": {"ids": [1, 5], "x": [[1.0], [5.0]]}}, edges=logins)
+    read = graph.features(("account", [5, 1, 1]), input_time=[12, 29, 30])
+    assert read.x.tolist() == [[5], [0], [1]]

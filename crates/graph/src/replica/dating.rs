@@ -38,7 +38,7 @@ pub(super) type Placed<'a, 's> = (&'a RowsPart, &'s [u32]);
 /// The earliest times at which one write names a node that is new or unborn.
 #[derive(Clone, Copy, Default)]
 struct Mentions {
-    /// In an edge that has a time, and in one that has none.
+    /// In an edge that was given a time or a `known_at`, and in one that has neither.
     edge: Option<Time>,
     untimed_edge: Option<Time>,
     row: Option<Time>,

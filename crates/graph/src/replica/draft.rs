@@ -165,6 +165,10 @@ impl<'a, 'f> Draft<'a, 'f> {
         let slots = self.slots_of(of_type, &lists)?;
         self.nodes[of_type].births.note_edges(&slots, part.edges.known(), true);
         self.nodes[of_type].births.note_edges(&slots, &part.dates, false);
+        let dated =
+            slots.iter().zip(&part.dates).zip(&part.given_dates).filter(|it| *it.1 != Time::MIN);
+        let (ends, dates): (Vec<u32>, Vec<Time>) = dated.map(|it| it.0).unzip();
+        self.nodes[of_type].births.note_edges(&ends, &dates, true);
         let new = &mut self.record.lists[table].appended;
         if self.may_wait && !part.dates.is_empty() {
             self.dates[at].resize(new.lists.len(), Time::MIN);

@@ -53,21 +53,21 @@ impl Gateway {
         Placed { write, resolved, homes }: Placed,
     ) -> Result<(Split, Write), Error> {
         let schema = job.schema.clone();
-        let may_recreate = schema.timed.is_some() && self.ports().state().layout.uses(14);
-        let work = move || (Split::new(&schema, &write, resolved, &homes, may_recreate), write);
+        let uses_14 = schema.timed.is_some() && self.ports().state().layout.uses(14);
+        let work = move || (Split::new(&schema, &write, resolved, &homes, uses_14), write);
         self.compute(&room, job.bytes, job.call.deadline, work).await
     }
 }
 
 impl Split {
-    /// `homes` has the partition of each node that the write may create. With `may_recreate` the replicas can find
+    /// `homes` has the partition of each node that the write may create. From format 14 on the replicas can find
     /// that it creates a node which has a handle already, because a faster feed has named that for a later time.
     fn new(
         schema: &Schema,
         write: &Write,
         resolved: Resolved,
         homes: &[PartitionId],
-        may_recreate: bool,
+        uses_14: bool,
     ) -> Self {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
@@ -90,10 +90,11 @@ impl Split {
         if schema.drops_idle() {
             note_edges(schema, write, handles, &mut parts);
         }
-        write.edge_runs.iter().for_each(|run| add_edges(run, write, handles, &mut parts));
+        let given = if uses_14 { write.times.given_dates() } else { &[] };
+        write.edge_runs.iter().for_each(|run| add_edges(run, write, given, handles, &mut parts));
         add_zeros(schema, write, &created[created.len() - zero_rows..], &unborn, &mut parts);
-        add_rows(schema, write, handles, &mut parts, may_recreate);
-        if may_recreate && schema.drops_idle() {
+        add_rows(schema, write, handles, &mut parts, uses_14);
+        if uses_14 && schema.drops_idle() {
             note_reached(schema, write, handles, &mut parts);
         }
 
@@ -144,8 +145,9 @@ impl Split {
     }
 }
 
-/// Lists each edge of a run at its `dst`, and at its `src` if the relation has a reverse or is undirected.
-fn add_edges(run: &EdgeRun, write: &Write, handles: &[Handle], parts: &mut [Part]) {
+/// Lists each edge of a run at its `dst`, and at its `src` if the relation has a reverse or is undirected. `given` is
+/// as from [`Times::given_dates`](super::times::Times::given_dates).
+fn add_edges(run: &EdgeRun, write: &Write, given: &[Time], handles: &[Handle], parts: &mut [Part]) {
     let EdgeRun { schema, reverse, places, data } = run;
     let (owners, table, has_data) =
         (schema.owners(), schema.relation().table, schema.has_edge_data());
@@ -158,10 +160,13 @@ fn add_edges(run: &EdgeRun, write: &Write, handles: &[Handle], parts: &mut [Part
             write.times.dates.get(places.start + edge),
         );
         let is_timeless = time == Some(&TIMELESS);
+        let given = given.get(places.start + edge).filter(|_| is_timeless);
+        let given = given.map(|&it| if it == TIMELESS { Time::MIN } else { it });
         let mut list = |table, node: Handle, neighbor: Handle| {
             let part = &mut parts[owners.of(node).index()].lists[table];
             part.entries.push((node, neighbor));
             part.dates.extend(date.filter(|_| is_timeless));
+            part.given_dates.extend(given);
             if has_data {
                 part.edges.push_from(data, edge, schema);
             }
@@ -171,7 +176,8 @@ fn add_edges(run: &EdgeRun, write: &Write, handles: &[Handle], parts: &mut [Part
             list(table, src, dst);
         } else if let Some(&date) = date.filter(|_| !is_undirected) {
             let owner = &mut parts[owners.of(src).index()].nodes[schema.relation().source];
-            (if is_timeless { &mut owner.untimed_sources } else { &mut owner.sources })
+            let is_undated = is_timeless && given.is_none_or(|it| it == Time::MIN);
+            (if is_undated { &mut owner.untimed_sources } else { &mut owner.sources })
                 .push((src, date));
         }
     }
@@ -214,20 +220,13 @@ fn add_zeros(
 /// of its row. That partition and the one that owns the node each decide by themselves when the node is
 /// idle, so they must see exactly the same times. Otherwise the directory would go on giving out the
 /// handle of a node that its owner has dropped.
-fn add_rows(
-    schema: &Schema,
-    write: &Write,
-    handles: &[Handle],
-    parts: &mut [Part],
-    may_recreate: bool,
-) {
+fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part], uses_14: bool) {
     let (owners, traits) = (schema.owners(), write.times.traits(write.ids(), &write.row_order));
     let kept = if write.keeps_rows { RowTraits::ONLY_IF_NEW } else { RowTraits::empty() };
     for place in write.row_order.places() {
         let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
         let is_unborn = node.unborn_place().is_some();
-        if write.keeps_rows
-            && !((is_unborn || may_recreate) && write.row_order.finds_no_node(id, place))
+        if write.keeps_rows && !((is_unborn || uses_14) && write.row_order.finds_no_node(id, place))
         {
             continue;
         }

@@ -103,6 +103,11 @@ impl Times {
         self.known.is_some()
     }
 
+    /// When each edge became known, or [`TIMELESS`] if the writer did not say. It is empty unless [`Self::dates_timeless_edges`].
+    pub(super) fn given_dates(&self) -> &[Time] {
+        self.known.as_deref().unwrap_or_default()
+    }
+
     /// When each edge became known, if the writer said so.
     fn known(&self) -> &[Time] {
         self.known.as_ref().unwrap_or(&self.edges)
