@@ -4,7 +4,7 @@
 //! filled, and then appears in one epoch. A run that fails shows nothing, and the next one begins again.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use shoal_client::{Call, Client, Error, FeatureImport, Names, Options, Time};
@@ -109,7 +109,9 @@ fn import(args: &Args) -> Result<(u64, u64)> {
         }
         _ => error,
     };
+    // Each row that is sent keeps its node from going idle, so whatever can be refused is refused before.
     if client.schema().drops_idle() {
+        check_latest(&client, latest)?;
         check_nodes(client.table(nodes.table)?, &sorted, source.row_bytes()).map_err(explain)?;
     }
 
@@ -173,7 +175,20 @@ fn check_unit(client: &Client, latest: Time) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a row is of an unknown node. That must show before any is sent, since each keeps its node from going idle.
+/// Fails if the servers would refuse the `latest` time, which they are sent last.
+fn check_latest(client: &Client, latest: Time) -> Result<()> {
+    let (Some(rules), call) = (client.schema().timed, Call::default()) else { return Ok(()) };
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    rules
+        .check_future(latest, now)
+        .map_err(|it| anyhow!("{it}: check its unit and its time zone"))?;
+    let written = client.writers(&call)?.clock.and_then(|it| it.latest);
+    let clock = shoal_client::Source::Live(client.clone()).clock(&call)?;
+    let jump = rules.check_jump(latest, clock, written.unwrap_or(clock).max(clock));
+    jump.or_else(|it| if Some(latest) <= rules.last_time { Ok(()) } else { Err(anyhow!(it)) })
+}
+
+/// Fails if a row is of an unknown node.
 fn check_nodes(of_type: Client, sorted: &Sorted, row_bytes: usize) -> Result<()> {
     of_type.catch_up(&Call::default())?;
     let graph = shoal_client::Source::Live(of_type);

@@ -252,12 +252,18 @@ def test_a_key_gets_its_ack_from_a_client_that_knows_of_the_drop(cluster):
     assert read(graph, [1]) == [0]
 
 
-def test_an_import_of_features_for_an_unknown_node_keeps_no_other_alive(servers):
-    ids, rules = np.arange(10_001), {"time": "t", "window": 100, "drop_idle": True}
-    tables = {"id": ids[:-1], "t": 0 * ids[:-1]}, {"src": [0], "dst": [1], "t": [90]}
+@pytest.mark.parametrize(
+    ("node", "time", "problem"), [(10_000, 81, "10000"), (5, 10**6, "more than max_jump")]
+)
+def test_an_import_of_features_whose_last_row_is_refused_keeps_no_node_alive(
+    servers, node, time, problem
+):
+    ids, rules = np.arange(10_000), {"time": "t", "window": 100, "drop_idle": True}
+    tables = {"id": ids, "t": 0 * ids}, {"src": [0], "dst": [1], "t": [90]}
     graph = shoal.import_graph(address := servers(1).up().address, *tables, **rules)
-    rows = {"id": ids, "t": 80 + ids // 10_000, "v": np.ones((len(ids), 128), np.float32)}
-    with pytest.raises(shoal.InvalidArgument, match="10000"):
+    rows = {"id": np.r_[ids, node], "t": np.r_[80 + 0 * ids, time]}
+    rows["v"] = np.ones((len(ids) + 1, 128), np.float32)
+    with pytest.raises(shoal.InvalidArgument, match=problem):
         shoal.import_features(address, rows, name="velocity", time="t")
     graph.write(src=[0], dst=[1], time=[130])
     assert graph.num_nodes == 2
