@@ -1,15 +1,26 @@
 # A feed that begins with rows without times goes idle
 
-**Status:** open
+**Status:** fixed in part
 
 **Found by.** A tester.
 
 **How it showed.** A feed sent its accounts for longer than `idle_after`, and its payments were then late.
 
-**Cause.** A feed that has never given a time holds nothing back after `idle_after`.
+**Cause.** A feed that had never given a time held nothing back after `idle_after`.
 
-**Fix.** We counted such writes at first. A feed of logins alone then stopped the clock and the other feeds for good (`feed_without_times_stops_the_clock_and_the_other_feeds_for_ever`), so that was undone. The two feeds make the same first writes.
+**Fix.** From format 14 on, such a feed's rows keep it active for as long as there is room ahead of the clock. Once that has run out, they no longer count until it gives a time.
 
-**Test.** Its script in `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+| option | why, or why not |
+| --- | --- |
+| Count every write. | *Built and undone.* A feed of logins alone stopped the clock and the other feeds for good (`feed_without_times_stops_the_clock_and_the_other_feeds_for_ever`). |
+| Take the feed to the time that its records get. | That is the fastest feed's, so its payments are late at once. |
+| Count every write while there is room. | A feed of logins alone is common, and would stop the clock for up to 65,536 writes. |
+| **Count rows while there is room.** | It covers a feed that sends its nodes first, and no other feed ever waits for it more than a moment. |
 
-**Cost.** None.
+**What is left.** The clock still passes a feed that begins with edges without times, or whose first time comes only after the room has run out. No rule can cover every case: up to its first time, such a feed makes
+the same writes as one that will never give any, and only limited memory can wait ahead of the clock. So either the first is passed, or the second stops all others for good.
+
+**Test.** `crates/catalog/tests/catalog/clock.rs`: `a_feed_that_begins_with_rows_without_times_is_not_passed` and `a_feed_that_only_writes_rows_without_times_stops_no_other_and_fills_no_memory`.
+What is left has a script in `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+
+**Cost.** A feed that only ever writes rows without times holds the clock once, until the room has run out. With little traffic that takes long, so such a writer should not be declared as a feed.

@@ -10,7 +10,7 @@
 
 **Fix.** From format 14 on, every write with a record counts. One that only moves its bookmark does not.
 
-At first that held for a feed that had never given a time too. A tester showed that a feed of logins alone then stopped the payments for good, so such a feed still goes idle.
+At first that held for a feed that had never given a time too. A tester showed that a feed of logins alone then stopped the payments for good, so such a feed [may still go idle](bug-clock_passes_a_feed_that_begins_with_rows_without_times.md).
 
 **Cost.** A feed that has given a time, and then keeps writing without any, holds the clock. In the end the others wait for it, with an error that names it.
 

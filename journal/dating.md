@@ -25,4 +25,6 @@ Two cases remain in which a read gets a first row before that row's time. These 
 
 - `undated_rows_behind_an_imported_one_fill_the_memory` and `ingest_of_lines_with_and_without_times_is_refused_and_crawls` came with the first form of these rules, and were repaired before a release.
 - `late_row_without_row_time_overwrites_a_newer_one`: a row beside late edges gets their `known_at`, and so replaces a row with a later `row_time` than their times. We kept that, since every release has dated such rows so. The manual now says that a backfill must give `row_time`.
-- A reviewer read two leads in `catalog/src/clock.rs`, which nobody has tried. The slowest feed's records without times wait at the latest time with no limit. And only a dated write ends a copy's pause, so an undated one may wait for it.
+- A reviewer read two leads in `catalog/src/clock.rs`. One was [a bug of copies](bug-write_without_times_waits_for_good_in_a_copy.md). The other is that the slowest feed's records without times wait at the latest time, outside the catalog's limit.
+  We tried that on a server of 400 MiB. Its 15th write of 5 MB was refused for lack of memory, the feed's small writes with times still went in, and after `shoal clock --move-to` so did the rest. Nothing was lost.
+  We left it so: refusing those records would make two feeds wait for each other, and passing their feed would make it late.

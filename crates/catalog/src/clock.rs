@@ -57,8 +57,18 @@ struct Feed {
     reached: Option<Time>,
     /// When it was last declared or wrote a record. While it waits, this is in the future.
     active: crate::Time,
+    /// When it last wrote rows before it had given any time. They keep it active while there is room ahead.
+    loading: Option<crate::Time>,
+    /// Whether that room has run out. It may never give a time, so its rows no longer count.
+    is_given_up: bool,
 }
-shoal_wire::message! { Feed { 1: reached, 2: active } }
+shoal_wire::message! { Feed { 1: reached, 2: active, 60: loading, 61: is_given_up } }
+
+impl Feed {
+    fn new(reached: Option<Time>, active: crate::Time) -> Self {
+        Self { reached, active, loading: None, is_given_up: false }
+    }
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct Clock {
@@ -114,10 +124,7 @@ impl Clock {
         self.replayed =
             exported.latest.filter(|_| is_empty && !is_same).map(|latest| (held, latest));
         let feed = |it: &FeedStatus| {
-            (
-                it.name.clone(),
-                Feed { reached: it.reached.filter(|_| is_same || is_empty), active: PAUSED },
-            )
+            (it.name.clone(), Feed::new(it.reached.filter(|_| is_same || is_empty), PAUSED))
         };
         self.feeds = exported.feeds.iter().map(feed).collect();
         self.idle_after = Duration::from_millis(exported.idle_after_ms);
@@ -206,12 +213,18 @@ impl Clock {
         if self.replayed.is_some() {
             // The exported graph had room for all of it.
             return Ok(());
-        } else if std::mem::take(&mut self.is_paused) {
-            self.feeds.values_mut().filter(|it| it.active == PAUSED).for_each(|it| it.active = at);
         }
+        self.unpause(at);
         let most_edges = LEAST_AHEAD_EDGES.max(AHEAD_EDGES_PER_PARTITION * u64::from(partitions));
         let has_room = self.ahead_edges < most_edges && self.ahead.len() < MOST_AHEAD_WRITES;
         self.admit_if(has_room, name, latest, at)
+    }
+
+    /// Lets the feeds of a copy go idle from now on.
+    pub fn unpause(&mut self, at: crate::Time) {
+        if std::mem::take(&mut self.is_paused) {
+            self.feeds.values_mut().filter(|it| it.active == PAUSED).for_each(|it| it.active = at);
+        }
     }
 
     /// The latest time. Once an ingest has reached its export's clock, that is the export's.
@@ -270,14 +283,16 @@ impl Clock {
         latest: Time,
         at: crate::Time,
     ) -> Result<(), Refusal> {
-        let own = name.and_then(|name| self.feeds.get(name));
-        if has_room || latest <= self.now || own.is_some_and(|it| it.reached <= Some(self.now)) {
+        if has_room || latest <= self.now {
             return Ok(());
         }
-        let Some((slowest, _)) = self.slowest(at) else { return Ok(()) };
-        let refusal = Refusal::Ahead(slowest.clone());
+        let own = name.and_then(|name| self.feeds.get(name));
+        let must_wait = own.is_none_or(|it| it.reached > Some(self.now));
+        let slowest = self.slowest(at).filter(|_| must_wait).map(|it| it.0.clone());
+        self.feeds.values_mut().for_each(|it| it.is_given_up |= it.loading.take().is_some());
+        let Some(slowest) = slowest else { return Ok(()) };
         self.note_waiting(name, at);
-        Err(refusal)
+        Err(Refusal::Ahead(slowest))
     }
 
     /// Notes that the writer with this bookmark is trying to write, and so is not idle.
@@ -288,11 +303,12 @@ impl Clock {
     }
 
     /// Notes that the writer with this bookmark has written records without times, and so is not idle. One that has
-    /// never given a time does go idle, since it would hold the clock for ever.
-    pub fn note_undated(&mut self, name: Option<&str>, at: crate::Time) {
-        let feed = name.and_then(|name| self.feeds.get_mut(name));
-        if let Some(feed) = feed.filter(|it| it.reached.is_some()) {
-            feed.active = at;
+    /// never given a time could hold the clock for ever. So only its rows count, as of a feed that sends its nodes first.
+    pub fn note_undated(&mut self, name: Option<&str>, has_edges: bool, at: crate::Time) {
+        match name.and_then(|name| self.feeds.get_mut(name)) {
+            Some(feed) if feed.reached.is_some() => feed.active = at,
+            Some(feed) if !(has_edges || feed.is_given_up) => feed.loading = Some(at),
+            _ => {}
         }
     }
 
@@ -309,7 +325,7 @@ impl Clock {
             self.lateness = self.lateness.max(self.now.abs_diff(times.earliest));
         }
         if let Some(feed) = name.and_then(|name| self.feeds.get_mut(name)) {
-            *feed = Feed { reached: feed.reached.max(Some(times.latest)), active: at };
+            *feed = Feed::new(feed.reached.max(Some(times.latest)), at);
         }
         self.latest = self.latest.max(times.latest);
         *self.ahead.entry(times.latest).or_default() += edges;
@@ -329,8 +345,9 @@ impl Clock {
     /// Replaces the feeds. One that was declared before keeps the time that it has reached.
     pub fn set_feeds(&mut self, names: &[String], idle_after: Duration, at: crate::Time) {
         self.end_replay();
-        let feed =
-            |name| Feed { reached: self.feeds.get(name).and_then(|it| it.reached), active: at };
+        let feed = |name| {
+            self.feeds.get(name).map_or(Feed::new(None, at), |&it| Feed { active: at, ..it })
+        };
         self.feeds = names.iter().map(|name| (name.clone(), feed(name))).collect();
         self.idle_after = idle_after;
         self.has_had_feeds |= !names.is_empty();
@@ -391,7 +408,9 @@ impl Clock {
     fn state_of(&self, feed: &Feed, at: crate::Time) -> FeedState {
         if feed.active > at {
             FeedState::Waiting
-        } else if at.since(feed.active) < self.idle_after {
+        } else if at.since(feed.loading.map_or(feed.active, |it| it.max(feed.active)))
+            < self.idle_after
+        {
             FeedState::Active
         } else {
             FeedState::Idle

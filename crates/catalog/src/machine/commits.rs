@@ -5,6 +5,7 @@ use shoal_protocol::ServerId;
 use shoal_types::{Epoch, Group, Schema, Settlement, Time, is_alive};
 
 use super::{Catalog, invalid};
+use crate::clock::Clock;
 use crate::keys::Remembered;
 use crate::races::Ruling;
 use crate::{
@@ -110,10 +111,17 @@ impl Catalog {
         if has_undated_rows && latest == Some(Time::MIN) && schema.drops_idle() {
             return Err(Refusal::Time(NO_TIME_YET.into()));
         }
+        // A write without times leaves a copy paused, unless it would then wait for good.
+        let unpause = |clock: &mut Clock| {
+            if is_undated {
+                clock.unpause(self.state.now);
+            }
+        };
         let rows = latest.map(|it| rows_of(commit, &ruling, it, &schema)).filter(|it| it.1 > 0);
         if let (Some((end, _)), Some(clock)) = (rows, &mut self.clock) {
             let size = (schema.partitions, self.state.layout.least_memory_bytes());
-            clock.admit_rows(feed, end, size, self.state.now)?;
+            let admitted = clock.admit_rows(feed, end, size, self.state.now);
+            admitted.inspect_err(|_| unpause(clock))?;
         }
         let edge_bytes = (has_feeds && self.state.layout.uses(14)).then(|| edge_bytes(&schema));
         let end = commit.times.map(|it| it.latest).or(latest.filter(|_| is_undated));
@@ -121,7 +129,8 @@ impl Catalog {
             && let Some(memory) = self.state.layout.least_memory_bytes()
         {
             let share = memory / (1 + self.other_graphs_with_feeds);
-            clock.admit_within(feed, end, (edge_bytes, share), self.state.now)?;
+            let admitted = clock.admit_within(feed, end, (edge_bytes, share), self.state.now);
+            admitted.inspect_err(|_| unpause(clock))?;
         }
         self.require_durable(commit)?;
         if let Some(bookmark) = &commit.bookmark {
@@ -157,7 +166,7 @@ impl Catalog {
             clock.note_write(feed, times, commit.edges, self.state.now);
         }
         if let Some(clock) = self.clock.as_mut().filter(|_| is_undated) {
-            clock.note_undated(feed, self.state.now);
+            clock.note_undated(feed, commit.edges > 0, self.state.now);
             if let Some((end, bytes)) = end.zip(edge_bytes).filter(|_| commit.edges > 0) {
                 clock.note_rows(end, commit.edges.saturating_mul(bytes));
             }

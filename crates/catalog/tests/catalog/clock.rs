@@ -4,12 +4,19 @@ use std::time::Duration;
 
 use shoal_catalog::*;
 use shoal_protocol::status::ClockStatus;
-use shoal_types::{Epoch, PartitionId, Schema, Timed};
+use shoal_types::{Epoch, PartitionId, Schema, TableId, Timed};
 
 use crate::rig::{Rig, schema};
 
 /// Two partitions, with the clock at 100.
 pub fn timed(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
+    let mut rig = begun(max_late, max_jump);
+    rig.must(rig.import(1, &[0, 1, 2]));
+    rig
+}
+
+/// The same, before the import is committed.
+fn begun(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
     let mut rig = Rig::founded(3);
     let timed = Some(Timed { first_clock: 100, max_late, max_jump, ..Timed::default() });
     rig.must(Command::BeginImport {
@@ -17,7 +24,6 @@ pub fn timed(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
         fingerprint: 1,
         width: 0,
     });
-    rig.must(rig.import(1, &[0, 1, 2]));
     rig
 }
 
@@ -82,6 +88,7 @@ fn an_edge_before_its_nodes_first_row_stands_only_if_both_are_late() {
 
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 const TOO_MANY_EDGES: u64 = 1 << 20;
+const TOO_MANY_ROWS: u64 = 1 << 21;
 
 fn with_feeds() -> Rig {
     let mut rig = timed(None, Some(100));
@@ -186,7 +193,7 @@ fn a_feed_is_not_idle_while_it_writes_records_without_times() {
 }
 
 #[test]
-fn a_feed_that_has_never_given_a_time_goes_idle_although_it_writes() {
+fn a_feed_that_has_never_given_a_time_goes_idle_although_it_writes_edges() {
     let mut rig = with_feeds();
     for _ in 0..2 * IDLE_AFTER.as_secs() {
         feed(&mut rig, "b", [150, 150], 1).unwrap();
@@ -196,4 +203,64 @@ fn a_feed_that_has_never_given_a_time_goes_idle_although_it_writes() {
         rig.entry(Duration::from_secs(1), Vec::new());
     }
     assert_eq!(status(&mut rig).time, Some(150));
+}
+
+/// Writes rows without times.
+fn undated(rig: &mut Rig, name: &str, rows: u64) -> Result<Ack, Refusal> {
+    let bookmark = Some(BookmarkMove { name: name.into(), from: vec![], to: vec![] });
+    let groups = vec![(TableId::ROWS, false)];
+    let commit = Commit { bookmark, edges: 0, rows, groups, ..rig.stored(&[0], &[0, 1, 2]) };
+    rig.commit(&commit)
+}
+
+/// For twice `IDLE_AFTER`, the feed `a` writes rows without times, and `b` edges of this time.
+fn load_beside(rig: &mut Rig, time: i64) {
+    for _ in 0..2 * IDLE_AFTER.as_secs() {
+        undated(rig, "a", 1).unwrap();
+        feed(rig, "b", [time, time], 1).unwrap();
+        rig.entry(Duration::from_secs(1), Vec::new());
+    }
+}
+
+#[test]
+fn a_feed_that_begins_with_rows_without_times_is_not_passed() {
+    let mut rig = with_feeds();
+    load_beside(&mut rig, 150);
+    assert_eq!(feed(&mut rig, "a", [110, 110], 1).unwrap().clock, Some(100));
+    assert_eq!(status(&mut rig).time, Some(110));
+}
+
+#[test]
+fn a_feed_that_only_writes_rows_without_times_stops_no_other_and_fills_no_memory() {
+    for is_its_own in [false, true] {
+        let mut rig = with_feeds();
+        load_beside(&mut rig, 150);
+        if is_its_own {
+            undated(&mut rig, "a", TOO_MANY_ROWS).unwrap();
+            undated(&mut rig, "a", 1).unwrap();
+        } else {
+            feed(&mut rig, "b", [150, 150], TOO_MANY_EDGES).unwrap();
+            assert_eq!(feed(&mut rig, "b", [150, 150], 1), Err(Refusal::Ahead("a".into())));
+        }
+        assert_eq!(status(&mut rig).time, Some(150));
+        load_beside(&mut rig, 160);
+        assert_eq!(status(&mut rig).time, Some(160));
+    }
+}
+
+#[test]
+fn a_write_without_times_does_not_wait_for_good_in_a_copy() {
+    let mut original = with_feeds();
+    feed(&mut original, "b", [150, 150], 1).unwrap();
+    let mut rig = begun(None, None);
+    rig.must(Command::ImportClock(status(&mut original)));
+    rig.must(rig.import(1, &[0, 1, 2]));
+    let wait = |rig: &mut Rig| {
+        (0..IDLE_AFTER.as_secs()).for_each(|_| drop(rig.entry(Duration::from_secs(1), Vec::new())));
+    };
+    undated(&mut rig, "labels", TOO_MANY_ROWS).unwrap();
+    wait(&mut rig);
+    assert_eq!(undated(&mut rig, "labels", 1), Err(Refusal::Ahead("a".into())));
+    wait(&mut rig);
+    assert_eq!(undated(&mut rig, "labels", 1).unwrap().clock, Some(150));
 }
