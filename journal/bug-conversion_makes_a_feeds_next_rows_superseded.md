@@ -19,6 +19,7 @@ so a replica that had saved a row and one that applies it only now agree. That w
 
 We first held that no conversion can be right: a row for 50 and a row for 100 leave the same checkpoint, and a row for 60 must replace only the first. But the old formats never promised to protect the second.
 
-**Test.** `test_old_folders.py::test_rows_that_a_release_wrote_supersede_none_whether_or_not_it_had_saved_them`.
+**Test.** `test_old_folders.py::test_rows_that_a_release_wrote_supersede_none_whether_or_not_it_had_saved_them`,
+and `test_old_programs.py::test_a_row_that_a_release_imported_supersedes_and_one_that_it_wrote_does_not`.
 
 **Cost.** After the upgrade, a backfill can replace each such row once, as it could before. All servers must be converted by the same release.

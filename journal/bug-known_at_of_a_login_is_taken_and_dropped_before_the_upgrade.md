@@ -10,6 +10,6 @@
 
 **Fix.** It refuses it before format 13.
 
-**Test.** None in the repository. The tester's script passes.
+**Test.** `test_old_replays.py`: `test_a_known_at_that_the_format_cannot_keep_is_refused`.
 
 **Cost.** None.

@@ -144,3 +144,25 @@ def test_old_and_new_programs_refuse_each_other_and_say_why(upgrade: Upgrade) ->
     upgrade.await_health(NEW)
     assert "upgrade the older one" in old_client().stderr
     assert str(shoal.connect(upgrade.cluster).history)[:16] == history
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_row_that_a_release_imported_supersedes_and_one_that_it_wrote_does_not(
+    upgrade: Upgrade,
+) -> None:
+    place = ["--cluster", upgrade.cluster, "--graph", "a"]
+    tables = {"nodes": "id,time,x\n1,50,1\n2,50,2\n", "edges": "src,dst,time\n1,2,100\n"}
+    for name, text in tables.items():
+        (upgrade.folder / f"{name}.csv").write_text(text)
+    files = [f"--{name}={upgrade.folder / name}.csv" for name in tables]
+    run(upgrade.old, "import", *place, *files, "--time", "time", "--features", "x")
+    write = f"shoal.connect({upgrade.cluster!r}, {PATIENCE}, graph='a').write(ids=[2], x=[[3.0]])"
+    run(sys.executable, "-c", f"import shoal; {write}", env=upgrade.old_python)
+    upgrade.kill(*ALL)
+    upgrade.start(NEW, *ALL)
+    upgrade.await_health(NEW)
+
+    graph = shoal.connect(upgrade.cluster, PATIENCE, graph="a")
+    for time, superseded, rows in [(49, 1, [1, 49]), (50, 0, [50, 50])]:
+        ack = graph.write(ids=[1, 2], x=[[float(time)]] * 2, row_time=time)
+        assert (ack.superseded, graph.features([1, 2]).x[:, 0].tolist()) == (superseded, rows)

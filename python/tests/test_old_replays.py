@@ -2,6 +2,7 @@
 
 import json
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 
 import shoal
-from cluster import PATIENCE, run
+from cluster import PATIENCE, eventually, run
 from test_old_programs import ALL, NEW, OLD, Upgrade, old_cluster
 from test_rolling_upgrade import RELEASES
 
@@ -98,3 +99,27 @@ def test_an_old_client_caches_no_first_row_that_may_yet_change(
         connect(upgrade).set_feeds(["fast", "slow"], idle_after="1h")
         rows = run(sys.executable, "-c", CACHING, upgrade.cluster, env=upgrade.old_python)
         assert json.loads(rows) == [early, 120]
+
+
+def test_a_known_at_that_the_format_cannot_keep_is_refused(tmp_path: Path) -> None:
+    def devices(time: int) -> Any:
+        return graph.sample(("account", [1]), [-1], input_time=time)["device"].n_id.tolist()
+
+    with old_cluster(RELEASES[12], tmp_path) as upgrade:
+        edges = {PAYS: {"src": [1], "dst": [1], "t": [5]}, USES: {"src": [1], "dst": [8]}}
+        shoal.import_graph(upgrade.cluster, edges=edges, time="t", graph="a")
+        install(upgrade, *ALL)
+        graph = connect(upgrade)
+        login = {USES: {"src": [1], "dst": [9], "known_at": [50]}}
+        with pytest.raises(shoal.InvalidArgument, match="run `shoal upgrade`"):
+            graph.write(edges=login, create_missing=True)
+        assert (graph.clock, devices(50)) == (5, [8])
+
+        def write() -> Any:
+            """A gateway may learn of the upgrade a moment later."""
+            with suppress(shoal.InvalidArgument):
+                return graph.write(edges=login, create_missing=True)
+
+        run(NEW, "upgrade", "--cluster", upgrade.cluster)
+        eventually(write)
+        assert (devices(49), devices(50)) == ([8], [8, 9])
