@@ -9,14 +9,12 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [clock_passes_a_feed_that_begins_with_rows_without_times](bug-clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle | no |
-| [row_without_a_time_loses_to_an_earlier_one_of_its_sequence](bug-row_without_a_time_loses_to_an_earlier_one_of_its_sequence.md) | A row without a time can lose to an earlier row of its sequence | no |
+| [clock_passes_a_feed_that_begins_with_rows_without_times](bug-clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle (fixed in part) | no |
+| [failed_import_of_features_keeps_idle_nodes_alive](bug-failed_import_of_features_keeps_idle_nodes_alive.md) | A failed `import_features` keeps idle nodes alive (fixed in part) | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
 | [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest writes a new node's undated row again, over another feed's later one | no |
-| [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |
-| [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
 | [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](bug-checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
@@ -41,6 +39,10 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [write_without_times_waits_for_good_in_a_copy](bug-write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |
+| [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
+| [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |
+| [row_without_a_time_loses_to_an_earlier_one_of_its_sequence](bug-row_without_a_time_loses_to_an_earlier_one_of_its_sequence.md) | A row without a time can lose to an earlier row of its sequence | no |
 | [ingest_of_a_group_ignores_the_column_that_the_user_names](bug-ingest_of_a_group_ignores_the_column_that_the_user_names.md) | An ingest read a group's own columns although the user had named another | no |
 | [renewed_graph_leaves_out_rows_of_an_added_group](bug-renewed_graph_leaves_out_rows_of_an_added_group.md) | A copy left out rows of an added group that the original stored | no |
 | [ingested_undated_nodes_count_as_another_writer](bug-ingested_undated_nodes_count_as_another_writer.md) | The undated nodes of an ingested export counted as another writer's records | no |
