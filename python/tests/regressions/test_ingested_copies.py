@@ -158,3 +158,38 @@ def test_a_killed_ingest_of_undated_nodes_gives_the_feeds_and_the_horizon(server
     new.bookmark("load")
     assert (new.clock, new.horizon) == (100, 40)
     cluster.must("swap", "default", "next")
+
+
+class NeedsAnImport(AssertionError):
+    """An ingest has refused an export, or has said that its graph differs from the exported one."""
+
+
+def expect_the_proof(cluster, words_of_the_refusal):
+    out, options = export(cluster)
+    load(cluster, *options, "--empty")
+    tables = ["--nodes", out / "nodes", "--edges", out / "edges"]
+    done = cluster.command("ingest", "--graph", "next", "--name", "load", *tables)
+    if words_of_the_refusal in done.stderr:
+        raise NeedsAnImport(done.stderr)
+    assert done.returncode == 0, done.stderr
+    cluster.must("swap", "default", "next")
+
+
+@pytest.mark.xfail(raises=NeedsAnImport, strict=True, reason="no write gives what an import does")
+@pytest.mark.parametrize("has_an_earlier_edge", [False, True])
+def test_a_node_that_was_imported_ahead_of_the_clock_is_ingested(servers, has_an_earlier_edge):
+    tables = {"id": [1, 2], "x": [1, 2], "t": [0, 125]}, {"src": [1], "dst": [1], "t": [100]}
+    old = shoal.import_graph((cluster := servers(1).up()).address, *tables, time="t", window=60)
+    if has_an_earlier_edge:
+        old.write(src=[1, 1], dst=[2, 2], time=[101, 125])
+    refused = "before its node's first row" if has_an_earlier_edge else "ahead of its clock"
+    expect_the_proof(cluster, refused)
+
+
+@pytest.mark.xfail(raises=NeedsAnImport, strict=True, reason="the copy has other zeros")
+def test_a_copy_with_a_row_of_an_added_group_gets_the_proof(servers):
+    tables = {"id": [1], "x": [1], "t": [90]}, {"src": [1], "dst": [1], "t": [100]}
+    old = shoal.import_graph((cluster := servers(1).up()).address, *tables, time="t")
+    old.add_features("risk", 1)
+    old.write(ids=[1], features={"risk": [[7]]}, row_time=107)
+    expect_the_proof(cluster, "differs from the one that was exported, in the rows")
