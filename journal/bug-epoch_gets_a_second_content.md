@@ -16,7 +16,7 @@ What is written to a file must be `history.mark`, and the documents say so.
 through JSON. The old package has no mark, and gives the second content for a `history`. A run on a true image of a loop device refused the object and the mark, and answered the bare name.
 
 **Cost.** Checking a mark takes one more round of calls, and so does `snapshot` of a pin. `history` is a subclass of `str`, which `yaml.safe_dump` refuses: give it `history.mark` or `str(history)`.
-A mark from more than 1,024 leaders ago is checked by its name alone.
+A mark from more than 1,024 leaders ago was checked by its name alone, until [a later fix](bug-old_stamp_gets_a_second_content.md).
 
 **Review.** An independent review found that the original script no longer imitates an image, since servers now notice its copy. The repository's test does. It made `pickle` keep the
 mark, and put the mark into a loader's `state_dict()`: a loader that resumed after the images went back used to wait for the lost epoch, and fail. The test now covers both. Loading a state

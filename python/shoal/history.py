@@ -25,14 +25,17 @@ class History(str):
     changes as the graph is written, and is not for comparing.
     """
 
-    def __new__(cls, mark: str) -> "History":
+    # The mark of a snapshot's own epoch, which servers remember for as long as that can be read.
+    _own: str | None
+
+    def __new__(cls, mark: str, own: str | None = None) -> "History":
         history = super().__new__(cls, mark.partition(".")[0])
-        history.mark = mark
+        history.mark, history._own = mark, own
         return history
 
     def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
         if int(protocol) > TORCH_SAVE_PROTOCOL:
-            return History, (self.mark,)
+            return History, (self.mark, self._own)
         # `torch.load` refuses a checkpoint that holds an unknown class, so this one gets the plain
         # text. Of the functions that it allows by default, only this one returns a string.
         return codecs.encode, (codecs.encode(self, "rot13"), "rot13")
@@ -48,7 +51,7 @@ class Stamped:
         Give it to `graph.snapshot(stamp)` or `connect(min_epoch=stamp)`. They raise `OtherHistory`
         if the graph has since been replaced or restored, and so never give other contents.
         """
-        return f"{self.epoch}@{self.history.mark}"
+        return f"{self.epoch}@{self.history._own or self.history.mark}"
 
 
 def unstamp(at: Any, history: str | None) -> tuple[Any, str | None]:

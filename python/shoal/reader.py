@@ -125,7 +125,8 @@ class Reader:
     @property
     def history(self) -> History:
         """The history that all its epochs belong to. A restore or another import changes it."""
-        return History(self._client.mark())
+        own = None if self._epoch is None else self._client.mark_of(self._epoch)
+        return History(self._client.mark(), own)
 
     def sample(
         self,

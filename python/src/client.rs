@@ -169,6 +169,10 @@ impl Client {
         self.0.mark().to_string()
     }
 
+    fn mark_of(&self, epoch: u64) -> Option<String> {
+        self.0.mark_of(Epoch(epoch)).map(|mark| mark.to_string())
+    }
+
     fn confirm_name(&self, py: Python) -> PyResult<()> {
         call(py, None, |call| self.0.confirm_name(call))
     }

@@ -61,7 +61,12 @@ impl State {
     /// Whether this state has the epoch of a mark, with the same content and in the same history.
     pub fn holds(&self, mark: Mark) -> bool {
         let (lineage, newest) = (&self.layout.lineage, self.newest());
-        mark.epoch <= newest && !lineage.contradicts(mark) && !lineage.has_passed_by(mark, newest)
+        // Members of every release must decide alike, and earlier ones judge so old a mark by its history alone.
+        let is_contradicted = match !self.layout.uses(14) && lineage.has_forgotten(mark.branch) {
+            true => mark.history != lineage.history(),
+            false => lineage.contradicts(mark),
+        };
+        mark.epoch <= newest && !is_contradicted && !lineage.has_passed_by(mark, newest)
     }
 
     /// Whether this state has reached `revision`, and that entry was made by another leader than the

@@ -15,6 +15,14 @@ use crate::read::Wanted;
 use crate::{Call, Client};
 
 impl Client {
+    /// The mark of an epoch that an earlier leader committed, if this client knows which one did. Unlike a
+    /// later mark, it can be checked for as long as its epoch can be read.
+    pub fn mark_of(&self, epoch: Epoch) -> Option<Mark> {
+        let lineage = &self.cluster.map.load().lineage;
+        // The map may be out of date, so it does not show where its last branch ends.
+        lineage.branch_of(epoch).filter(|&it| it != lineage.last()).map(|_| lineage.mark(epoch))
+    }
+
     /// Fails unless the graph still has the epoch of a [`Client::mark`] that was saved, with the same
     /// content. Unlike [`Client::check_history`], this notices a restore that the servers could not, as
     /// from images of their disks.

@@ -12,6 +12,7 @@
 //! checks that mark against every lineage that it meets later.
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use shoal_types::{Epoch, mix};
 
 use crate::Error;
 
-/// A lineage forgets its oldest branch when it has more than this many.
+/// A lineage remembers this many of its latest branches, and older ones only while they can be read.
 const MAX_BRANCHES: usize = 1_024;
 
 /// What an operator should do if it is not known whether a restore was made.
@@ -72,7 +73,8 @@ shoal_wire::message! { Claim { 1: seen, 2: branch, 3: last } }
 pub struct Lineage {
     history: HistoryId,
     restored: bool,
-    /// Each branch with its first epoch, oldest first. Empty until the import is committed.
+    /// Each branch with its first epoch, oldest first. Empty until the import is committed. Where the numbers
+    /// skip, the branch before the gap only says where the one before it ends.
     branches: Vec<(Epoch, BranchId)>,
 }
 shoal_wire::message! { Lineage { 1: history, 2: restored, 3: branches } }
@@ -105,18 +107,40 @@ impl Lineage {
         (self.history, self.restored) = (history, true);
     }
 
-    /// Begins a new branch at the epoch `first`.
+    /// Begins a new branch at the epoch `first`, and forgets the old ones.
     pub fn branch(&mut self, first: Epoch, nonce: u64) {
+        self.branch_keeping(first, nonce, |_| false);
+    }
+
+    /// The same, but keeps each old branch for whose epochs `is_readable` holds.
+    pub fn branch_keeping(
+        &mut self,
+        first: Epoch,
+        nonce: u64,
+        is_readable: impl Fn(Range<Epoch>) -> bool,
+    ) {
         self.branches.push((first, BranchId { number: self.last().number + 1, nonce }));
-        if self.branches.len() > MAX_BRANCHES {
-            self.branches.remove(0);
-        }
+        let (all, old) = (&self.branches, self.branches.len().saturating_sub(MAX_BRANCHES));
+        let is_needed = |at: usize| is_readable(all[at].0..all[at + 1].0);
+        let is_kept = |&at: &usize| at >= old || is_needed(at) || (at > 0 && is_needed(at - 1));
+        self.branches = (0..all.len()).filter(is_kept).map(|at| all[at]).collect();
+    }
+
+    /// The branch that holds an epoch, unless that has been forgotten.
+    pub fn branch_of(&self, epoch: Epoch) -> Option<BranchId> {
+        let at = self.branches.iter().rposition(|&(first, _)| first <= epoch)?;
+        let (branch, next) = (self.branches[at].1, self.branches.get(at + 1));
+        next.is_none_or(|(_, next)| next.number == branch.number.wrapping_add(1)).then_some(branch)
+    }
+
+    /// Whether this lineage has had a branch with that one's number, and no longer has it.
+    pub fn has_forgotten(&self, BranchId { number, .. }: BranchId) -> bool {
+        number < self.last().number && self.branches.iter().all(|(_, own)| own.number != number)
     }
 
     /// The mark of an epoch. An epoch whose branch has been forgotten gets the default branch.
     pub fn mark(&self, epoch: Epoch) -> Mark {
-        let branch = self.branches.iter().rfind(|&&(first, _)| first <= epoch);
-        Mark { history: self.history, branch: branch.map(|it| it.1).unwrap_or_default(), epoch }
+        Mark { history: self.history, branch: self.branch_of(epoch).unwrap_or_default(), epoch }
     }
 
     /// Whether the mark is certainly not of this history.
@@ -129,12 +153,17 @@ impl Lineage {
     /// Whether the mark's epoch belongs to another branch in this lineage, so that its contents were
     /// lost. The mark's history id is ignored.
     pub fn has_lost(&self, Mark { branch, epoch, .. }: Mark) -> bool {
+        let has_forgotten_any = self.branches.len() <= self.last().number as usize;
+        if has_forgotten_any && branch == BranchId::default() {
+            return false;
+        }
         let found = self.branches.iter().position(|(_, own)| own.number == branch.number);
         match found {
             Some(at) => {
                 self.branches[at].1 != branch
                     || self.branches.get(at + 1).is_some_and(|&(next, _)| next <= epoch)
             }
+            None if self.has_forgotten(branch) => self.branch_of(epoch).is_some(),
             None => {
                 branch.number > self.last().number
                     && self.branches.last().is_some_and(|&(first, _)| epoch <= first)

@@ -48,7 +48,12 @@ impl Catalog {
     pub(super) fn extend_history(&mut self, epoch: Epoch) {
         let leader = self.state.layout.leader();
         if self.state.layout.lineage.last().nonce != leader {
-            self.edit().lineage.branch(epoch, leader);
+            let keeps_readable = self.state.layout.uses(14);
+            let (horizon, pinned) = (self.state.horizon, self.state.pinned());
+            self.edit().lineage.branch_keeping(epoch, leader, |epochs| {
+                keeps_readable
+                    && (epochs.end > horizon || pinned.iter().any(|pin| epochs.contains(pin)))
+            });
         }
     }
 

@@ -11,6 +11,7 @@ mod graphs;
 mod histories;
 mod import;
 mod late_changes;
+mod marks;
 mod model;
 mod moves;
 mod placement;
