@@ -21,4 +21,4 @@ files that it writes before it is upgraded are covered by the scrub alone.
 
 **Review.** An independent review played the script again, and repaired replicas between servers of both releases under writes. It found nothing. The changed
 test still fills the disk at the same four files, and demands the same of each. A whole folder of a lost history, put back by hand with its manifest, would
-still not be noticed.
+still not have been noticed, until [a later fix](bug-replica_of_a_lost_history_is_served.md).

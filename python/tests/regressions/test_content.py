@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import shoal
-from cluster import eventually
+from cluster import eventually, run
 
 
 def test_edges_that_left_the_window_are_not_counted(servers):
@@ -133,6 +133,59 @@ def test_a_saved_epoch_that_a_disk_image_took_back_is_refused(servers, restarts)
                 cluster.connect(min_epoch=ack.epoch, history=history)
         write(graph, 3)
     assert graph.snapshot(kept.epoch, history=kept.history).features([7]).x[0, 0] == 1
+
+
+@pytest.mark.parametrize("put_back", [[0], [0, 1]])
+def test_a_replica_of_a_lost_history_that_is_put_back_by_hand_is_set_aside(servers, put_back):
+    cluster = servers(3, "--retention", "2s").up().load(100, 300, 4, "--partitions", 1)
+    cluster.stop(*cluster.all)
+    for server in cluster.all:
+        run("cp", "-a", cluster.data(server), cluster.folder / f"backup-{server}")
+    write(cluster.up().connect(), 2)
+
+    def replica(server):
+        return next(cluster.data(server).glob("graphs/*/replicas/*"))
+
+    def is_saved(server):
+        # The note of a checkpoint's origin is the last file that it writes.
+        with suppress(FileNotFoundError):
+            times = {it.name: it.stat().st_mtime_ns for it in (replica(server) / "0").iterdir()}
+            saved = [time for name, time in times.items() if name.startswith("versions.")]
+            return saved and times.get("origin", 0) >= max(saved)
+
+    eventually(lambda: all(map(is_saved, put_back)))
+    cluster.stop(*cluster.all)
+    for server in cluster.all:
+        replica(server).rename(cluster.folder / f"lost-{server}")
+        cluster.wipe(server)
+        (cluster.folder / f"backup-{server}").rename(cluster.data(server))
+    graph = cluster.up().connect()
+    graph.snapshot(write(graph, 3).epoch).pin("kept")
+    for server in put_back:
+        eventually(lambda server=server: is_saved(server))
+    cluster.stop(*put_back)
+    for server in put_back:
+        folder = replica(server)
+        shutil.rmtree(folder)
+        (cluster.folder / f"lost-{server}").rename(folder)
+    cluster.up(*put_back)
+    for _ in range(20):
+        assert cluster.connect(cache_bytes=0).snapshot("kept").features([7]).x[0, 0] == 3
+    assert all("this replica is of a lost history" in cluster.log(it) for it in put_back)
+
+
+def test_the_stamp_of_a_pin_names_the_leader_of_its_own_epoch(servers):
+    """Servers forget the leaders of epochs that can no longer be read."""
+    cluster = servers(1).up().load(100, 300)
+    graph = cluster.connect()
+    ack = write(graph, 1)
+    graph.snapshot(ack.epoch).pin("kept")
+    cluster.kill(0)
+    write(cluster.up().connect(), 2)
+    pin = cluster.connect().snapshot("kept")
+    rows = pin.features([7])
+    assert pin.stamp == rows.stamp == pickle.loads(pickle.dumps(rows)).stamp == ack.stamp
+    assert pin.history.mark != ack.history.mark
 
 
 def test_a_history_is_saved_as_its_plain_text():

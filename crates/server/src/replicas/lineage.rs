@@ -27,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::generation::Generation;
 use super::home::Home;
+use super::origin;
 use crate::peers::messages::{decode, encode};
 use crate::ports::{Disk, Ports};
 
@@ -48,7 +49,9 @@ impl LineageFile {
         loop {
             let state = ports.state();
             let (root, shared) = (root.to_owned(), last_shared_epoch(before.as_ref(), &state));
-            let (suspects, mut unlisted) = ports.disk.run(move || suspects(&root, shared)).await?;
+            let own = state.clone();
+            let (suspects, mut unlisted) =
+                ports.disk.run(move || suspects(&root, shared, &own)).await?;
             let is_clear = suspects.is_empty() && unlisted.is_empty();
             if is_clear || ports.catalog.is_agreed(&state).await {
                 let (now, history) = (&state.layout.lineage, state.layout.lineage.history());
@@ -110,11 +113,11 @@ pub(crate) fn last_shared_epoch(before: Option<&Lineage>, state: &State) -> Epoc
 /// A replica that may be of a lost history, and the folder of its partition.
 type Suspect = (Home, Generation);
 
-/// Finds the replicas under `root` that hold an epoch after `shared`, or that may do so, and the
-/// partitions' folders that cannot be listed.
-fn suspects(root: &Path, shared: Epoch) -> io::Result<(Vec<Suspect>, Vec<Home>)> {
-    let is_suspect = |generation: &Generation| match generation.checkpoint {
-        Ok(_) => generation.epoch > shared,
+/// Finds the replicas under `root` that hold an epoch after `shared`, or that may do so, or whose
+/// [origin] is lost, and the partitions' folders that cannot be listed.
+fn suspects(root: &Path, shared: Epoch, state: &State) -> io::Result<(Vec<Suspect>, Vec<Home>)> {
+    let is_suspect = |generation: &Generation| match &generation.checkpoint {
+        Ok(checkpoint) => generation.epoch > shared || origin::is_lost(checkpoint, state),
         // A folder of another release is never opened, and must stay as that release left it.
         Err(StoreError::Incompatible { .. }) => false,
         Err(_) => true,

@@ -14,7 +14,7 @@
 //! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`] |
 //! | getting a replica | [`repair`], [`upload`], [`staging`] |
 //! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers, [`roll_call`] |
-//! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`inventory`] |
+//! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`origin`], [`inventory`] |
 //!
 //! Sockets and threads are reached through [`ports`](crate::ports), so that tests can simulate them.
 
@@ -31,6 +31,7 @@ pub(crate) mod home;
 mod inventory;
 mod lineage;
 mod memory;
+mod origin;
 mod reading;
 mod relaying;
 mod repair;

@@ -37,6 +37,7 @@ use crate::replicas::Replicas;
 use crate::replicas::follow::Follower;
 use crate::replicas::generation::Generation;
 use crate::replicas::memory::WARM_UP;
+use crate::replicas::origin;
 use crate::replicas::slot::Slot;
 use crate::replicas::staging::{Staging, Trust, import_digest};
 
@@ -193,6 +194,7 @@ impl Copier<'_> {
             let mut replica = Replica::open(&dir)?;
             replica.ask_before_merging(move |room| budget.grant_merge(&*disk, room));
             replica.retain(horizon, &pinned);
+            origin::note(&replica.checkpoint(), &state);
             Ok((Arc::new(replica), dir))
         };
         let warm_until = Instant::now() + WARM_UP;

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::BYTES_PER_S;
 use crate::budget::small_jobs::SMALL_JOBS;
 use crate::ports::next_beat;
-use crate::replicas::Replicas;
 use crate::replicas::slot::Slot;
+use crate::replicas::{Replicas, origin};
 
 const TICK: Duration = Duration::from_millis(500);
 /// The least time between two looks at all the replicas.
@@ -123,8 +123,10 @@ impl Replicas {
             }
             return;
         };
-        let job = |replica: &Replica, pace: &mut dyn FnMut(u64)| {
+        let state = self.ports.state();
+        let job = move |replica: &Replica, pace: &mut dyn FnMut(u64)| {
             replica.take_step(pace)?;
+            origin::note(&replica.checkpoint(), &state);
             if replica.wants_tidying() { replica.tidy(pace) } else { Ok(()) }
         };
         let has_failed = !self.attempt(slot, &replica, job).await;
