@@ -25,7 +25,7 @@ failed too. `test_a_read_that_waits_too_long_for_disks_says_so` is from the firs
 
 **What was ruled out.** [The turns at a slow disk](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) were not the cause, and are unchanged. Nor was a report missing, since every read begins with a look-up, whose replies end with one.
 
-**What remains.** By reading, a timeout does not name the disk in two cases: if the shortage begins during the read's last round of calls, and if a server that has just started is still loading its rows.
+**What remains.** By reading, a timeout does not name the disk in two cases: if the shortage begins during the read's last round of calls, and if a server that has just started is still loading its rows. [A later fix](bug-timeout_does_not_name_a_loading_disk.md) deals with those.
 
 **Review.** An independent review of the first fix read batches of 100,000 rows from three servers of 300 MiB, while a writer replaced every row and servers were paused and squeezed. No row was wrong, and no server died.
 A tester who had not seen the second fix read it, and then lowered and raised three servers' limits every five seconds, and restarted one, while rows were being replaced. All 445 reads of 20,000 rows succeeded

@@ -141,6 +141,7 @@ struct Record {
     /// Whether its last report said that it reads rows from disk.
     is_short_of_memory: bool,
     has_old_rows_on_disk: bool,
+    is_loading_rows: bool,
 }
 
 impl Record {
@@ -328,6 +329,15 @@ impl Health {
     /// Whether a server said, when it was last heard from, that it reads rows from disk.
     pub fn is_short_of_memory(&self, server: ServerId) -> bool {
         self.servers.get(&server).is_some_and(|record| record.is_short_of_memory)
+    }
+
+    pub(crate) fn note_loading(&mut self, server: ServerId, is_loading: bool) {
+        self.servers.entry(server).or_default().is_loading_rows = is_loading;
+    }
+
+    /// Whether a server said, when it was last heard from, that it is still loading its rows.
+    pub(crate) fn is_loading_rows(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|record| record.is_loading_rows)
     }
 
     /// Records that a server answered in good time, and said that it had `busy` calls under way.

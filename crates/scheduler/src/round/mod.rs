@@ -373,7 +373,7 @@ impl Round {
         let out_of_time = cx.now >= self.deadline;
         if !self.has_everything(cx.map) {
             let error = out_of_time.then(|| self.timeout_error(cx))?;
-            return Some(Err(timeout::with_shortage_of_memory(error, cx).into()));
+            return Some(Err(timeout::with_slow_disks(error, cx).into()));
         }
         // A call that has sent all its chunks is about to send its report, and is worth waiting for.
         if !out_of_time && self.calls.iter().any(Call::is_ending) {

@@ -1,11 +1,14 @@
 //! The error of a round that ran out of time. It says which of three things happened, since each has a
 //! different cure: a partition had no majority, servers were slow, or the time went by in the client.
 
+use std::collections::BTreeSet;
+
 use shoal_protocol::{ClusterMap, Error, ServerId, majority};
 use shoal_types::PartitionId;
 
 use super::{Cause, Context, Goal, Round};
 use crate::call::Call;
+use crate::health::Health;
 
 /// A message names at most this many partitions.
 const PARTITIONS_NAMED: usize = 16;
@@ -48,7 +51,7 @@ impl Round {
             return Error::Unavailable { partitions, message, lack: None };
         }
         let cause = match 2 * waited > timeout {
-            true => "so they or the network are overloaded",
+            true => "so they, their disks or the network are overloaded",
             false => "and the rest went by in this process",
         };
         let message = format!(
@@ -122,17 +125,18 @@ impl Round {
 
 /// Adds to the error of a timeout which of the servers that it is about have said that they read rows
 /// from disk, since that may be why they were slow.
-pub(super) fn with_shortage_of_memory(mut error: Error, cx: &Context) -> Error {
+pub(super) fn with_slow_disks(mut error: Error, cx: &Context) -> Error {
     if let Error::Unavailable { partitions, message, .. } = &mut error {
-        let mut short = Vec::from_iter(partitions.iter().flat_map(|&at| cx.map.replicas(at)));
-        short.retain(|&&server| cx.health.is_short_of_memory(server));
-        short.sort_unstable();
-        short.dedup();
-        if !short.is_empty() {
-            let names = Vec::from_iter(short.iter().map(ToString::to_string)).join(", ");
-            *message +=
-                &format!(". Server {names} has run short of memory, and reads rows from disk");
-        }
+        let servers = BTreeSet::from_iter(partitions.iter().flat_map(|&at| cx.map.replicas(at)));
+        let mut add = |applies: fn(&Health, ServerId) -> bool, words| {
+            let named = servers.iter().filter(|&&&server| applies(cx.health, server));
+            let names = Vec::from_iter(named.map(ToString::to_string)).join(", ");
+            if !names.is_empty() {
+                *message += &format!(". Server {names} {words}");
+            }
+        };
+        add(Health::is_short_of_memory, "has run short of memory, and reads rows from disk");
+        add(Health::is_loading_rows, "is still loading its rows from disk");
     }
     error
 }

@@ -179,6 +179,7 @@ impl Call<'_> {
             pass,
             disk_reads: self.disk_reads,
             has_old_rows_on_disk: holdings.is_some_and(Holdings::has_old_rows_on_disk),
+            is_loading_rows: holdings.is_some_and(Holdings::is_loading_rows),
         }
     }
 }

@@ -60,6 +60,10 @@ pub trait Holdings: Send + Sync + 'static {
     fn is_short_of_memory(&self) -> bool;
     /// Whether some replica's sealed rows do not fit in memory.
     fn has_old_rows_on_disk(&self) -> bool;
+    /// Whether some replica has yet to load the rows that it was opened with.
+    fn is_loading_rows(&self) -> bool {
+        false
+    }
     /// Reports that a read met bytes that fail their checksum.
     fn damaged(&self, partition: PartitionId, damage: &shoal_graph::Damage);
 }

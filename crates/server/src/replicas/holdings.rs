@@ -1,6 +1,7 @@
 //! The replicas and the mirror, as reads see them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use shoal_graph::{View, ViewError};
@@ -76,6 +77,11 @@ impl Holdings for Held {
     fn has_old_rows_on_disk(&self) -> bool {
         let slots = self.replicas.slots.read();
         slots.values().any(|slot| slot.serving().is_some_and(|it| it.has_old_rows_on_disk()))
+    }
+
+    fn is_loading_rows(&self) -> bool {
+        let slots = self.replicas.slots.read();
+        slots.values().any(|slot| slot.is_loading_rows.load(Ordering::Relaxed))
     }
 
     fn is_short_of_memory(&self) -> bool {

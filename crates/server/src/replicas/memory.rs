@@ -2,6 +2,7 @@
 //! and checks what is in memory.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -47,6 +48,9 @@ impl Replicas {
                         self.warm(&replica, Instant::now() + TICK, Replica::is_cold).await
                 {
                     slot.condemn(&replica, &damage);
+                }
+                if slot.replica().is_some_and(|it| !it.is_too_cold_to_serve()) {
+                    slot.is_loading_rows.store(false, Ordering::Relaxed);
                 }
             }
         }

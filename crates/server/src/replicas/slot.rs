@@ -81,6 +81,8 @@ pub(super) struct Slot {
     lent_at: Mutex<Option<Instant>>,
     /// Set once a repair of this replica has finished, until the peers have been told to end their loans.
     pub has_finished_copy: AtomicBool,
+    /// Whether the replica was put into service before its rows were loaded, and still lacks some.
+    pub is_loading_rows: AtomicBool,
     /// While there is no replica, the checkpoint that is being repaired. Peers may need its sound files.
     pub in_repair: Mutex<Option<Checkpoint>>,
     /// The file for which that was condemned, until the first attempt to mend it.
@@ -112,6 +114,7 @@ impl Slot {
             loans,
             lent_at: Mutex::default(),
             has_finished_copy: AtomicBool::new(false),
+            is_loading_rows: AtomicBool::new(false),
             in_repair,
             damaged_file: Mutex::default(),
             trouble,

@@ -207,6 +207,7 @@ impl Copier<'_> {
         let fill = move || {
             // The first reads must already know whether the rows fit, or they would fill the page cache.
             replica.evict(Epoch(0));
+            slot.is_loading_rows.store(replica.is_too_cold_to_serve(), Ordering::Relaxed);
             slot.fill(replica, start_epoch)
         };
         ports.disk.run(fill).await;
