@@ -16,28 +16,48 @@ const REPLACE_AFTER: Duration = Duration::from_secs(300);
 
 #[test]
 fn the_power_fails_while_a_lost_majority_is_rebuilt() {
-    assert!((0..5).any(|_| lose_power_while_rebuilding(2)), "every rebuild was over too soon");
+    let was_building = |_| lose_power_while_rebuilding(Dead::MemberAndOther);
+    assert!((0..5).any(was_building), "every rebuild was over too soon");
+}
+
+#[test]
+fn the_power_fails_while_the_replicas_of_two_members_are_rebuilt() {
+    let was_building = |_| lose_power_while_rebuilding(Dead::TwoMembers);
+    assert!((0..5).any(was_building), "every rebuild was over too soon");
 }
 
 #[test]
 #[ignore = "it waits five minutes, so `make faults` runs it"]
 fn the_power_fails_while_a_dead_server_is_replaced() {
-    assert!(lose_power_while_rebuilding(1), "the rebuild was over too soon");
+    assert!(lose_power_while_rebuilding(Dead::Member), "the rebuild was over too soon");
+}
+
+/// Which servers die, by their seats in the catalog.
+#[derive(Clone, Copy, PartialEq)]
+enum Dead {
+    Member,
+    MemberAndOther,
+    /// A member that restarts must hear from three of the other four, so one of these has to return.
+    TwoMembers,
 }
 
 /// Kills some of a partition's servers, and checks every batch and write. Returns whether a
 /// replica was being built as the power first failed.
-fn lose_power_while_rebuilding(deaths: usize) -> bool {
+fn lose_power_while_rebuilding(deaths: Dead) -> bool {
     let mut service = Service::holding(payments(), SERVERS, 6, &["--replace-after", "5m"]);
     let admin =
         Admin::new(service.cluster.address(), &Dialer::from_environment().unwrap()).unwrap();
     let (writer, reader, before) = (service.client(), service.client(), service.placement());
-    let wait = if deaths == 1 { REPLACE_AFTER } else { REPLACE_AFTER / 100 };
-    // A member that restarts must hear from three of the other four, so only one member dies.
+    let wait = if deaths == Dead::Member { REPLACE_AFTER } else { REPLACE_AFTER / 100 };
     let members = service.status().unwrap().catalog.members;
     let spare = (0..SERVERS).find(|&id| members.iter().all(|it| it.0 as usize != id)).unwrap();
-    let peers = before.iter().filter(|servers| servers.contains(&spare)).flatten();
-    let dead = &[peers.copied().find(|&id| id != spare).unwrap(), spare][..deaths];
+    let shared = before.iter().find(|servers| servers.contains(&spare)).unwrap();
+    let peers = Vec::from_iter(shared.iter().copied().filter(|&id| id != spare));
+    let dead = match deaths {
+        Dead::Member => vec![peers[0]],
+        Dead::MemberAndOther => vec![peers[0], spare],
+        Dead::TwoMembers => peers,
+    };
     let (writes, ids) = (Vec::from_iter((0..20_000).map(|n| service.nth_write(n))), payments().ids);
     let sample =
         Sample { seeds: &ids[..40], fanouts: &[5, 5], features: true, ..Sample::default() };
@@ -82,9 +102,16 @@ fn lose_power_while_rebuilding(deaths: usize) -> bool {
             living.for_each(|server| service.cluster.restart(server).unwrap());
             sleep(Duration::from_millis(lasts_ms));
         }
+        // The catalog may call off a rebuild when its server returns.
+        let returns = deaths == Dead::TwoMembers;
+        if returns {
+            service.cluster.restart(dead[1]).unwrap();
+        }
         eventually("the new replicas serve", || {
             let added = admin.status().map(|status| new_replicas(&status, &before));
-            added.is_ok_and(|it| !it.is_empty() && it.iter().all(|&it| it == ReplicaState::Serving))
+            added.is_ok_and(|it| {
+                (returns || !it.is_empty()) && it.iter().all(|&it| it == ReplicaState::Serving)
+            })
         });
         let seen = writer.seen().0;
         eventually("writes go on", || writer.seen().0 > seen + 10);
