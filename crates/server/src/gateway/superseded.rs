@@ -77,7 +77,10 @@ impl WrittenRows {
         let state = replicas.ports().state_where(|state| state.newest() >= ack.epoch).await;
         let writes = state.log.record(ack.epoch).map_or(&[][..], |record| &record.writes);
         let own = self.attempt.filter(|(name, _)| writes.iter().any(|it| it.write == *name));
-        let all = || (0..schema.partitions).map(PartitionId).collect();
+        let all = || match writes.iter().find(|it| it.position == ack.position) {
+            Some(committed) => committed.partitions.iter().collect(),
+            None => (0..schema.partitions).map(PartitionId).collect(),
+        };
         let (mut open, mut total) = (own.map_or_else(all, |it| it.1), 0);
         while !open.is_empty() {
             let (state, mut asked) = (replicas.ports().state(), FuturesUnordered::new());
