@@ -199,6 +199,13 @@ def test_ranks_that_wait_for_each_other_in_different_loaders_raise(server):
     assert all("only one rank's share" in it for it in job(server, "passes_over_different_loaders"))
 
 
+@pytest.mark.parametrize("ranks", [2, 3])
+def test_a_split_that_another_rank_has_had_whole_is_not_repeated_in_silence(server, ranks):
+    for first, second in job(server, "splits_in_another_order", ranks):
+        assert first == COUNT // ranks
+        assert "pass their parts of the seeds round, pass rank=0, world_size=1" in str(second)
+
+
 def test_a_lone_loader_that_has_passed_for_a_part_is_found_out(server):
     refusal, _ = job(server, "a_lone_loader_while_the_other_rank_waits_at_the_next")
     assert "rank=0, world_size=1" in refusal
