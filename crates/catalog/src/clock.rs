@@ -101,12 +101,15 @@ pub(crate) struct Clock {
     /// While an export is ingested into this graph, which began empty: its clock, and its latest time. The feeds hold
     /// nothing back before that clock, and the ingest's writes leave the graph paused.
     replayed: Option<(Time, Time)>,
+    /// The feeds that are idle once the pause ends. They are [found](Self::left_behind_by) anew before each entry.
+    pub left_behind: Vec<(String, crate::Time)>,
 }
 shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
-        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed
+        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed;
+        left_behind
     }
 }
 
@@ -133,6 +136,23 @@ impl Clock {
             (self.latest, self.ahead_edges) = (latest, exported.ahead_edges);
             self.ahead.insert(latest, exported.ahead_edges);
         }
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    /// The feeds of this copy that the clock of its `parent` has gone on without since the export, each with when it
+    /// was last active there. They are idle there, and have got no further than here.
+    pub fn left_behind_by(&self, parent: &Self, at: crate::Time) -> Vec<(String, crate::Time)> {
+        let paused = self.feeds.iter().filter(|it| it.1.active == PAUSED && self.now < parent.now);
+        let is_left = |own: &Feed, there: &Feed| {
+            own.reached == there.reached && parent.state_of(there, at) == FeedState::Idle
+        };
+        let left = paused.filter_map(|(name, own)| {
+            Some((name.clone(), parent.feeds.get(name).filter(|it| is_left(own, it))?.active))
+        });
+        left.collect()
     }
 
     /// The latest time that has been written, or that the clock was moved to.
@@ -223,6 +243,9 @@ impl Clock {
     /// Lets the feeds of a copy go idle from now on.
     pub fn unpause(&mut self, at: crate::Time) {
         if std::mem::take(&mut self.is_paused) {
+            for (name, active) in std::mem::take(&mut self.left_behind) {
+                self.feeds.entry(name).and_modify(|it| it.active = active);
+            }
             self.feeds.values_mut().filter(|it| it.active == PAUSED).for_each(|it| it.active = at);
         }
     }

@@ -272,21 +272,53 @@ class HeldBack(AssertionError):
     """A copy's clock has waited for a feed that the original's did not wait for."""
 
 
-@pytest.mark.xfail(raises=HeldBack, strict=True, reason="the feed may have woken since the export")
+def pay(graph: shoal.Graph, time: int, **more: Any) -> shoal.Ack:
+    return graph.write(src=[1], dst=[2], time=time, edge_attr=[1.0], e_id=[time], **more)
+
+
+def with_an_idle_feed(cluster: Servers) -> shoal.Graph:
+    graph = payments(cluster)
+    graph.set_feeds(["nightly"], "2s")
+    pay(graph, 60)
+    eventually(lambda: graph.clock == 60)
+    return graph
+
+
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 def test_a_feed_that_was_idle_holds_nothing_back_in_the_copy(one: Servers) -> None:
-    def write(graph: shoal.Graph, time: int) -> int:
-        return graph.write(src=[1], dst=[2], time=time, edge_attr=[1.0], e_id=[time]).late
+    old = with_an_idle_feed(one)
+    for graph in old, copy(one):
+        assert [pay(graph, it).late for it in (80, 70)] == [0, 1]
 
-    old = payments(one)
-    old.set_feeds(["nightly"], "2s")
-    write(old, 60)
-    eventually(lambda: old.clock == 60)
+
+@pytest.mark.parametrize("woken_at", [None, 55, 65])
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_copy_waits_for_a_feed_that_its_parent_has_not_left_behind(
+    one: Servers, woken_at: int | None
+) -> None:
+    old = with_an_idle_feed(one)
     new = copy(one)
-    if one.status("--graph", "next")["clock"]["feeds"][0]["state"] == "waiting":
+    if woken_at:
+        pay(old, woken_at, bookmark=("nightly", "", "1"))
+        pay(old, 80)
+        eventually(lambda: old.clock == 80)
+    # Its feeds cannot have gone idle by the epoch of its first write.
+    epoch = pay(new, 80).epoch
+    assert new.snapshot(epoch).clock == 60
+
+
+@pytest.mark.xfail(raises=HeldBack, strict=True, reason="the feed may have woken since the export")
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_feed_that_was_idle_holds_nothing_back_in_another_cluster(
+    one: Servers, servers: Any
+) -> None:
+    old = with_an_idle_feed(one)
+    new = load(servers(1).up(), *export(one)[1])
+    assert [pay(old, it).late for it in (80, 70)] == [0, 1]
+    epoch = pay(new, 80).epoch
+    if new.snapshot(epoch).clock == 60:
         raise HeldBack
-    for graph in old, new:
-        assert [write(graph, it) for it in (80, 70)] == [0, 1]
+    assert pay(new, 70).late == 1
 
 
 def test_types_without_nodes_keep_their_features_or_the_lack_of_them(one: Servers) -> None:

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shoal_protocol::bookmarks::{PARENT, Parent};
 use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{DEFAULT_GRAPH, MAX_GRAPHS, check_graph_name};
@@ -201,6 +202,7 @@ impl Catalogs {
                 order => naming.push((at, order)),
             }
         }
+        by_graph.keys().for_each(|&id| self.find_feeds_left_behind(id));
         let has_feeds =
             |it: &Catalog| u64::from(it.clock.as_ref().is_some_and(|it| it.has_feeds()));
         let with_feeds: u64 = self.graphs.values().map(has_feeds).sum();
@@ -235,6 +237,24 @@ impl Catalogs {
             }
         }
         verdicts
+    }
+
+    /// A copy waits for all its feeds from its first write on, since one that was idle at the export may have woken.
+    /// If the cluster has the copy's parent, that shows which have not. This tells the copy's clock.
+    fn find_feeds_left_behind(&mut self, id: GraphId) {
+        let left_behind = |copy: &Catalog| {
+            let clock =
+                copy.clock.as_ref().filter(|it| it.is_paused() && copy.state.layout.uses(14))?;
+            let Parent(parent, mark) = Parent::decode(copy.bookmarks.get(PARENT))?;
+            let parent = self.graphs.get(&parent).filter(|it| it.state.holds(mark))?;
+            let mut feeds = clock.left_behind_by(parent.clock.as_ref()?, parent.state.now);
+            feeds.retain(|(name, _)| copy.bookmarks.get(name) == parent.bookmarks.get(name));
+            Some(feeds)
+        };
+        let feeds = self.graphs.get(&id).and_then(left_behind).unwrap_or_default();
+        if let Some(clock) = self.graphs.get_mut(&id).and_then(|it| it.clock.as_mut()) {
+            clock.left_behind = feeds;
+        }
     }
 
     fn becoming(mut self, result: &[u8]) -> Self {
