@@ -1,6 +1,6 @@
-# An ingest writes a new node's undated row again, over another feed's later one
+# An ingest wrote a new node's undated row again, over another feed's later one
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -8,8 +8,18 @@
 
 **Cause.** An ingest cannot know which of its nodes are new. So it brings each undated row along with the node's first edge, and sends it again at the end.
 
-**Fix.** None has been tried. Asking the graph which nodes exist would not do, since a slower feed may yet create one sooner. A write needs a way to say that a row counts only if its node is older than some time.
+**Fix.** Before it sends such a row again, the ingest reads when its node was created, and with which row. If that is its own, it marks the row as `unless_created_at` that time. From format 14 on, the replicas then leave it out, or let it wait for the case that a slower feed creates the node sooner, exactly as in one write.
 
-**Test.** Its script in `python/tests/known_bugs`, as an expected failure.
+| option | why, or why not |
+| --- | --- |
+| Ask the graph, and do not send the row again. | A slower feed may yet create the node sooner. The first copy is then left out too, and the row is lost. |
+| Send it with the first edge's time as its `row_time`. | It would still replace another feed's undated row, and would lose to a dated one if a slower feed created the node. |
+| Give the first copy both times. | A day's rows would all be ahead of the clock until the run ended, which only 256 MiB may be. |
+| Let the replicas compare only the times. | If another writer had created the node at the same time, as is common when times are days, both copies would be left out. |
+| **Ask the graph, and let the replicas decide.** | It also holds if an earlier run sent the first copy. |
 
-**Cost.** None.
+The first four were rejected on paper.
+
+**Test.** `regressions/test_undated_rows.py`: `test_a_new_nodes_row_does_not_replace_another_feeds_later_one` and `test_new_nodes_with_strings_and_groups_keep_the_later_rows`. The others there show that no row is left out wrongly.
+
+**Cost.** Each write of such rows is preceded by one read of when their nodes were created, and one of each group for the new ones. That was not measured. Format 14 has one more column in a write's parts. Where the ingest cannot show that the row created its node, it is stored again as before: if the creation has left the window, or is no later than the feed's earlier files.

@@ -73,6 +73,9 @@ pub struct Write<'a> {
     /// order, and the write then has the same effect as if each had been written by itself in that
     /// order.
     pub edges_before: Option<&'a [u32]>,
+    /// With `edges_before`, optionally a time for each row, or [`Time::MIN`]. The row is left out if its node was
+    /// created at exactly that time, unless a slower feed yet creates it sooner.
+    pub unless_created_at: &'a [Time],
     /// Nodes by type, or with named features. Their rows come after those of `ids`, in this order.
     pub nodes: &'a [WriteNodes<'a>],
     /// Edges by relation. They come after those of `src` and `dst`, in this order. A relation may be here
@@ -299,9 +302,11 @@ impl Client {
             ids_have_names: write.ids_have_names,
             nodes: write.nodes.iter().map(WriteNodes::encoded).collect(),
             edges: write.edges.iter().map(WriteEdges::encoded).collect(),
-            sequence: write
-                .edges_before
-                .map(|it| proto::Sequence { edges_before: it.to_vec(), known_at_dates_rows: true }),
+            sequence: write.edges_before.map(|it| proto::Sequence {
+                edges_before: it.to_vec(),
+                unless_created_at: write.unless_created_at.to_vec(),
+                known_at_dates_rows: true,
+            }),
             bookmark,
             backfill,
             encoded_for: write.encoded_for.to_vec(),

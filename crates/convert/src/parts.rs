@@ -97,6 +97,7 @@ fn recode(part: &[u8]) -> Option<Part> {
         given_row_times: vec![Time::MAX; old.row_times.len() / size_of::<Time>()],
         if_existing: contingent.rows,
         traits: Vec::new(),
+        unless_created_at: Vec::new(),
     });
     // A late edge got the clock's time. So does one that has only a `known_at` now.
     let (known_at, attrs, ids) = old.edges;

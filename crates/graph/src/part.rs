@@ -95,11 +95,13 @@ pub struct RowsPart {
     pub given_row_times: Vec<Time>,
     /// What else decides each row's time. It may be empty if nothing does.
     pub traits: Vec<RowTraits>,
+    /// For each row, a time of its node's creation at which it is left out, or [`Time::MIN`]. It may be empty.
+    pub unless_created_at: Vec<Time>,
     /// For each new node that may turn out to exist, the time that its row then gets instead, or `None` if
     /// the row is then left out. They are in the order of `nodes`, and each concerns its node's first row.
     pub if_existing: Vec<(Handle, Option<Time>)>,
 }
-columns! { RowsPart { 1: nodes, 2: rows, 3: row_times, 4: given_row_times, 6: traits; 5: if_existing } }
+columns! { RowsPart { 1: nodes, 2: rows, 3: row_times, 4: given_row_times, 6: traits, 90: unless_created_at; 5: if_existing } }
 
 bitflags::bitflags! {
     /// What a row's write says of it besides its time.
@@ -378,6 +380,7 @@ impl RowsPart {
             && self.row_times.len() == if is_timed { self.nodes.len() } else { 0 }
             && [0, self.row_times.len()].contains(&self.given_row_times.len())
             && [0, self.row_times.len()].contains(&self.traits.len())
+            && [0, self.row_times.len()].contains(&self.unless_created_at.len())
     }
 
     /// When a row became known.
@@ -425,7 +428,8 @@ impl RowsPart {
         if changes.peek().is_none() {
             return;
         }
-        let Self { nodes, rows, row_times, given_row_times, traits, .. } = std::mem::take(self);
+        let Self { nodes, rows, row_times, given_row_times, traits, unless_created_at, .. } =
+            std::mem::take(self);
         for (at, node) in nodes.into_iter().enumerate() {
             let is_kept = may_recreate
                 && traits.get(at).is_some_and(|it| !it.contains(RowTraits::ONLY_IF_FIRST));
@@ -439,6 +443,7 @@ impl RowsPart {
             self.row_times.extend(time);
             self.given_row_times.extend(given_row_times.get(at));
             self.traits.extend(traits.get(at));
+            self.unless_created_at.extend(unless_created_at.get(at));
             // A part that does not fit the schema is left for the replica to refuse.
             self.rows.extend_from_slice(rows.get(at * width..(at + 1) * width).unwrap_or_default());
         }
@@ -488,6 +493,7 @@ mod tests {
                 rows: vec![7; 400],
                 row_times: vec![4; count],
                 given_row_times: vec![Time::MIN; count],
+                unless_created_at: vec![5; count],
                 traits: vec![RowTraits::FOLLOWS; count],
                 if_existing: vec![(node, None), (node, Some(0))],
             };

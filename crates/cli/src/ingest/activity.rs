@@ -113,6 +113,7 @@ impl Reminders {
                     only_creates: false,
                     last_active: None,
                     is_reminder: true,
+                    brought_at: None,
                     target: None,
                 });
                 outcome = due.advance();

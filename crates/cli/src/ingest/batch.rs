@@ -13,10 +13,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use shoal_client::{Time, Timed, Write, WriteEdges, WriteNodes};
+use shoal_client::{Error, Time, Timed, Write, WriteEdges, WriteNodes};
 use shoal_types::Group;
 use shoal_types::dating::known_at;
 
+use super::brought::Brought;
 use super::input::{NO_HINT, Record};
 use super::target::Target;
 
@@ -60,6 +61,10 @@ pub struct Batch {
     times: Vec<(Time, Time)>,
     /// How many of the rows came with an edge, only to create its node. Either all did, or none.
     first_rows: usize,
+    /// The place of each row that an earlier edge has brought along, and its `brought_at`.
+    brought: Vec<(usize, Time)>,
+    /// See [`Write::unless_created_at`].
+    unless_created_at: Vec<Time>,
     /// Whether the rows that are records only create their nodes too.
     only_creates: bool,
     /// If the records name their own tables, the rows and the edges once more, in runs that have the same.
@@ -72,6 +77,8 @@ impl Batch {
         let (edges_before, near, times) = Default::default();
         Self {
             first_rows: 0,
+            brought: Vec::new(),
+            unless_created_at: Vec::new(),
             only_creates: false,
             runs: Default::default(),
             known_at: Vec::new(),
@@ -168,8 +175,9 @@ impl Batch {
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
             }
-            Record::Row { id, x, near, time, only_creates, .. } => {
+            Record::Row { id, x, near, time, only_creates, brought_at, .. } => {
                 self.only_creates = *only_creates;
+                self.brought.extend(brought_at.map(|it| (self.ids.len(), it)));
                 self.push_row(*id, x, *near, *time, given);
             }
         }
@@ -191,6 +199,31 @@ impl Batch {
             self.row_known_at.push(known_at.unwrap_or(Time::MIN));
         }
         self.edges_before.push(self.src.len() as u32);
+    }
+
+    /// Keeps the rows that have created their nodes from being stored again. For each row that may have,
+    /// `creations` says when it did.
+    pub fn mark_first_rows(
+        &mut self,
+        creations: impl FnOnce(&[Brought]) -> Result<Vec<Option<Time>>, Error>,
+    ) -> Result<(), Error> {
+        if self.brought.is_empty() || self.x.is_empty() {
+            return Ok(());
+        }
+        let width = self.x.len() / self.ids.len();
+        let row = |&(at, earliest): &(usize, Time)| Brought {
+            id: self.ids[at],
+            x: &self.x[at * width..][..width],
+            earliest,
+        };
+        let creations = creations(&Vec::from_iter(self.brought.iter().map(row)))?;
+        for (&(at, _), created) in self.brought.iter().zip(creations) {
+            if let Some(created) = created {
+                self.unless_created_at.resize(self.ids.len(), Time::MIN);
+                self.unless_created_at[at] = created;
+            }
+        }
+        Ok(())
     }
 
     /// Calls `send` with the write of these records to the `target`'s tables.
@@ -233,6 +266,7 @@ impl Batch {
             nodes,
             edges: &Vec::from_iter(edges.iter().filter_map(|(target, run)| run.edges(target))),
             edges_before,
+            unless_created_at: &self.unless_created_at,
             create_missing,
             keep_rows,
             ids_have_names,
@@ -291,6 +325,7 @@ impl Batch {
             e_id,
             row_time,
             edges_before: Some(&self.edges_before),
+            unless_created_at: &self.unless_created_at,
             known_at: if self.known_at == *time { &[] } else { &self.known_at },
             row_known_at: if self.row_known_at == *row_time && !row_time.contains(&Time::MIN) {
                 &[]

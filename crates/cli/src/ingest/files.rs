@@ -117,14 +117,16 @@ impl Files {
             // Some may follow the last record, so even a finished export is read again.
             (self.skipped, self.check) = (0, Check::Digest(0));
         }
+        let mut before = self.groups[..self.skipped].iter().filter_map(|it| it.group.latest).max();
         for group in &mut self.groups[self.skipped..] {
             self.sorted.push(SortedGroup::new(
                 &self.source,
                 &self.schema,
                 group,
-                clock,
+                (clock, before),
                 self.registrar.as_deref(),
             )?);
+            before = before.max(group.group.latest);
         }
         let latest = self.groups[self.skipped..].iter().filter_map(|it| it.group.latest).max();
         check_export_clock(

@@ -46,6 +46,9 @@ pub enum Record {
         last_active: Option<Time>,
         /// Whether it is a [reminder](super::activity), and so is not counted.
         is_reminder: bool,
+        /// If an edge has [brought it along](super::brought) already, the earliest time at which that may have
+        /// created its node.
+        brought_at: Option<Time>,
         /// Its type and its groups, if the input has several.
         target: Option<Arc<Target>>,
     },
@@ -173,6 +176,7 @@ pub fn read_piece(
                     only_creates: run.only_creates(at),
                     last_active: run.last_active.get(at).copied(),
                     is_reminder: false,
+                    brought_at: None,
                     target: None,
                 });
             }

@@ -270,6 +270,7 @@ impl<'a> Parser<'a> {
             only_creates: false,
             last_active: None,
             is_reminder: false,
+            brought_at: None,
             target: None,
         })
     }

@@ -9,6 +9,7 @@
 mod activity;
 mod arrange;
 mod batch;
+mod brought;
 mod contents;
 mod files;
 mod input;
@@ -148,8 +149,8 @@ pub fn run(args: Args) -> Result<()> {
         dst_near,
     } = args;
     let columns = Columns { near, ends_near: [src_near, dst_near], ..columns.columns() };
-    let (patience, options) =
-        (patience.into(), Options { graph: graph.name(), ..Options::default() });
+    let patience = patience.into();
+    let options = Options { graph: graph.name(), cache_bytes: Some(0), ..Options::default() };
     let client = patiently(patience, || Client::connect(&cluster.addresses, options.clone()))?;
     let mut ingest = Ingest {
         client,
@@ -437,7 +438,7 @@ impl Ingest {
                 progress.records > 0 && !is_overtaken && order.is_some_and(|it| it != saved.bytes())
             };
             let next = backlog.next_batch(rules).with_context(unwritten)?;
-            let Some((batch, mut after)) =
+            let Some((mut batch, mut after)) =
                 next.or_else(|| is_outdated().then(|| (Batch::new(rules), backlog.unmoved())))
             else {
                 bar.finish_and_clear();
@@ -454,6 +455,7 @@ impl Ingest {
                 }
                 return Ok(progress);
             };
+            batch.mark_first_rows(|rows| self.creations(target, rows)).with_context(unwritten)?;
             if let (Some(order), None) = (order, &stored) {
                 stored = Some(self.store(order, &saved)?);
             }

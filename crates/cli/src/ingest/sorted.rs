@@ -5,8 +5,8 @@
 //! written. Times that are plainly wrong are therefore refused here, before any of the group is written.
 //!
 //! Rows without times are dated as in one write with the edges. They come after the last edge, and
-//! the first edge of each node brings that node's row along, in case the node is new. But such a row
-//! is the [oldest](OldestRows) of a node that has dated rows too.
+//! the first edge of each node brings that node's row along, in case the node is new.
+//! [Only one of the two](super::brought) is stored. But such a row is the [oldest](OldestRows) of a node that has dated rows too.
 
 use std::time::SystemTime;
 
@@ -44,14 +44,28 @@ struct Head {
 pub struct SortedGroup {
     /// The rows and the edges.
     tables: [Items; 2],
-    /// The rows that edges bring along. Each follows its [slot] and its placement hint.
-    first_rows: Option<Items>,
+    first_rows: Option<FirstRows>,
+    /// A node that was created before this time was not created by one of these edges.
+    earliest_creation: Time,
     /// What dates the rows that come last.
     undated: Undated,
 }
 
-/// Where the row begins in an item of [`SortedGroup::first_rows`].
+/// The rows that edges bring along.
+struct FirstRows {
+    /// Each row, after its [slot] and its placement hint.
+    by_edge: Items,
+    /// The [place] of each, and when its edge became known.
+    by_place: Items,
+}
+
+/// Where the row begins in an item of [`FirstRows::by_edge`].
 const ROW_AT: usize = 2 * size_of::<i64>();
+
+/// A number for one record of a piece. It rises in the order of the files.
+fn place(piece: u64, row: u64) -> i64 {
+    (piece << 40 | row) as i64
+}
 
 /// A number for one end of the edge that has this place among the sorted edges.
 fn slot(edge: i64, end: usize) -> i64 {
@@ -63,12 +77,13 @@ fn width(table: Table, schema: &Target) -> usize {
 }
 
 impl SortedGroup {
-    /// Sorts a group, and notes in it where each piece ends. `clock` is the graph's.
+    /// Sorts a group, and notes in it where each piece ends. `clock` is the graph's, and `before` is the
+    /// latest time of the groups before it.
     pub fn new(
         source: &Tables,
         schema: &Target,
         group: &mut Placed,
-        clock: Time,
+        (clock, before): (Time, Option<Time>),
         registrar: Option<&Registrar>,
     ) -> Result<Self> {
         let oldest =
@@ -79,7 +94,11 @@ impl SortedGroup {
         let first_rows = (group.group.rows_come_last && group.ends_with_edges())
             .then(|| first_rows(source, schema, group, &tables[1], registrar));
         let undated = Undated::ByLatest(Time::MIN);
-        let mut sorted = Self { first_rows: first_rows.transpose()?, tables, undated };
+        // A group that has been sorted before may have been begun at an earlier clock.
+        let begun_at = if group.group.latest.is_some() { Time::MIN } else { clock };
+        let earliest_creation = begun_at.max(before.unwrap_or(Time::MIN).saturating_add(1));
+        let mut sorted =
+            Self { first_rows: first_rows.transpose()?, earliest_creation, tables, undated };
         let rules = schema.graph_times.unwrap_or_default();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Placed { group, sources, .. } = group;
@@ -137,55 +156,68 @@ impl SortedGroup {
 
     /// Passes on the records in order.
     pub fn read(&self, schema: &Target, mut each: impl FnMut(Record)) -> Result<()> {
-        let (mut brought, mut edges) =
-            (self.first_rows.as_ref().map(Items::cursor).transpose()?, 0);
-        self.merge(
-            |table, Head { key, known_at, time, nodes: [src, dst], mut near, e_id, .. }, rest| {
-                let known_at = match self.undated {
-                    Undated::ByEdges(last) if key == Time::MAX => last,
-                    _ => known_at,
-                };
-                let [time, known_at] = [time, known_at].map(|it| (it != Time::MIN).then_some(it));
-                each(match table {
-                    Table::Nodes => Record::Row {
-                        id: src,
-                        x: rest.into(),
+        let (first_rows, mut edges) = (self.first_rows.as_ref(), 0);
+        let mut brought = first_rows.map(|it| it.by_edge.cursor()).transpose()?;
+        let mut places = first_rows.map(|it| it.by_place.cursor()).transpose()?;
+        let mut brought_at = |place| {
+            let Some(places) = &mut places else { return anyhow::Ok(None) };
+            while places.integer(0).is_some_and(|it| it < place) {
+                places.advance()?;
+            }
+            let time = places.integer(1).filter(|_| places.integer(0) == Some(place));
+            Ok(time.map(|it| it.max(self.earliest_creation)))
+        };
+        self.merge(|table, head, rest| {
+            let Head { key, known_at, time, piece, row, nodes: [src, dst], mut near, e_id } = head;
+            let known_at = match self.undated {
+                Undated::ByEdges(last) if key == Time::MAX => last,
+                _ => known_at,
+            };
+            let [time, known_at] = [time, known_at].map(|it| (it != Time::MIN).then_some(it));
+            each(match table {
+                Table::Nodes => Record::Row {
+                    id: src,
+                    x: rest.into(),
+                    time,
+                    known_at,
+                    near: near[0],
+                    is_first: false,
+                    only_creates: e_id != 0,
+                    last_active: None,
+                    is_reminder: false,
+                    brought_at: if key == Time::MAX {
+                        brought_at(place(piece, row))?
+                    } else {
+                        None
+                    },
+                    target: None,
+                },
+                Table::Edges => {
+                    let e_id = schema.edge_ids().then_some(e_id);
+                    let mut first_rows = Vec::new();
+                    for (end, near) in near.iter_mut().enumerate() {
+                        let is_due = |it: &&mut Cursor| it.integer(0) == Some(slot(edges, end));
+                        let Some(rows) = brought.as_mut().filter(is_due) else { continue };
+                        *near = rows.integer(1).filter(|&it| it != NO_HINT).unwrap_or(*near);
+                        first_rows.extend(rows.item().map(|it| (end, it[ROW_AT..].into())));
+                        rows.advance()?;
+                    }
+                    edges += 1;
+                    Record::Edge {
+                        src,
+                        dst,
                         time,
                         known_at,
-                        near: near[0],
-                        is_first: false,
-                        only_creates: e_id != 0,
-                        last_active: None,
-                        is_reminder: false,
+                        attr: rest.into(),
+                        e_id,
+                        near,
+                        first_rows,
                         target: None,
-                    },
-                    Table::Edges => {
-                        let e_id = schema.edge_ids().then_some(e_id);
-                        let mut first_rows = Vec::new();
-                        for (end, near) in near.iter_mut().enumerate() {
-                            let is_due = |it: &&mut Cursor| it.integer(0) == Some(slot(edges, end));
-                            let Some(rows) = brought.as_mut().filter(is_due) else { continue };
-                            *near = rows.integer(1).filter(|&it| it != NO_HINT).unwrap_or(*near);
-                            first_rows.extend(rows.item().map(|it| (end, it[ROW_AT..].into())));
-                            rows.advance()?;
-                        }
-                        edges += 1;
-                        Record::Edge {
-                            src,
-                            dst,
-                            time,
-                            known_at,
-                            attr: rest.into(),
-                            e_id,
-                            near,
-                            first_rows,
-                            target: None,
-                        }
                     }
-                });
-                Ok(())
-            },
-        )
+                }
+            });
+            Ok(())
+        })
     }
 
     fn merge(&self, mut each: impl FnMut(Table, Head, &[u8]) -> Result<()>) -> Result<()> {
@@ -257,44 +289,51 @@ fn first_rows(
     placed: &Placed,
     edges: &Items,
     registrar: Option<&Registrar>,
-) -> Result<Items> {
+) -> Result<FirstRows> {
+    const NUMBER: usize = size_of::<i64>();
     let node_of = |id| registrar.map_or(Ok(id), |it| it.likely_id(id));
-    let (mut rows, mut named) = (Scratch::new(ROW_AT + schema.row_bytes())?, Ok(()));
-    for from in &placed.sources {
+    let (mut rows, mut named) = (Scratch::new(NUMBER + ROW_AT + schema.row_bytes())?, Ok(()));
+    for (piece, from) in (0..).zip(&placed.sources) {
         let Some(file) = from.file.as_ref().filter(|it| it.table == Table::Nodes) else { continue };
         // A fault among the edges has cut all rows off, and the edges before it still need theirs.
         let end = if from.rows.is_empty() { file.records } else { from.rows.end };
         let from = PieceSource::unread(file, from.rows.start..end, from.standing);
+        let mut places = from.rows.clone().map(|row| place(piece, row));
         read_piece(source, &from, schema, |record| {
+            let place = places.next().unwrap_or(0);
             let Record::Row { id, x, near, known_at: None, .. } = record else { return };
             match node_of(id) {
-                Ok(node) => rows.add(&[[node, near].as_bytes(), &x], false),
+                Ok(node) => rows.add(&[[node, place, near].as_bytes(), &x], false),
                 Err(error) => named = Err(error),
             }
         })?;
     }
     named?;
-    let (rows, mut ends) = (rows.finish()?, Scratch::new(2 * size_of::<i64>())?);
+    let (rows, mut ends) = (rows.finish()?, Scratch::new(3 * NUMBER)?);
     let (mut edges, mut edge) = (edges.cursor()?, 0);
     while let Some((head, _)) = edges.item().and_then(|it| Head::read_from_prefix(it).ok()) {
         for (end, id) in head.nodes.into_iter().enumerate().filter(|it| schema.ends_have_rows[it.0])
         {
-            ends.add(&[[node_of(id)?, slot(edge, end)].as_bytes()], false);
+            ends.add(&[[node_of(id)?, slot(edge, end), head.known_at].as_bytes()], false);
         }
         edge += 1;
         edges.advance()?;
     }
-    let (ends, mut paired) = (ends.finish()?, Scratch::new(ROW_AT + schema.row_bytes())?);
+    let (ends, mut by_edge) = (ends.finish()?, Scratch::new(ROW_AT + schema.row_bytes())?);
+    let mut by_place = Scratch::new(2 * NUMBER)?;
     let (mut rows, mut ends, mut previous) = (rows.cursor()?, ends.cursor()?, None);
     while let Some((node, row)) = rows.integer(0).zip(rows.item()) {
         while ends.integer(0).is_some_and(|end| end < node) {
             ends.advance()?;
         }
         let is_first = previous.replace(node) != Some(node);
-        if let Some(slot) = ends.integer(1).filter(|_| is_first && ends.integer(0) == Some(node)) {
-            paired.add(&[slot.as_bytes(), &row[size_of::<i64>()..]], false);
+        if let Some(end) = ends.item().filter(|_| is_first && ends.integer(0) == Some(node)) {
+            let (slot, time) = end[NUMBER..].split_at(NUMBER);
+            let (place, row) = row[NUMBER..].split_at(NUMBER);
+            by_edge.add(&[slot, row], false);
+            by_place.add(&[place, time], false);
         }
         rows.advance()?;
     }
-    paired.finish()
+    Ok(FirstRows { by_edge: by_edge.finish()?, by_place: by_place.finish()? })
 }

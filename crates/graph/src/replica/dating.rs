@@ -195,7 +195,8 @@ impl<'a> Births<'a> {
                 let is_innate =
                     is_backfill && self.may_wait && time == self.of(slot) && time <= self.clock;
                 let time = if is_innate { Time::MIN } else { time };
-                rows.extend((!is_for_new).then_some(Arrival { time, ..row }));
+                let role = self.role_in_existing(slot, part.unless_created_at.get(at).copied());
+                rows.extend(role.filter(|_| !is_for_new).map(|role| Arrival { time, role, ..row }));
                 continue;
             };
             let may_be_first = !traits.contains(RowTraits::FOLLOWS)
@@ -216,6 +217,14 @@ impl<'a> Births<'a> {
             }
         }
         rows.extend(self.created.iter().filter_map(|&slot| zeros(slot, *owed.get(&slot)?)));
+    }
+
+    /// The role of a row whose write does not create its node, or `None` if it is left out for good.
+    fn role_in_existing(&self, slot: u32, unless_created_at: Option<Time>) -> Option<Role> {
+        match unless_created_at.filter(|&it| it != Time::MIN && it == self.of(slot)) {
+            Some(created) => self.open.contains_key(&slot).then_some(Role::IfOlder(created)),
+            None => Some(Role::Plain),
+        }
     }
 
     /// The nodes of earlier epochs that were brought forward, and what the epoch changes among the unborn.

@@ -238,6 +238,10 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
         for (table, rows) in &run.tables {
             let (owner, width) =
                 (&mut parts[owners.of(node).index()].rows[*table], rows.len() / run.places.len());
+            if let Some(&time) = write.unless_created_at.get(place).filter(|_| uses_14) {
+                owner.unless_created_at.resize(owner.nodes.len(), Time::MIN);
+                owner.unless_created_at.push(time);
+            }
             owner.nodes.push(node);
             owner.row_times.extend(time);
             owner.traits.extend(traits.get(place).map(|&it| it | kept));

@@ -52,6 +52,7 @@ impl Head {
             only_creates: self.mark == ONLY_CREATES,
             last_active: None,
             is_reminder: false,
+            brought_at: None,
             target: Some(target.clone()),
         }
     }
