@@ -9,6 +9,9 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ingested_copy_with_a_written_added_group_gets_no_proof](bug-ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added and written | no |
+| [export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested](bug-export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested.md) | An export with nodes that were imported ahead of the clock cannot be ingested whole | no |
+| [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the clock of a copy in another cluster | no |
 | [clock_passes_a_feed_that_begins_with_rows_without_times](bug-clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle (fixed in part) | no |
 | [new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared](bug-new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md) | With feeds, a new node with an undated row outlives the window | no |
 | [committed_write_is_not_acknowledged_again_while_a_partition_is_down](bug-committed_write_is_not_acknowledged_again_while_a_partition_is_down.md) | A committed write is not acknowledged again while a partition is down (fixed in part) | no |
@@ -16,8 +19,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
 | [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
-| [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest writes a new node's undated row again, over another feed's later one | no |
-| [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](bug-checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
 | [moved_cluster_waits_for_the_full_disk_with_the_longest_log](bug-moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
@@ -32,7 +33,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [loop_of_one_batch_counts_as_a_look](bug-loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
-| [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](bug-ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that make and use the same loaders in different orders each take all seeds | no |
 | [ingest_doubles_what_nothing_shows_to_be_old](bug-ingest_doubles_what_nothing_shows_to_be_old.md) | An ingest writes old edges again if nothing shows that they are old | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
@@ -41,6 +41,8 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](bug-ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that made and used the same loaders in different orders each took all seeds | no |
+| [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest wrote a new node's undated row again, over another feed's later one | no |
 | [write_without_times_waits_for_good_in_a_copy](bug-write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
 | [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |
