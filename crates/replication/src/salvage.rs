@@ -27,14 +27,14 @@ pub async fn salvage(member: &Member) {
     if !member.store.was_damaged() {
         return pending().await;
     }
-    let ((own, known_end), mut others, mut heard) = loop {
+    let ((mut own, known_end), mut others, mut heard) = loop {
         // If there is a leader, it admits this server meanwhile.
         sleep(SLOW_RETRY).await;
         if let Ok(found) = member.store.remains().await {
             break (found, Vec::new(), BTreeSet::from([member.config.address.clone()]));
         }
     };
-    let is_completed = |others: &[Remains]| {
+    let is_completed = |own: &Remains, others: &[Remains]| {
         let (address, disk_id) = (&member.config.address, member.store.disk_id());
         let Some(contents) = own.complete(others, address, known_end, disk_id) else {
             return false;
@@ -44,7 +44,7 @@ pub async fn salvage(member: &Member) {
         true
     };
     // The damage may have spared every entry.
-    if is_completed(&[]) {
+    if is_completed(&own, &[]) {
         return;
     }
     loop {
@@ -56,7 +56,8 @@ pub async fn salvage(member: &Member) {
             let Some(other) = other.ok().filter(|it| !it.is_empty()) else { continue };
             others.push(other);
             heard.insert(address);
-            if is_completed(&others) {
+            own.share_parts(&mut others);
+            if is_completed(&own, &others) {
                 return;
             }
         }

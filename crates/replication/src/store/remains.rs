@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::contents::{Contents, Identity, Record, SavedSnapshot};
 use super::format::{self, Head, LOG, SNAPSHOT};
 use super::snapshot;
-use crate::types::{Charter, Entry, LogId, Vote};
+use crate::types::{Charter, Entry, LogId, SnapshotMeta, Vote};
 
 /// One of a member's files.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +49,12 @@ pub struct Remains {
     pub(super) vote: Option<Vote>,
     /// Every entry that the log has ever held, and the id of the one before it if that is known.
     entries: BTreeMap<LogId, (Entry, Option<LogId>)>,
+    /// The snapshot, once all its parts are sound.
     snapshot: Option<SavedSnapshot>,
+    /// What the file `snapshot` says of it, if that is sound.
+    meta: Option<SnapshotMeta>,
+    /// Its parts, damaged or not, each with the checksum that it should have.
+    parts: Vec<(u64, Bytes)>,
     /// The last entry of the log, as far as can be told.
     last: Option<LogId>,
     /// Whether no damage comes after that entry.
@@ -66,15 +71,26 @@ impl Remains {
         else {
             return Ok(remains);
         };
-        let mut state = vec![first];
+        (remains.meta, remains.parts) = (Some(meta), vec![(xxh3_64(&first), first)]);
         for (number, checksum) in others {
-            let part = source.read(File::Part(number)).await?;
-            if xxh3_64(&part) != checksum {
-                return Ok(remains);
-            }
-            state.push(part);
+            remains.parts.push((checksum, source.read(File::Part(number)).await?));
         }
-        Ok(Self { snapshot: Some(SavedSnapshot { meta, state }), ..remains })
+        remains.share_parts(&mut []);
+        Ok(remains)
+    }
+
+    /// Completes each member's snapshot from all the copies of its parts. Members often have the same parts.
+    pub fn share_parts(&mut self, others: &mut [Self]) {
+        let mut copies = BTreeMap::<u64, Vec<Bytes>>::new();
+        for (checksum, part) in others.iter().chain([&*self]).flat_map(|it| &it.parts) {
+            copies.entry(*checksum).or_default().push(part.clone());
+        }
+        for member in others.iter_mut().chain([self]).filter(|it| it.snapshot.is_none()) {
+            let parts =
+                member.parts.iter().map(|(checksum, _)| sound(&copies[checksum], *checksum));
+            let whole = member.meta.clone().zip(parts.collect());
+            member.snapshot = whole.map(|(meta, state)| SavedSnapshot { meta, state });
+        }
     }
 
     /// Adds records that were written one after the other. Entries of two runs are never linked, since the
@@ -106,7 +122,7 @@ impl Remains {
             EntryPayload::Membership(membership) => Some(membership),
             _ => None,
         });
-        let saved = self.snapshot.iter().map(|it| it.meta.last_membership.membership());
+        let saved = self.meta.iter().map(|it| it.last_membership.membership());
         logged.chain(saved).flat_map(|it| it.nodes()).map(|(_, node)| node.addr.clone()).collect()
     }
 
@@ -161,6 +177,19 @@ impl Remains {
         contents.committed = contents.purged;
         Some(contents)
     }
+}
+
+/// The part with this checksum: one of the copies, or else what most of them have in each byte.
+fn sound(copies: &[Bytes], checksum: u64) -> Option<Bytes> {
+    let is_sound = |part: &Bytes| xxh3_64(part) == checksum;
+    copies.iter().find(|it| is_sound(it)).cloned().or_else(|| {
+        let length = copies.iter().map(Bytes::len).max()?;
+        let commonest = |at: usize| {
+            let bytes = copies.iter().filter_map(|it| it.get(at).copied());
+            bytes.clone().max_by_key(|&byte| bytes.clone().filter(|&it| it == byte).count())
+        };
+        Some((0..length).filter_map(commonest).collect()).filter(is_sound)
+    })
 }
 
 /// The log that ends at `last`, from a snapshot on or else from the second entry.

@@ -279,6 +279,23 @@ fn members_complete_their_damaged_logs_and_snapshots_from_each_other() {
 }
 
 #[test]
+fn members_complete_the_damaged_parts_of_their_snapshots_from_each_other() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 3, 3);
+        world.start_all();
+        world.expect_health();
+        world.run(6000);
+        world.servers().for_each(|server| world.lose_power(server));
+        // This part is the same in all snapshots, and is now sound in none.
+        for (disk, percent) in world.disks.iter().zip([20, 50, 80]) {
+            disk.platter().ruin("part-1", percent);
+        }
+        world.start_all();
+        world.expect_health();
+    }
+}
+
+#[test]
 fn a_member_behind_the_start_of_the_log_gets_a_snapshot_in_pieces() {
     let mut world = World::new(9, 3, 3);
     world.snapshot_padding_bytes = 4 << 20;
