@@ -98,8 +98,9 @@ def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
     options = {"time": "t", "partitions": 4, "partitioner": "hash", "scratch": cluster.folder}
     graph = shoal.import_graph(cluster.address, rows, {"src": [0], "dst": [1], "t": [0]}, **options)
     del rows, ids, times
+    # No write moves the clock, since versions that it has passed would be sealed.
     for some in np.split(np.arange(hot), 4):
-        graph.write(ids=some, x=np.ones((len(some), 1), "f4"), row_time=64, timeout=30)
+        assert not graph.write(ids=some, x=np.ones((len(some), 1), "f4"), timeout=30).superseded
 
     def restart(limit_mib):
         cluster.kill(0)
@@ -110,21 +111,13 @@ def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
 
     def takes_writes():
         try:
-            return graph.write(src=[0], dst=[1], time=64, timeout=60) is not None
+            return graph.write(src=[0], dst=[1], time=0, timeout=60) is not None
         except shoal.Error as error:
             if "memory" not in str(error):
                 raise
             return False
 
-    def await_compaction():
-        """Sealing the past changes the free memory by far more than a restart may."""
-        files, since = None, time.monotonic()
-        while time.monotonic() < since + 8:
-            time.sleep(0.5)
-            if files != (files := set(cluster.data(0).glob("graphs/*/replicas/*/*/*"))):
-                since = time.monotonic()
-
-    await_compaction()
+    time.sleep(8)
     restart(6000)
     low, high = peak_mib(cluster, 0) - 300, peak_mib(cluster, 0) + 900
     while high - low > 12:
@@ -135,3 +128,4 @@ def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
     for _ in range(4):
         restart(high + 100)
         assert takes_writes()
+    assert not any(cluster.data(0).glob("graphs/*/replicas/*/*/sealed.*"))
