@@ -12,4 +12,4 @@
 
 **Test.** `regressions/test_known_at_in_files.py::test_an_edge_without_known_at_follows_those_before_it_in_its_file`.
 
-**Cost.** An edge without a time begins a new write if it follows one that has a time, so files that mix them are slow. That was not measured.
+**Cost.** At first such an edge began a new write, and a tester counted 603 writes for 3,000 records, in place of 4. It now gets the latest time of its write. In a graph with feeds it still begins a new one, since only the commit knows the graph's latest time.

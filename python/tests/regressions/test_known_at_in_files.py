@@ -84,3 +84,12 @@ def test_a_deleted_file_whose_times_are_corrected_is_known_by_its_ids(one, tmp_p
     else:
         one.must(*feed.ingest)
     assert len(feed.sources()) == (40 if first_id == 1 else 80)
+
+
+def test_edges_with_and_without_known_at_share_their_writes(one, tmp_path):
+    feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
+    rows = [(1, "" if it % 2 else 10 + it) for it in range(600)]
+    feed.put("logins.csv", "src,known_at", rows)
+    assert one.command(*feed.ingest).stderr == ""
+    assert [len(feed.sources(input_time=it)) for it in (9, 10, 11, 300)] == [0, 2, 2, 292]
+    assert feed.graph.snapshot().epoch < 300

@@ -114,7 +114,9 @@ impl Batch {
             + self.edge_attr.len();
         let is_alike = match record {
             // Either all of a write's edges say when they became known, or none do.
-            Record::Edge { .. } if record.known_at().is_none() => self.times.is_empty(),
+            Record::Edge { .. } if record.known_at().is_none() => {
+                self.times.is_empty() || self.dates_by_latest(record)
+            }
             Record::Edge { first_rows, .. } => {
                 first_rows.is_empty() || self.first_rows == self.ids.len()
             }
@@ -128,6 +130,14 @@ impl Batch {
                 && self.runs.iter().all(|it| it.len() < MOST_RUNS)
                 && is_alike
                 && record.known_at().is_none_or(|time| self.takes_time(time)))
+    }
+
+    /// Whether a record without any time can be given the latest of this write. Alone it would get the graph's
+    /// latest, and without feeds that is the clock, to which the commit raises it.
+    fn dates_by_latest(&self, record: &Record) -> bool {
+        matches!(record, Record::Edge { target: None, .. })
+            && self.rules.clock.is_some()
+            && !self.rules.has_feeds
     }
 
     fn takes_time(&self, time: Time) -> bool {
@@ -171,7 +181,7 @@ impl Batch {
                 self.src.push(*src);
                 self.dst.push(*dst);
                 self.time.extend(record.time());
-                self.known_at.extend(given);
+                self.known_at.extend(given.or(self.latest()));
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
             }
