@@ -9,6 +9,7 @@
 **Cause.** A feed that had never given a time held nothing back after `idle_after`.
 
 **Fix.** From format 14 on, such a feed's rows keep it active for as long as there is room ahead of the clock. Once that has run out, they no longer count until it gives a time.
+An export says so too. At first it did not, and a tester showed that the feed then held the copy's clock again (`a_copy_knows_that_a_feeds_rows_no_longer_count`).
 
 | option | why, or why not |
 | --- | --- |

@@ -127,7 +127,8 @@ impl Clock {
         self.replayed =
             exported.latest.filter(|_| is_empty && !is_same).map(|latest| (held, latest));
         let feed = |it: &FeedStatus| {
-            (it.name.clone(), Feed::new(it.reached.filter(|_| is_same || is_empty), PAUSED))
+            let feed = Feed::new(it.reached.filter(|_| is_same || is_empty), PAUSED);
+            (it.name.clone(), Feed { is_given_up: it.is_given_up, ..feed })
         };
         self.feeds = exported.feeds.iter().map(feed).collect();
         self.idle_after = Duration::from_millis(exported.idle_after_ms);
@@ -404,6 +405,7 @@ impl Clock {
             name: name.clone(),
             reached: feed.reached,
             state: self.state_of(feed, at),
+            is_given_up: feed.is_given_up,
         };
         ClockStatus {
             time: Some(self.now).filter(|&it| Timed::is_valid(it)),

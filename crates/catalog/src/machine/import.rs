@@ -59,7 +59,9 @@ impl Catalog {
 
     pub(super) fn import_clock(&mut self, clock: &ClockStatus) -> Verdict {
         if self.require_graph().is_err() {
-            self.imported_clock = Some(clock.clone());
+            let mut clock = clock.clone();
+            clock.feeds.iter_mut().for_each(|it| it.is_given_up &= self.state.layout.uses(14));
+            self.imported_clock = Some(clock);
         }
         Ok(Outcome::Done)
     }

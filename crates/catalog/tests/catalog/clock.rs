@@ -264,3 +264,16 @@ fn a_write_without_times_does_not_wait_for_good_in_a_copy() {
     wait(&mut rig);
     assert_eq!(undated(&mut rig, "labels", 1).unwrap().clock, Some(150));
 }
+
+#[test]
+fn a_copy_knows_that_a_feeds_rows_no_longer_count() {
+    let mut original = with_feeds();
+    load_beside(&mut original, 150);
+    undated(&mut original, "a", TOO_MANY_ROWS).unwrap();
+    undated(&mut original, "a", 1).unwrap();
+    let mut rig = begun(None, None);
+    rig.must(Command::ImportClock(status(&mut original)));
+    rig.must(rig.import(1, &[0, 1, 2]));
+    load_beside(&mut rig, 160);
+    assert_eq!(status(&mut rig).time, Some(160));
+}
