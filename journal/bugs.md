@@ -15,6 +15,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [clock_passes_a_feed_that_begins_with_rows_without_times](bug-clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle (fixed in part) | no |
 | [new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared](bug-new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md) | With feeds, a new node with an undated row outlives the window | no |
 | [committed_write_is_not_acknowledged_again_while_a_partition_is_down](bug-committed_write_is_not_acknowledged_again_while_a_partition_is_down.md) | A committed write is not acknowledged again while a partition is down (fixed in part) | no |
+| [key_sent_again_forgets_its_superseded_rows](bug-key_sent_again_forgets_its_superseded_rows.md) | A key that is sent again can forget its superseded rows | no |
 | [failed_import_of_features_keeps_idle_nodes_alive](bug-failed_import_of_features_keeps_idle_nodes_alive.md) | A failed `import_features` keeps idle nodes alive (fixed in part) | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |

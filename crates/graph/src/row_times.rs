@@ -225,6 +225,16 @@ impl RowTimes {
 mod tests {
     use super::*;
 
+    /// An open bug: see journal/bug-key_sent_again_forgets_its_superseded_rows.md.
+    #[test]
+    #[should_panic(expected = "the count is forgotten")]
+    fn a_writes_count_outlasts_an_hour_of_a_hundred_others_a_second() {
+        let mut times = RowTimes::default();
+        let superseded = Vec::from_iter((1..=360_000).map(|write| (Position(write), 1)));
+        times.apply(&Changes { superseded, ..Changes::default() });
+        assert_eq!(times.superseded(Position(1)), 1, "the count is forgotten");
+    }
+
     #[test]
     fn nodes_without_a_bar_take_under_a_byte_each_and_survive_a_save() {
         let change = |bars| Changes { bars, ..Changes::default() };
