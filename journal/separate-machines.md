@@ -44,6 +44,8 @@ No read fails, and the million gets through. [benchmarks/full-size/scaling](../b
 - **A cold start can still fail a read.** In the lost loan three failed on 216 machines, each having spent its time in its own process. We think that a new virtual machine is slow to touch its memory for the first time.
   A loader's batch now gets a second try if it waited for servers for under a quarter of its time. After that, one read failed on 64 machines with the same message, and none in the five larger runs. We do not know whether both its tries stalled,
   or whether its time went before the first began, which that rule does not cover.
+  A later test on one machine stopped a new trainer for longer than its timeout, as its loader began. With one stop, 25 of 25 loaders went on. With two, 9 of 10 failed with such a message.
+  So two stalls are enough. More tries would let a batch that can never be made in time run for ever, so the rule stays.
 - **With a zone killed, the p99 of writes is 1.5 s.** Each write then waits for the slower of two voters that also have trainers beside them, which may be why.
 
 Three copies with [convoys](convoys.md), and 1,000 machines, were not tried.

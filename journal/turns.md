@@ -35,3 +35,8 @@ With a release build on a quiet machine, and no change to this design, [160 trai
 - **A process's second batch waited two seconds for the first, and then ran beside it.** On cold one-core machines the first takes up to 4.5 s, and the second failed. It now waits for as long as the first gets answers.
 
 From `d8250fa9` on, the benchmark's trainers have a loader's timeout. So its failed reads are not comparable with earlier builds', in which time in a queue counted. Its waits are.
+
+## Measured again
+
+A release build, with the servers on one core and the trainers on three, gave no error and starved no trainer. Each of 40 trainers got from 6 to 17 batches, and each of 120 from 4 to 17, with a median of 6.
+Each server has its own queue and learns its own limit, and a batch picks a queue at random. That probably explains the spread. One queue for all would make reads depend on one server, so nothing was changed.
