@@ -27,6 +27,8 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [graph_backfilled_under_format_11_cannot_change_its_row_step](bug-graph_backfilled_under_format_11_cannot_change_its_row_step.md) | A graph that was backfilled under format 11 cannot change its row step | no |
 | [pin_lacks_nodes_in_a_long_history](bug-pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
+| [writes_wait_while_the_leader_loses_packets](bug-writes_wait_while_the_leader_loses_packets.md) | Writes can wait for over three seconds while the leader loses many packets | no |
+| [damaged_parts_of_every_snapshot_stop_the_catalog](bug-damaged_parts_of_every_snapshot_stop_the_catalog.md) | The catalog waits for good if every member's files are damaged in the same place (fixed in part) | no |
 | [renewal_does_not_free_the_room_of_rule_changes](bug-renewal_does_not_free_the_room_of_rule_changes.md) | With hundreds of windowed relations, the rules cannot be changed 1,000 times | no |
 
 ## Shown impossible
@@ -559,6 +561,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overruled the majority, and writes were lost | yes |
 | [old_images_of_a_grown_cluster_overrule_the_majority](bug-old_images_of_a_grown_cluster_overrule_the_majority.md) | Old images from before the cluster grew overruled the majority | yes |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
+| [old_stamp_gets_a_second_content](bug-old_stamp_gets_a_second_content.md) | A stamp from over 1,024 leaders ago got a second content | no |
 | [one_bad_time_empties_a_window](wrong-times.md) | One integer time in the wrong unit emptied the window | no |
 | [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
 | [one_full_disk_keeps_a_moved_cluster_down](bug-one_full_disk_keeps_a_moved_cluster_down.md) | One full disk kept a moved cluster down | yes |
@@ -617,6 +620,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [repair_deletes_the_only_copy](bug-repair_deletes_the_only_copy.md) | A repair replaced the only copy of a write by an older checkpoint | yes |
 | [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stopped writes on disks that were two thirds full | yes |
 | [repair_waits_for_ever_on_a_failing_disk](bug-repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
+| [replica_of_a_lost_history_is_served](bug-replica_of_a_lost_history_is_served.md) | A replica of a lost history was served if its folder was put back by hand | no |
 | [reported_restore_loses_later_writes](bug-reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | yes |
 | [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered could outgrow it as it restarted | yes |
 | [restart_of_several_partitions_stops_writes](bug-restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions could refuse writes after a restart | no |
@@ -699,6 +703,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [three_flipped_bits_lose_a_partition](bug-three_flipped_bits_lose_a_partition.md) | Three flipped bits in different files lost a partition | yes |
 | [timed_batch_outlives_its_timeout](bug-timed_batch_outlives_its_timeout.md) | A large batch outlived its timeout | yes |
 | [timed_batch_refused_under_the_limits](bug-timed_batch_refused_under_the_limits.md) | A batch as of a time was refused at a third of the limit | yes |
+| [timeout_does_not_name_a_loading_disk](bug-timeout_does_not_name_a_loading_disk.md) | A timeout did not say that a server was still loading its rows | no |
 | [times_change_in_silence](bug-times_change_in_silence.md) | Times were rounded in silence, and a date in a list wrapped around | yes |
 | [tls_records_without_data_hold_read_threads](bug-tls_records_without_data_hold_read_threads.md) | TLS records without data held the read threads | yes |
 | [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | yes |
