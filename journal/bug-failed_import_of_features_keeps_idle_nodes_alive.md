@@ -10,6 +10,8 @@
 
 **Fix.** The command now refuses bad input before it sends any row. That covers an unknown node, and a time beyond `--max-jump` or `--max-future`, which was always sent last. We tried repeated rows, negative ids and
 times out of range, and those were refused at the start already.
+Before format 13 the command cannot learn the latest time, and leaves `--max-jump` to the servers. At first it used the clock there, and a tester showed that it so refused good times beside a fast feed
+(`test_old_replays.py`: `test_imported_features_may_reach_a_fast_feed_before_the_upgrade`).
 
 **What is left.** An import that is killed, finds no room, or meets a node that has gone idle since it began, still keeps the nodes that it had reached. These options were weighed, and none was built.
 

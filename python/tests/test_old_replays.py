@@ -123,3 +123,15 @@ def test_a_known_at_that_the_format_cannot_keep_is_refused(tmp_path: Path) -> No
         run(NEW, "upgrade", "--cluster", upgrade.cluster)
         eventually(write)
         assert (devices(49), devices(50)) == ([8], [8, 9])
+
+
+def test_imported_features_may_reach_a_fast_feed_before_the_upgrade(tmp_path: Path) -> None:
+    with old_cluster(RELEASES[12], tmp_path) as upgrade:
+        edges, rules = {"src": [1], "dst": [2], "t": [0]}, {"window": 100, "drop_idle": True}
+        graph = shoal.import_graph(upgrade.cluster, edges=edges, time="t", graph="a", **rules)
+        graph.set_feeds(["fast", "slow"], idle_after="1h", timeout=PATIENCE)
+        for time in 40, 80:
+            graph.write(src=[1], dst=[2], time=time, bookmark=("fast", "", ""), timeout=PATIENCE)
+        table = {"id": [1], "t": [80], "v": [7.0]}
+        graph = shoal.import_features(upgrade.cluster, table, name="v", time="t", graph="a")
+        assert graph.features([1], features=["v"]).features["v"].item() == 7

@@ -182,10 +182,11 @@ fn check_latest(client: &Client, latest: Time) -> Result<()> {
     rules
         .check_future(latest, now)
         .map_err(|it| anyhow!("{it}: check its unit and its time zone"))?;
-    let written = client.writers(&call)?.clock.and_then(|it| it.latest);
-    let clock = shoal_client::Source::Live(client.clone()).clock(&call)?;
-    let jump = rules.check_jump(latest, clock, written.unwrap_or(clock).max(clock));
-    jump.or_else(|it| if Some(latest) <= rules.last_time { Ok(()) } else { Err(anyhow!(it)) })
+    // Before format 13 the servers do not tell the latest time that has been written.
+    let status = client.writers(&call)?.clock.filter(|_| rules.last_time < Some(latest));
+    let Some(status) = status else { return Ok(()) };
+    let [clock, written] = [status.time, status.latest].map(|it| it.unwrap_or(Time::MIN));
+    rules.check_jump(latest, clock, written).map_err(|it| anyhow!(it))
 }
 
 /// Fails if a row is of an unknown node.
