@@ -61,12 +61,14 @@ struct Feed {
     loading: Option<crate::Time>,
     /// Whether that room has run out. It may never give a time, so its rows no longer count.
     is_given_up: bool,
+    /// In a copy, how far the parent's clock has gone on without this feed. See [`Clock::follow_parent`].
+    passed: Option<Time>,
 }
-shoal_wire::message! { Feed { 1: reached, 2: active, 60: loading, 61: is_given_up } }
+shoal_wire::message! { Feed { 1: reached, 2: active, 60: loading, 61: is_given_up, 70: passed } }
 
 impl Feed {
     fn new(reached: Option<Time>, active: crate::Time) -> Self {
-        Self { reached, active, loading: None, is_given_up: false }
+        Self { reached, active, loading: None, is_given_up: false, passed: None }
     }
 }
 
@@ -101,15 +103,12 @@ pub(crate) struct Clock {
     /// While an export is ingested into this graph, which began empty: its clock, and its latest time. The feeds hold
     /// nothing back before that clock, and the ingest's writes leave the graph paused.
     replayed: Option<(Time, Time)>,
-    /// The feeds that are idle once the pause ends. They are [found](Self::left_behind_by) anew before each entry.
-    pub left_behind: Vec<(String, crate::Time)>,
 }
 shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
-        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed;
-        left_behind
+        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed
     }
 }
 
@@ -139,21 +138,21 @@ impl Clock {
         }
     }
 
-    pub fn is_paused(&self) -> bool {
-        self.is_paused
+    /// The feeds that are idle in this copy's `parent`, and have got no further there.
+    pub fn idle_in(&self, parent: &Self, at: crate::Time) -> impl Iterator<Item = &String> {
+        let is_idle = move |(name, own): &(&String, &Feed)| {
+            let there = parent.feeds.get(*name).filter(|it| it.reached == own.reached);
+            there.is_some_and(|it| parent.state_of(it, at) == FeedState::Idle)
+        };
+        self.feeds.iter().filter(is_idle).map(|it| it.0)
     }
 
-    /// The feeds of this copy that the clock of its `parent` has gone on without since the export, each with when it
-    /// was last active there. They are idle there, and have got no further than here.
-    pub fn left_behind_by(&self, parent: &Self, at: crate::Time) -> Vec<(String, crate::Time)> {
-        let paused = self.feeds.iter().filter(|it| it.1.active == PAUSED && self.now < parent.now);
-        let is_left = |own: &Feed, there: &Feed| {
-            own.reached == there.reached && parent.state_of(there, at) == FeedState::Idle
-        };
-        let left = paused.filter_map(|(name, own)| {
-            Some((name.clone(), parent.feeds.get(name).filter(|it| is_left(own, it))?.active))
-        });
-        left.collect()
+    /// Notes that the parent's clock is at `time`, and that this copy has all that these feeds have written there.
+    /// Their next records are known no sooner in the parent, so they need not hold the copy back before that.
+    pub fn follow_parent(&mut self, names: Vec<String>, time: Time) {
+        for name in names {
+            self.feeds.entry(name).and_modify(|it| it.passed = Some(time));
+        }
     }
 
     /// The latest time that has been written, or that the clock was moved to.
@@ -244,9 +243,6 @@ impl Clock {
     /// Lets the feeds of a copy go idle from now on.
     pub fn unpause(&mut self, at: crate::Time) {
         if std::mem::take(&mut self.is_paused) {
-            for (name, active) in std::mem::take(&mut self.left_behind) {
-                self.feeds.entry(name).and_modify(|it| it.active = active);
-            }
             self.feeds.values_mut().filter(|it| it.active == PAUSED).for_each(|it| it.active = at);
         }
     }
@@ -419,7 +415,7 @@ impl Clock {
     }
 
     fn follow(&mut self, at: crate::Time) {
-        let reached = self.slowest(at).map(|(_, feed)| feed.reached.unwrap_or(Time::MIN));
+        let reached = self.slowest(at).map(|(_, feed)| self.held_at(feed).unwrap_or(Time::MIN));
         let replayed = self.replayed.map(|(held, _)| self.latest.min(held));
         self.move_to(replayed.or(reached).unwrap_or(self.latest));
     }
@@ -427,7 +423,12 @@ impl Clock {
     /// The feed that holds the clock back.
     fn slowest(&self, at: crate::Time) -> Option<(&String, &Feed)> {
         let busy = self.feeds.iter().filter(|(_, feed)| self.state_of(feed, at) != FeedState::Idle);
-        busy.min_by_key(|(_, feed)| feed.reached)
+        busy.min_by_key(|(_, feed)| self.held_at(feed))
+    }
+
+    /// How far a feed that is not idle lets the clock go.
+    fn held_at(&self, feed: &Feed) -> Option<Time> {
+        feed.reached.max(feed.passed.map(|it| it.min(self.latest)))
     }
 
     fn state_of(&self, feed: &Feed, at: crate::Time) -> FeedState {

@@ -307,6 +307,15 @@ def test_a_copy_waits_for_a_feed_that_its_parent_has_not_left_behind(
     assert new.snapshot(epoch).clock == 60
 
 
+def test_a_copy_waits_for_a_feed_that_may_yet_wake_in_its_parent(one: Servers) -> None:
+    old = with_an_idle_feed(one)
+    new = copy(one)
+    pay(old, 70)
+    epoch = pay(new, 80).epoch
+    # In the parent, the feed could still write on time from 70 on.
+    assert new.snapshot(epoch).clock == 70
+
+
 @pytest.mark.xfail(raises=HeldBack, strict=True, reason="the feed may have woken since the export")
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 def test_a_feed_that_was_idle_holds_nothing_back_in_another_cluster(
