@@ -8,7 +8,7 @@
 
 **Cause.** An empty `known_at` sorted first.
 
-**Fix.** Such an edge is sorted with the latest `known_at` before it in its file, and is then dated as in any sequence. Other files do not count, since the order must stay the same when one is deleted.
+**Fix.** Such an edge is sorted with the latest `known_at` before it in its file, and is then dated as in any sequence. At the head of a file it is sorted with the first one after it, and a file that has none comes last. Other files do not count, since the order must stay the same when one is deleted.
 
 **Test.** `regressions/test_known_at_in_files.py::test_an_edge_without_known_at_follows_those_before_it_in_its_file`.
 

@@ -93,3 +93,12 @@ def test_edges_with_and_without_known_at_share_their_writes(one, tmp_path):
     assert one.command(*feed.ingest).stderr == ""
     assert [len(feed.sources(input_time=it)) for it in (9, 10, 11, 300)] == [0, 2, 2, 292]
     assert feed.graph.snapshot().epoch < 300
+
+
+def test_an_edge_without_known_at_at_the_head_of_a_file_follows_earlier_files(one, tmp_path):
+    feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
+    feed.put("a.csv", "src,known_at", [(1, 50), (2, 60)])
+    feed.put("b.csv", "src,known_at", [(3, ""), (4, 70)])
+    feed.put("c.csv", "src,known_at", [(5, "")])
+    one.must(*feed.ingest)
+    assert [feed.sources(input_time=it) for it in (10, 60, 70)] == [[], [1, 2, 3], [1, 2, 3, 4, 5]]

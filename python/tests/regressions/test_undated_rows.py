@@ -116,3 +116,17 @@ def test_new_nodes_with_strings_and_groups_keep_the_later_rows(cluster, tmp_path
     graph.bookmark("fast")
     found = graph.features(("account", ["b"] * 2), features=["x", "codes"], input_time=[12, 43])
     assert [found.features[it].ravel().tolist() for it in ("x", "codes")] == [[1, 2], [7, 2]]
+
+
+@pytest.mark.parametrize("creator", ["import", "other-feed"])
+def test_a_row_that_sets_a_node_back_to_its_first_is_stored(cluster, tmp_path, creator):
+    first = int(creator != "other-feed")
+    if creator == "import":
+        nodes = {"id": [1, 6, 6], "t": [0, 12, 30], "x": [0.0, 1.0, 2.0]}
+        load(cluster, nodes, {"src": [1], "dst": [1], "t": [10]}, name=creator)
+    else:
+        slow = declare(small(cluster, name=creator))[1]
+        slow(src=[6], dst=[1], time=12, ids=[6], x=[[first]])
+        slow(ids=[6], x=[[2]], row_time=30)
+    graph = ingest(cluster, creator, tmp_path, [(6, first)], [(6, 1, 12), (1, 1, 43)])
+    assert graph.features([6]).x.item() == first

@@ -221,10 +221,10 @@ impl Batch {
             return Ok(());
         }
         let width = self.x.len() / self.ids.len();
-        let row = |&(at, earliest): &(usize, Time)| Brought {
+        let row = |&(at, time): &(usize, Time)| Brought {
             id: self.ids[at],
             x: &self.x[at * width..][..width],
-            earliest,
+            time,
         };
         let creations = creations(&Vec::from_iter(self.brought.iter().map(row)))?;
         for (&(at, _), created) in self.brought.iter().zip(creations) {

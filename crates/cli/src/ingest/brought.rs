@@ -15,8 +15,8 @@ use crate::patience::patiently;
 pub struct Brought<'a> {
     pub id: i64,
     pub x: &'a [u8],
-    /// If its node was created before this time, it was not by that edge.
-    pub earliest: Time,
+    /// When that edge has created its node, if it has.
+    pub time: Time,
 }
 
 impl Ingest {
@@ -27,7 +27,9 @@ impl Ingest {
         rows: &[Brought],
     ) -> Result<Vec<Option<Time>>, Error> {
         patiently(self.patience, || self.client.catch_up(&Call::default()))?;
-        let (mut places, mut creations) = (Vec::from_iter(0..rows.len()), vec![None; rows.len()]);
+        // Any writer may have created a node with zeros, so those show nothing.
+        let telling = (0..rows.len()).filter(|&at| rows[at].x.iter().any(|&it| it != 0));
+        let (mut places, mut creations) = (Vec::from_iter(telling), vec![None; rows.len()]);
         while !places.is_empty() {
             match patiently(self.patience, || self.first_among(target, rows, &places)) {
                 Ok(found) => {
@@ -58,7 +60,7 @@ impl Ingest {
         let ids = Vec::from_iter(places.iter().map(|&at| rows[at].id));
         let created = graph.table(target.node_type().table)?.created(&ids, call)?;
         let found = places.iter().copied().zip(created);
-        let mut found = Vec::from_iter(found.filter(|&(at, time)| time >= rows[at].earliest));
+        let mut found = Vec::from_iter(found.filter(|&(at, time)| time == rows[at].time));
         let mut start = 0;
         for group in target.groups() {
             if found.is_empty() {

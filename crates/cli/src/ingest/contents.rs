@@ -38,6 +38,8 @@ pub struct Contents {
     pub digest: u64,
     /// A digest of when they became known, if the input says so of any. `digest` has never covered that.
     pub arrivals: Option<u64>,
+    /// The first of those times.
+    pub first_arrival: Option<Time>,
     /// The sum of their hashes, which does not depend on their order.
     pub sum: u64,
     /// How many of them differ from the one before.
@@ -80,6 +82,7 @@ impl Contents {
         self.earliest = self.earliest.into_iter().chain(record.time()).min();
         self.digest = record.chain(self.digest ^ salt);
         if let Some(time) = record.arrival() {
+            self.first_arrival.get_or_insert(time);
             let before = self.arrivals.unwrap_or(0) ^ self.records;
             self.arrivals = Some(mix(mix(before) ^ time as u64));
         }

@@ -46,8 +46,8 @@ pub enum Record {
         last_active: Option<Time>,
         /// Whether it is a [reminder](super::activity), and so is not counted.
         is_reminder: bool,
-        /// If an edge has [brought it along](super::brought) already, the earliest time at which that may have
-        /// created its node.
+        /// If an edge has [brought it along](super::brought) already, the time at which that may have created its
+        /// node.
         brought_at: Option<Time>,
         /// Its type and its groups, if the input has several.
         target: Option<Arc<Target>>,

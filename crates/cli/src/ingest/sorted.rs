@@ -45,8 +45,10 @@ pub struct SortedGroup {
     /// The rows and the edges.
     tables: [Items; 2],
     first_rows: Option<FirstRows>,
-    /// A node that was created before this time was not created by one of these edges.
-    earliest_creation: Time,
+    /// The graph's clock before the first of these records, if that is known. Late edges are known from then.
+    begun_at: Time,
+    /// The import or an earlier group may have created nodes up to this time.
+    created_before: Option<Time>,
     /// What dates the rows that come last.
     undated: Undated,
 }
@@ -96,9 +98,9 @@ impl SortedGroup {
         let undated = Undated::ByLatest(Time::MIN);
         // A group that has been sorted before may have been begun at an earlier clock.
         let begun_at = if group.group.latest.is_some() { Time::MIN } else { clock };
-        let earliest_creation = begun_at.max(before.unwrap_or(Time::MIN).saturating_add(1));
+        let created_before = before.max(schema.graph_times.and_then(|it| it.last_time));
         let mut sorted =
-            Self { first_rows: first_rows.transpose()?, earliest_creation, tables, undated };
+            Self { first_rows: first_rows.transpose()?, begun_at, created_before, tables, undated };
         let rules = schema.graph_times.unwrap_or_default();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Placed { group, sources, .. } = group;
@@ -165,7 +167,7 @@ impl SortedGroup {
                 places.advance()?;
             }
             let time = places.integer(1).filter(|_| places.integer(0) == Some(place));
-            Ok(time.map(|it| it.max(self.earliest_creation)))
+            Ok(time.map(|it| it.max(self.begun_at)).filter(|&it| Some(it) > self.created_before))
         };
         self.merge(|table, head, rest| {
             let Head { key, known_at, time, piece, row, nodes: [src, dst], mut near, e_id } = head;
@@ -247,7 +249,7 @@ fn sort(
     let mut marked = Ok(());
     let mut scratch = Scratch::new(width(table, schema))?;
     for (piece, from) in (0..).zip(&placed.sources).filter(|it| it.1.is_of(table)) {
-        let (mut rows, mut so_far) = (from.rows.clone(), Time::MIN);
+        let (mut rows, mut so_far) = (from.rows.clone(), None);
         read_piece(source, from, schema, |record| {
             let [time, known_at] =
                 [record.time(), record.known_at()].map(|it| it.unwrap_or(Time::MIN));
@@ -256,11 +258,14 @@ fn sort(
             let is_oldest = are_oldest.as_mut().and_then(Iterator::next).unwrap_or(Ok(false));
             let is_oldest = is_oldest.map_err(|error| marked = Err(error)) == Ok(true);
             let comes_last = placed.group.rows_come_last && known_at == Time::MIN && !is_oldest;
-            so_far = so_far.max(key);
+            so_far = so_far.max(record.known_at());
             let key = match table {
                 Table::Nodes if comes_last => Time::MAX,
-                // An edge without any time may reflect those before it in its file, as in a sequence.
-                Table::Edges if known_at == Time::MIN => so_far,
+                // An edge without any time may reflect those before it, as in a sequence. Only its own file says
+                // which those are, since another may be deleted.
+                Table::Edges if known_at == Time::MIN && placed.group.is_sorted => {
+                    so_far.or(from.contents.first_arrival).unwrap_or(Time::MAX)
+                }
                 _ => key,
             };
             let row = rows.next().unwrap_or(0);
