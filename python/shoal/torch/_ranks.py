@@ -251,7 +251,7 @@ class Comparison:
         for rank, book in list(ledger.others.items()):
             partner = partners.get(rank)
             if partner and ledger.are_used_together(entry, partner):
-                if entry.seeds and ledger.has_missed(entry, book, partner):
+                if partner.seeds != entry.seeds and book.has_had_whole(entry.seeds):
                     raise InvalidArgument(
                         f"rank {rank} has had a loader with these seeds, and now uses another. If"
                         " the ranks pass their parts of the seeds round, pass rank=0, world_size=1."
