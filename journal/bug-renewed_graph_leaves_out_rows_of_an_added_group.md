@@ -12,4 +12,4 @@
 
 **Test.** `regressions/test_proofs.py::test_an_added_group_takes_rows_from_before_a_node_was_imported`.
 
-**Cost.** None.
+**Cost.** An export does not tell such zeros from those that an earlier release's copy has stored. So a copy of that copy stores an early row which its parent supersedes, until the clock has passed the node.

@@ -193,3 +193,11 @@ def test_a_copy_with_a_row_of_an_added_group_gets_the_proof(servers):
     old.add_features("risk", 1)
     old.write(ids=[1], features={"risk": [[7]]}, row_time=107)
     expect_the_proof(cluster, "differs from the one that was exported, in the rows")
+
+
+@pytest.mark.xfail(raises=NeedsAnImport, strict=True, reason="the copy's edges get a known_at")
+def test_a_copy_with_imported_edges_without_times_gets_the_proof(servers):
+    edge, nodes = {"src": [1], "dst": [1]}, {"account": {"id": [1], "t": [0], "x": [1]}}
+    edges = {("account", "pays", "shop"): edge | {"t": [20]}, ("account", "uses", "device"): edge}
+    shoal.import_graph((cluster := servers(1).up()).address, nodes, edges, time="t")
+    expect_the_proof(cluster, "differs from the one that was exported, in the edges")
