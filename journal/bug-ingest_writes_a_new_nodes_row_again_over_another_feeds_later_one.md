@@ -1,6 +1,6 @@
 # An ingest wrote a new node's undated row again, over another feed's later one
 
-**Status:** fixed
+**Status:** fixed, but for rows of zeros and the rarer cases under Cost
 
 **Found by.** A tester.
 
@@ -18,8 +18,8 @@
 | Let the replicas compare only the times. | If another writer had created the node at the same time, as is common when times are days, both copies would be left out. |
 | **Ask the graph, and let the replicas decide.** | It also holds if an earlier run sent the first copy. |
 
-The first four were rejected on paper. At first any creation from the edge's time on counted as the ingest's own, if the rows were equal. A tester then lost a row that set a node back to its first one. Now the times must be equal too, and later than the import, and zeros never count.
+The first four were rejected on paper. At first any creation from the edge's time on counted as the ingest's own, if the rows were equal. A tester then lost a row that set a node back to its first one. Now the times must be equal too, and later than the import, and zeros never count: `create_missing` gives a node those too, so counting them lost a row that cleared a flag.
 
-**Test.** `regressions/test_undated_rows.py`: `test_a_new_nodes_row_does_not_replace_another_feeds_later_one` and `test_new_nodes_with_strings_and_groups_keep_the_later_rows`. The others there show that no row is left out wrongly.
+**Test.** `regressions/test_undated_rows.py`: `test_a_new_nodes_row_does_not_replace_another_feeds_later_one` and `test_new_nodes_with_strings_and_groups_keep_the_later_rows`. `test_a_new_nodes_row_of_zeros_does_not_replace_another_feeds_later_one` is an expected failure. The others there show that no row is left out wrongly.
 
 **Cost.** Each write of such rows is preceded by one read of when their nodes were created, and one of each group for the new ones. That was not measured. Format 14 has one more column in a write's parts. Where the ingest cannot show that the row created its node, it is stored again as before: if it is all zeros, if the creation has left the window or is no later than the import or the feed's earlier files, or if the first edge was late and the clock has moved since the files were found. If another writer has created the node at exactly that time with exactly that row, the row counts as the ingest's own, as it would have been had the ingest been faster.

@@ -9,6 +9,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest wrote a new node's undated row again, over another feed's later one (fixed in part) | no |
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](bug-pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
 | [ingested_copy_with_a_written_added_group_gets_no_proof](bug-ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
 | [export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested](bug-export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested.md) | An export with nodes that were imported ahead of the clock cannot be ingested whole | no |
@@ -46,7 +47,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](bug-ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that made and used the same loaders in different orders each took all seeds | no |
-| [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest wrote a new node's undated row again, over another feed's later one | no |
 | [write_without_times_waits_for_good_in_a_copy](bug-write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
 | [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |

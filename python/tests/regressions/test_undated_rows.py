@@ -130,3 +130,17 @@ def test_a_row_that_sets_a_node_back_to_its_first_is_stored(cluster, tmp_path, c
         slow(ids=[6], x=[[2]], row_time=30)
     graph = ingest(cluster, creator, tmp_path, [(6, first)], [(6, 1, 12), (1, 1, 43)])
     assert graph.features([6]).x.item() == first
+
+
+class StoredAgain(AssertionError):
+    """The row that created a node has replaced a later one."""
+
+
+@pytest.mark.xfail(raises=StoredAgain, strict=True, reason="any writer may have given those zeros")
+def test_a_new_nodes_row_of_zeros_does_not_replace_another_feeds_later_one(cluster, tmp_path):
+    declare(small(cluster, name="zeros"))[1](ids=[6], x=[[2]], row_time=26)
+    graph = ingest(cluster, "zeros", tmp_path, [(6, 0)], day()[1])
+    assert rows(graph, 6, [11, 12, 26]) == [None, 0, 2]
+    if rows(graph, 6, [43]) == [0]:
+        raise StoredAgain
+    assert rows(graph, 6, [43]) == [2]
