@@ -168,6 +168,8 @@ def test_a_replica_of_a_lost_history_that_is_put_back_by_hand_is_set_aside(serve
         folder = replica(server)
         shutil.rmtree(folder)
         (cluster.folder / f"lost-{server}").rename(folder)
+        # An earlier attempt has left a folder under the name that this one would get.
+        shutil.copytree(folder / "0", folder / f"0.lost-{graph.history}")
     cluster.up(*put_back)
     for _ in range(20):
         assert cluster.connect(cache_bytes=0).snapshot("kept").features([7]).x[0, 0] == 3
@@ -186,6 +188,8 @@ def test_the_stamp_of_a_pin_names_the_leader_of_its_own_epoch(servers):
     rows = pin.features([7])
     assert pin.stamp == rows.stamp == pickle.loads(pickle.dumps(rows)).stamp == ack.stamp
     assert pin.history.mark != ack.history.mark
+    # Earlier releases load a pickled history too, and take only the mark.
+    assert pin.history.__reduce_ex__(4)[1] == (pin.history.mark,)
 
 
 def test_a_history_is_saved_as_its_plain_text():

@@ -60,7 +60,12 @@ impl Generation {
     /// Renames the folder, so that it no longer counts as a generation.
     pub fn set_aside(&self, history: impl std::fmt::Display) -> io::Result<()> {
         tracing::warn!(replica = %self.dir.display(), "this replica is of a lost history");
-        self.rename(&format!("lost-{history}"))
+        let (mut name, mut number) = (format!("lost-{history}"), 1);
+        while fs::exists(self.dir.with_extension(&name))? {
+            number += 1;
+            name = format!("lost-{history}-{number}");
+        }
+        self.rename(&name)
     }
 
     fn rename(&self, extension: &str) -> io::Result<()> {

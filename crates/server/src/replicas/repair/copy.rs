@@ -161,11 +161,16 @@ impl Copier<'_> {
     /// This server's folders of the partition, with the latest epoch first.
     async fn generations(&self) -> io::Result<Vec<Generation>> {
         let (home, ports) = (self.slot.home.clone(), &self.replicas.ports);
-        let history = ports.state().layout.lineage.history();
+        let state = ports.state();
+        let history = state.layout.lineage.history();
         let job = move || {
             home.pass_on_limit()?;
-            let (lost, kept): (Vec<_>, _) =
-                home.generations()?.into_iter().partition(Generation::is_past_limit);
+            // The start may have failed to set such a folder aside.
+            let is_lost = |it: &Generation| {
+                it.is_past_limit()
+                    || it.checkpoint.as_ref().is_ok_and(|it| origin::is_lost(it, &state))
+            };
+            let (lost, kept): (Vec<_>, _) = home.generations()?.into_iter().partition(is_lost);
             lost.iter().try_for_each(|lost| lost.set_aside(history)).map(|()| kept)
         };
         ports.disk.run(self.turn.admit(job).await).await
