@@ -17,3 +17,5 @@ Members have the same parts if they took their snapshots at the same entry, as a
 
 **What remains.** The members still wait, and keep their files, if every one has lost more than a bit of its file `snapshot`, of the start of its log, or of the same entry. Members cut their logs into frames in different ways,
 so their bytes cannot be compared. The same holds for parts that only one member has. Parity for these files would be the cure, and was not built. `test_ruined_logs_stay_as_they_are` shows the wait.
+
+**Review.** A tester damaged `snapshot` on two members and a part on the third, and the cluster waited. Parts are now read even if no sound `snapshot` names them.

@@ -17,6 +17,9 @@ use super::format::{self, Head, LOG, SNAPSHOT};
 use super::snapshot;
 use crate::types::{Charter, Entry, LogId, SnapshotMeta, Vote};
 
+/// The search for parts that no sound `snapshot` names ends after this many empty files in a row.
+const UNUSED_PARTS: u32 = 16;
+
 /// One of a member's files.
 #[derive(Clone, Copy, Debug)]
 pub enum File {
@@ -69,6 +72,16 @@ impl Remains {
         }
         let Some(Head { meta, first, others }) = format::head(&source.read(File::Snapshot).await?)
         else {
+            // Its parts may still complete another member's snapshot. A missing file reads as an unused one.
+            let (mut number, mut end) = (0, UNUSED_PARTS);
+            while number < end {
+                let part = source.read(File::Part(number)).await?;
+                number += 1;
+                if !part.is_empty() {
+                    end = number + UNUSED_PARTS;
+                    remains.parts.push((xxh3_64(&part), part));
+                }
+            }
             return Ok(remains);
         };
         (remains.meta, remains.parts) = (Some(meta), vec![(xxh3_64(&first), first)]);
@@ -123,7 +136,9 @@ impl Remains {
             _ => None,
         });
         let saved = self.meta.iter().map(|it| it.last_membership.membership());
-        logged.chain(saved).flat_map(|it| it.nodes()).map(|(_, node)| node.addr.clone()).collect()
+        let founders = self.charter().into_iter().flat_map(|it| &it.founders);
+        let all = logged.chain(saved).flat_map(|it| it.nodes()).chain(founders);
+        all.map(|(_, node)| node.addr.clone()).collect()
     }
 
     fn charter(&self) -> Option<&Charter> {

@@ -280,15 +280,16 @@ fn members_complete_their_damaged_logs_and_snapshots_from_each_other() {
 
 #[test]
 fn members_complete_the_damaged_parts_of_their_snapshots_from_each_other() {
-    for seed in 0..10 {
+    for seed in 0..20 {
         let mut world = World::new(seed, 3, 3);
         world.start_all();
         world.expect_health();
         world.run(6000);
         world.servers().for_each(|server| world.lose_power(server));
-        // This part is the same in all snapshots, and is now sound in none.
-        for (disk, percent) in world.disks.iter().zip([20, 50, 80]) {
-            disk.platter().ruin("part-1", percent);
+        // This part is the same in all snapshots. It is now sound in none, or only in damaged ones.
+        let files = if seed < 10 { ["part-1"; 3] } else { ["snapshot", "part-1", "snapshot"] };
+        for ((disk, file), percent) in world.disks.iter().zip(files).zip([20, 50, 80]) {
+            disk.platter().ruin(file, percent);
         }
         world.start_all();
         world.expect_health();
