@@ -35,7 +35,7 @@ class History(str):
 
     def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
         if int(protocol) > TORCH_SAVE_PROTOCOL:
-            return History, (self.mark, self._own)
+            return History, (self.mark,), {"_own": self._own}
         # `torch.load` refuses a checkpoint that holds an unknown class, so this one gets the plain
         # text. Of the functions that it allows by default, only this one returns a string.
         return codecs.encode, (codecs.encode(self, "rot13"), "rot13")
