@@ -10,4 +10,6 @@
 
 **Fix.** None was built. Leaving them out changes the files that all replicas must agree on, so it needs a new kind of order, and pruning before the save. Freeing the room that the other program took ends it.
 
+A second look found nothing smaller. The store relies on unsaved rows being neither pruned nor evicted, and a replica can save only at an epoch for which it noted its state. Either change would also leave the checkpoint stuck if the other program took a little more.
+
 **Test.** `known_bugs/4-memory-and-disk/checkpoint_of_expired_rows_never_fits.py`.

@@ -21,6 +21,8 @@ Small tables have no huge pages. An import that would leave less than the reserv
 **Test.** `an_import_seals_short_steps_in_spans_and_answers_as_one_that_does_not` in `crates/graph/tests/graph/sealed.rs`, and `an_import_that_would_leave_no_memory_for_writes_is_refused` in the server's simulation.
 The second and third changes have no test of their own.
 
+The review's script needs about 20 GB of disk. In one later run with a release build, its servers went from 379 MiB to at most 416, of 683. One run proves little, since it failed only now and then.
+
 **Cost.** Such an import writes its old rows twice, as one with long steps already did. Rows leave memory for a merge sooner. A graph that is only read must leave room for writes too.
 
 **Two tests lost their premise.** An import now seals short steps in spans, so the history of `test_row_versions.py` came to fit in memory, and two

@@ -10,4 +10,7 @@
 
 **Fix.** None was built. Dropping the records would expire that partition's epochs early. Packing them changes the format, and still grows with the retention time. A returning replica could fetch the clocks from a replica of another partition, which has them all, but that needs a new message and a new way to follow the log.
 
+By the sizes of its types, such a record takes about 90 bytes, and the 256 above are the server's estimate for any epoch. A healthy replica keeps 24 for each retained epoch too. So packing would save about three quarters, and end nothing.
+On five real servers with two dead, each of the others grew by about 20 MiB in 10,500 epochs, and by 6 with none dead. That run was too short to show this bug, since whole writes stay for the first twenty minutes.
+
 **Test.** `moves_of_the_clock_go_for_room_although_their_epochs_are_retained` in `catalog/tests/catalog/thinning.rs` is expected to fail.

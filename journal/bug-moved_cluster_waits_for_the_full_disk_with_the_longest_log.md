@@ -10,4 +10,6 @@
 
 **Fix.** None was built. Another server would have to fetch that log and write in its place. Freeing a few megabytes ends it.
 
+Going on from the other two logs would need no new message, but is not safe. The folders may have been copied at different moments, so the entry that only one has may have been acknowledged.
+
 **Test.** `known_bugs/4-memory-and-disk/moved_cluster_waits_for_the_full_disk_with_the_longest_log.py`.

@@ -10,4 +10,6 @@
 
 **Fix.** None was built. A server gives them up when its disk is short. Doing so sooner would take from a restore the minute that it can undo.
 
+Sealing more slowly would not end it. A small partition has one stripe, which is replaced in one step, and its lists would stay in memory for longer.
+
 **Test.** `known_bugs/4-memory-and-disk/sealing_after_an_upgrade_doubles_the_disk_in_use.py`.

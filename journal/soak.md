@@ -46,3 +46,31 @@ None passed, and none reached its verdict, so their batches were not checked. Al
 **What is left.** In the last run the nodes grew from 8,333 to 64,188, since the writes create one for every 200 edges. The replicas then counted 220 MiB, and the reserve was 150. What they owed took most of the rest.
 Part of that is every replica's whole log, which a start reads at once. Replaying it file by file would free that room, and was not built. Whether 2,000 MiB hold the full size is not known.
 Reads without a `time_window`, which [missed their deadline](../benchmarks/history), were not tried again.
+
+
+### What fills the memory
+
+The twelfth was run again with a development build that logged every term of its budget. Its servers had 533 MiB, its trainers were paced at five batches a second, and it had no faults. No batch was checked. These are one server's means over a minute, in MiB.
+
+| minute | cores | lists, nodes and indexes | owed | not counted | free | reserve |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 4 | 35 | 57 | 44 | 394 | 53 |
+| 10 | 4 | 60 | 71 | 75 | 323 | 69 |
+| 15 | 4, shared with a compiler | 75 | 61 | 81 | 313 | 78 |
+| 21 | 3, shared with tests | 78 | 69 | 85 | 298 | 81 |
+| 25 | 2, shared with a compiler | 138 | 159 | 102 | 131 | 118 |
+
+**We found no leak.** The run was healthy for 22 minutes, which is over two turnovers, while its nodes grew from 8,333 to over 80,000. Free memory was level from the twelfth minute on. Within two minutes of losing its cores, it refused writes.
+
+**It is the backlog of compaction.** A replica's tails grew from about 4 MiB to 25, and its unsealed lists from 5 to 15. Each byte of a tail counts several times: for itself, for its copy in a merge, for its part of the log, and in the reserve.
+So the guess above, that the new nodes fill the memory, was wrong. A young graph on one core reached the same state in two minutes. A release build on a machine with a load of 200 to 600 did so in under four, and still took about 88% of its writes over twelve minutes.
+Writes are thus slowed to the pace of compaction. We did not run a starved cluster until it had its cores back.
+
+**What failed.** Compaction gets an ordinary priority only once a write has waited for it. We tried giving it that as soon as the replicas owe more than is left for writes. Each row is one run of each build.
+
+| load | before | with the change |
+| --- | --- | --- |
+| paced trainers and four busy loops on two cores, with 440 MiB, for 180 s | none refused | none refused |
+| unpaced trainers on one core, for 140 s | 2,022 acknowledged, 726 refusals | 2,745 acknowledged, 534 refusals |
+
+It may help, but the cluster was unhealthy after a minute either way, so it was undone. Where the cores suffice, it is not needed.
