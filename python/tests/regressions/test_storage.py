@@ -644,7 +644,8 @@ def test_a_server_starts_with_earlier_checkpoints_that_cannot_be_listed(servers:
     errors.fail(0, "list", "*/earlier")
     assert values(cluster.up(), ack) == {7}
     assert values(cluster, write_rows(cluster, 8)) == {8}
-    assert errors.failed(0) and kept() == before
+    assert errors.failed(0)
+    assert kept() == before
     errors.clear()
     eventually(lambda: kept() and not kept() & before)
 
