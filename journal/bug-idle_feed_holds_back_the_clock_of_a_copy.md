@@ -1,6 +1,6 @@
-# A feed that was idle at the export holds back the clock of a copy in another cluster
+# A feed that was idle at the export holds back the copy's clock
 
-**Status:** fixed for a renewal within one cluster
+**Status:** open
 
 **Found by.** A tester.
 
@@ -8,14 +8,14 @@
 
 **Cause.** Every feed of a copy begins as active.
 
-**Fix.** Keeping the idleness that the export records was built and undone, since it brings back [a worse bug](bug-renewal_makes_a_declared_feed_late_that_was_idle_at_the_export.md): a feed that has woken during the import is made late, and can lose rows.
+**Fix.** None. Three were built and undone.
 
-A second attempt made a feed idle at the copy's first write if it was still idle in the parent. A tester had it wake just afterwards, and the copy lost one of its rows.
+| attempt | why it was undone |
+| --- | --- |
+| Keep the idleness that the export records. | It brings back [a worse bug](bug-renewal_makes_a_declared_feed_late_that_was_idle_at_the_export.md): a feed that has woken during the import is made late, and can lose rows. |
+| At the copy's first write, make a feed idle if it is still so in the parent, with the same bookmark. | A tester had the feed wake just afterwards. The copy superseded one of its rows, and the swap passed. |
+| At each write, let such a feed pass the copy's clock only as far as the parent's. | It passed the scripts of both testers, and none of our tests showed a fault. But nobody else had reviewed it, and the first two had each lost rows, which waiting never does. It also helps neither a copy in another cluster nor one that gets its records first. |
 
-From format 14 on, the copy's feeds all begin active, as before. But at each write the catalog looks at the copy's parent. A feed that is idle there, with the same bookmark and time in both, lets the copy's clock go as far as the parent's. Whatever that feed writes next is known no sooner in the parent, so the copy makes nothing later than the original does.
+**Test.** `regressions/test_proofs.py`: `test_a_feed_that_was_idle_holds_nothing_back_in_the_copy` is an expected failure. `test_a_copy_waits_for_a_feed_that_may_yet_wake_in_its_parent` guards against the second attempt's fault.
 
-A copy in another cluster has nobody to ask, and an export cannot tell a feed that sleeps on from one that has woken. It waits one `idle_after`, which makes nothing late. So does a copy that gets its records before its parent.
-
-**Test.** `regressions/test_proofs.py`: `test_a_feed_that_was_idle_holds_nothing_back_in_the_copy`, `test_a_copy_waits_for_a_feed_that_its_parent_has_not_left_behind` and `test_a_copy_waits_for_a_feed_that_may_yet_wake_in_its_parent`. `test_a_feed_that_was_idle_holds_nothing_back_in_another_cluster` is an expected failure.
-
-**Cost.** While both graphs exist and the copy is behind, each entry with a write to it looks at all its feeds. That was not measured.
+**Cost.** None.

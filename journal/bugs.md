@@ -9,11 +9,11 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest wrote a new node's undated row again, over another feed's later one (fixed in part) | no |
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](bug-pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
 | [ingested_copy_with_a_written_added_group_gets_no_proof](bug-ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
 | [export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested](bug-export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested.md) | An export with nodes that were imported ahead of the clock cannot be ingested whole | no |
-| [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the clock of a copy in another cluster | no |
 | [clock_passes_a_feed_that_begins_with_rows_without_times](bug-clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle (fixed in part) | no |
 | [new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared](bug-new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md) | With feeds, a new node with an undated row outlives the window | no |
 | [committed_write_is_not_acknowledged_again_while_a_partition_is_down](bug-committed_write_is_not_acknowledged_again_while_a_partition_is_down.md) | A committed write is not acknowledged again while a partition is down (fixed in part) | no |

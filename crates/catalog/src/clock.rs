@@ -61,14 +61,12 @@ struct Feed {
     loading: Option<crate::Time>,
     /// Whether that room has run out. It may never give a time, so its rows no longer count.
     is_given_up: bool,
-    /// In a copy, how far the parent's clock has gone on without this feed. See [`Clock::follow_parent`].
-    passed: Option<Time>,
 }
-shoal_wire::message! { Feed { 1: reached, 2: active, 60: loading, 61: is_given_up, 70: passed } }
+shoal_wire::message! { Feed { 1: reached, 2: active, 60: loading, 61: is_given_up } }
 
 impl Feed {
     fn new(reached: Option<Time>, active: crate::Time) -> Self {
-        Self { reached, active, loading: None, is_given_up: false, passed: None }
+        Self { reached, active, loading: None, is_given_up: false }
     }
 }
 
@@ -135,23 +133,6 @@ impl Clock {
         if let Some(latest) = exported.latest.filter(|&it| is_same && it > self.now) {
             (self.latest, self.ahead_edges) = (latest, exported.ahead_edges);
             self.ahead.insert(latest, exported.ahead_edges);
-        }
-    }
-
-    /// The feeds that are idle in this copy's `parent`, and have got no further there.
-    pub fn idle_in(&self, parent: &Self, at: crate::Time) -> impl Iterator<Item = &String> {
-        let is_idle = move |(name, own): &(&String, &Feed)| {
-            let there = parent.feeds.get(*name).filter(|it| it.reached == own.reached);
-            there.is_some_and(|it| parent.state_of(it, at) == FeedState::Idle)
-        };
-        self.feeds.iter().filter(is_idle).map(|it| it.0)
-    }
-
-    /// Notes that the parent's clock is at `time`, and that this copy has all that these feeds have written there.
-    /// Their next records are known no sooner in the parent, so they need not hold the copy back before that.
-    pub fn follow_parent(&mut self, names: Vec<String>, time: Time) {
-        for name in names {
-            self.feeds.entry(name).and_modify(|it| it.passed = Some(time));
         }
     }
 
@@ -415,7 +396,7 @@ impl Clock {
     }
 
     fn follow(&mut self, at: crate::Time) {
-        let reached = self.slowest(at).map(|(_, feed)| self.held_at(feed).unwrap_or(Time::MIN));
+        let reached = self.slowest(at).map(|(_, feed)| feed.reached.unwrap_or(Time::MIN));
         let replayed = self.replayed.map(|(held, _)| self.latest.min(held));
         self.move_to(replayed.or(reached).unwrap_or(self.latest));
     }
@@ -423,12 +404,7 @@ impl Clock {
     /// The feed that holds the clock back.
     fn slowest(&self, at: crate::Time) -> Option<(&String, &Feed)> {
         let busy = self.feeds.iter().filter(|(_, feed)| self.state_of(feed, at) != FeedState::Idle);
-        busy.min_by_key(|(_, feed)| self.held_at(feed))
-    }
-
-    /// How far a feed that is not idle lets the clock go.
-    fn held_at(&self, feed: &Feed) -> Option<Time> {
-        feed.reached.max(feed.passed.map(|it| it.min(self.latest)))
+        busy.min_by_key(|(_, feed)| feed.reached)
     }
 
     fn state_of(&self, feed: &Feed, at: crate::Time) -> FeedState {

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_protocol::bookmarks::{PARENT, Parent};
 use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{DEFAULT_GRAPH, MAX_GRAPHS, check_graph_name};
@@ -202,11 +201,6 @@ impl Catalogs {
                 order => naming.push((at, order)),
             }
         }
-        for (&id, (_, commands)) in &by_graph {
-            if commands.iter().any(|it| it.commit().is_some()) {
-                self.follow_parent(id);
-            }
-        }
         let has_feeds =
             |it: &Catalog| u64::from(it.clock.as_ref().is_some_and(|it| it.has_feeds()));
         let with_feeds: u64 = self.graphs.values().map(has_feeds).sum();
@@ -241,26 +235,6 @@ impl Catalogs {
             }
         }
         verdicts
-    }
-
-    /// A copy waits for all its feeds, since one that was idle at the export may have woken. If the cluster has the
-    /// copy's parent, that shows which have not, and how far the clock may go on without them.
-    fn follow_parent(&mut self, id: GraphId) {
-        let left_behind = |copy: &Catalog| {
-            let clock =
-                copy.clock.as_ref().filter(|it| it.has_feeds() && copy.state.layout.uses(14))?;
-            let Parent(parent, mark) = Parent::decode(copy.bookmarks.get(PARENT))?;
-            let parent = self.graphs.get(&parent).filter(|it| it.state.holds(mark))?;
-            let parents = parent.clock.as_ref().filter(|it| it.now() > clock.now())?;
-            let idle = clock.idle_in(parents, parent.state.now);
-            let same = idle.filter(|it| copy.bookmarks.get(it) == parent.bookmarks.get(it));
-            Some((same.cloned().collect(), parents.now()))
-        };
-        if let Some((names, time)) = self.graphs.get(&id).and_then(left_behind)
-            && let Some(clock) = self.graphs.get_mut(&id).and_then(|it| it.clock.as_mut())
-        {
-            clock.follow_parent(names, time);
-        }
     }
 
     fn becoming(mut self, result: &[u8]) -> Self {
