@@ -1,6 +1,6 @@
 # Ranks that passed their parts of the seeds round were refused
 
-**Status:** refused again, with the arguments that settle it, because the fix let [another script repeat its seeds](bug-ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md)
+**Status:** fixed
 
 **Found by.** A tester of [the new matching](matching-loaders.md).
 

@@ -37,6 +37,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](bug-ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that make and use the same loaders in different orders each take all seeds | no |
 | [loop_of_one_batch_counts_as_a_look](bug-loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
 | [ingest_doubles_what_nothing_shows_to_be_old](bug-ingest_doubles_what_nothing_shows_to_be_old.md) | An ingest writes old edges again if nothing shows that they are old | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
@@ -46,7 +47,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](bug-ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that made and used the same loaders in different orders each took all seeds | no |
 | [write_without_times_waits_for_good_in_a_copy](bug-write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
 | [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |

@@ -81,10 +81,6 @@ class Book:
         rest = (it for it in self.entries if it not in paired and it.verdict != "alone")
         return [it for it in rest if it.partners.get(other.rank) not in shared]
 
-    def has_had_whole(self, seeds: str) -> bool:
-        """Whether this rank has taken all of these seeds, as its part of a split."""
-        return bool(seeds) and any(it.seeds == seeds and it.verdict == "own" for it in self.entries)
-
     def _equals(self, entry: Entry) -> list[Entry]:
         return [it for it in self.by_digest.get(entry.digest, []) if it.may_be_shared]
 

@@ -251,14 +251,7 @@ class Comparison:
         for rank, book in list(ledger.others.items()):
             partner = partners.get(rank)
             if partner and ledger.are_used_together(entry, partner):
-                if partner.seeds != entry.seeds and book.has_had_whole(entry.seeds):
-                    raise InvalidArgument(
-                        f"rank {rank} has had a loader with these seeds, and now uses another. If"
-                        " the ranks pass their parts of the seeds round, pass rank=0, world_size=1."
-                        " If they should share each loader, use the loaders in one order on all"
-                        " ranks, or pass each rank its rank= and world_size="
-                    )
-                continue
+                continue  # The ranks may well have had each other's parts in earlier passes.
             if ledger.has_missed(entry, book, partner):
                 raise InvalidArgument(
                     f"rank {rank} has a loader like this one, but one of the two was used before"

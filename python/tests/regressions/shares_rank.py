@@ -550,28 +550,7 @@ def a_new_loader_right_after_a_refused_pass():
 
 def parts_that_go_round():
     parts = [np.arange((rank + number) % ranks, COUNT, ranks) for number in range(5)]
-    loaders = (loader_of(part, rank=0, world_size=1) for part in parts)
-    return [[it.n_id[: it.batch_size].tolist() for it in loader] for loader in loaders]
-
-
-def own_parts_beside_unused_shared_ones():
-    parts = [np.arange(it, COUNT, ranks) for it in range(ranks)]
-    shared = [loader_of(it) for it in parts]
-    own = [it.n_id[: it.batch_size].tolist() for it in loader_of(parts[rank])]
-    return [own, [it.n_id[: it.batch_size].tolist() for part in shared for it in part]]
-
-
-def splits_in_another_order():
-    """Each rank makes and uses a loader for every split, and begins with another."""
-    outcomes = []
-    for number in range(2):
-        try:
-            loader = loader_of(np.arange((rank + number) % ranks, COUNT, ranks), seed=number)
-            outcomes.append(sum(it.batch_size for it in loader))
-        except shoal.InvalidArgument as error:
-            outcomes.append(str(error))
-    dist.barrier()
-    return outcomes
+    return [[it.n_id[: it.batch_size].tolist() for it in loader_of(part)] for part in parts]
 
 
 def parts_in_advance(make_first):

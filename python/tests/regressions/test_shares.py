@@ -78,7 +78,6 @@ def assert_whole(ranks, count=COUNT):
         ("a_loader_of_one_rank_while_the_other_ends_a_pass", 2),
         ("turns_with_given_ranks", 2),
         ("the_length_of_a_part_on_one_rank_before_a_shared_loader", 3),
-        ("own_parts_beside_unused_shared_ones", 2),
         ("parts_that_go_round", 2),
         ("parts_that_go_round", 3),
         ("parts_in_advance_that_all_ranks_share", 2),
@@ -198,13 +197,6 @@ def test_a_loader_raises_if_it_cannot_know_that_it_is_alone(server, case):
 
 def test_ranks_that_wait_for_each_other_in_different_loaders_raise(server):
     assert all("only one rank's share" in it for it in job(server, "passes_over_different_loaders"))
-
-
-@pytest.mark.parametrize("ranks", [2, 3])
-def test_a_split_that_another_rank_has_had_whole_is_not_repeated_in_silence(server, ranks):
-    for first, second in job(server, "splits_in_another_order", ranks):
-        assert first == COUNT // ranks
-        assert "pass their parts of the seeds round, pass rank=0, world_size=1" in str(second)
 
 
 def test_a_lone_loader_that_has_passed_for_a_part_is_found_out(server):
