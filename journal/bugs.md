@@ -9,6 +9,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [second_renewal_stores_a_row_that_the_first_copy_supersedes](bug-second_renewal_stores_a_row_that_the_first_copy_supersedes.md) | The copy of an earlier release's copy stores a row that its parent supersedes | no |
 | [idle_feed_holds_back_the_clock_of_a_copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](bug-ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest wrote a new node's undated row again, over another feed's later one (fixed in part) | no |
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](bug-pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
