@@ -22,7 +22,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | [failed_import_of_features_keeps_idle_nodes_alive](bug-failed_import_of_features_keeps_idle_nodes_alive.md) | A failed `import_features` keeps idle nodes alive (fixed in part) | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [slow_partition_crowds_out_other_writes](bug-slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
-| [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [lost_partition_keeps_every_move_of_the_clock](bug-lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](bug-checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
 | [moved_cluster_waits_for_the_full_disk_with_the_longest_log](bug-moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
@@ -48,6 +47,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting | no |
 | [write_without_times_waits_for_good_in_a_copy](bug-write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
 | [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |
