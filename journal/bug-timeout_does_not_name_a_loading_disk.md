@@ -11,6 +11,7 @@
 **Fix.** They now also say that it is loading rows, and the error adds "Server 0 is still loading its rows from disk".
 If a shortage of memory begins during a read's last call, no report can tell the client in time. The next read names it, and the general message now lists disks among the causes.
 
-**Test.** `test_a_wait_for_rows_that_are_still_being_loaded_names_the_disk` in `python/tests/regressions/test_readers.py`.
+**Test.** `a_timeout_names_the_servers_that_last_said_that_they_are_loading_rows` in `crates/scheduler/tests/disks.rs` covers the client. The server's side was checked by hand, as above.
+A test on a real server failed without the fix and passed with it, but its read did not always time out, so it was taken out. A disk that hangs cannot stand in, since the server would then never begin to answer.
 
 **Cost.** One optional field in the report, which earlier clients ignore.

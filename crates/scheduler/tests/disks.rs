@@ -13,6 +13,17 @@ const SILENT: u64 = u64::MAX;
 /// Reads a piece of each of three partitions. Each server sends a node every so many milliseconds. Returns how many
 /// nodes they sent in all, and whether the round succeeded.
 fn round(health: &mut Health, every_ms: [u64; 3], timeout_s: u64) -> (usize, bool) {
+    let (sent, error) = round_with(health, every_ms, timeout_s, false);
+    (sent, error.is_none())
+}
+
+/// The same, with what the servers report of their loading. Returns the round's error, if it has one.
+fn round_with(
+    health: &mut Health,
+    every_ms: [u64; 3],
+    timeout_s: u64,
+    is_loading_rows: bool,
+) -> (usize, Option<String>) {
     let map =
         &ClusterMap { placement: vec![[0, 1, 2].map(ServerId).into(); 3], ..Default::default() };
     let (now, timeout) = (Instant::now(), Duration::from_secs(timeout_s));
@@ -34,7 +45,7 @@ fn round(health: &mut Health, every_ms: [u64; 3], timeout_s: u64) -> (usize, boo
         match round.poll(cx, &mut |_| true) {
             Action::Send { server, asks, .. } => calls.push((server, asks, 0)),
             Action::Cancel(server) => calls.retain(|call| call.0 != server),
-            Action::Finish(outcome) => return (sent, outcome.is_ok()),
+            Action::Finish(outcome) => return (sent, outcome.err().map(|it| format!("{it:?}"))),
             Action::Wait(_) => {
                 cx.now += Duration::from_millis(1);
                 round.waited(Duration::from_millis(1));
@@ -52,6 +63,7 @@ fn round(health: &mut Health, every_ms: [u64; 3], timeout_s: u64) -> (usize, boo
                             server,
                             held,
                             has_old_rows_on_disk: true,
+                            is_loading_rows,
                             disk_reads: 1,
                             ..Report::default()
                         };
@@ -87,4 +99,15 @@ fn another_replica_takes_over_from_a_silent_or_crawling_keeper() {
 fn disks_that_are_all_silent_for_seconds_are_waited_for() {
     assert_eq!(read([2000, 2500, 3000], 90), (3 * NODES, true));
     assert_eq!(read([SILENT, 2000, 2000], 120), (3 * NODES, true));
+}
+
+#[test]
+fn a_timeout_names_the_servers_that_last_said_that_they_are_loading_rows() {
+    for is_loading in [true, false] {
+        let health = &mut Health::default();
+        round_with(health, [1; 3], 60, true);
+        round_with(health, [1; 3], 60, is_loading);
+        let error = round_with(health, [SILENT; 3], 5, is_loading).1.expect("it fails");
+        assert_eq!(error.contains("is still loading its rows from disk"), is_loading, "{error}");
+    }
 }

@@ -18,7 +18,7 @@ import pytest
 
 import shoal
 from cluster import PATIENCE, eventually
-from hazards import DirectReads, IoErrors
+from hazards import DirectReads
 from test_budget import MIB, is_acknowledged, limited
 
 
@@ -190,21 +190,6 @@ def test_a_wait_for_evicted_rows_names_the_disks_when_there_is_room_again(short_
     disk.slow_down()
     with pytest.raises(shoal.Unavailable, match="short of memory, and reads rows from disk"):
         graph.features(ids[:2000], timeout=1)
-
-
-def test_a_wait_for_rows_that_are_still_being_loaded_names_the_disk(servers):
-    cluster = servers(1)
-    errors = IoErrors(cluster)
-    cluster.up().load(100_000, 1000, 256, "--partitions", 1).kill(0)
-    errors.slow_down(0, "read", "*/rows.*", 2000)
-    graph = cluster.up().connect(cache_bytes=0)
-
-    def timeout():
-        with pytest.raises(shoal.Unavailable) as raised:
-            graph.features(np.arange(0, 100_000, 50), timeout=1)
-        return str(raised.value)
-
-    eventually(lambda: "Server 0 is still loading its rows from disk" in timeout())
 
 
 def test_readers_of_scattered_rows_leave_a_slow_disk_a_short_queue(short_of_memory):
