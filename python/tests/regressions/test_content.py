@@ -149,12 +149,17 @@ def test_a_replica_of_a_lost_history_that_is_put_back_by_hand_is_set_aside(serve
     def is_saved(server):
         # The note of a checkpoint's origin is the last file that it writes.
         with suppress(FileNotFoundError):
-            times = {it.name: it.stat().st_mtime_ns for it in (replica(server) / "0").iterdir()}
+            times = {it.name: it.stat().st_mtime_ns for it in replica(server).glob("[0-9]*/*")}
             saved = [time for name, time in times.items() if name.startswith("versions.")]
-            return saved and times.get("origin", 0) >= max(saved)
+            return saved and times.get("origin", 0) >= max(*saved, times.get("manifest", 0))
 
-    eventually(lambda: all(map(is_saved, put_back)))
-    cluster.stop(*cluster.all)
+    def stop_between_saves():
+        eventually(lambda: all(map(is_saved, put_back)))
+        cluster.stop(*cluster.all)
+        return all(map(is_saved, put_back))
+
+    while not stop_between_saves():
+        cluster.up()
     for server in cluster.all:
         replica(server).rename(cluster.folder / f"lost-{server}")
         cluster.wipe(server)
@@ -169,7 +174,8 @@ def test_a_replica_of_a_lost_history_that_is_put_back_by_hand_is_set_aside(serve
         shutil.rmtree(folder)
         (cluster.folder / f"lost-{server}").rename(folder)
         # An earlier attempt has left a folder under the name that this one would get.
-        shutil.copytree(folder / "0", folder / f"0.lost-{graph.history}")
+        for lost in list(folder.glob("[0-9]*")):
+            shutil.copytree(lost, lost.with_suffix(f".lost-{graph.history}"))
     cluster.up(*put_back)
     for _ in range(20):
         assert cluster.connect(cache_bytes=0).snapshot("kept").features([7]).x[0, 0] == 3
