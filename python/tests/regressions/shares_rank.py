@@ -553,6 +553,13 @@ def parts_that_go_round():
     return [[it.n_id[: it.batch_size].tolist() for it in loader_of(part)] for part in parts]
 
 
+def own_parts_beside_unused_shared_ones():
+    parts = [np.arange(it, COUNT, ranks) for it in range(ranks)]
+    shared = [loader_of(it) for it in parts]
+    own = [it.n_id[: it.batch_size].tolist() for it in loader_of(parts[rank])]
+    return [own, [it.n_id[: it.batch_size].tolist() for part in shared for it in part]]
+
+
 def parts_in_advance(make_first):
     """Every rank has a loader for each part, and begins to train on its own."""
     order = [(make_first + at) % ranks for at in range(ranks)]

@@ -102,3 +102,13 @@ def test_an_edge_without_known_at_at_the_head_of_a_file_follows_earlier_files(on
     feed.put("c.csv", "src,known_at", [(5, "")])
     one.must(*feed.ingest)
     assert [feed.sources(input_time=it) for it in (10, 60, 70)] == [[], [1, 2, 3], [1, 2, 3, 4, 5]]
+
+
+def test_a_malformed_line_lets_no_edge_without_known_at_go_ahead(one, tmp_path):
+    feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
+    feed.put("a.csv", "src,known_at", [(1, 10), (2, "5O"), (3, 60)])
+    feed.put("b.csv", "src,known_at", [(4, ""), (5, 70)])
+    assert "a.csv" in refusal(one, *feed.ingest)
+    feed.put("a.csv", "src,known_at", [(1, 10), (2, 50), (3, 60)])
+    one.must(*feed.ingest)
+    assert [feed.sources(input_time=it) for it in (10, 59, 70)] == [[1], [1, 2], [1, 2, 3, 4, 5]]

@@ -272,8 +272,8 @@ class HeldBack(AssertionError):
     """A copy's clock has waited for a feed that the original's did not wait for."""
 
 
-def pay(graph: shoal.Graph, time: int) -> shoal.Ack:
-    return graph.write(src=[1], dst=[2], time=time, edge_attr=[1.0], e_id=[time])
+def pay(graph: shoal.Graph, time: int, **more: Any) -> shoal.Ack:
+    return graph.write(src=[1], dst=[2], time=time, edge_attr=[1.0], e_id=[time], **more)
 
 
 def with_an_idle_feed(cluster: Servers) -> shoal.Graph:
@@ -294,6 +294,22 @@ def test_a_feed_that_was_idle_holds_nothing_back_in_the_copy(one: Servers) -> No
     if new.snapshot(first.epoch).clock == 60:
         raise HeldBack
     assert [first.late, pay(new, 70).late] == [0, 1]
+
+
+@pytest.mark.parametrize("woken_at", [None, 55, 65])
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_copy_waits_for_a_feed_that_its_parent_has_not_left_behind(
+    one: Servers, woken_at: int | None
+) -> None:
+    old = with_an_idle_feed(one)
+    new = copy(one)
+    if woken_at:
+        pay(old, woken_at, bookmark=("nightly", "", "1"))
+        pay(old, 80)
+        eventually(lambda: old.clock == 80)
+    # Its feeds cannot have gone idle by the epoch of its first write.
+    epoch = pay(new, 80).epoch
+    assert new.snapshot(epoch).clock == 60
 
 
 def test_a_copy_waits_for_a_feed_that_may_yet_wake_in_its_parent(one: Servers) -> None:

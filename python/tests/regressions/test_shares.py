@@ -78,6 +78,7 @@ def assert_whole(ranks, count=COUNT):
         ("a_loader_of_one_rank_while_the_other_ends_a_pass", 2),
         ("turns_with_given_ranks", 2),
         ("the_length_of_a_part_on_one_rank_before_a_shared_loader", 3),
+        ("own_parts_beside_unused_shared_ones", 2),
         ("parts_that_go_round", 2),
         ("parts_that_go_round", 3),
         ("parts_in_advance_that_all_ranks_share", 2),

@@ -273,9 +273,13 @@ impl Arranger<'_> {
             |from: &PieceSource| placed.group.rows_come_last && has_times && has_undated_rows(from);
         // Records are ordered by their time, and then by the number of their piece.
         let (mut faults, mut is_in_order) = (Vec::new(), placed.group.is_sorted);
+        let has_arrivals = placed.sources.iter().any(|it| it.contents.first_arrival.is_some());
         for (number, from) in placed.sources.iter().enumerate() {
             let mut last = None;
+            // The place of an edge without a time depends on the others, some of which cannot be read.
+            let needs_times = has_arrivals && from.is_of(Table::Edges);
             let read = read_piece(self.source, from, self.schema, |record| {
+                is_in_order &= !needs_times || record.known_at().is_some();
                 is_in_order &= std::mem::replace(&mut last, record.known_at()) <= record.known_at();
             });
             // An edge may need any of the rows that come last, to create its node.
