@@ -1,6 +1,6 @@
 # A folder of parts or of earlier checkpoints that could not be listed kept its server from starting
 
-**Status:** fixed
+**Status:** fixed for `parts/`, and open for `earlier/`
 
 **Found by.** An independent review, by reading.
 
@@ -10,13 +10,13 @@
 
 **Fix.** `parts/` is treated like a file of parts that cannot be read: it is tried again every second, and peers supply what is missing. New files get numbers far from any in use.
 
-`earlier/` is left as it is, and tried again every five seconds. For the first minute the server reports no checkpoint, so the log stays for whatever the folder holds.
-The server still waits for the folder if it may be needed at once: after a restore, when it may hold checkpoints of a lost history, or if a partition has no readable manifest of its own.
+**What failed.** `earlier/` cannot be passed over, since it may hold checkpoints of a lost history. So it was renamed, unless a partition lacked a checkpoint. A tester showed that one passing error then took the only sound checkpoint
+from a lone replica whose damage was found later. That was undone, and the server waits for the folder again.
 
-**What failed.** At first `earlier/` was renamed, unless a partition lacked a checkpoint. A tester showed that one passing error then took the only sound checkpoint
-from a lone replica whose damage was found later. That was undone. The tester's script passes with the present fix.
+A second attempt (8b9561db) left the folder as it was, started without it, and took it in once it could be listed. A tester kept a lone server with a damaged list from listing it for 70 s. The server then took the folder in, and dropped
+its older checkpoints before the repair had looked at them, which lost acknowledged edges in four runs of four. That was undone too: a server that waits loses nothing.
 
 **Test.** In `test_storage.py`, `test_a_server_starts_with_parts_that_cannot_be_listed` fails without the fix, and `test_the_parts_in_a_folder_that_could_not_be_listed_are_found_later` guards a lone server's writes.
-`test_a_server_starts_with_earlier_checkpoints_that_cannot_be_listed` fails without it too. `test_a_server_that_cannot_list_a_folder_says_so_and_starts_once_it_can` now deletes a replica first, so that its server still has to wait.
+`known_bugs/4-memory-and-disk/unlistable_earlier_checkpoints_stop_a_server.py` shows what is left.
 
-**Cost.** Until it can list `earlier/`, a server keeps no new checkpoint there, as if its disk were short.
+**Cost.** None.

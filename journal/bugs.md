@@ -9,6 +9,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [resumed_ingest_of_format_13_ignores_known_at](bug-resumed_ingest_of_format_13_ignores_known_at.md) | An ingest that an earlier release began goes on without `known_at`, in silence | no |
 | [ingest_of_logins_is_stuck_when_the_refused_record_is_removed](bug-ingest_of_logins_is_stuck_when_the_refused_record_is_removed.md) | An ingest is stuck if the record that placed an edge without `known_at` is removed | no |
 | [renewed_copy_stores_an_ingests_undated_row_twice_and_its_parent_once](bug-renewed_copy_stores_an_ingests_undated_row_twice_and_its_parent_once.md) | A copy stores a slower feed's undated row twice, and its parent once | no |
@@ -51,7 +52,6 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [malformed_line_backdates_the_undated_logins_that_begin_later_files](bug-malformed_line_backdates_the_undated_logins_that_begin_later_files.md) | A malformed line let edges without `known_at` go ahead of earlier files | no |
-| [unlistable_parts_or_earlier_stop_a_server](bug-unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting | no |
 | [write_without_times_waits_for_good_in_a_copy](bug-write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |
 | [known_at_in_a_sequence_follows_the_fastest_feed](bug-known_at_in_a_sequence_follows_the_fastest_feed.md) | In a sequence, an edge's `known_at` can follow the fastest feed | no |

@@ -629,27 +629,6 @@ def test_the_parts_in_a_folder_that_could_not_be_listed_are_found_later(servers:
     assert values(cluster.up(), ack) == {8}
 
 
-def test_a_server_starts_with_earlier_checkpoints_that_cannot_be_listed(servers: Any) -> None:
-    cluster = servers(1, "--retention", "1s")
-    errors = IoErrors(cluster)
-    cluster.up().load(1000, 5000, 4, "--partitions", 1)
-    ack = write_rows(cluster, 7)
-
-    def kept() -> set[Path]:
-        return set(cluster.data(0).glob("graphs/*/earlier/0.*"))
-
-    eventually(lambda: any(it.name.startswith(f"0.{ack.epoch}.") for it in kept()))
-    cluster.kill(0)
-    before = kept()
-    errors.fail(0, "list", "*/earlier")
-    assert values(cluster.up(), ack) == {7}
-    assert values(cluster, write_rows(cluster, 8)) == {8}
-    assert errors.failed(0)
-    assert kept() == before
-    errors.clear()
-    eventually(lambda: kept() and not kept() & before)
-
-
 def test_a_replica_that_can_be_neither_read_nor_renamed_costs_its_server_no_other(servers):
     cluster = servers(1)
     errors = IoErrors(cluster)
@@ -759,8 +738,6 @@ def test_a_server_that_cannot_list_a_folder_says_so_and_starts_once_it_can(serve
     errors = IoErrors(cluster)
     ack = write_rows(cluster.up().load(), 7)
     cluster.kill(0)
-    # The folder has the only checkpoint that is left of this replica.
-    shutil.rmtree(next(cluster.data(0).glob("graphs/*/replicas/*/[0-9]*")))
     errors.fail(0, "list", "*/graphs/*/earlier")
     cluster.start(0)
     why = "/earlier: Input/output error"

@@ -12,13 +12,11 @@
 //! A [repair](super::repair::copy) goes back to such a checkpoint too, if the replica's own cannot be mended.
 //!
 //! If the retention time is shorter than a minute, that is used instead. A server whose disk is short of
-//! space keeps no earlier checkpoints. Nor does one that cannot list their folder, which it leaves as it is.
+//! space keeps no earlier checkpoints.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -67,13 +65,6 @@ impl Kept {
         Some(Self { partition, epoch, serial, manifest: None })
     }
 
-    /// The checkpoints among these names, oldest first.
-    fn all(names: &[String]) -> Vec<Self> {
-        let mut kept = Vec::from_iter(names.iter().filter_map(|it| Self::named(it)));
-        kept.sort_by_key(|kept| (kept.epoch, kept.serial));
-        kept
-    }
-
     /// Whether every log that a restore must be able to use has this epoch. The log of a server that is
     /// away counts only if there is room to `wait` for it.
     fn is_settled(&self, state: &State, wait: bool) -> bool {
@@ -101,7 +92,10 @@ fn names(dir: &Path) -> io::Result<Vec<String>> {
 
 /// The earlier checkpoints in the folder `data` of a graph, oldest first. Blocks.
 pub(super) fn list(data: &Path) -> io::Result<Vec<Kept>> {
-    Ok(Kept::all(&names(&data.join(FOLDER))?))
+    let mut kept =
+        Vec::from_iter(names(&data.join(FOLDER))?.iter().filter_map(|it| Kept::named(it)));
+    kept.sort_by_key(|kept| (kept.epoch, kept.serial));
+    Ok(kept)
 }
 
 /// The earlier checkpoints of one graph.
@@ -111,62 +105,37 @@ pub(super) struct Earlier {
     kept: Mutex<BTreeMap<PartitionId, Vec<Kept>>>,
     /// The folder in which each partition's checkpoints are made and deleted, locked while it is in use.
     drafts: Mutex<BTreeMap<PartitionId, Arc<Mutex<PathBuf>>>>,
-    /// Whether `kept` has what an earlier process left.
-    is_listed: AtomicBool,
 }
 
 impl Earlier {
     /// Deletes the checkpoints after `shared`, the last epoch that is certainly of the present history.
     /// Then each partition whose replica has been set aside gets its latest earlier one in its place.
     /// `home` gives a partition's folder. Blocks.
-    ///
-    /// A folder that cannot be listed is left for later, if it is certain that neither is to be done: that
-    /// `can_wait` says.
     pub fn open(
         data: &Path,
         shared: Epoch,
         home: impl Fn(PartitionId) -> Home,
-        can_wait: impl FnOnce() -> bool,
     ) -> io::Result<Self> {
-        let (kept, drafts, is_listed) = Default::default();
-        let this = Self { dir: data.join(FOLDER), kept, drafts, is_listed };
-        match names(&this.dir) {
-            Err(_) if can_wait() => {}
-            names => this.take_in(&names?, shared, |it| Some(home(it)))?,
+        let this =
+            Self { dir: data.join(FOLDER), kept: Mutex::default(), drafts: Mutex::default() };
+        for draft in names(&this.dir)?.iter().filter(|name| name.starts_with(DRAFT)) {
+            dirs::remove(&this.dir.join(draft));
         }
-        Ok(this)
-    }
-
-    /// Deals with the `names` that an earlier process left. A partition without a `home` does not go back. Blocks.
-    fn take_in(
-        &self,
-        names: &[String],
-        shared: Epoch,
-        home: impl Fn(PartitionId) -> Option<Home>,
-    ) -> io::Result<()> {
-        for draft in names.iter().filter(|name| name.starts_with(DRAFT)) {
-            dirs::remove(&self.dir.join(draft));
-        }
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        for kept in Kept::all(names).into_iter().rev() {
+        for kept in list(data)?.into_iter().rev() {
+            let (home, dir) = (home(kept.partition), this.dir.join(kept.name()));
             if kept.epoch > shared {
-                self.delete(&kept)?;
-            } else if let Some(home) = home(kept.partition)
-                && home.generations().is_ok_and(|it| it.is_empty())
-                && fs::exists(home.path())?
-            {
+                this.delete(&kept)?;
+            } else if home.generations().is_ok_and(|it| it.is_empty()) && fs::exists(home.path())? {
                 tracing::warn!(partition = %kept.partition, epoch = %kept.epoch, "going back to an earlier checkpoint");
                 // Copies have numbers of more than 32 bits, and the upload has zero.
                 let generation = home.generation(rand::random_range(1..1 << 32));
-                fs::rename(self.dir.join(kept.name()), &generation)?;
+                fs::rename(dir, &generation)?;
                 sync_parent(&generation)?;
             } else {
-                all.entry(kept.partition).or_default().insert(0, kept);
+                this.kept.lock().entry(kept.partition).or_default().insert(0, kept);
             }
         }
-        *self.kept.lock() = all;
-        self.is_listed.store(true, SeqCst);
-        Ok(())
+        Ok(this)
     }
 
     /// The epoch from which a partition's writes must stay in the log, if any checkpoint of it is kept.
@@ -244,22 +213,8 @@ impl Earlier {
 }
 
 impl Replicas {
-    /// Whether the log must stay for checkpoints that have not been listed yet. It stays for as long as it would
-    /// for any other.
-    pub(super) fn awaits_earlier(&self) -> bool {
-        !self.earlier.is_listed.load(SeqCst) && self.opened.elapsed() < REACH
-    }
-
     /// Adds and deletes earlier checkpoints, for ever.
     pub(super) async fn keep_earlier(self: Arc<Self>) {
-        while !self.earlier.is_listed.load(SeqCst) {
-            let (earlier, shared) = (self.earlier.clone(), self.lineage.shared);
-            let job = move || earlier.take_in(&names(&earlier.dir)?, shared, |_| None);
-            if let Err(error) = self.ports.disk.run(job).await {
-                tracing::warn!(%error, "cannot keep an earlier checkpoint");
-                self.tick(RETRY).await;
-            }
-        }
         let mut has_failed = false;
         loop {
             // After a failure they are all given up, or an old one could keep the log from being cut.

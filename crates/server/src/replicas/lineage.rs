@@ -38,8 +38,6 @@ pub(super) struct LineageFile {
     recorded: Mutex<Option<BranchId>>,
     /// Files of an earlier process that hold no later epoch than this are of the present history.
     pub shared: Epoch,
-    /// Whether the earlier process is known to have left nothing of another history.
-    pub is_unbroken: bool,
 }
 
 impl LineageFile {
@@ -68,10 +66,7 @@ impl LineageFile {
                 };
                 ports.disk.run(job).await?;
                 let recorded = before.as_ref().filter(|before| is_in_both && *before == now);
-                let recorded = Mutex::new(recorded.map(Lineage::last));
-                let is_unbroken = is_clear
-                    && before.as_ref().map_or(!now.is_restored(), |it| it.history() == history);
-                let this = Self { path, recorded, shared, is_unbroken };
+                let this = Self { path, recorded: Mutex::new(recorded.map(Lineage::last)), shared };
                 if before.as_ref() == Some(now) {
                     // This mends a damaged file. If it fails, it is tried again before the next epoch.
                     let _ = this.record(&state, &*ports.disk).await;

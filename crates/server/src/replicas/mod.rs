@@ -139,13 +139,7 @@ impl Replicas {
         let lineage = LineageFile::open(data.join("lineage"), &root, &ports).await?;
         let graph = ports.state().schema().map(|schema| schema.graph).unwrap_or_default();
         let (data, homes, shared) = (data.to_owned(), root.clone(), lineage.shared);
-        let is_unbroken = lineage.is_unbroken;
-        let job = move || {
-            let is_filled = |home: &Home| home.generations().is_ok_and(|it| !it.is_empty());
-            let can_wait =
-                || is_unbroken && Home::all(&homes).is_ok_and(|it| it.iter().all(is_filled));
-            Earlier::open(&data, shared, |it| Home::new(&homes, graph, it), can_wait)
-        };
+        let job = move || Earlier::open(&data, shared, |it| Home::new(&homes, graph, it));
         let earlier = Arc::new(ports.disk.run(job).await?);
         let replicas = Arc::new(Self {
             lineage,

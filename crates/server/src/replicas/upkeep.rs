@@ -94,9 +94,8 @@ impl Replicas {
             for slot in self.slots() {
                 let Some(durable) = slot.replica().map(|r| r.checkpointed()) else { continue };
                 let partition = slot.partition;
-                let is_held = self.awaits_earlier() || slot.holds_log();
                 let oldest = self.earlier.oldest(partition).map_or(durable, |it| it.min(durable));
-                checkpoints.extend((!is_held).then_some((partition, oldest)));
+                checkpoints.extend((!slot.holds_log()).then_some((partition, oldest)));
                 if self.moving_since(&state, &slot).is_some_and(|since| since <= durable)
                     && self.is_keeping_up(&slot)
                 {
