@@ -18,6 +18,19 @@ make audit                                                              # everyt
 
 Everything takes about twenty minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
 
+## A run at format 14
+
+All 55 scenarios ran once at `4c04f359`, with the seed 4101, on 16 cores of their own. The other 16 were busy. **Of 365,438 answers none was wrong, and none of 189,108 acknowledged writes was lost,** through 456 faults.
+The seven scenarios that had missed limits on time on eight shared cores (`swarm`, `swarm-cuts`, `waves`, `stragglers`, `races`, `lists` and `rules`) missed none. Three others missed the three seconds of a write 21 times:
+
+| scenario | fault | misses | what was seen |
+| --- | --- | --- | --- |
+| `waves-cuts` | `flap` | 2 | No write for 3.1 s. |
+| `unborn` | `short_memory` | 14 | No write for 3.6 s. The two writes that we looked at were far ahead of another feed, and waited for it. |
+| `upgrade` | a pause | 5 | Writes were refused after 4.5 s, since a second replica's memory was nearly full. |
+
+We did not trace them further.
+
 ## The eighth audit
 
 It followed format 12: sealed lists, sealed rows under the default step, changes of rules, tellers, packing and rows in 8 bits. Its 84 runs checked 492,561 answers and 310,969 acknowledged writes through 699 faults.

@@ -18,6 +18,6 @@ A field in the manifest was rejected too, since every writer of manifests and ev
 
 **Cost.** One small write without a sync, and a hash of the manifest, for each step of a save. No format changes, and earlier releases ignore the file.
 
-**What remains.** A folder has no valid note if an earlier release saved it last, if its server died just after a checkpoint, or if it is from `earlier/`. Such a folder is found only by the comparison with its peers.
+**What remains.** A folder has no valid note if an earlier release saved it last, if its server died just after a checkpoint, or if it is from `earlier/`. A tester showed that a note which cannot be read counts as none too (`known_bugs/4-memory-and-disk/replica_of_a_lost_history_is_served_if_its_origin_cannot_be_read.py`). No fix was tried for that. Such a folder is found only by the comparison with its peers.
 
 **Review.** A tester put such a folder back twice. The second could not be renamed, since the first had its name, and it was then opened. The name is now numbered, and the note is checked again before a folder is opened. The test covers the name.

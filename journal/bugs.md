@@ -51,6 +51,7 @@ Others have only their script in [known_bugs](../python/tests/known_bugs) so far
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [sound_checkpoint_is_deleted_while_its_replica_waits_for_repair](bug-sound_checkpoint_is_deleted_while_its_replica_waits_for_repair.md) | The only sound checkpoint was deleted while its replica waited for a repair | no |
 | [malformed_line_backdates_the_undated_logins_that_begin_later_files](bug-malformed_line_backdates_the_undated_logins_that_begin_later_files.md) | A malformed line let edges without `known_at` go ahead of earlier files | no |
 | [write_without_times_waits_for_good_in_a_copy](bug-write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |
 | [login_before_its_nodes_row_is_hidden_if_they_share_a_write](bug-login_before_its_nodes_row_is_hidden_if_they_share_a_write.md) | An edge without a time does not create its node before a row of the same write | no |

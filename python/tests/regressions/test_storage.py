@@ -272,6 +272,31 @@ def test_replicas_whose_manifests_are_all_damaged_are_built_again(servers):
     assert values(cluster.up(), ack) == {7}
 
 
+def test_a_repair_that_is_held_up_still_finds_the_oldest_earlier_checkpoint(servers):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+
+    def kept():
+        return set(cluster.data(0).glob("graphs/*/earlier/0.*"))
+
+    oldest = eventually(kept)
+    ack = write_rows(cluster, 7)
+    eventually(lambda: kept() > oldest)
+    cluster.kill(0)
+    for folder in *cluster.data(0).glob("graphs/*/replicas/*/[0-9]*"), *(kept() - oldest):
+        # It may have a hard link elsewhere.
+        (folder / "manifest").unlink()
+        (folder / "manifest").write_bytes(b"damaged")
+    errors.fail(0, "rename", "*/replicas/*")
+    cluster.start(0)
+    # After a minute, the later checkpoint would make the only sound one needless.
+    time.sleep(70)
+    assert errors.failed(0)
+    errors.clear()
+    assert values(cluster, ack) == {7}
+
+
 def test_written_files_that_are_damaged_on_every_server_are_mended_from_their_parity(servers):
     cluster = servers(3, "--retention", "1s")
     cluster.up().load(1000, 5000, 4, "--partitions", 1)

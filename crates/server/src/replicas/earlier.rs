@@ -218,10 +218,14 @@ impl Replicas {
         let mut has_failed = false;
         loop {
             // After a failure they are all given up, or an old one could keep the log from being cut.
-            let has_room = !std::mem::take(&mut has_failed) && !self.headroom.is_disk_short();
+            let is_short = self.headroom.is_disk_short();
+            let has_room = !std::mem::take(&mut has_failed) && !is_short;
             let held = BTreeSet::from_iter(self.ports.state().layout.held_by(self.ports.me.server));
             let mut partitions = held.clone();
             partitions.extend(self.earlier.kept.lock().keys());
+            // A replica that is not open may be waiting for a repair, which may need any of them.
+            let is_open = |it| self.slot(it).is_some_and(|slot| slot.replica().is_some());
+            partitions.retain(|&it| is_short || !held.contains(&it) || is_open(it));
             let renew = |it| self.renew_earlier(it, has_room && held.contains(&it));
             let outcomes = stream::iter(partitions).map(renew).buffer_unordered(SMALL_JOBS);
             let outcomes: Vec<_> = outcomes.collect().await;
