@@ -109,7 +109,7 @@ PRESSURE_SEEDS ?= 1,2
 pressure: build .venv/.test ## Fill servers of 500 MiB, 1 GiB and 4 GiB with random writes and reads, under faults. Needs root and 40 GB of memory
 	PRESSURE_SEEDS=$(PRESSURE_SEEDS) $(BIN)/pytest python/tests/regressions/pressure.py -rPs
 
-planted: ## Plant ten bugs, one at a time, and demand that `shoal check` catches each
+planted: ## Plant bugs, one at a time, and demand that `shoal check` catches each
 	tools/check/planted/run
 
 soak: ## Turn M's window over for an hour under faults, or H's with SOAK=--history. Needs 32 cores, 70 GB of memory and 80 GB under target/

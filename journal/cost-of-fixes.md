@@ -23,3 +23,18 @@ We measured again at 1ce3f474 (format 14, with [a design that was then undone](g
 | the trainers' memory, in the phase `waits` | 5.3 GB | 6.3 GB | 6.4 GB |
 
 Each rise in memory showed in only one of the two phases, and is not explained.
+
+The last measurement was at 4c4ddce9, plain and timed, in the same way. All 26,498 batches were right.
+
+| medians | 77ff45b1 | its worst run | 4c4ddce9 | its worst run |
+| --- | --- | --- | --- | --- |
+| batches a second, plain | 154 | 144 | 154 | 152 |
+| batches a second, timed | 88 | 83 | 83 | 75 |
+| a write's acknowledgement, p99, plain | 110 ms | 111 ms | 114 ms | 118 ms |
+| the same, p50, timed | 77 ms | 95 ms | 102 ms | 108 ms |
+| the same, p99, timed | 223 ms | 265 ms | 270 ms | 380 ms |
+| the servers' memory, plain | 12.4 GB | 13.0 GB | 13.4 GB | 13.8 GB |
+| the servers' memory, timed | 35.6 GB | 35.7 GB | 35.2 GB | 35.6 GB |
+| the trainers' memory, in the phase `waits` | 5.0 GB | 5.3 GB | 6.2 GB | 6.3 GB |
+
+The timed runs' ranges overlap, and each commit's slowest one waited long for its host's cores. But timed writes were slower in the first measurement too, by about as much, so that cost is probably real. The two rises in memory repeated.
