@@ -24,6 +24,11 @@ Groups 1 to 3, 5 to 8 and 14 ran at 4293aaee, and 188 of their 190 scripts said 
 Eleven runs at b3517699 checked about 77,000 answers. No acknowledged write was lost. Three runs had answers with extra nodes, and all seven nodes that were traced are [one open bug](bug-new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md).
 Six runs on overloaded cores missed deadlines, and the other five missed none.
 
+## A handshake that failed once
+
+In one run of CI, a server closed one of the 100 connections of `test_bodies_that_come_a_byte_at_a_time_hold_little_memory` during its TLS handshake. Twelve repeats passed, and the cause is not proved.
+There was no reset, so the server probably closed it before the greeting came, as it does after ten seconds. The test read the certificate from disk between connecting and greeting, and now does so beforehand.
+
 ## What fixing cost in new bugs
 
 Testers read every group of fixes, and most of what they found came from the fixes themselves. Three were undone: [an idle feed in a copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md),

@@ -30,17 +30,15 @@ class Keys:
         self.tokens = {
             right: next(folder.rglob(f"{right}.token")).read_text().strip() for right in RIGHTS
         }
+        # It reads a file, which must not use up the time that a server gives a new connection.
+        self.context = ssl.create_default_context(cafile=self.ca)
+        self.context.verify_flags &= ~ssl.VERIFY_X509_STRICT
 
     def bearer(self, right):
         return [("authorization", f"Bearer {self.tokens[right]}")] if right else []
 
-    def context(self):
-        context = ssl.create_default_context(cafile=self.ca)
-        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
-        return context
-
     def encrypt(self, link):
-        return self.context().wrap_socket(link, server_hostname="shoal")
+        return self.context.wrap_socket(link, server_hostname="shoal")
 
     def channel(self, address):
         """A gRPC connection that is shared with no other."""
