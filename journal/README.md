@@ -132,4 +132,4 @@ in the history, at the commit that its entry names.
 | [typed-check](typed-check.md) | Types and groups are checked by the same load and judge, and the three bugs that this found. |
 | [audit](audit.md) | What independent audits of the promises found. |
 | [promises](promises.md) | How each place was settled where the documents promised less than the brief, or disagreed. |
-| [bugs](bugs.md) | Every known bug, as fixed, open or shown impossible, with a file for each that has been worked on. |
+| [bugs](bugs/README.md) | Every known bug, as fixed, open or shown impossible, with a file for each that has been worked on. |

@@ -9,7 +9,7 @@ Each later one reviewed and extended them. Since the fifth, the faults are cause
 [The seventh](#the-seventh-audit) checked 612,914 answers through 593 faults, up to `b5fca72b`. None was wrong, and it found one bug, in `/ready`.
 
 The sixth checked 542,252 answers through 437 faults at `fbdaf6d`. **No answer was wrong, and no acknowledged write was lost. In the fault `squeeze`, ten reads failed at their deadline
-and two had a lag of over 5 s, which is finding 16.** That finding has since been [fixed](bug-short_of_memory_reads_fail.md). Finding 15 of the fifth audit was not seen again, but no change was aimed at it.
+and two had a lag of over 5 s, which is finding 16.** That finding has since been [fixed](bugs/short_of_memory_reads_fail.md). Finding 15 of the fifth audit was not seen again, but no change was aimed at it.
 
 ```sh
 make audit                                                              # everything, with seed 1
@@ -88,7 +88,7 @@ These were accepted. No other limit, timing, load or seed was eased.
 - **Any change after `0eab1044`.** Several fixes to sealing, to the division of memory and to renewals came later.
 - Limits on time on a quiet machine.
 - Six of the 43 probes at `0eab1044`. Five were skipped, and one had not ended after twelve minutes. The other 37 passed.
-- Separate machines, a GPU, tellers with times or types, changes of rules with types, and sealing on a disk that is nearly full. Other testers found [bugs](bugs.md) that these runs did not reach.
+- Separate machines, a GPU, tellers with times or types, changes of rules with types, and sealing on a disk that is nearly full. Other testers found [bugs](bugs/README.md) that these runs did not reach.
 
 ## The seventh audit
 
@@ -113,7 +113,7 @@ It followed format 11, feeds, the new rules for histories, relays, readers, fast
 | runs | what failed | whose fault | what was done |
 | --- | --- | --- | --- |
 | `shoal check --servers 12 --faults 8 --seed 1` | The cluster did not heal after images were put back | The checker's. It left one server with later writes, and expected it to give them up by itself, which [the rules](../docs/restoring.md#two-histories) forbid | It now demands the stop, runs `shoal restore --keep`, and demands all the rest and a new history |
-| the same with that checker, and seeds 8211 and 8212 | Stopped servers said that they were ready | **Shoal's** | [Fixed](bug-stopped_server_says_it_is_ready.md). All three seeds then passed |
+| the same with that checker, and seeds 8211 and 8212 | Stopped servers said that they were ready | **Shoal's** | [Fixed](bugs/stopped_server_says_it_is_ready.md). All three seeds then passed |
 | `shoal check`, seed 8242 | A healthy cluster had unevenly spread voters after `disk-limit` | The checker's. Readers are given up for five minutes, and voters stay three to a server | It now demands at most three there. The seed then passed |
 | `shoal check --servers 36`, seed 8231 | `crowd` could not open 21,600 sockets | The machine's limit is 20,000 | Not judged. Seed 8232 played twelve other faults |
 | the second recorder, seed 8251 | 57 right batches were answered while two of three replicas were gone | The recorder's. The logs show one being replaced within its 12 s outage, as [faults.md](../docs/faults.md#two-replicas-of-a-partition) now says | With `--replace-after 8h`, the same two faults gave no batch |
@@ -123,7 +123,7 @@ It followed format 11, feeds, the new rules for histories, relays, readers, fast
 | `stragglers`, seed 811 | One fault was left out for lack of time | The load | |
 | the probes | Three expected the old default of `--max-jump`, or no induced subgraphs. **A batch of 2²⁵ edges took over 60 s** | The three were out of date. The fourth is not explained, and the load was over 200 | The three follow the new rules. That batch took 4.5 and 6.6 s alone, and its probe passed later |
 
-While the servers are stopped for another history, the status also says to wait for an election, and to start the rival server, which is running. Its first line is right. That was [changed later](bug-status_of_two_histories_gives_useless_advice.md).
+While the servers are stopped for another history, the status also says to wait for an election, and to start the rival server, which is running. Its first line is right. That was [changed later](bugs/status_of_two_histories_gives_useless_advice.md).
 
 ### What the seventh did not check
 
@@ -153,7 +153,7 @@ The checker noticed all 58 corrupted records. Findings 12 to 15 did not show, an
 
 ### Finding 16
 
-**When every server is short of memory, a read of 10 to 20 MB can fail at its deadline of 5 s. [Fixed](bug-short_of_memory_reads_fail.md) since.** [memory.md](../docs/memory.md#when-it-is-full) says that reads go on, and the audit allows no failed read in `squeeze`.
+**When every server is short of memory, a read of 10 to 20 MB can fail at its deadline of 5 s. [Fixed](bugs/short_of_memory_reads_fail.md) since.** [memory.md](../docs/memory.md#when-it-is-full) says that reads go on, and the audit allows no failed read in `squeeze`.
 It does not take an overloaded machine: it showed in all six scenarios that ran side by side with nothing else. `--seed 1 --only churn,churn-three` plays it.
 
 Each read that failed was the audit's own read of every row, 40,000 or 20,000 of them. It raised `Unavailable` after 4.9 s, so it kept promise 5. The other clients' reads took at most 2.04 s.
@@ -201,7 +201,7 @@ The auditor listed the promises of [promises.md](../docs/promises.md), [faults.m
 ## The fifth audit
 
 It checked 280,799 answers through 328 faults at `96ad28d`. No answer was wrong, and no acknowledged write was lost. It saw one server panic and three other limits missed, which are findings 12 to 15.
-Findings 12 to 14 were fixed then, and finding 15 [later](bug-healthy_while_reads_are_stale.md). [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers through 269 faults, and none was wrong.
+Findings 12 to 14 were fixed then, and finding 15 [later](bugs/healthy_while_reads_are_stale.md). [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers through 269 faults, and none was wrong.
 
 It ran every earlier scenario, and added five for what had changed since `2c36274`. The release build of `96ad28d` ran on four separate machines with 8 cores each. Each scenario
 had all its servers on one machine, with their folders on its disk, and up to five scenarios ran at once. [The raw verdicts](../tools/audit/results/96ad28d.json) are kept.
@@ -227,7 +227,7 @@ Rehearsals with seed 60 on earlier builds are not counted. Neither is one run th
 14. **With `--drop-idle`, `shoal status` can count more nodes than there have ever been ids. [Fixed](#after-the-repeat).** It gave 43,067 where the epoch held 20,767. A node that is created anew seems to count again until
     compaction. [time.md](../docs/time.md) says that the count can be far too high, but the audit's bound is the number of ids. Both scenarios with large writes passed that bound in every run. `graph.ids()` was exact.
     The repeat saw it again in both, with 43,231 nodes for 22,314 and 34,896 for 21,141.
-15. **Three reads had a `lag` of over 5 s just after the catalog came back. [Fixed since](bug-healthy_while_reads_are_stale.md).** The network had been whole for under a second, and `shoal status` had just said healthy. The `lag` was true.
+15. **Three reads had a `lag` of over 5 s just after the catalog came back. [Fixed since](bugs/healthy_while_reads_are_stale.md).** The network had been whole for under a second, and `shoal status` had just said healthy. The `lag` was true.
     The repeat did not see it, but no change was aimed at it.
 
 Two more misses remain. In the fault `squeeze`, every server seems to have no memory for some seconds, and 14 writes waited over 3 s or were refused. That is the new

@@ -9,11 +9,11 @@ Legal writes killed servers, because nothing was reserved before it was allocate
 - **It tries before it refuses.** It measures afresh, makes the allocator give back what it keeps, and evicts rows. The refusal says what has the room: other requests, rows, the replicas, or nothing.
 - **A stored part holds its room until it is applied.** Its gateway says when it will not be, and the catalog's fence ends the rest after a minute.
 - **What is applied may still owe.** Checkpoints, compaction, a restart and tables that double take their room later. `Replica::owed` keeps it from counting as free.
-- **A merge asks for the memory of its new stripes,** and writes leave room for the largest ([merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md)).
-- **Small steps share an allowance of 16 MiB,** so that a full server still passes writes on and applies what it has stored. Parts that are applied keep their memory, so [they share it once](bug-small_server_is_killed_by_larger_peers.md).
+- **A merge asks for the memory of its new stripes,** and writes leave room for the largest ([merging_a_hub_kills_every_replica](bugs/merging_a_hub_kills_every_replica.md)).
+- **Small steps share an allowance of 16 MiB,** so that a full server still passes writes on and applies what it has stored. Parts that are applied keep their memory, so [they share it once](bugs/small_server_is_killed_by_larger_peers.md).
 - **A refusal is final only if every server would give it.** A client sends copies of a write through several gateways, so a small gateway asks the others for their size first.
 
-Ordinary reads share a sixteenth of the memory, for which the reserves leave room, and a larger one gets a promise ([reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md)).
+Ordinary reads share a sixteenth of the memory, for which the reserves leave room, and a larger one gets a promise ([reads_from_disk_pass_memory_limit](bugs/reads_from_disk_pass_memory_limit.md)).
 
 Repairs are not charged yet. They can call `Budget::promise` as it is.
 

@@ -18,14 +18,14 @@ A file is also always cut at a record that cannot be read, so its correction is 
 ## Is this file the one that had its name?
 
 Yes, if it begins with the same records. If it does not, and a run has seen the name free, it is new. If no run has, it is either new or a correction, and nothing can prove which.
-So the run is refused. A guess from the inode and some samples was tried first, and [doubled a corrected file](bug-ingest_writes_a_file_again_that_was_corrected_by_rename.md).
+So the run is refused. A guess from the inode and some samples was tried first, and [doubled a corrected file](bugs/ingest_writes_a_file_again_that_was_corrected_by_rename.md).
 Later times or other ids are no proof either, since a correction may shift every time or renumber every edge.
 
 ## Does a new file hold old edges?
 
 Remembering every edge would take more than the catalog has, and equal edges are legal. So `repeats.rs` asks for more proof the less an edge says, from four samples and a sum for each of the last 256 to 511 files.
 That finds an old file within a new one. It cannot find a part of one, or a forgotten one, so `lookup.rs` also asks the graph for the new file's own edges.
-A feed with times whose new edges are all later than its old ones makes no such read. What is left is in [its own entry](bug-ingest_doubles_what_nothing_shows_to_be_old.md).
+A feed with times whose new edges are all later than its old ones makes no such read. What is left is in [its own entry](bugs/ingest_doubles_what_nothing_shows_to_be_old.md).
 
 ## What failed
 

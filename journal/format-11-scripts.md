@@ -15,7 +15,7 @@ A script that aims at a file's name can pass without testing anything. So we sea
 | `strangers_evict_readers` | The same. | `test_security.py::test_strangers_do_not_take_the_places_of_readers` |
 | `token_goes_to_an_unchecked_socket` | The same. | the four `test_security.py::test_no_token_goes_*` |
 | `sequence_resent_across_an_upgrade_is_refused` | It runs two releases together. Programs from before format 11 are now refused. | `test_old_programs.py` |
-| `last_founder_cannot_be_replaced_as_documented` | Its new server knows only dead addresses, and is known to nobody, so [no message can pass](bug-last_founder_cannot_be_replaced_as_documented.md). It passes with today's documented step, `shoal server add`. | `test_moving.py::test_every_founder_can_be_replaced_with_the_list_unchanged` |
+| `last_founder_cannot_be_replaced_as_documented` | Its new server knows only dead addresses, and is known to nobody, so [no message can pass](bugs/last_founder_cannot_be_replaced_as_documented.md). It passes with today's documented step, `shoal server add`. | `test_moving.py::test_every_founder_can_be_replaced_with_the_list_unchanged` |
 
 ## Scripts that the machine's load decided, or may have
 

@@ -2,7 +2,7 @@
 
 This design was built in c9c83539, and [undone](#why-it-was-undone) before any release had it.
 
-**The problem.** With `--drop-idle`, [the speed of feeds decided whether a node was dropped](bug-idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md). When a fast feed names a node
+**The problem.** With `--drop-idle`, [the speed of feeds decided whether a node was dropped](bugs/idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md). When a fast feed names a node
 that would have gone by that feed's own time, nobody knows yet whether a slower one will name it in between.
 
 **The decision.** The write is taken, and the owner notes a *gap*. A slower feed may fill or shorten it. If the window passes its start, the node begins again at its end, in the same slot.

@@ -25,7 +25,7 @@ bit, a cluster that was restarted. No string can be stable in one case and chang
 | A hash chain over the epochs | Checking that epoch 90 precedes epoch 100 needs the hash of 90, so every old hash must be kept. A branch list has one entry for each election. |
 | A new history at every cold start | It is sound and simple, but a power cut would invalidate every saved epoch and every client. |
 | A branch only after a restart | A member that never restarted can lead a majority of old images, so no leader can tell when a branch is needed. |
-| Always demanding the command after folders are copied | `shoal up` on a copied folder would hang. When *all* members are copies, somebody did it on purpose, and there is no longer log to wait for, [unless the cluster has grown](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md). |
+| Always demanding the command after folders are copied | `shoal up` on a copied folder would hang. When *all* members are copies, somebody did it on purpose, and there is no longer log to wait for, [unless the cluster has grown](bugs/old_folders_of_a_grown_cluster_overrule_the_majority.md). |
 | Resetting a server in place when its history is lost | The mirror, the Raft state machine, the replicas and open read connections all only move forward. Starting again with `exec` keeps that rule. |
 | Putting the branch in each replica's manifest | It is the tidier place, but the storage format would have to know about leaders. One file for the server, written before the first epoch of a branch is applied, does the same. |
 
@@ -55,7 +55,7 @@ indexes are used again, so the lost log either wins on its term or appears to ma
 matching, but not the lost one from winning. So each Raft message now lists the leaders of the entries that its sender has applied, and is dropped if the receiver's
 list disagrees (`server/src/catalog/fence.rs`). Our first plan sent only the last leader, but then only the member that is further along can tell, and the other has
 already acted on the message. The list takes about 12 bytes for each election, and has the last 64 of them, unless the receiver
-[needs more](bug-late_server_undoes_a_restored_clusters_writes.md).
+[needs more](bugs/late_server_undoes_a_restored_clusters_writes.md).
 
 ## Two servers
 

@@ -6,7 +6,7 @@ This entry was written from the code and its tests after they were built, so it 
 
 Each replica chose for itself when to save and compact, so three replicas had the same writes in different files. When all three were damaged, no peer had the
 file that was needed, and each kind of file needed its own proof that a mixture was complete. That *salvage* had 2,275 lines, gave one wrong answer in a review, and
-still left [five cases open](bug-three_destroyed_files_that_differ.md). Types, groups and sealed history would each have added more.
+still left [five cases open](bugs/three_destroyed_files_that_differ.md). Types, groups and sealed history would each have added more.
 
 ## Options
 

@@ -48,7 +48,7 @@ The cost is an empty entry twice a second on an idle cluster, each with its fsyn
 
 ## What is left
 
-- A monotonic clock stops while a whole machine is suspended. That made a server understate its lag, which has [since been fixed](bug-suspended_server_understates_lag.md).
+- A monotonic clock stops while a whole machine is suspended. That made a server understate its lag, which has [since been fixed](bugs/suspended_server_understates_lag.md).
 - A mirror believed the highest term that it had heard about who leads. A candidate that died just after telling one mirror
   would have left that server unable to write until the next election. It now believes any member whose confirmation is fresh.
   We found this by reading, and have no test that stages it.

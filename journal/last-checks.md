@@ -21,7 +21,7 @@ Groups 1 to 3, 5 to 8 and 14 ran at 4293aaee, and 188 of their 190 scripts said 
 
 ## A tester's record
 
-Eleven runs at b3517699 checked about 77,000 answers. No acknowledged write was lost. Three runs had answers with extra nodes, and all seven nodes that were traced are [one open bug](bug-new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md).
+Eleven runs at b3517699 checked about 77,000 answers. No acknowledged write was lost. Three runs had answers with extra nodes, and all seven nodes that were traced are [one open bug](bugs/new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md).
 Six runs on overloaded cores missed deadlines, and the other five missed none.
 
 ## A handshake that failed once
@@ -31,8 +31,8 @@ There was no reset, so the server probably closed it before the greeting came, a
 
 ## What fixing cost in new bugs
 
-Testers read every group of fixes, and most of what they found came from the fixes themselves. Three were undone: [an idle feed in a copy](bug-idle_feed_holds_back_the_clock_of_a_copy.md),
-[ranks that use loaders in another order](bug-ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) and [a folder that cannot be listed](bug-unlistable_parts_or_earlier_stop_a_server.md).
+Testers read every group of fixes, and most of what they found came from the fixes themselves. Three were undone: [an idle feed in a copy](bugs/idle_feed_holds_back_the_clock_of_a_copy.md),
+[ranks that use loaders in another order](bugs/ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) and [a folder that cannot be listed](bugs/unlistable_parts_or_earlier_stop_a_server.md).
 
 ## Leads that nobody followed
 

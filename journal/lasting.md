@@ -81,7 +81,7 @@ A member used to skip an entry that it could not decode. It now halts, and so do
 We halt the member and do not rebuild it, because its disk is the only evidence of the bug. The tests change a stopped member's log and repair its checksums. Before the fix,
 a member that had refused the import made its server delete the whole graph.
 
-**What is left.** Since format 14 the members also compare [a hash of their epochs](bug-diverged_member_with_equal_counters_goes_unnoticed.md). But for up to a second, servers may apply the epochs of a diverged member.
+**What is left.** Since format 14 the members also compare [a hash of their epochs](bugs/diverged_member_with_equal_counters_goes_unnoticed.md). But for up to a second, servers may apply the epochs of a diverged member.
 
 ## Checking so many batches
 

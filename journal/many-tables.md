@@ -1,7 +1,7 @@
 # Compaction with many tables
 
 **The problem.** Every order begins with a checkpoint, which adds a file to each written group. Its work joined four files of one group. So with four groups, work was due for ever,
-sealing never had a turn, and with eight the files piled up until [the manifest could not be read](bug-writes_to_many_groups_leave_every_replica_unreadable.md).
+sealing never had a turn, and with eight the files piled up until [the manifest could not be read](bugs/writes_to_many_groups_leave_every_replica_unreadable.md).
 
 | option | outcome |
 | --- | --- |
@@ -36,7 +36,7 @@ The types' steps were mostly too small to be sealed.
 
 An order then merged the stripes of one relation, and the replica's log is cut only once all have been merged. With 80 tables of lists, that took 81 orders.
 
-## After [writes learned to wait for compaction](bug-writes_are_refused_while_compaction_is_behind.md)
+## After [writes learned to wait for compaction](bugs/writes_are_refused_while_compaction_is_behind.md)
 
 These runs had a retention time of a minute, at most five writes a second with a timeout of 10 s, and a development build. Two or three clusters shared four busy cores, so they do not compare with those above.
 Files now count with their checksums and parity. The figures are again for the last five minutes.
@@ -49,7 +49,7 @@ Files now count with their checksums and parity. The figures are again for the l
 
 **Not shown by those runs.** With 64 groups the files rose until the ninth minute, so the run does not show that they level off. With types, writes slowed from 291 a minute to 65 and waited for up to 7 s, and replicas often fell behind for lack of room.
 
-## Twelve minutes, after [two](bug-writes_wait_for_a_compaction_that_gives_way.md) [more](bug-small_server_stays_behind_until_it_is_restarted.md) fixes
+## Twelve minutes, after [two](bugs/writes_wait_for_a_compaction_that_gives_way.md) [more](bugs/small_server_stays_behind_until_it_is_restarted.md) fixes
 
 The settings were the same, with 2,000 nodes of each type and rows of 32 floats. All five clusters shared five cores with six other tests and a compiler. Files do not count their checksums and parity. The figures are for the last five minutes, and no write was refused.
 

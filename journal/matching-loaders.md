@@ -21,7 +21,7 @@ A twin that is made afterwards raises. Time decides only when a wait ends in an 
 | Take the count of collectives as proof by itself. | gloo counts sends and receives too. After one `monitored_barrier` of three ranks, rank 0 was two ahead for good. So a rank must also be seen inside a collective. One sign alone gives an error after 30 seconds. |
 | Count collectives with `register_pre_hook`. | Not built. It would run Python in each of DDP's collectives, and the ranks would begin to count at different ones. |
 | At the end of a pass, wait for every live rank, and not only five seconds for one that has begun the same loop. | Built and undone. `test_a_dead_rank_hangs_no_other` needs a rank to finish while another stands in mid-loop. A rank that is seen in a collective is now waited for. |
-| Let both ranks go on whenever both wait at loaders without twins. | [A tester broke it](bug-len_of_a_split_loader_on_rank_0_breaks_the_next_shared_loader.md) with one `len` on rank 0. |
+| Let both ranks go on whenever both wait at loaders without twins. | [A tester broke it](bugs/len_of_a_split_loader_on_rank_0_breaks_the_next_shared_loader.md) with one `len` on rank 0. |
 | Let a loader that was refused, or kept its own seeds, still count among its equals. | Every later equal loader of that rank was paired with the wrong one, which `test_ranks.py` showed. |
 
 ## What it costs
@@ -30,5 +30,5 @@ A twin that is made afterwards raises. Time decides only when a wait ends in an 
 - A lone loader beside ranks that have never made a loader raises after 30 seconds, where it took all the seeds. To keep that rare, loaders with `rank=` give signs of life too.
 - Loaders that are equal in everything still pair off in order. Nothing else tells them apart.
 - A rank that has begun a loop and left it, and then enters no collective for five seconds, is still taken to make that pass.
-- Ranks that make loaders for all parts in advance, and each use another, have made twins. [They raise](bug-ranks_that_make_every_shards_loader_in_advance_share_them.md) at their fourth batch.
+- Ranks that make loaders for all parts in advance, and each use another, have made twins. [They raise](bugs/ranks_that_make_every_shards_loader_in_advance_share_them.md) at their fourth batch.
 - NCCL was not tried.

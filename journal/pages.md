@@ -1,7 +1,7 @@
 # Pages, and lists that are empty
 
 **The problem.** A row's history doubled when it was full. So one small write could need as much memory as all the histories that it touched, and what a replica held depended on
-whether it had grown or been loaded. Several bugs came of that, and each fix added a guess about room to grow. [The last](bug-restart_of_several_partitions_stops_writes.md) stayed open.
+whether it had grown or been loaded. Several bugs came of that, and each fix added a guess about room to grow. [The last](bugs/restart_of_several_partitions_stops_writes.md) stayed open.
 And an empty neighbor list cost up to 57 bytes, which a node would pay for every relation.
 
 **The decision.** A history is a tree of pages of eight records, so its memory depends only on its length. The guesses are deleted. The pieces of the directory still double,

@@ -26,7 +26,7 @@ Instructions to encode and decode one head of a read call, counted by cachegrind
 So a call takes about 3,300 more instructions, on both sides together. Batches a second were not measured for this change alone.
 
 Plain protobuf gives each pair in a list two more bytes, and each number in it another. Members hold millions of listed nodes in their logs, and small members
-[are short of memory already](bug-member_that_catches_up_outgrows_memory.md). So a list of tuples of numbers is one packed field, with the same size as before.
+[are short of memory already](bugs/member_that_catches_up_outgrows_memory.md). So a list of tuples of numbers is one packed field, with the same size as before.
 
 ## What went wrong
 

@@ -26,7 +26,7 @@ version is in a frame, in a file, or both. So one mechanism serves old epochs, p
 **Readers take no lock.** We considered one reader-writer lock for the index. On oversubscribed cores its holder is often not running, and then the applier, and every reader behind it, would wait. In its place a view holds a *lease*. What leaves the
 index is freed once all older leases have ended, so a slow reader delays only the reuse of memory. That rule is all that the `unsafe` calls in `rows/lease.rs` and `rows/garbage.rs` rest on.
 
-**Rows do not depend on the lists' compaction.** Their files carry a key for each version, and a restart reads only those keys, [twice](bug-restart_outgrows_memory_with_row_versions.md). A file is rewritten when less than half of it is alive, so each byte written pays for at most one more. Before, expired rows waited for a
+**Rows do not depend on the lists' compaction.** Their files carry a key for each version, and a restart reads only those keys, [twice](bugs/restart_outgrows_memory_with_row_versions.md). A file is rewritten when less than half of it is alive, so each byte written pays for at most one more. Before, expired rows waited for a
 rewrite of all the lists. The imported file is never rewritten, so its dead rows stay on disk.
 
 ## What is given up

@@ -70,9 +70,9 @@ Each of these had at least ten minutes of CPU time, with debug assertions and no
 | `parquet` | an import's input, uncompressed | 2.2 million | `b3cd08f` |
 
 All eight ran again for ten minutes each at `83cc08a`, on a busy machine, with between 15,000 (`replica_files`) and 17 million executions. `catalog` found
-[one panic](bug-huge_length_in_a_snapshot_stops_a_member.md), and with that fixed it ran 5.9 million more. Some decoders have changed since.
+[one panic](bugs/huge_length_in_a_snapshot_stops_a_member.md), and with that fixed it ran 5.9 million more. Some decoders have changed since.
 They ran once more for eight minutes each at `a61eff6`, with between 14,000 (`replica_files`) and 45 million executions, and found no crash.
-After the last changes to the decoders they ran for eight minutes each at `25c10fc`. Seven found nothing, in between 67,000 and 32 million executions. `raft` found [one panic](bug-greatest_index_in_a_snapshot_stops_a_member.md).
+After the last changes to the decoders they ran for eight minutes each at `25c10fc`. Seven found nothing, in between 67,000 and 32 million executions. `raft` found [one panic](bugs/greatest_index_in_a_snapshot_stops_a_member.md).
 
 What that does not show:
 

@@ -38,7 +38,7 @@ None passed, and none reached its verdict, so their batches were not checked. Al
 | --- | --- | --- | --- | --- |
 | unchanged | `28813b8f` | 5, shared with a compiler | 2,000 MiB | It was stopped after two minutes, at 28.7 GB of the 30 that we had. No sample was healthy. |
 | a quarter | `28813b8f` | 2 | 800 MiB | Writes were refused for memory, and the leader stepped down 13 times in eight minutes. It was stopped after twelve. |
-| a quarter | with [the](bug-read_threads_come_to_outrank_writes.md) [two](bug-writes_wait_for_a_compaction_that_gives_way.md) fixes of priorities | 3, shared with a compiler at first | 800 MiB | It was unhealthy from the first minute. Other work then filled the disk for minutes. Writes were refused for memory when it was stopped, after 16. |
+| a quarter | with [the](bugs/read_threads_come_to_outrank_writes.md) [two](bugs/writes_wait_for_a_compaction_that_gives_way.md) fixes of priorities | 3, shared with a compiler at first | 800 MiB | It was unhealthy from the first minute. Other work then filled the disk for minutes. Writes were refused for memory when it was stopped, after 16. |
 | a twelfth | the same | 2, shared with a compiler at times | 533 MiB | It was healthy for the whole first turnover. Then memory was full, and it was stopped after 13 minutes. |
 
 **What it needs.** It probably takes 70 to 95 GB of disk, since a quarter took 17.5 and a twelfth 7.8. Shrinking the graph does not shrink the trainers, who take all the CPU that they can get, so a few cores cannot stand in for 32.

@@ -21,7 +21,7 @@ That test found at once that the price left out each node's activity under `--dr
 ## Names of columns
 
 A group and a relation keep the names and widths of their columns, and an export carries them. An ingest matches by name, which closed
-[a bug that exchanged features](bug-star_takes_another_order_under_a_new_name.md). A digest of the names would have been smaller, but could only refuse a file, and not put it in order.
+[a bug that exchanged features](bugs/star_takes_another_order_under_a_new_name.md). A digest of the names would have been smaller, but could only refuse a file, and not put it in order.
 The names may have 1 MiB together, since every client gets the schema.
 
 ## Handles of 40 bits

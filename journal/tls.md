@@ -1,6 +1,6 @@
 # TLS at the cost of the cipher
 
-**Since undone.** The record layer that this page describes lacked rustls's limits, and [has been deleted](bug-tls_records_without_data_hold_read_threads.md).
+**Since undone.** The record layer that this page describes lacked rustls's limits, and [has been deleted](bugs/tls_records_without_data_hold_read_threads.md).
 The preamble remains.
 
 **The problem.** A payments firm always has TLS on, and it took a fifth of the batches. Every byte was encrypted and decrypted by *ring*,

@@ -48,7 +48,7 @@ An export has every waiting row, even one that a later row of its step hides, si
 
 These follow from the code, and were not measured.
 
-- A waiting row takes its bytes and 192 more, until the first checkpoint after the clock has reached it. It then [moves to disk](bug-rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md).
+- A waiting row takes its bytes and 192 more, until the first checkpoint after the clock has reached it. It then [moves to disk](bugs/rows_that_have_waited_stay_in_memory_and_stop_level_feeds.md).
 - A written entry without a time takes 24 bytes for good, and 88 for each list that has any.
 - A feed that writes only edges without times must pause during a renewal, since a copy would date them by how the feeds happen to interleave there.
 - A directed edge adds 16 bytes to the part of its source's partition, which must learn that the node exists.

@@ -26,6 +26,6 @@ A whole copy inherits the bookmark `origin`. A proved swap leaves a bookmark in 
 
 ## Limits
 
-- `shoal ingest` of an export [carries activity, feeds and horizons](bug-ingested_export_lacks_activity_feeds_and_horizon.md), and [takes typed exports](bug-typed_export_cannot_be_ingested.md). It scans the graph at its end, and gives no proof if anything differs.
+- `shoal ingest` of an export [carries activity, feeds and horizons](bugs/ingested_export_lacks_activity_feeds_and_horizon.md), and [takes typed exports](bugs/typed_export_cannot_be_ingested.md). It scans the graph at its end, and gives no proof if anything differs.
 - The proof does not cover when a late record became known. Writers that are not declared as feeds may be late by other amounts in the copy.
-- Replaced row times and activity were at first kept only in memory, or not at all. They are [saved](bug-export_of_a_pin_has_the_activity_of_today.md) from format 14 on.
+- Replaced row times and activity were at first kept only in memory, or not at all. They are [saved](bugs/export_of_a_pin_has_the_activity_of_today.md) from format 14 on.

@@ -38,4 +38,4 @@ own traffic could then starve reads. The opposite mark on gRPC would also favor 
 
 ## What is left
 
-[Large writes to full servers were still refused late](bug-large_write_is_refused_late.md). One reservation does not change that, since a write must still wait for the turns of those ahead of it.
+[Large writes to full servers were still refused late](bugs/large_write_is_refused_late.md). One reservation does not change that, since a write must still wait for the turns of those ahead of it.

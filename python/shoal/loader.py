@@ -85,7 +85,7 @@ class Loader:
         induced: bool = False,
         # This lets a pass go on past seeds that do not exist. The gain was not measured. It is off
         # because it would hide wrong ids. Turn it on if seeds can go idle, or can be newer than
-        # their times. See journal/bug-padding_hides_a_real_seed.md.
+        # their times. See journal/bugs/padding_hides_a_real_seed.md.
         skip_unknown: bool = False,
         labels: ArrayLike | None = None,
         batch_size: int = 1,

@@ -225,7 +225,7 @@ impl RowTimes {
 mod tests {
     use super::*;
 
-    /// An open bug: see journal/bug-key_sent_again_forgets_its_superseded_rows.md.
+    /// An open bug: see journal/bugs/key_sent_again_forgets_its_superseded_rows.md.
     #[test]
     #[should_panic(expected = "the count is forgotten")]
     fn a_writes_count_outlasts_an_hour_of_a_hundred_others_a_second() {

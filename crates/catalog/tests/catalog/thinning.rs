@@ -71,7 +71,7 @@ fn moves_of_the_clock_stay_only_while_their_epochs_can_be_read() {
     assert!(log.epochs() as u64 <= RETENTION.as_secs() + 5, "it holds {} epochs", log.epochs());
 }
 
-/// An open bug: see journal/bug-lost_partition_keeps_every_move_of_the_clock.md.
+/// An open bug: see journal/bugs/lost_partition_keeps_every_move_of_the_clock.md.
 #[test]
 #[should_panic(expected = "the log is not bounded")]
 fn moves_of_the_clock_go_for_room_although_their_epochs_are_retained() {

@@ -1,4 +1,4 @@
-"""A copy must take every later write as its parent does, and supersede the same rows. It is the mirror of journal/bug-renewed_graph_leaves_out_rows_of_an_added_group.md.
+"""A copy must take every later write as its parent does, and supersede the same rows. It is the mirror of journal/bugs/renewed_graph_leaves_out_rows_of_an_added_group.md.
 28813b8f has renewed a graph that has an added group, and a node that was imported with a time after the clock. The cluster is upgraded, and the graph is renewed again.
 The live graph supersedes a row of that group for an earlier time, its copy stores it, and the swap passes. The copy's answer is arguably the better one.
 Cause: `Versions::open_past` takes zeros without a `row_time` at the node's creation for no version. In an earlier release's copy they are one, and the export does not tell the two apart.
