@@ -12,6 +12,7 @@ in the history, at the commit that its entry names.
 | --- | --- |
 | [replication](replication.md) | One Raft group orders the writes, and partitions have no leader. |
 | [epochs](epochs.md) | An epoch is the writes that one entry of that group accepts. |
+| [format-15](format-15.md) | Each feature has its own block of tags, and a reader refuses an essential field that it lacks. |
 | [format-11](format-11.md) | One format for types, named features, a long history, removal and backups. |
 | [format-11-scripts](format-11-scripts.md) | Which of the review's scripts no longer fit, and which tests took their place. |
 | [format-11-tests](format-11-tests.md) | Two tests of the graph and the catalog had been weakened, and are restored. |

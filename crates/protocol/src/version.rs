@@ -12,6 +12,23 @@
 //!    client only if its request asks for it.
 //!
 //! A later release may raise `oldest`, and delete what only older versions need.
+//!
+//! # The tags of version 15
+//!
+//! Each feature has a block of ten tags, which is the same in every message, enum and `.proto` file. So
+//! two features cannot give one tag two meanings. The table has the first tag of each block. A field that
+//! a reader may ignore takes that tag or one of the next nine. A field without which it would answer wrongly
+//! adds 1,000, and is then [refused](shoal_wire::ESSENTIAL) by a release that lacks the feature.
+//!
+//! | tag | feature | tag | feature |
+//! | --- | --- | --- | --- |
+//! | 200 | dating of rows, idleness and `superseded` | 280 | erasures |
+//! | 210 | the columns of times, and their zone | 290 | weights and their sums |
+//! | 220 | the time of a swap; changes of rules as differences | 300 | added node types and relations |
+//! | 230 | records that wait for the clock | 310 | nodes that are saved by range |
+//! | 240 | the import's workers | 320 | handles of 40 bits |
+//! | 250, 260 | backups, and the catalog's notes for them | 330 | priorities, and reads through gRPC |
+//! | 270 | removals, and the holes that they leave | 340 | the slices that loaders will read next |
 
 use std::fmt;
 use std::sync::LazyLock;
@@ -19,7 +36,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 
 /// What this release supports. Data folders of the versions 8 to 10 are converted as a server starts.
-const SUPPORTED: Versions = Versions { oldest: 11, newest: 14 };
+const SUPPORTED: Versions = Versions { oldest: 11, newest: 15 };
 
 // Posing tests an upgrade without a second build, and gains nothing that could be measured. It is
 // off because the program then claims formats that it may not know. Set it only in tests. See

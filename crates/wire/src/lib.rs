@@ -12,8 +12,9 @@
 //! ```
 //!
 //! A tag never changes its type or its meaning, and is never used again once it has been removed. A reader
-//! skips the fields that it does not know. A field that is absent is zero, empty or `None`, so use an
-//! `Option` for a new field unless that is what was true before it existed. An unknown variant is an error.
+//! skips the fields that it does not know, unless their tags are [`ESSENTIAL`]. A field that is absent is zero,
+//! empty or `None`, so use an `Option` for a new field unless that is what was true before it existed.
+//! An unknown variant is an error.
 //!
 //! | Rust | protobuf |
 //! | --- | --- |
@@ -36,4 +37,4 @@ mod scalars;
 mod value;
 
 pub use prost::encoding::WireType;
-pub use value::{Field, Fields, Malformed, Wire, decode, encode, encode_into, put_nested};
+pub use value::{ESSENTIAL, Field, Fields, Malformed, Wire, decode, encode, encode_into, put_nested};

@@ -119,7 +119,7 @@ macro_rules! take_fields {
             #[deny(unreachable_patterns)]
             match field.tag {
                 $($tag => $crate::Wire::merge_field(&mut $name, field)?,)*
-                _ => {}
+                _ => field.skip()?,
             }
         }
         $(let $name = $name.map_or_else($crate::Wire::absent, Ok)?;)*

@@ -2,8 +2,12 @@
 
 use std::borrow::Cow;
 use std::io;
+use std::ops::Range;
 
 use prost::encoding::{WireType, decode_key, decode_varint, encode_varint};
+
+/// The tags of fields that a reader must understand, because it would give wrong answers without them.
+pub const ESSENTIAL: Range<u32> = 1000..2000;
 
 /// Bytes that are not an encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -193,6 +197,15 @@ impl Field<'_> {
     #[inline]
     pub fn value<T: Wire>(self) -> Result<T, Malformed> {
         self.require(T::TYPE).and_then(|()| T::take(self.bytes))
+    }
+
+    /// Passes over a field that the reader does not know. That fails if its tag is [`ESSENTIAL`].
+    #[inline]
+    pub fn skip(self) -> Result<(), Malformed> {
+        match ESSENTIAL.contains(&self.tag) {
+            true => Err(Malformed::new("it uses a feature of a later release. Upgrade this one")),
+            false => Ok(()),
+        }
     }
 
     /// Fails unless the value is framed in this way.

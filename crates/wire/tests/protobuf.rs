@@ -111,3 +111,18 @@ fn a_list_of_pairs_has_only_their_numbers() {
     assert_eq!(decode(&encode(&pairs)), Ok(pairs));
     assert!(decode::<Vec<(u32, u32)>>(&[0x0a, 3, 1, 2, 3]).is_err());
 }
+
+#[test]
+fn an_essential_field_is_never_skipped() {
+    #[derive(Debug, PartialEq)]
+    struct Later {
+        count: u32,
+        removed: u32,
+    }
+    message! { Later { 1: count, 1270: removed } }
+
+    assert_eq!(decode(&encode(&Later { count: 7, removed: 0 })), Ok(Earlier { count: 7 }));
+    let used = encode(&Later { count: 7, removed: 1 });
+    assert_eq!(decode(&used), Ok(Later { count: 7, removed: 1 }));
+    assert!(decode::<Earlier>(&used).is_err_and(|it| it.to_string().contains("later release")));
+}
