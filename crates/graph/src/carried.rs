@@ -1,13 +1,13 @@
 //! Writes what an import carries over from the graph that was exported: the rows and the creations that
-//! [wait](crate::waitlist) for its clock, and the [dates](crate::dates) of its edges without times.
+//! [wait](crate::time::waitlist) for its clock, and the [dates](crate::time::dates) of its edges without times.
 
 use bytes::Bytes;
 
-use crate::dates::{Date, Entry, NewDates};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::nodes::files::save_items;
 use crate::packed::framed;
-use crate::waitlist::{Changes, Item, Role, Wait};
+use crate::time::dates::{Date, Entry, NewDates};
+use crate::time::waitlist::{Changes, Item, Role, Wait};
 use crate::{Epoch, Handle, StoreError, Time};
 
 /// The waitlist of one table. The catalog's limits on what is ahead of a clock bound its size.

@@ -1,6 +1,6 @@
 //! The times that slots had at earlier epochs, which an export of such an epoch needs.
 //!
-//! A replica's tables have only each node's newest [bar](crate::row_times) and its latest activity. What an epoch
+//! A replica's tables have only each node's newest [bar](crate::time::row_times) and its latest activity. What an epoch
 //! replaces there is noted here. From format 14 on, these notes are saved with the nodes.
 
 use std::collections::BTreeMap;

@@ -16,9 +16,7 @@
 //! | `rows` | every version of the feature rows, in managed memory and on disk |
 //! | `lists` | the neighbor lists with their times and edge data, in stripes and sealed segments |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
-//! | `ahead`, `waitlist` | what has been committed ahead of the clock |
-//! | `waited` | the same on disk, for earlier epochs, once the clock has reached it |
-//! | `row_times`, `dates` | the times that rows were given, and when edges without times became known |
+//! | `time` | what waits for the clock, the times that rows were given, and when edges without times became known |
 //! | `former` | the times of rows and of activity that earlier epochs had |
 //! | `carried` | what an import takes of those from an export |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
@@ -32,10 +30,8 @@
 #[cfg(target_endian = "big")]
 compile_error!("Shoal's files are little-endian, and are read in place");
 
-mod ahead;
 mod archive;
 mod carried;
-mod dates;
 mod disk;
 pub mod draw;
 mod edge_data;
@@ -52,16 +48,13 @@ mod price;
 mod record;
 mod replica;
 mod retention;
-mod row_times;
 mod rows;
 mod sections;
 mod segment;
 mod state;
+mod time;
 mod view;
-mod waited;
-mod waitlist;
 
-pub use ahead::NewEntries;
 pub use disk::descriptor::{Permit, fit_descriptors};
 pub use disk::scattered::{observe_disk_waits, take_disk_reads};
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
@@ -83,5 +76,6 @@ pub use rows::price::History;
 pub use sections::Sections;
 pub use segment::SegmentWriter;
 pub use shoal_types::*;
+pub use time::ahead::NewEntries;
+pub use time::waitlist::Wait;
 pub use view::{Draw, Rows, Subgraphs, View};
-pub use waitlist::Wait;

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 
-use crate::ahead::NewEntries;
-use crate::dates::{Date, Dates, NewDates};
 use crate::packed::{columns, framed};
 use crate::sections::{Sections, sections};
-use crate::{Epoch, Handle, NodeId, NodeType, Schema, TableId, Time, row_times, waitlist};
+use crate::time::ahead::NewEntries;
+use crate::time::dates::{Date, Dates, NewDates};
+use crate::time::{row_times, waitlist};
+use crate::{Epoch, Handle, NodeId, NodeType, Schema, TableId, Time};
 
 /// What one epoch changed, with a section for each table that it touched.
 #[derive(Default)]
@@ -59,9 +60,9 @@ columns! { NodeChanges { 1: created, 2: named, 3: active_ids, 4: active_slots, 5
 pub struct ListChanges {
     /// The entries that were appended, including any that have ended their wait for the clock.
     pub appended: NewEntries,
-    /// The entries that must [wait](crate::ahead) for the clock.
+    /// The entries that must [wait](crate::time::ahead) for the clock.
     pub(crate) ahead: Arc<NewEntries>,
-    /// In a relation without times, the [dates](crate::dates) that the clock has reached.
+    /// In a relation without times, the [dates](crate::time::dates) that the clock has reached.
     pub(crate) dates: NewDates,
 }
 shoal_wire::message! { ListChanges { 1: appended, 2: ahead, 3: dates } }

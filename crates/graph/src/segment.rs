@@ -6,7 +6,6 @@ use std::{fs, io};
 
 use zerocopy::IntoBytes;
 
-use crate::ahead::{Ahead, NewEntries};
 use crate::carried::{DatesWriter, WaitlistWriter};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
 use crate::disk::layout::{Layout, ListsLayout, NodesLayout, Progress};
@@ -25,9 +24,10 @@ use crate::nodes::life::Life;
 use crate::nodes::timeline::Moment;
 use crate::packed::framed;
 use crate::retention::Retention;
-use crate::row_times::RowTimes;
 use crate::rows::RowsWriter;
 use crate::sections::Sections;
+use crate::time::ahead::{Ahead, NewEntries};
+use crate::time::row_times::RowTimes;
 use crate::{
     EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Repeats, Schema, TableId, Time, Wait,
 };
@@ -65,7 +65,7 @@ struct RowsStream {
     table: TableId,
     writer: RowsWriter,
     count: u32,
-    /// The latest of the nodes' [bars](crate::row_times), and the file that has the earlier ones.
+    /// The latest of the nodes' [bars](crate::time::row_times), and the file that has the earlier ones.
     bars: RowTimes,
     bars_file: FileWriter,
     waiting: WaitlistWriter,

@@ -18,7 +18,8 @@ use crate::nodes::life::Readable;
 use crate::nodes::timeline::Timeline;
 use crate::pile::Pile;
 use crate::rows::RowStore;
-use crate::{Epoch, Handle, Schema, TableId, Time, waited};
+use crate::time::waited;
+use crate::{Epoch, Handle, Schema, TableId, Time};
 
 #[derive(Clone)]
 pub(crate) struct State {

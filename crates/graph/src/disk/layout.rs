@@ -11,7 +11,7 @@ use crate::lists::sealed::layout::ShelfLayout;
 use crate::lists::stripe::StripeLayout;
 use crate::retention::Retention;
 use crate::sections::{Sections, sections};
-use crate::waited::Moved;
+use crate::time::waited::Moved;
 use crate::{Epoch, Schema, Time};
 
 /// How much of the log a stripe, or the files of nodes, already include.
@@ -44,7 +44,7 @@ pub(crate) struct Layout {
     pub dropped_before: Time,
     /// From format 14 on, the files have the [former times](crate::former) of this epoch and the later ones.
     pub saves_former_since: Option<Epoch>,
-    /// From format 14 on, what has [waited](crate::waited) for the clock is moved to files of its own.
+    /// From format 14 on, what has [waited](crate::time::waited) for the clock is moved to files of its own.
     pub waited: Option<Moved>,
 }
 

@@ -11,9 +11,9 @@ use foldhash::fast::RandomState;
 
 use super::tails::{Filled, Tails};
 use super::{Lists, LiveStripe};
-use crate::ahead::NewEntries;
 use crate::machine::prefetch_all;
 use crate::record::Record;
+use crate::time::ahead::NewEntries;
 use crate::{Epoch, Handle, Repeats, Schema, mix};
 
 /// Entries are appended in groups of this size, and the memory for a whole group is prefetched first.

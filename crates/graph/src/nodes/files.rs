@@ -6,9 +6,9 @@
 //! share of the directory. The third is the *timeline*, which has the clock and the number of nodes at
 //! each epoch.
 //!
-//! A graph with times may have more: when each node was [created](super::created), the [entries](crate::ahead) and
-//! [rows](crate::waitlist) that were ahead of the clock, the [times that rows were given](crate::row_times), the
-//! [dates](crate::dates) of edges without times, and the [times that earlier epochs had](crate::former).
+//! A graph with times may have more: when each node was [created](super::created), the [entries](crate::time::ahead) and
+//! [rows](crate::time::waitlist) that were ahead of the clock, the [times that rows were given](crate::time::row_times), the
+//! [dates](crate::time::dates) of edges without times, and the [times that earlier epochs had](crate::former).
 //!
 //! Compaction rewrites these from time to time, as it does the stripes. What came later is in the
 //! replica's log.
@@ -28,15 +28,16 @@ use super::life::{Life, Readable};
 use super::slots::{SlotTable, VACANT};
 use super::timeline::{Moment, Timeline};
 use super::{Nodes, When};
-use crate::ahead::NewEntries;
-use crate::dates::NewDates;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::disk::loaded::Loaded;
 use crate::former::Former;
 use crate::packed::{framed, frames};
 use crate::record::item_width;
 use crate::sections::Sections;
-use crate::{Damage, Epoch, Manifest, NodeId, NodeType, StoreError, Time, waitlist};
+use crate::time::ahead::NewEntries;
+use crate::time::dates::NewDates;
+use crate::time::waitlist;
+use crate::{Damage, Epoch, Manifest, NodeId, NodeType, StoreError, Time};
 
 /// The kinds of file that compaction replaces.
 pub(crate) const KINDS: [Kind; 10] = [

@@ -39,15 +39,15 @@ use self::directory::{Directory, PIECES};
 use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
-use crate::ahead::Ahead;
-use crate::dates::Dates;
 use crate::former::Former;
 use crate::price::Owed;
 use crate::record::Record;
 use crate::retention::Retention;
-use crate::row_times::RowTimes;
 use crate::sections::{Sections, sections};
-use crate::waitlist::{Key, Waitlist};
+use crate::time::ahead::Ahead;
+use crate::time::dates::Dates;
+use crate::time::row_times::RowTimes;
+use crate::time::waitlist::{Key, Waitlist};
 use crate::{Epoch, Handle, Owners, PartitionId, Schema, TableId, Time};
 
 /// How many handles ahead the tables are prefetched.
@@ -272,7 +272,7 @@ impl Nodes {
         self.change_former_activity(|former| former.keep(kept));
     }
 
-    /// Forgets what waits for the clock at none of the `kept` epochs, and what has been [`moved`](crate::waited) to disk.
+    /// Forgets what waits for the clock at none of the `kept` epochs, and what has been [`moved`](crate::time::waited) to disk.
     pub fn forget_waited(&mut self, kept: &Retention, moved: Time, schema: &Schema) {
         let clock_from = |epoch| self.timeline.at(kept.first_from(epoch)).clock;
         for (table, ahead) in self.ahead.iter_mut() {

@@ -12,13 +12,13 @@ use shoal_types::Position;
 
 use super::Replica;
 use super::draft::Draft;
-use crate::dates::Entry;
 use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
 use crate::nodes::Nodes;
 use crate::record::Record;
 use crate::rows::RowStore;
 use crate::state::{ListsState, RowsState};
+use crate::time::dates::Entry;
 use crate::{ApplyError, Epoch, Handle, Part, Repeats, StoreError, Time};
 
 /// For [`View::changed_since`](crate::View::changed_since), a replica remembers as many recent row

@@ -14,7 +14,7 @@ use foldhash::{HashMap, HashSet};
 use crate::nodes::{Nodes, When};
 use crate::part::{RowTraits, RowsPart};
 use crate::state::RowsState;
-use crate::waitlist::{self, Item, Role};
+use crate::time::waitlist::{self, Item, Role};
 use crate::{Part, Position, Time};
 
 /// A row that an epoch commits.

@@ -11,9 +11,9 @@ use crate::lists::count::EntryCount;
 use crate::nodes::{Nodes, When};
 use crate::part::{ListsPart, NodesPart};
 use crate::record::Record;
-use crate::row_times::Claim;
 use crate::rows::NewRow;
 use crate::state::State;
+use crate::time::row_times::Claim;
 use crate::{BrokenInvariant, Epoch, Handle, NodeId, Part, Schema, TableId, Time};
 
 /// An epoch's changes, while they are being checked. Its lists follow those of the state.

@@ -69,7 +69,7 @@ impl Replica {
 }
 
 impl Manifest {
-    /// The groups whose [bars](crate::row_times) nothing needs any more. Those from before format 13 keep theirs,
+    /// The groups whose [bars](crate::time::row_times) nothing needs any more. Those from before format 13 keep theirs,
     /// as they do in earlier releases.
     pub(crate) fn groups_without_bars(&self) -> impl Iterator<Item = TableId> {
         let groups = self.schema.groups().map(|it| it.1).filter(|it| it.columns_digest.is_some());

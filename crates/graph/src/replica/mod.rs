@@ -197,7 +197,7 @@ impl Replica {
             || groups::open_all(&folder, &manifest),
         );
         let ((mut nodes, appenders), rows) = (loaded?, rows?);
-        let waited = crate::waited::Files::of(dir, &manifest)?;
+        let waited = crate::time::waited::Files::of(dir, &manifest)?;
         waited.all.iter().try_for_each(|(file, _)| file.open(dir).map(drop))?;
         nodes.iter_mut().for_each(|it| it.forget_waited(&layout.kept, waited.clock, &schema));
         let free = nodes.iter().map(|nodes| nodes::free_slots(dir, &manifest, nodes));

@@ -8,14 +8,14 @@ use super::Replica;
 use super::groups::is_needed;
 use super::load::own_schema;
 use crate::archive::BLOCK_BYTES;
-use crate::dates::Dates;
 use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Kind;
 use crate::nodes::Nodes;
 use crate::part::{Outline, Part};
 use crate::price::{Cost, Counts, Owed};
 use crate::rows::RowStore;
-use crate::waitlist::Waitlist;
+use crate::time::dates::Dates;
+use crate::time::waitlist::Waitlist;
 use crate::{Manifest, Schema, StoreError, TableId, lists, nodes, rows};
 
 impl Counts {

@@ -10,9 +10,9 @@ use foldhash::HashSet;
 
 use super::dating::{Arrival, Births};
 use crate::nodes::{Nodes, When};
-use crate::row_times::{self, Claim};
 use crate::state::RowsState;
-use crate::waitlist::{self, Item, Role};
+use crate::time::row_times::{self, Claim};
+use crate::time::waitlist::{self, Item, Role};
 use crate::{Position, Time};
 
 /// One group, as an epoch finds it.

@@ -1,4 +1,4 @@
-//! Moves what has [waited](crate::waited) for the clock to the disk, and recalls it for views of earlier epochs.
+//! Moves what has [waited](crate::time::waited) for the clock to the disk, and recalls it for views of earlier epochs.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use crate::nodes::Nodes;
 use crate::record::Record;
 use crate::retention::Retention;
 use crate::state::State;
-use crate::waited::{self, Cache, Cover, Files, Moved, Recalled};
+use crate::time::waited::{self, Cache, Cover, Files, Moved, Recalled};
 use crate::{Damage, Epoch, Manifest, StoreError, Time, ViewError};
 
 /// A file is ended once it has this much, since it is always read whole.

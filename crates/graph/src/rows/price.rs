@@ -6,7 +6,7 @@ use super::index::Index;
 use super::places::Places;
 use super::sealed::{FrameTable, Sealed, Span, is_worth_sealing, least_span};
 use crate::price::{Cost, Counts};
-use crate::row_times::RowTimes;
+use crate::time::row_times::RowTimes;
 use crate::{Group, Schema};
 
 /// Each row in memory has a checksum.

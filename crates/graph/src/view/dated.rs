@@ -1,11 +1,11 @@
-//! Drawing from a relation without times as of a time, which sees only the entries that were [known](crate::dates).
+//! Drawing from a relation without times as of a time, which sees only the entries that were [known](crate::time::dates).
 
 use std::ops::Range;
 
 use super::View;
 use super::picks::{Picker, Picks};
 use super::spans::Span;
-use crate::dates::{FoundAhead, Known};
+use crate::time::dates::{FoundAhead, Known};
 use crate::{NodeId, TableId, Time};
 
 /// A list as of a time.

@@ -13,9 +13,9 @@ use super::dated::DatedPicks;
 use super::picks::{Picker, Picks};
 use super::spans::{BLOCK, Spans};
 use super::wholes::Wholes;
-use crate::ahead::Waiting;
 use crate::draw::{self, LANES};
 use crate::state::ListsState;
+use crate::time::ahead::Waiting;
 use crate::{EdgeData, Fanout, Handle, ReadError, Time};
 
 /// Up to this fanout, several lists are drawn from at once, in vector registers.
@@ -65,7 +65,7 @@ impl View {
     }
 
     /// As [`View::draw`], for any kind of draw. The entries' times, attributes and ids go to `edges`.
-    /// A relation without times is bounded by the [dates](crate::dates) of its entries, and has no window.
+    /// A relation without times is bounded by the [dates](crate::time::dates) of its entries, and has no window.
     ///
     /// # Panics
     /// If the subgraphs' columns are not as long as `nodes`.

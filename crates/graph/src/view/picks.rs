@@ -9,12 +9,12 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::spans::Span;
-use crate::ahead::Waiting;
 use crate::lists::entries::Entry;
 use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
 use crate::state::ListsState;
+use crate::time::ahead::Waiting;
 use crate::{EdgeData, Handle, NodeId, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own

@@ -9,7 +9,7 @@ use super::View;
 use super::waiting::WaitingRows;
 use crate::machine::LaterRow;
 use crate::rows::{Gathered, Lease, gathering_bytes};
-use crate::waitlist::{Item, Wait};
+use crate::time::waitlist::{Item, Wait};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
 /// The rows of some nodes, to be read in order, as few at a time as suits the reader.

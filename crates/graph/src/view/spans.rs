@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
-use crate::ahead::{NewEntries, Waiting};
 use crate::lists::Lists;
 use crate::lists::list::{List, Place};
 use crate::lists::sealed::layout::shelf_of;
@@ -16,6 +15,7 @@ use crate::lists::search::Search;
 use crate::lists::tails::TailRecord;
 use crate::machine::{Subset, prefetch_all};
 use crate::state::ListsState;
+use crate::time::ahead::{NewEntries, Waiting};
 use crate::{NodeId, ReadError, Time};
 
 /// The most nodes in a block.

@@ -1,7 +1,7 @@
-//! Finding the rows that [wait](crate::waitlist) for the clock. A node's waiting rows come after all its stored ones.
+//! Finding the rows that [wait](crate::time::waitlist) for the clock. A node's waiting rows come after all its stored ones.
 
 use super::View;
-use crate::waitlist::{Item, Role, Wait, Waitlist};
+use crate::time::waitlist::{Item, Role, Wait, Waitlist};
 use crate::{Handle, RowSteps, Time};
 
 /// The rows of a group that wait at a view's epoch.

@@ -9,10 +9,10 @@ use std::sync::atomic::Ordering::Acquire;
 use super::View;
 use super::runs::Runs;
 use super::spans::{BLOCK, Spans};
-use crate::ahead::Waiting;
 use crate::lists::sealed::segment::Reader;
 use crate::machine::prefetch_far;
 use crate::state::ListsState;
+use crate::time::ahead::Waiting;
 use crate::{Damage, NodeId, ReadError, Time};
 
 /// A read is of the newest graph unless it is as of a time that lies this share of the sealed history back.

@@ -2,7 +2,7 @@
 //!
 //! Such a list is in order of commit, and never loses an entry. As of a time it has its *undated* entries, which are
 //! its first ones, and then those that were known by that time, in order of date. This table holds that order. A date
-//! that is later than the clock is in the relation's [waitlist](crate::waitlist) until the clock reaches it, so each
+//! that is later than the clock is in the relation's [waitlist](crate::time::waitlist) until the clock reaches it, so each
 //! list's dates only grow at their end.
 
 use std::hash::BuildHasher;
@@ -15,7 +15,7 @@ use imbl::OrdMap;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::price::Cost;
-use crate::waitlist::{self, Item, Role, Waitlist};
+use crate::time::waitlist::{self, Item, Role, Waitlist};
 use crate::{Epoch, Handle, Time};
 
 /// The most dates in a block. Adding a date copies its block.

@@ -6,7 +6,7 @@
 //!
 //! It belongs to every epoch from its commit on all the same. A read therefore takes each list to go on with
 //! the entries that were waiting at the read's epoch, in the order in which they are appended later. Such
-//! an epoch later reads them [from the disk](crate::waited). A graph without feeds has none.
+//! an epoch later reads them [from the disk](crate::time::waited). A graph without feeds has none.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use crate::edge_data::EdgeData;
 use crate::packed::columns;
-use crate::waited::{Piece, leaving};
+use crate::time::waited::{Piece, leaving};
 use crate::{Epoch, Handle, Schema, Time};
 
 /// How many epochs keep their [`Waiting`] for further reads. Only two do if those have many entries.

@@ -31,7 +31,7 @@ pub(crate) struct Claim {
     pub given: Option<Time>,
     /// The default position stands for a write of an earlier epoch.
     pub write: Position,
-    /// Whether it will [wait](crate::waitlist) for the clock if it is kept, and so changes nothing yet.
+    /// Whether it will [wait](crate::time::waitlist) for the clock if it is kept, and so changes nothing yet.
     pub waits: bool,
     /// Whether a row that became known later supersedes it too, as from format 13 on.
     pub keeps_order: bool,

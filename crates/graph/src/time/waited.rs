@@ -1,6 +1,6 @@
 //! What has waited for the clock, on disk.
 //!
-//! An [entry](crate::ahead) or a [row](crate::waitlist) that the clock has reached is in its table, and only the
+//! An [entry](crate::time::ahead) or a [row](crate::time::waitlist) that the clock has reached is in its table, and only the
 //! epochs at which it waited still need it as it was. That is a retention time's worth of writes, which need not fit
 //! in memory. So from format 14 on, each checkpoint moves it to a file. A view of such an epoch *recalls* from those
 //! files what waited then, which the catalog's limits on what is ahead keep small.
@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 use shoal_wire::Fields;
 
-use crate::ahead::Ahead;
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
 use crate::nodes::Nodes;
@@ -24,7 +23,8 @@ use crate::record::Record;
 use crate::retention::Retention;
 use crate::sections::Sections;
 use crate::state::State;
-use crate::waitlist::Waitlist;
+use crate::time::ahead::Ahead;
+use crate::time::waitlist::Waitlist;
 use crate::{Damage, Epoch, Manifest, Schema, StoreError, Time};
 
 /// What was recalled is forgotten once it has not been used during this many evictions.

@@ -3,7 +3,7 @@
 //! A node's versions of a row are stored oldest first. With several feeds, a slower one may yet write a row that
 //! belongs before one that is later than the clock. So such a row waits here, and is stored in the epoch in which the
 //! clock reaches it. It belongs to every epoch from its commit on all the same. The epochs at which it
-//! [waited](crate::waited) later read it from the disk. [`ahead`](crate::ahead) does the same for the entries of lists with times.
+//! [waited](crate::time::waited) later read it from the disk. [`ahead`](crate::time::ahead) does the same for the entries of lists with times.
 //!
 //! Each table has a waitlist, and what an item stands for depends on the kind of table:
 //!
@@ -11,7 +11,7 @@
 //! | --- | --- |
 //! | a group of features | a row |
 //! | a type of node | the creation of a node, which a slower feed may yet bring forward |
-//! | a relation without times | the [date](crate::dates) of an entry |
+//! | a relation without times | the [date](crate::time::dates) of an entry |
 
 use std::hash::BuildHasher;
 use std::ops::{Bound, Range, RangeInclusive};
@@ -24,7 +24,7 @@ use foldhash::quality::FixedState;
 use imbl::{OrdMap, Vector};
 
 use crate::price::Cost;
-use crate::waited::{Piece, leaving};
+use crate::time::waited::{Piece, leaving};
 use crate::{Epoch, Time};
 
 /// The number of words in [`Waitlist::filter`].

@@ -1,0 +1,14 @@
+//! What a graph with times keeps beside its nodes, lists and rows.
+//!
+//! | module | holds |
+//! | --- | --- |
+//! | `ahead`, `waitlist` | what has been committed ahead of the clock |
+//! | `waited` | the same on disk, for earlier epochs, once the clock has reached it |
+//! | `row_times` | the times that rows were given |
+//! | `dates` | when the edges of a relation without times became known |
+
+pub(crate) mod ahead;
+pub(crate) mod dates;
+pub(crate) mod row_times;
+pub(crate) mod waited;
+pub(crate) mod waitlist;
