@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
-use crate::nodes::files::save_items;
+use crate::disk::items::save_items;
 use crate::packed::framed;
 use crate::time::dates::{Date, Entry, NewDates};
 use crate::time::waitlist::{Changes, Item, Role, Wait};

@@ -10,8 +10,9 @@ use foldhash::HashMap;
 use imbl::{OrdMap, Vector};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::disk::folder::{FileEntry, FileSet, Kind};
 use crate::retention::Retention;
-use crate::{Epoch, Time};
+use crate::{Epoch, StoreError, Time};
 
 /// So many changes are sorted into a run.
 const RUN: usize = 1 << 14;
@@ -45,6 +46,22 @@ impl Former {
         let mut former = Self::default();
         changes.iter().for_each(|&change| former.note(zerocopy::transmute!(change)));
         former
+    }
+
+    /// Writes the changes from the epoch `since` up to that of `set`. `pace` is told each amount written, and may sleep.
+    pub fn save(
+        &self,
+        since: Epoch,
+        set: &FileSet,
+        files: &mut Vec<FileEntry>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<(), StoreError> {
+        let mut file = set.create(Kind::Former);
+        for change in self.changes(since, set.epoch) {
+            file.write(change.as_bytes())?;
+            pace(size_of_val(&change));
+        }
+        file.finish(files)
     }
 
     /// Changes must be noted in order of epoch, and then of slot.

@@ -8,6 +8,7 @@ use zerocopy::IntoBytes;
 
 use crate::carried::{DatesWriter, WaitlistWriter};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
+use crate::disk::items::save_items;
 use crate::disk::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use crate::lists::count::EntryCount;
 use crate::lists::merge::width_for;
@@ -18,7 +19,7 @@ use crate::lists::sealing;
 use crate::lists::stripe::entry_bytes;
 use crate::lists::writer::{ListsWriter, Plan};
 use crate::nodes::created::CreatedWriter;
-use crate::nodes::files::{save_items, save_timeline};
+use crate::nodes::files::save_timeline;
 use crate::nodes::imported::ImportedDirectory;
 use crate::nodes::life::Life;
 use crate::nodes::timeline::Moment;

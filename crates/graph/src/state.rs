@@ -18,6 +18,7 @@ use crate::nodes::life::Readable;
 use crate::nodes::timeline::Timeline;
 use crate::pile::Pile;
 use crate::rows::RowStore;
+use crate::time::tables::TimeTables;
 use crate::time::waited;
 use crate::{Epoch, Handle, Schema, TableId, Time};
 
@@ -30,6 +31,8 @@ pub(crate) struct State {
     pub logged: u64,
     /// For each type, in the schema's order.
     pub nodes: Vec<Nodes>,
+    /// For each type too.
+    pub times: Vec<TimeTables>,
     /// What only earlier epochs need of that which has waited for the clock.
     pub waited: Arc<waited::Files>,
     /// For each relation, in the schema's order.
@@ -90,6 +93,20 @@ impl State {
     /// A timeline for its clocks, which are the same in every type's.
     pub fn timeline(&self) -> &Timeline {
         &self.nodes[0].timeline
+    }
+
+    /// About how much a save of the nodes writes, with their tables of times.
+    pub fn saved_node_bytes(&self) -> u64 {
+        self.nodes
+            .iter()
+            .map(Nodes::saved_bytes)
+            .chain(self.times.iter().map(TimeTables::bytes))
+            .sum()
+    }
+
+    /// The memory of what has waited for the clock, and no longer does.
+    pub fn reached_bytes(&self) -> u64 {
+        self.times.iter().map(|it| it.reached_bytes(self.timeline().last().clock)).sum()
     }
 
     /// How many nodes it is keeping, for any epoch.

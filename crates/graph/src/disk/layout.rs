@@ -11,7 +11,7 @@ use crate::lists::sealed::layout::ShelfLayout;
 use crate::lists::stripe::StripeLayout;
 use crate::retention::Retention;
 use crate::sections::{Sections, sections};
-use crate::time::waited::Moved;
+use crate::time::moved::Moved;
 use crate::{Epoch, Schema, Time};
 
 /// How much of the log a stripe, or the files of nodes, already include.

@@ -7,6 +7,7 @@ mod companions;
 pub(crate) mod descriptor;
 mod entry;
 pub(crate) mod folder;
+pub(crate) mod items;
 pub(crate) mod layout;
 pub(crate) mod loaded;
 pub(crate) mod log;

@@ -11,6 +11,7 @@ use super::sealed::shelf::Shelves;
 use crate::machine::prefetch_all;
 use crate::nodes::Nodes;
 use crate::record::Record;
+use crate::time::tables::TimeTables;
 use crate::{Epoch, Schema, Time};
 
 const BLOCK_SLOTS: usize = u64::BITS as usize;
@@ -74,7 +75,7 @@ impl Expiry {
     pub fn new(
         lists: &Lists,
         shelves: &Shelves,
-        nodes: &Nodes,
+        (nodes, times): (&Nodes, &TimeTables),
         schema: &Schema,
         epoch: Epoch,
     ) -> Option<Self> {
@@ -93,7 +94,7 @@ impl Expiry {
         }
 
         for (slot, neighbor) in
-            nodes.ahead[schema.relation().table].later_than(nodes.timeline.last().clock)
+            times.ahead[schema.relation().table].later_than(nodes.timeline.last().clock)
         {
             let self_loops = (nodes.handle(slot) == neighbor).into();
             expiry.held += EntryCount { entries: 1, self_loops };

@@ -6,18 +6,15 @@
 //! share of the directory. The third is the *timeline*, which has the clock and the number of nodes at
 //! each epoch.
 //!
-//! A graph with times may have more: when each node was [created](super::created), the [entries](crate::time::ahead) and
-//! [rows](crate::time::waitlist) that were ahead of the clock, the [times that rows were given](crate::time::row_times), the
-//! [dates](crate::time::dates) of edges without times, and the [times that earlier epochs had](crate::former).
+//! A graph with times may have more: when each node was [created](super::created), the activity that
+//! [earlier epochs had](crate::former), and the files of its [tables of times](crate::time::tables).
 //!
 //! Compaction rewrites these from time to time, as it does the stripes. What came later is in the
 //! replica's log.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use shoal_wire::Wire;
 use zerocopy::IntoBytes;
 
 use super::created::CreatedWriter;
@@ -28,15 +25,10 @@ use super::life::{Life, Readable};
 use super::slots::{SlotTable, VACANT};
 use super::timeline::{Moment, Timeline};
 use super::{Nodes, When};
-use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
+use crate::disk::folder::{FileEntry, FileSet, Kind};
+use crate::disk::items::{items, save_items};
 use crate::disk::loaded::Loaded;
 use crate::former::Former;
-use crate::packed::{framed, frames};
-use crate::record::item_width;
-use crate::sections::Sections;
-use crate::time::ahead::NewEntries;
-use crate::time::dates::NewDates;
-use crate::time::waitlist;
 use crate::{Damage, Epoch, Manifest, NodeId, NodeType, StoreError, Time};
 
 /// The kinds of file that compaction replaces.
@@ -57,8 +49,7 @@ impl Nodes {
     /// Loads the nodes as they were when their files were last written. The caller replays the log from
     /// there.
     pub fn load(dir: &Path, manifest: &Manifest, own: &NodeType) -> Result<Self, StoreError> {
-        let load_in = |table, kind| Loaded::read(dir, manifest.file_in(table, kind));
-        let load = |kind| load_in(own.table, kind);
+        let load = |kind| Loaded::read(dir, manifest.file_in(own.table, kind));
         let nonsense = || Damage::new(dir, "its files of nodes do not agree");
         let moments = postcard::from_bytes(load(Kind::Timeline)?.bytes()).ok();
         let (layout, schema) = (manifest.layout.nodes[own.table], &manifest.schema);
@@ -73,11 +64,7 @@ impl Nodes {
             table: SlotTable::for_nodes(layout.slots),
             directory: Arc::new(Directory::new(ImportedDirectory(load(Kind::Directory)?))),
             scanned: Arc::default(),
-            ahead: Sections::default(),
-            waiting: Sections::default(),
             created_sooner: Default::default(),
-            dates: Sections::default(),
-            row_times: Sections::default(),
             former_activity: Arc::new(Former::load(load(Kind::Former)?.numbers()).into()),
             former_since: manifest.layout.former_since(),
             count: 0,
@@ -98,36 +85,6 @@ impl Nodes {
         }
         Life::all_in(load(Kind::Slots)?.numbers()).for_each(|it| nodes.put(nodes.slot_count, it));
         Life::all_in(load(Kind::Names)?.numbers()).for_each(|it| nodes.directory.insert(it));
-        for table in schema.relations.iter().filter(|it| it.target == own.table).map(|it| it.table)
-        {
-            let schema = schema.only(table).ok_or_else(nonsense)?;
-            for run in items::<(_, NewEntries)>(load_in(table, Kind::Ahead)?.bytes()) {
-                let run = run.filter(|(_, entries)| entries.fits(nodes.slot_count, &schema));
-                let (epoch, entries) = run.ok_or_else(nonsense)?;
-                nodes.ahead[table].push(epoch, entries.into());
-            }
-            for dates in items::<NewDates>(load_in(table, Kind::Dates)?.bytes()) {
-                nodes.dates[table].extend(&dates.ok_or_else(nonsense)?);
-            }
-        }
-        for table in schema.tables().filter(|&it| schema.type_of(it) == Some(own)) {
-            let width = item_width(table, schema);
-            for run in items::<(_, waitlist::Changes)>(load_in(table, Kind::Waiting)?.bytes()) {
-                let run = run.filter(|(_, changes)| changes.fits(nodes.slot_count, width));
-                let (epoch, changes) = run.ok_or_else(nonsense)?;
-                nodes.waiting[table].push(epoch, changes.into());
-            }
-        }
-        for table in own.groups.iter().map(|group| group.table) {
-            for changes in items(load_in(table, Kind::RowTimes)?.bytes()) {
-                nodes.row_times[table].apply(&changes.ok_or_else(nonsense)?);
-            }
-            if manifest.file_in(table, Kind::Former).is_some() {
-                nodes.row_times[table].former =
-                    Former::load(load_in(table, Kind::Former)?.numbers());
-            }
-        }
-        nodes.forget_needless_bars(manifest);
         let last = nodes.timeline.last();
         let is_sound = is_whole
             && last.epoch <= manifest.layout.nodes_saved.epoch
@@ -140,11 +97,12 @@ impl Nodes {
         if is_sound { Ok(nodes) } else { Err(nonsense().into()) }
     }
 
-    /// Writes the nodes as of the epoch of `set`, which must be the epoch that `self` is at. `pace` is
-    /// told each amount written, and may sleep.
+    /// Writes the nodes as of the epoch of `set`, which must be the epoch that `self` is at. `created_at` gives
+    /// the time of a slot's creation at that epoch. `pace` is told each amount written, and may sleep.
     pub fn save(
         &self,
         (readable, frozen): (&Readable, &Frozen),
+        created_at: impl Fn(u32, &When) -> Time,
         set: &FileSet,
         files: &mut Vec<FileEntry>,
         pace: &mut dyn FnMut(usize),
@@ -166,11 +124,7 @@ impl Nodes {
         for slot in self.first_saved_slot()..self.slot_count {
             let life = life_in(slot);
             slots.write(life.as_bytes())?;
-            created.push(if life.id == VACANT.id {
-                Time::MIN
-            } else {
-                self.created(slot, &when)
-            })?;
+            created.push(if life.id == VACANT.id { Time::MIN } else { created_at(slot, &when) })?;
             pace(Life::BYTES);
         }
         slots.finish(files)?;
@@ -187,23 +141,19 @@ impl Nodes {
             names.write(lives.as_bytes())?;
             pace(lives.as_bytes().len());
         }
-        names.finish(files)?;
-        for (table, ahead) in self.ahead.iter() {
-            save_items(ahead.runs(), set.of_table(table).create(Kind::Ahead), files, pace)?;
-        }
-        for (table, waiting) in self.waiting.iter() {
-            save_items(waiting.runs(), set.of_table(table).create(Kind::Waiting), files, pace)?;
-        }
-        for (table, dates) in self.dates.iter() {
-            save_items(dates.pieces(), set.of_table(table).create(Kind::Dates), files, pace)?;
-        }
-        for (table, times) in self.row_times.iter() {
-            save_items(times.pieces(), set.of_table(table).create(Kind::RowTimes), files, pace)?;
-        }
-        save_timeline(&Vec::from_iter(self.timeline.moments()), set, files)
+        names.finish(files)
     }
 
-    /// Writes the [former times](crate::former) of the epochs from `since` up to that of `set`.
+    /// Writes the timeline, as the last of the type's files.
+    pub fn save_timeline(
+        &self,
+        set: &FileSet,
+        files: &mut Vec<FileEntry>,
+    ) -> Result<(), StoreError> {
+        save_timeline(&Vec::from_iter(self.timeline.moments()), &set.of_table(self.of_type), files)
+    }
+
+    /// Writes the [former](crate::former) activity of the epochs from `since` up to that of `set`.
     pub fn save_former(
         &self,
         since: Epoch,
@@ -212,23 +162,7 @@ impl Nodes {
         pace: &mut dyn FnMut(usize),
     ) -> Result<(), StoreError> {
         let activity = self.former_activity.read().clone();
-        let bars = self.row_times.iter().map(|(table, times)| (table, &times.former));
-        for (table, former) in bars.chain([(self.of_type, &activity)]) {
-            let mut file = set.of_table(table).create(Kind::Former);
-            for change in former.changes(since, set.epoch) {
-                file.write(change.as_bytes())?;
-                pace(size_of_val(&change));
-            }
-            file.finish(files)?;
-        }
-        Ok(())
-    }
-
-    /// Forgets the bars of the groups that none of a manifest's epochs has.
-    pub fn forget_needless_bars(&mut self, manifest: &Manifest) {
-        let needless = BTreeSet::from_iter(manifest.groups_without_bars());
-        let groups = self.row_times.iter_mut().filter(|(table, _)| needless.contains(table));
-        groups.for_each(|(_, times)| times.forget_bars());
+        activity.save(since, &set.of_table(self.of_type), files, pace)
     }
 
     /// About how much [`Nodes::save`] writes, assuming that the partition's share of the directory has
@@ -236,7 +170,7 @@ impl Nodes {
     pub fn saved_bytes(&self) -> u64 {
         let lives = 2 * (self.slot_count - self.first_saved_slot()) as usize;
         (lives * Life::BYTES + self.timeline.moments().len() * size_of::<Moment>()) as u64
-            + self.times_bytes()
+            + self.former_activity.read().bytes()
     }
 
     /// Brings a node's creation forward.
@@ -251,25 +185,6 @@ impl Nodes {
     fn first_saved_slot(&self) -> u32 {
         if self.drops_idle { 0 } else { self.imported }
     }
-}
-
-pub(crate) fn save_items(
-    items: impl Iterator<Item = impl Wire>,
-    mut file: FileWriter,
-    files: &mut Vec<FileEntry>,
-    pace: &mut dyn FnMut(usize),
-) -> Result<(), StoreError> {
-    for item in items {
-        let bytes = framed(&item);
-        file.write(&bytes)?;
-        pace(bytes.len());
-    }
-    file.finish(files)
-}
-
-/// What [`save_items`] wrote, with `None` for an item that is malformed.
-fn items<T: Wire>(file: &[u8]) -> impl Iterator<Item = Option<T>> {
-    frames(file).map(|item| item.and_then(T::take).ok())
 }
 
 pub(crate) fn save_timeline(

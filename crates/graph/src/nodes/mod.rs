@@ -43,11 +43,6 @@ use crate::former::Former;
 use crate::price::Owed;
 use crate::record::Record;
 use crate::retention::Retention;
-use crate::sections::{Sections, sections};
-use crate::time::ahead::Ahead;
-use crate::time::dates::Dates;
-use crate::time::row_times::RowTimes;
-use crate::time::waitlist::{Key, Waitlist};
 use crate::{Epoch, Handle, Owners, PartitionId, Schema, TableId, Time};
 
 /// How many handles ahead the tables are prefetched.
@@ -71,16 +66,8 @@ pub(crate) struct Nodes {
     table: SlotTable,
     pub directory: Arc<Directory>,
     pub timeline: Timeline,
-    /// For each relation that ends here, the entries that are later than the clock of some epoch in the timeline.
-    pub ahead: Sections<Ahead>,
-    /// For the type, its groups and those relations, whatever else is later than such a clock.
-    pub waiting: Sections<Waitlist>,
     /// The creations that a slower feed has brought forward, of the slots whose files never change.
     created_sooner: imbl::OrdMap<u32, Time>,
-    /// For those of the relations that have no times.
-    pub dates: Sections<Dates>,
-    /// For each of the type's groups.
-    pub row_times: Sections<RowTimes>,
     /// When nodes were last active at earlier epochs. All clones share it.
     former_activity: Arc<RwLock<Former>>,
     /// It does not know the [former times](crate::former) of the epochs before this one.
@@ -94,8 +81,6 @@ pub(crate) struct Nodes {
     /// in order. The next page of the scan is taken from here.
     scanned: Arc<Mutex<(Epoch, Arc<[Handle]>)>>,
 }
-
-sections!(Ahead, Waitlist, Dates, RowTimes);
 
 /// The values that determine which nodes exist at one epoch.
 #[derive(Clone, Copy)]
@@ -112,18 +97,6 @@ impl Nodes {
     pub fn when(&self, epoch: Epoch, schema: &Schema) -> When {
         let Moment { clock, nodes, .. } = self.timeline.at(epoch);
         When { epoch, clock, horizon: schema.horizon(epoch, clock), rows: nodes }
-    }
-
-    /// The time at which the node in a slot is created, by the writes up to an epoch.
-    pub fn created(&self, slot: u32, when: &When) -> Time {
-        self.unborn(slot, when).map_or_else(|| self.slots.created.get(slot), |(_, time)| time)
-    }
-
-    /// If a node's creation waits for the clock at an epoch, its key in the waitlist and its time.
-    pub fn unborn(&self, slot: u32, when: &When) -> Option<(Key, Time)> {
-        let waiting = self.waiting.get(self.of_type)?;
-        let (key, item) = waiting.of_slot(slot, (when.epoch, when.clock), Time::MAX).next()?;
-        Some((key, item.time))
     }
 
     /// The handle of the node in a slot.
@@ -233,31 +206,7 @@ impl Nodes {
             self.directory.note_active(&changes.active_ids);
             self.note_activity(record, schema);
         }
-        for (table, changes) in record.lists_at(self.of_type, schema) {
-            if !changes.ahead.lists.is_empty() {
-                self.ahead[table].push(record.epoch, changes.ahead.clone());
-            }
-            if !changes.dates.is_empty() {
-                self.dates[table].extend(&changes.dates);
-            }
-        }
-        for (table, changes) in record.waiting.iter() {
-            if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
-                self.waiting[table].push(record.epoch, changes.clone());
-            }
-        }
-        for (table, changes) in record.rows.iter() {
-            if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
-                self.row_times[table].advance(record.epoch, changes);
-            }
-        }
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
-    }
-
-    /// Whether anything was ahead of the clock at an epoch that can be read.
-    pub fn has_had_to_wait(&self) -> bool {
-        self.ahead.values().any(|it| it.bytes() > 0)
-            || self.waiting.values().any(|it| it.bytes() > 0)
     }
 
     /// Forgets the times that only the epochs outside `kept` need.
@@ -266,26 +215,9 @@ impl Nodes {
         self.timeline = self.timeline.keeping(kept);
     }
 
-    /// Forgets the former times that none of the `kept` epochs has.
+    /// Forgets the former activity that none of the `kept` epochs has.
     pub fn keep_former(&mut self, kept: &Retention) {
-        self.row_times.iter_mut().for_each(|(_, times)| times.former.keep(kept));
         self.change_former_activity(|former| former.keep(kept));
-    }
-
-    /// Forgets what waits for the clock at none of the `kept` epochs, and what has been [`moved`](crate::time::waited) to disk.
-    pub fn forget_waited(&mut self, kept: &Retention, moved: Time, schema: &Schema) {
-        let clock_from = |epoch| self.timeline.at(kept.first_from(epoch)).clock;
-        for (table, ahead) in self.ahead.iter_mut() {
-            schema.only(table).inspect(|own| ahead.forget(clock_from, moved, own));
-        }
-        self.waiting.iter_mut().for_each(|(_, it)| it.forget(clock_from, moved));
-    }
-
-    /// The memory of what has waited for the clock, and no longer does.
-    pub fn reached_bytes(&self) -> u64 {
-        let clock = self.timeline.last().clock;
-        let of_others = self.waiting.values().map(|it| it.bytes_by(clock));
-        self.ahead.values().map(|it| it.bytes_by(clock)).chain(of_others).sum()
     }
 
     /// Brings `count` up to the last epoch that was applied. `filled` gives the slots that have got a node
@@ -377,17 +309,14 @@ impl Nodes {
         (0..PIECES).inspect(|_| pace(piece_bytes)).all(|piece| self.directory.is_intact(piece))
             && self.directory.imported.0.is_intact()
             && self.timeline.is_intact()
-            && self.ahead.values().all(Ahead::is_intact)
-            && self.waiting.values().all(Waitlist::is_intact)
-            && self.dates.values().all(Dates::is_intact)
-            && self.row_times.values().all(RowTimes::is_intact)
     }
 
-    /// What it has yet to take. Its files of slots and of the directory now take `file_bytes`.
-    pub fn owed(&self, file_bytes: u64) -> Owed {
+    /// What it has yet to take. Its files of slots and of the directory now take `file_bytes`, and its tables of times
+    /// take `time_bytes`.
+    pub fn owed(&self, file_bytes: u64, time_bytes: u64) -> Owed {
         Owed {
             memory: self.table.owed_bytes(self.slot_count),
-            disk: self.saved_bytes().saturating_sub(file_bytes),
+            disk: (self.saved_bytes() + time_bytes).saturating_sub(file_bytes),
         }
     }
 
@@ -397,17 +326,6 @@ impl Nodes {
             + self.slots.created.0.bytes()
             + self.table.bytes()
             + self.directory.bytes()
-            + self.times_bytes()
-    }
-
-    fn times_bytes(&self) -> u64 {
-        self.ahead
-            .values()
-            .map(Ahead::bytes)
-            .chain(self.waiting.values().map(Waitlist::bytes))
-            .chain(self.dates.values().map(Dates::bytes))
-            .chain(self.row_times.values().map(RowTimes::bytes))
-            .chain([self.former_activity.read().bytes()])
-            .sum()
+            + self.former_activity.read().bytes()
     }
 }

@@ -14,11 +14,11 @@ use super::Replica;
 use super::draft::Draft;
 use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
-use crate::nodes::Nodes;
 use crate::record::Record;
 use crate::rows::RowStore;
 use crate::state::{ListsState, RowsState};
 use crate::time::dates::Entry;
+use crate::time::tables::TimeTables;
 use crate::{ApplyError, Epoch, Handle, Part, Repeats, StoreError, Time};
 
 /// For [`View::changed_since`](crate::View::changed_since), a replica remembers as many recent row
@@ -67,7 +67,8 @@ impl Replica {
         drop(drafted);
         for ((lists, (appender, _)), dates) in state.lists.iter().zip(&mut applier.lists).zip(dates)
         {
-            place_entries((lists, appender), &state.nodes[lists.of_type], &dates, &mut record);
+            let held = (&state.times[lists.of_type], state.timeline().last().clock);
+            place_entries((lists, appender), held, &dates, &mut record);
         }
 
         applier
@@ -90,6 +91,8 @@ impl Replica {
             nodes.apply(&record, schema);
             nodes.recount(created(nodes.of_type), epoch, schema);
         }
+        let mut times = state.times.clone();
+        times.iter_mut().for_each(|times| times.apply(&record, schema));
         let relations = state.lists.iter().zip(&mut applier.lists).zip(&mut added);
         for ((lists, (appender, expiry)), added) in relations {
             let (nodes, table) = (&nodes[lists.of_type], lists.table());
@@ -125,7 +128,8 @@ impl Replica {
         applier.unordered_rows_digest ^= rows_digest ^ archived.digest;
         self.former_sizes.lock().push(&state);
         self.publish(&mut applier, |state| {
-            (state.applied, state.nodes, state.archive) = (epoch, nodes, archive);
+            (state.applied, state.nodes, state.times) = (epoch, nodes, times);
+            state.archive = archive;
             state.logged += logged;
             state.unsaved_bytes += unsaved_bytes;
             state.lists.iter_mut().zip(added).for_each(|(lists, added)| lists.entries += added);
@@ -139,7 +143,7 @@ impl Replica {
     /// How many rows of an applied write were left out, because their nodes had rows with a later `row_time`.
     pub fn superseded(&self, write: Position) -> u64 {
         let state = self.state.load();
-        let groups = state.nodes.iter().flat_map(|nodes| nodes.row_times.values());
+        let groups = state.times.iter().flat_map(|times| times.row_times.values());
         groups.map(|times| times.superseded(write)).sum()
     }
 
@@ -155,10 +159,10 @@ impl Replica {
 }
 
 /// Drops the entries of a relation that it merges with earlier ones. If it has no times, this adds their `dates` to the
-/// record.
+/// record. `before` is the clock before that.
 fn place_entries(
     (lists, appender): (&ListsState, &mut Appender),
-    nodes: &Nodes,
+    (times, before): (&TimeTables, Time),
     dates: &[Time],
     record: &mut Record,
 ) {
@@ -176,9 +180,9 @@ fn place_entries(
         let length = lengths.entry(entry.slot).or_insert_with(before);
         entry.position = Some(std::mem::replace(length, *length + 1));
     }
-    let (now, before) = ((record.epoch, record.clock), nodes.timeline.last().clock);
+    let now = (record.epoch, record.clock);
     let (dates, waiting) =
-        nodes.dates[table].sort_out(&nodes.waiting[table], &entries, now, before);
+        times.dates[table].sort_out(&times.waiting[table], &entries, now, before);
     if !dates.is_empty() {
         record.lists[table].dates = dates;
     }

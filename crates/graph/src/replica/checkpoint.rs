@@ -100,9 +100,10 @@ impl Replica {
         applier.unsaved.drain(..unsaved.len());
         self.publish(&mut applier, |state| {
             state.unsaved_bytes -= order.unsaved_bytes;
-            for nodes in &mut state.nodes {
+            for (nodes, times) in state.nodes.iter_mut().zip(&mut state.times) {
                 nodes.keep_former(&readable.epochs);
-                nodes.forget_needless_bars(&self.manifest.load());
+                times.keep_former(&readable.epochs);
+                times.forget_needless_bars(&self.manifest.load());
             }
             state.rows.retain(|rows| !gone.contains(&rows.table()));
             state.readable = readable;

@@ -14,6 +14,7 @@ use foldhash::{HashMap, HashSet};
 use crate::nodes::{Nodes, When};
 use crate::part::{RowTraits, RowsPart};
 use crate::state::RowsState;
+use crate::time::tables::TimeTables;
 use crate::time::waitlist::{self, Item, Role};
 use crate::{Part, Position, Time};
 
@@ -52,6 +53,7 @@ struct Mentions {
 /// When the nodes of one type are created, as an epoch's writes go by.
 pub(super) struct Births<'a> {
     held: &'a Nodes,
+    tables: &'a TimeTables,
     before: When,
     /// The clock at the end of the epoch.
     clock: Time,
@@ -66,9 +68,9 @@ pub(super) struct Births<'a> {
 }
 
 impl<'a> Births<'a> {
-    pub fn new(held: &'a Nodes, before: When, clock: Time) -> Self {
+    pub fn new(held: &'a Nodes, tables: &'a TimeTables, before: When, clock: Time) -> Self {
         let (changed, open, created, may_wait) = Default::default();
-        Self { held, before, clock, changed, open, created, may_wait }
+        Self { held, tables, before, clock, changed, open, created, may_wait }
     }
 
     /// When a node is created, by the writes so far.
@@ -93,10 +95,10 @@ impl<'a> Births<'a> {
     }
 
     fn mentions(&mut self, slot: u32) -> Option<&mut Mentions> {
-        let unborn = self.held.waiting.get(self.held.of_type);
+        let unborn = self.tables.waiting.get(self.held.of_type);
         let was_unborn = || {
             unborn.is_some_and(|it| it.may_have(slot, self.before.clock))
-                && self.held.unborn(slot, &self.before).is_some()
+                && self.tables.unborn(slot, &self.before).is_some()
         };
         match self.may_wait && (self.changed.contains_key(&slot) || was_unborn()) {
             true => Some(self.open.entry(slot).or_default()),
@@ -234,7 +236,7 @@ impl<'a> Births<'a> {
         let mut changed = Vec::from_iter(changed.map(|(&slot, &time)| (time, slot)));
         changed.sort_unstable();
         for (time, slot) in changed {
-            if let Some((key, _)) = self.held.unborn(slot, &self.before) {
+            if let Some((key, _)) = self.tables.unborn(slot, &self.before) {
                 changes.withdrawn.push(key);
                 sooner.push((slot, time));
             }

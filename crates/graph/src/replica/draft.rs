@@ -54,9 +54,9 @@ pub(super) struct RowsDraft<'a> {
 impl<'a, 'f> Draft<'a, 'f> {
     pub fn new(state: &'a State, free: &'f [FreeSlots], epoch: Epoch, clock: Time) -> Self {
         let clock = clock.max(state.timeline().last().clock);
-        let nodes = state.nodes.iter().zip(free).map(|(held, free)| {
+        let nodes = state.nodes.iter().zip(&state.times).zip(free).map(|((held, tables), free)| {
             let before = held.when(state.applied, &state.schema);
-            let births = Births::new(held, before, clock);
+            let births = Births::new(held, tables, before, clock);
             NodesDraft { held, vacant: &free.vacant, slot_count: held.slot_count, before, births }
         });
         Self {
@@ -205,7 +205,8 @@ impl<'a, 'f> Draft<'a, 'f> {
             let is_new = &|slot| created.contains_key(&slot);
             // The past of a hidden group is stored as it comes.
             let may_wait = self.may_wait && group.schema.group().is_in(epoch);
-            let versions = Versions { group, held, before, clock, may_wait, births, is_new };
+            let tables = &self.state.times[group.of_type];
+            let versions = Versions { group, tables, before, clock, may_wait, births, is_new };
             let Outcome { stored, mut times, waiting } = versions.sort_out(take(&mut new.arrivals));
             if self.lifts_bars {
                 // Each row counts as the first of its node, and as given no time.
@@ -217,7 +218,7 @@ impl<'a, 'f> Draft<'a, 'f> {
                             known_at,
                         )
                     });
-                times = held.row_times[group.table()].judge(claims).1;
+                times = tables.row_times[group.table()].judge(claims).1;
             }
 
             let handle = |slot| created.get(&slot).map_or_else(|| held.handle(slot), |it| it.0);
@@ -243,9 +244,9 @@ impl<'a, 'f> Draft<'a, 'f> {
     /// Sets aside the entries that are ahead of the clock, and adds the earlier ones that it has reached.
     fn hold_back(&mut self) {
         for lists in self.state.lists.iter().filter(|it| it.schema.timed.is_some()) {
-            let (NodesDraft { held, before, .. }, table) =
-                (&self.nodes[lists.of_type], lists.table());
-            let (waiting, clock) = (&held.ahead[table], before.clock..=self.record.clock);
+            let (before, table) = (self.nodes[lists.of_type].before, lists.table());
+            let (waiting, clock) =
+                (&self.state.times[lists.of_type].ahead[table], before.clock..=self.record.clock);
             if waiting.bytes() > 0 || self.record.lists.get(table).is_some() {
                 let changes = &mut self.record.lists[table];
                 let [due, ahead] =

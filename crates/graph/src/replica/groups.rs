@@ -34,7 +34,7 @@ impl Replica {
                 *expiry = Expiry::new(
                     &appender.lists,
                     &lists.shelves,
-                    &old.nodes[of_type],
+                    (&old.nodes[of_type], &old.times[of_type]),
                     &own,
                     old.applied,
                 );

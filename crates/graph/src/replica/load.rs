@@ -23,16 +23,17 @@ use crate::lists::sealed::shelf::{Shelf, Shelves};
 use crate::lists::stripe::{Stripe, data_bytes};
 use crate::nodes::Nodes;
 use crate::record::Record;
+use crate::time::tables::TimeTables;
 use crate::{Damage, Epoch, Manifest, Schema, StoreError, TableId};
 
 /// The most threads that load stripes. Each of them reads the whole log, so more would gain little.
 const MOST_SHARES: usize = 8;
 
-/// The nodes of each type and the lists of each relation, in the schema's order.
-pub(super) fn load(
-    dir: &Path,
-    manifest: &Manifest,
-) -> Result<(Vec<Nodes>, Vec<Appender>), StoreError> {
+/// The nodes of each type, and its tables of times.
+type Types = (Vec<Nodes>, Vec<TimeTables>);
+
+/// The tables of each type and the lists of each relation, in the schema's order.
+pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Types, Vec<Appender>), StoreError> {
     let (loader, layout) = (Loader::new(dir, manifest)?, &manifest.layout);
     let each = layout.stripes().count().div_ceil(MOST_SHARES);
     let shares_of = |table| {
@@ -96,12 +97,17 @@ impl<'a> Loader<'a> {
         Ok(Self { dir, manifest, log: log.collect::<Result<_, _>>()?, turn: Mutex::default() })
     }
 
-    fn nodes(&self) -> Result<Vec<Nodes>, StoreError> {
+    fn nodes(&self) -> Result<Types, StoreError> {
         let Manifest { schema, layout, .. } = self.manifest;
         let all = schema.node_types.iter().map(|own| Nodes::load(self.dir, self.manifest, own));
         let mut all: Vec<_> = all.collect::<Result<_, _>>()?;
+        let times = schema.node_types.iter().zip(&all);
+        let times =
+            times.map(|(own, it)| TimeTables::load(self.dir, self.manifest, own, it.slot_count));
+        let mut times: Vec<_> = times.collect::<Result<_, _>>()?;
         self.replay(layout.nodes_saved.epoch, |record| {
             all.iter_mut().for_each(|nodes| nodes.apply(record, schema));
+            times.iter_mut().for_each(|times| times.apply(record, schema));
             true
         })?;
         for nodes in &mut all {
@@ -110,7 +116,7 @@ impl<'a> Loader<'a> {
             }
             nodes.recount(0..nodes.slot_count, self.manifest.epoch, schema);
         }
-        Ok(all)
+        Ok((all, times))
     }
 
     fn stripes(&self, table: TableId, run: Range<usize>) -> Result<Appender, StoreError> {

@@ -21,6 +21,7 @@ mod orders;
 mod parallel;
 mod pending;
 mod price;
+mod recalled;
 mod room;
 mod round;
 mod row_schedule;
@@ -196,10 +197,12 @@ impl Replica {
             || load::load(dir, &manifest),
             || groups::open_all(&folder, &manifest),
         );
-        let ((mut nodes, appenders), rows) = (loaded?, rows?);
+        let (((nodes, mut times), appenders), rows) = (loaded?, rows?);
         let waited = crate::time::waited::Files::of(dir, &manifest)?;
         waited.all.iter().try_for_each(|(file, _)| file.open(dir).map(drop))?;
-        nodes.iter_mut().for_each(|it| it.forget_waited(&layout.kept, waited.clock, &schema));
+        for (times, nodes) in times.iter_mut().zip(&nodes) {
+            times.forget_waited((&layout.kept, &nodes.timeline), waited.clock, &schema);
+        }
         let free = nodes.iter().map(|nodes| nodes::free_slots(dir, &manifest, nodes));
         let free: Vec<_> = free.collect::<Result<_, _>>()?;
         rows.iter().for_each(|it| it.store.forget_earlier_nodes(nodes[it.of_type].births()));
@@ -210,7 +213,13 @@ impl Replica {
         for (relation, appender) in schema.relations.iter().zip(appenders) {
             let (own, of_type) = load::own_schema(&schema, relation.table);
             let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
-            let expiry = Expiry::new(&appender.lists, &shelves, &nodes[of_type], &own, epoch);
+            let expiry = Expiry::new(
+                &appender.lists,
+                &shelves,
+                (&nodes[of_type], &times[of_type]),
+                &own,
+                epoch,
+            );
             let entries = layout.lists[relation.table].entries;
             lists.push(ListsState {
                 backlog: load::backlog(&appender.lists, &nodes[of_type], &own).into(),
@@ -235,6 +244,7 @@ impl Replica {
             applied: epoch,
             logged: layout.logged,
             nodes,
+            times,
             waited: waited.into(),
             lists,
             rows,
@@ -353,6 +363,7 @@ impl Replica {
                 .nodes
                 .iter()
                 .map(|it| it.bytes())
+                .chain(state.times.iter().map(|it| it.bytes()))
                 .sum::<u64>()
                 .saturating_sub(self.leaving_bytes())
             + state.archive.memory_bytes()

@@ -31,21 +31,28 @@ impl Replica {
         let (set, mut files) = (saver.next_files(), Vec::new());
         let moved = self.state.load().waited.clock;
         for (at, (nodes, frozen)) in order.nodes.iter().zip(&*order.frozen).enumerate() {
-            let mut nodes = nodes.clone();
+            let (mut nodes, mut times) = (nodes.clone(), order.times[at].clone());
             let freed = self.drop_idle((at, &nodes), &readable, order.epoch)?;
-            nodes.forget_waited(&readable.epochs, moved, &self.schema);
+            times.forget_waited((&readable.epochs, &nodes.timeline), moved, &self.schema);
             nodes.keep(&readable.epochs);
-            nodes.forget_needless_bars(&self.manifest.load());
-            nodes.save((&readable, frozen), &set, &mut files, &mut |bytes| pacer.add(bytes))?;
+            times.keep_former(&readable.epochs);
+            times.forget_needless_bars(&self.manifest.load());
+            let (created, pace) =
+                (|slot, when: &_| times.created(&nodes, slot, when), &mut |bytes| pacer.add(bytes));
+            nodes.save((&readable, frozen), created, &set, &mut files, pace)?;
+            times.save(&set, &mut files, pace)?;
+            nodes.save_timeline(&set, &mut files)?;
             let layout = &self.manifest.load_full().layout;
             nodes.shorten_former_activity(layout.former_since(), order.epoch, &order.pins);
             if let Some(since) = layout.saves_former_since {
-                nodes.save_former(since, &set, &mut files, &mut |bytes| pacer.add(bytes))?;
+                times.save_former(since, &set, &mut files, pace)?;
+                nodes.save_former(since, &set, &mut files, pace)?;
             }
             let mut file = set.of_table(nodes.of_type).create(Kind::Freed);
             file.write(freed.as_bytes())?;
             file.finish(&mut files)?;
             self.check_nodes(&nodes, &mut |_| ())?;
+            self.check_times(&times)?;
         }
         let mut manifest = self.manifest_after(order);
         manifest.files.retain(|file| !nodes::files::KINDS.iter().any(|&kind| file.is(kind)));
@@ -80,7 +87,10 @@ impl Replica {
         let mut applier = self.applier.lock();
         // An attempt that failed has left its slots there.
         applier.free[of_type].freed.extend(idle);
-        self.publish(&mut applier, |state| state.nodes[of_type].keep(&readable.epochs));
+        self.publish(&mut applier, |state| {
+            state.nodes[of_type].keep(&readable.epochs);
+            state.times[of_type].keep_former(&readable.epochs);
+        });
         Ok(applier.free[of_type].freed.clone())
     }
 }

@@ -83,6 +83,7 @@ impl Replica {
             logged: state.logged,
             entries: state.lists.iter().map(|it| it.entries).collect(),
             nodes: state.nodes.clone(),
+            times: state.times.clone(),
             frozen: Arc::new(state.nodes.iter().map(|_| Frozen::default()).collect()),
             filled: state.lists.iter().map(|it| it.filled.to_vec()).collect(),
             unsaved_bytes: std::mem::take(&mut applier.unordered_bytes),

@@ -11,6 +11,7 @@ use crate::nodes::Nodes;
 use crate::nodes::frozen::Frozen;
 use crate::nodes::timeline::Timeline;
 use crate::retention::Retention;
+use crate::time::tables::TimeTables;
 use crate::{Epoch, SaveMark};
 
 /// An order that has yet to be carried out, with what the replica held at its epoch.
@@ -30,6 +31,7 @@ pub(super) struct Pending {
     pub logged: u64,
     /// For each type.
     pub nodes: Vec<Nodes>,
+    pub times: Vec<TimeTables>,
     pub frozen: Arc<Vec<Frozen>>,
     /// For each relation, the entries that it had been given.
     pub entries: Vec<EntryCount>,

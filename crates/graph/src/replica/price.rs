@@ -10,11 +10,11 @@ use super::load::own_schema;
 use crate::archive::BLOCK_BYTES;
 use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Kind;
-use crate::nodes::Nodes;
 use crate::part::{Outline, Part};
 use crate::price::{Cost, Counts, Owed};
 use crate::rows::RowStore;
 use crate::time::dates::Dates;
+use crate::time::tables::TimeTables;
 use crate::time::waitlist::Waitlist;
 use crate::{Manifest, Schema, StoreError, TableId, lists, nodes, rows};
 
@@ -161,7 +161,7 @@ impl Replica {
         let held = Counts { written_nodes, versions: self.row_versions(), ..Counts::default() };
         // While feeds keep something ahead of the clock, any of its rows may have to wait too.
         let may_wait =
-            !state.waited.all.is_empty() || state.nodes.iter().any(Nodes::has_had_to_wait);
+            !state.waited.all.is_empty() || state.times.iter().any(TimeTables::has_had_to_wait);
         let waiting = Part::outline(part).filter_map(|(table, section)| match section {
             Outline::Rows(rows) if may_wait => {
                 Some(Waitlist::cost(state.schema.group_of(table)?.row_bytes()) * rows)
@@ -202,22 +202,25 @@ impl Replica {
         let log = Owed { memory: unsaved + manifest.replaying_bytes(), disk: unsaved };
         // A run of string ids is deleted only once all of it has been merged into the archive's stripes.
         let archive = Owed { memory: 0, disk: manifest.bytes_of(&[Kind::NewStrings]) };
-        let of_nodes = state.nodes.iter().map(|nodes| {
-            nodes.owed(manifest.bytes_in(Some(nodes.of_type), &[Kind::Slots, Kind::Names]))
+        let of_nodes = state.nodes.iter().zip(&state.times).map(|(nodes, times)| {
+            nodes.owed(
+                manifest.bytes_in(Some(nodes.of_type), &[Kind::Slots, Kind::Names]),
+                times.bytes(),
+            )
         });
+        let clock = state.timeline().last().clock;
         let of_lists = state.lists.iter().map(|it| {
             let nodes = &state.nodes[it.of_type];
             // Entries that are ahead of the clock have yet to be appended, by an epoch that brings no room for that.
-            let ahead = nodes.ahead[it.table()].count_after(nodes.timeline.last().clock);
+            let ahead = state.times[it.of_type].ahead[it.table()].count_after(clock);
             let ahead = lists::price::cost(&it.schema, nodes.slot_count.into(), ahead);
             Owed { memory: ahead.lasting_memory, disk: ahead.disk }
                 + it.lists.owed(&it.schema, &it.filled, nodes.slot_count)
         });
         let of_rows = state.rows.iter().map(|it| it.store.owed());
         // The same goes for rows.
-        let waiting = state.nodes.iter().flat_map(|nodes| {
-            nodes.waiting.values().map(|it| it.bytes_after(nodes.timeline.last().clock))
-        });
+        let waiting =
+            state.times.iter().flat_map(|it| it.waiting.values()).map(|it| it.bytes_after(clock));
         let waiting = waiting.map(|bytes| Owed { memory: bytes, disk: bytes });
         of_nodes
             .chain(of_lists)

@@ -112,12 +112,12 @@ impl Replica {
                 slots.iter().map(|(&table, &slot)| it.merged_bytes(table, slot)).sum()
             }),
             Work::Shelf { .. } => manifest.layout.stripe_bytes.min(manifest.bytes()) / 4,
-            Work::Nodes => state.nodes.iter().map(|nodes| nodes.saved_bytes()).sum(),
+            Work::Nodes => state.saved_node_bytes(),
             Work::Rows { .. } | Work::Seal { .. } | Work::SealSpan { .. } | Work::Groups { .. } => {
                 let jobs = work.row_jobs();
                 state.rows.iter().filter_map(|it| Some(it.bytes_of(jobs.get(&it.table())?))).sum()
             }
-            Work::Waited => state.nodes.iter().map(|nodes| nodes.reached_bytes()).sum(),
+            Work::Waited => state.reached_bytes(),
             Work::Strings => manifest.layout.stripe_bytes.min(manifest.bytes()),
         }
     }
@@ -291,7 +291,7 @@ impl<'a> Schedule<'a> {
     }
 
     fn turns(&self) -> impl Iterator<Item = Turn> {
-        let State { schema, lists, layout, nodes, .. } = self.state;
+        let State { schema, lists, layout, .. } = self.state;
         let size = |bytes: u64, schema| 1 + bytes / entry_bytes(schema, 4);
         let stripes = lists.iter().enumerate().flat_map(move |(relation, it)| {
             let stripes = it.lists.stripes.iter().zip(&layout.lists[it.table()].stripes);
@@ -304,7 +304,7 @@ impl<'a> Schedule<'a> {
         stripes.chain([Turn {
             stripe: None,
             progress: layout.nodes_saved,
-            size: size(nodes.iter().map(|nodes| nodes.saved_bytes()).sum(), schema),
+            size: size(self.state.saved_node_bytes(), schema),
         }])
     }
 

@@ -12,6 +12,7 @@ use crate::lists::Lists;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
 use crate::state::ListsState;
+use crate::time::tables::TimeTables;
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
 impl Checkpoint {
@@ -83,6 +84,7 @@ impl Replica {
         for at in 0..self.schema.node_types.len() {
             let nodes = self.state.load().nodes[at].clone();
             self.check_nodes(&nodes, pace)?;
+            self.check_times(&self.state.load_full().times[at])?;
         }
         self.sealed.cache.scrub(pace);
         (0..self.schema.relations.len()).try_for_each(|at| self.scrub_lists(at, pace))
@@ -130,6 +132,11 @@ impl Replica {
         let problem = "a table of nodes has changed in this machine's memory";
         let is_intact = nodes.is_intact(&self.applier, pace);
         is_intact.then_some(()).ok_or_else(|| Damage::new(&self.folder.dir, problem))
+    }
+
+    pub(super) fn check_times(&self, times: &TimeTables) -> Result<(), Damage> {
+        let problem = "a table of times has changed in this machine's memory";
+        times.is_intact().then_some(()).ok_or_else(|| Damage::new(&self.folder.dir, problem))
     }
 
     /// Checks a run of stripes, and their tails up to `epoch`. At that epoch the tails were filled as

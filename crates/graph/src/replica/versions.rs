@@ -9,16 +9,17 @@ use std::collections::BTreeMap;
 use foldhash::HashSet;
 
 use super::dating::{Arrival, Births};
-use crate::nodes::{Nodes, When};
+use crate::nodes::When;
 use crate::state::RowsState;
 use crate::time::row_times::{self, Claim};
+use crate::time::tables::TimeTables;
 use crate::time::waitlist::{self, Item, Role};
 use crate::{Position, Time};
 
 /// One group, as an epoch finds it.
 pub(super) struct Versions<'a, 'd> {
     pub group: &'a RowsState,
-    pub held: &'a Nodes,
+    pub tables: &'a TimeTables,
     pub before: When,
     /// The clock at the end of the epoch.
     pub clock: Time,
@@ -46,7 +47,7 @@ impl<'a> Versions<'a, '_> {
         }
         self.keep_backfills(&mut rows);
         self.follow_imported(&mut rows);
-        let due = self.held.waiting[self.group.table()].due(self.before.clock..=self.clock);
+        let due = self.tables.waiting[self.group.table()].due(self.before.clock..=self.clock);
         rows.splice(..0, due.map(|it| Arrival::of(it, self.group)));
         let may_hold = |row: &Arrival| {
             row.role.holds(|| self.births.of(row.slot))
@@ -64,7 +65,7 @@ impl<'a> Versions<'a, '_> {
         });
         let newest = self.group.store.newest_times(&Vec::from_iter(rows.iter().map(|it| it.slot)));
         let (are_kept, mut times) =
-            self.held.row_times[self.group.table()].judge(claims.zip(newest));
+            self.tables.row_times[self.group.table()].judge(claims.zip(newest));
         let mut are_kept = are_kept.into_iter();
         rows.retain(|_| are_kept.next() == Some(true));
         let ahead = rows.split_off(rows.partition_point(|it| !self.waits(it)));
@@ -92,7 +93,7 @@ impl<'a> Versions<'a, '_> {
         let rows = Vec::from_iter(rows.iter_mut().filter(|it| slots.contains(&it.slot)));
         let newest = self.group.store.newest_times(&Vec::from_iter(rows.iter().map(|it| it.slot)));
         let (waiting, When { epoch, clock, .. }) =
-            (&self.held.waiting[self.group.table()], self.before);
+            (&self.tables.waiting[self.group.table()], self.before);
         // The nodes for which this epoch has had a row that waits, with the time of their newest stored one.
         let mut tied = HashSet::default();
         for (row, newest) in rows.into_iter().zip(newest) {
@@ -150,7 +151,7 @@ impl<'a> Versions<'a, '_> {
         times: &mut row_times::Changes,
     ) -> waitlist::Changes {
         let (waiting, When { epoch, clock, .. }) =
-            (&self.held.waiting[self.group.table()], self.before);
+            (&self.tables.waiting[self.group.table()], self.before);
         let (mut changes, mut left_out) = (waitlist::Changes::default(), HashSet::default());
         let is_late = |row: &Arrival| row.given.is_some_and(|given| given < row.time);
         let mut nodes = BTreeMap::<_, Vec<_>>::new();

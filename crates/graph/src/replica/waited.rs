@@ -7,14 +7,16 @@ use parking_lot::Mutex;
 use super::Replica;
 use super::checkpoint::take_small;
 use super::pending::Pending;
+use super::recalled::{Cache, Recalled};
 use super::saver::{Pacer, Saver};
 use super::work::Work;
 use crate::disk::folder::Kind;
-use crate::nodes::Nodes;
 use crate::record::Record;
 use crate::retention::Retention;
 use crate::state::State;
-use crate::time::waited::{self, Cache, Cover, Files, Moved, Recalled};
+use crate::time::moved::{Cover, Moved};
+use crate::time::tables::TimeTables;
+use crate::time::waited::{self, Files};
 use crate::{Damage, Epoch, Manifest, StoreError, Time, ViewError};
 
 /// A file is ended once it has this much, since it is always read whole.
@@ -31,7 +33,7 @@ impl Replica {
     /// The work that lets what has waited for the clock leave memory, unless it has been done or is needless.
     pub fn due_move_of_waited(&self) -> Option<Work> {
         let is_due = self.manifest.load().layout.waited.is_none()
-            && self.state.load().nodes.iter().any(Nodes::has_had_to_wait);
+            && self.state.load().times.iter().any(TimeTables::has_had_to_wait);
         is_due.then_some(Work::Waited)
     }
 
@@ -68,7 +70,7 @@ impl Replica {
     /// The memory of what the next checkpoint will move to the disk.
     pub(super) fn leaving_bytes(&self) -> u64 {
         let does_move = self.manifest.load().layout.waited.is_some();
-        self.state.load().nodes.iter().filter(|_| does_move).map(Nodes::reached_bytes).sum()
+        if does_move { self.state.load().reached_bytes() } else { 0 }
     }
 
     /// Whether only a checkpoint that nothing else calls for would delete files that the `kept` epochs do not need.
@@ -110,7 +112,7 @@ impl Replica {
                 files.retain(|file| file.name != name);
             }
             let span = [moved.clock, order.timeline().last().clock];
-            let records = order.nodes.iter().flat_map(|it| waited::records(it, span, schema));
+            let records = order.times.iter().flat_map(|it| waited::records(it, span, schema));
             let mut records =
                 records.filter(|it| it.as_ref().is_none_or(|it| is_needed(cover(it)))).peekable();
             while records.peek().is_some() {
@@ -148,8 +150,12 @@ impl Replica {
         for (file, _) in before.all.iter().filter(|it| kept.next_if_eq(it).is_none()) {
             self.folder.keep_while_used(file, &before);
         }
-        for nodes in &mut state.nodes {
-            nodes.forget_waited(&state.readable.epochs, state.waited.clock, &state.schema);
+        for (times, nodes) in state.times.iter_mut().zip(&state.nodes) {
+            times.forget_waited(
+                (&state.readable.epochs, &nodes.timeline),
+                state.waited.clock,
+                &state.schema,
+            );
         }
     }
 }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use crate::edge_data::EdgeData;
 use crate::packed::columns;
-use crate::time::waited::{Piece, leaving};
+use crate::time::moved::{Piece, leaving};
 use crate::{Epoch, Handle, Schema, Time};
 
 /// How many epochs keep their [`Waiting`] for further reads. Only two do if those have many entries.

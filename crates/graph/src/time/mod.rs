@@ -2,13 +2,16 @@
 //!
 //! | module | holds |
 //! | --- | --- |
+//! | `tables` | the tables of one type of node, and their files |
 //! | `ahead`, `waitlist` | what has been committed ahead of the clock |
-//! | `waited` | the same on disk, for earlier epochs, once the clock has reached it |
+//! | `waited`, `moved` | the same on disk, for earlier epochs, once the clock has reached it |
 //! | `row_times` | the times that rows were given |
 //! | `dates` | when the edges of a relation without times became known |
 
 pub(crate) mod ahead;
 pub(crate) mod dates;
+pub(crate) mod moved;
 pub(crate) mod row_times;
+pub(crate) mod tables;
 pub(crate) mod waited;
 pub(crate) mod waitlist;

@@ -24,7 +24,7 @@ use foldhash::quality::FixedState;
 use imbl::{OrdMap, Vector};
 
 use crate::price::Cost;
-use crate::time::waited::{Piece, leaving};
+use crate::time::moved::{Piece, leaving};
 use crate::{Epoch, Time};
 
 /// The number of words in [`Waitlist::filter`].

@@ -26,7 +26,7 @@ impl DatedList<'_> {
 impl View {
     /// Whether its relation has no times, and some entry that reads as of an early time must not see.
     pub fn has_dates(&self) -> bool {
-        let since = self.lists().and_then(|lists| self.nodes().dates.get(lists.table())?.since);
+        let since = self.lists().and_then(|lists| self.times().dates.get(lists.table())?.since);
         since.is_some_and(|it| it <= self.when.epoch)
     }
 
@@ -38,8 +38,8 @@ impl View {
         until: Time,
         found: &mut FoundAhead,
     ) -> DatedList<'_> {
-        let (nodes, at) = (self.nodes(), (self.when.epoch, self.when.clock));
-        let known = nodes.dates[table].as_of((&nodes.waiting[table], found), slot, at, until);
+        let (times, at) = (self.times(), (self.when.epoch, self.when.clock));
+        let known = times.dates[table].as_of((&times.waiting[table], found), slot, at, until);
         DatedList { id: whole.id, len: known.as_ref().map_or(whole.len, Known::len), known }
     }
 }

@@ -126,7 +126,7 @@ impl View {
         let mut known_at = Vec::new();
         let mut spans = Spans::new(self, lists, waiting, until, window)?;
         let mut found = Default::default();
-        let is_dated = !until.is_empty() && self.nodes().dates.get(lists.table()).is_some();
+        let is_dated = !until.is_empty() && self.times().dates.get(lists.table()).is_some();
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
                 let block = spans.find(first, slots);
@@ -252,7 +252,7 @@ impl View {
 
     /// The entries that are ahead of this epoch's clock, unless a read with these bounds sees none.
     fn waiting(&self, lists: &ListsState, until: &[Time]) -> Option<Arc<Waiting>> {
-        let (ahead, clock) = (self.nodes().ahead.get(lists.table())?, self.when.clock);
+        let (ahead, clock) = (self.times().ahead.get(lists.table())?, self.when.clock);
         let is_past = || !until.is_empty() && until.iter().all(|&until| until <= clock);
         if ahead.bytes() == 0 || is_past() { None } else { ahead.at(self.when.epoch, clock) }
     }

@@ -27,6 +27,7 @@ use crate::machine::prefetch_all;
 use crate::nodes::{Nodes, When};
 use crate::rows::Lease;
 use crate::state::State;
+use crate::time::tables::TimeTables;
 use crate::{Damage, Epoch, Handle, NodeId, ReadError, TableId, Time, ViewError};
 
 /// A thread keeps room for this many slots between calls.
@@ -88,6 +89,16 @@ impl View {
     #[inline(always)]
     fn nodes(&self) -> &Nodes {
         &self.state.nodes[self.of_type]
+    }
+
+    #[inline(always)]
+    fn times(&self) -> &TimeTables {
+        &self.state.times[self.of_type]
+    }
+
+    /// The time at which the node in a slot is created, by the writes up to this epoch.
+    fn created_at(&self, slot: u32) -> Time {
+        self.times().created(self.nodes(), slot, &self.when)
     }
 
     /// The epoch that this view shows.
@@ -196,7 +207,7 @@ impl View {
     /// that was created before the horizon, it may be any time up to the horizon.
     pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
         self.with_slots(nodes, |slots| {
-            times.extend(slots.iter().map(|&slot| self.nodes().created(slot, &self.when)));
+            times.extend(slots.iter().map(|&slot| self.created_at(slot)));
             Ok(())
         })
     }

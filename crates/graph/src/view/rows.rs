@@ -202,7 +202,7 @@ impl View {
     fn unborn(&self, slots: &[u32], times: &[Time]) -> impl DoubleEndedIterator<Item = usize> {
         let created = &self.nodes().slots.created;
         let doubtful = (0..slots.len()).filter(|&at| created.may_be_after(slots[at], times[at]));
-        doubtful.filter(|&at| self.nodes().created(slots[at], &self.when) > times[at])
+        doubtful.filter(|&at| self.created_at(slots[at]) > times[at])
     }
 
     fn stored_rows<'a>(&'a self, nodes: &'a [Handle], as_of: Option<&'a [Time]>) -> Rows<'a> {
@@ -243,8 +243,7 @@ impl View {
     ) -> Result<(), ReadError> {
         assert_eq!(nodes.len(), times.len());
         self.with_slots(nodes, |slots| {
-            let (horizon, created) =
-                (self.when.horizon, |slot| self.nodes().created(slot, &self.when));
+            let (horizon, created) = (self.when.horizon, |slot| self.created_at(slot));
             let waiting = self.waiting_rows(None);
             if !self.is_sparse() && waiting.is_none() {
                 return self.lease().ranges((slots, times), horizon, created, ranges);
@@ -315,7 +314,7 @@ impl View {
             let waiting = waiting
                 .into_iter()
                 .map(|(row, wait)| (row, (Some(row.time) != tie).then_some(wait)));
-            let unborn = self.nodes().unborn(slots[0], &self.when).filter(|_| newest.is_none());
+            let unborn = self.times().unborn(slots[0], &self.when).filter(|_| newest.is_none());
             let each = &mut |time, row: &[u8], wait: Option<Wait>| match (wait, unborn) {
                 (None, Some((_, created))) => {
                     each(created, row, Some(Wait { given: None, if_older: None }))
@@ -342,7 +341,7 @@ impl View {
             0
         } else {
             // The store will have these zeros from the beginning of time, once it has a row.
-            let created = self.nodes().created(slot, &self.when);
+            let created = self.created_at(slot);
             if wanted.contains(&0) {
                 each(if waiting.is_empty() { created } else { Time::MIN }, self.zeros(), None);
             }
@@ -372,7 +371,7 @@ impl View {
     ) -> Result<(), ReadError> {
         let (own, epoch) = (self.nodes(), self.when.epoch);
         let table = self.group.as_ref().map_or(own.of_type, |it| self.state.rows[it.0].table());
-        let (row_times, waiting) = (&own.row_times[table], self.waiting_rows(None));
+        let (row_times, waiting) = (&self.times().row_times[table], self.waiting_rows(None));
         self.with_slots(nodes, |slots| {
             let former = row_times.former.at(epoch, slots);
             for (&slot, last_active) in slots.iter().zip(own.last_active(epoch, slots)) {
@@ -386,7 +385,7 @@ impl View {
                 times.push([
                     tied.filter_map(|row| row.given).fold(bar, Time::max),
                     last_active,
-                    own.unborn(slot, &self.when).map_or(Time::MIN, |it| it.1),
+                    self.times().unborn(slot, &self.when).map_or(Time::MIN, |it| it.1),
                 ]);
             }
             Ok(())

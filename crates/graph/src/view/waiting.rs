@@ -16,7 +16,7 @@ impl View {
     #[inline]
     pub(super) fn waiting_rows(&self, as_of: Option<&[Time]>) -> Option<WaitingRows<'_>> {
         let (group, clock) = (&self.state.rows[self.group.as_ref()?.0], self.when.clock);
-        let list = self.nodes().waiting.get(group.table()).filter(|it| it.reaches_past(clock))?;
+        let list = self.times().waiting.get(group.table()).filter(|it| it.reaches_past(clock))?;
         let is_past = as_of.is_some_and(|times| times.iter().all(|&time| time < clock));
         (!is_past || self.has_unborn()).then(|| WaitingRows {
             view: self,
@@ -30,20 +30,20 @@ impl View {
         let (own, mut slots) = (self.nodes(), Vec::new());
         self.has_unborn()
             && own.find(nodes, &self.when, &mut slots).is_ok()
-            && slots.iter().any(|&slot| own.unborn(slot, &self.when).is_some())
+            && slots.iter().any(|&slot| self.times().unborn(slot, &self.when).is_some())
     }
 
     fn has_unborn(&self) -> bool {
-        self.nodes().waiting[self.nodes().of_type].reaches_past(self.when.clock)
+        self.times().creations().reaches_past(self.when.clock)
     }
 }
 
 impl<'a> WaitingRows<'a> {
     /// A slot's rows up to a time, oldest first.
     pub fn of_slot(&self, slot: u32, until: Time) -> impl DoubleEndedIterator<Item = &'a Item> {
-        let (nodes, when) = (self.view.nodes(), self.view.when);
+        let (view, when) = (self.view, self.view.when);
         let all = self.list.of_slot(slot, (when.epoch, when.clock), until).map(|it| it.1);
-        all.filter(move |row| row.role.holds(|| nodes.created(slot, &when)))
+        all.filter(move |row| row.role.holds(|| view.created_at(slot)))
     }
 
     /// The row that a read gets, if that is one of these. A node's first row answers for any earlier time too.
