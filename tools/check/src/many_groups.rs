@@ -16,8 +16,6 @@ use shoal_local::{Cluster, Plan};
 use shoal_oracle::typed::{Group, Relation, Rules, Write, WriteEdges, WriteNodes};
 use shoal_types::{ColumnSet, Dtype};
 
-use crate::trial::Trial;
-
 const TYPES: [&str; 2] = ["account", "merchant"];
 /// The groups that the first type gains before each restart.
 const ADDED: [[&str; 4]; 3] = [["a", "b", "c", "d"], ["e", "f", "g", "h"], ["i", "j", "k", "l"]];
@@ -38,11 +36,11 @@ struct Subject {
     patience: Duration,
 }
 
-pub(crate) fn check(trial: &Trial) -> anyhow::Result<()> {
-    let mut plan = Plan::new(trial.program, trial.dir.join("many-groups"), ADDED.len());
+pub(crate) fn check(program: &Path, dir: &Path, slack: Duration) -> anyhow::Result<()> {
+    let mut plan = Plan::new(program, trial.dir.join("many-groups"), ADDED.len());
     // A write is saved once its epoch has expired, so this brings a checkpoint about every second.
     plan.settings = vec!["--retention".into(), "1s".into()];
-    let (cluster, patience) = (Cluster::start(plan)?, PATIENCE + trial.slack);
+    let (cluster, patience) = (Cluster::start(plan)?, PATIENCE + slack);
     import(cluster.address())?;
     cluster.wait_until_ready()?;
     let client =

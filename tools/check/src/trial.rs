@@ -86,7 +86,10 @@ impl Trial<'_> {
         plan.zones = if self.zones { crate::faults::ZONES } else { 0 };
         plan.memory_bytes = self.variant.long.then_some(LONG_MEMORY_BYTES);
 
-        let of_groups = self.variant.many_groups.then(|| many_groups::check(self));
+        let of_groups = self
+            .variant
+            .many_groups
+            .then(|| many_groups::check(self.program, self.dir, self.slack));
         let recorder = Recorder::new(self.slack);
         if let Some(Err(error)) = of_groups {
             recorder.incident(format!("with many groups: {error:#}"));
