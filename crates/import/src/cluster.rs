@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use shoal_partition::{Plan, Progress};
+use shoal_partition::Progress;
 use shoal_protocol::limits::MAX_IMPORTED_BOOKMARKS;
 use shoal_protocol::proto::import_client::ImportClient;
 use shoal_protocol::proto::{
@@ -17,7 +17,7 @@ use shoal_types::{GraphId, PartitionId};
 use tokio::runtime::Runtime;
 use tonic::{Response, Status};
 
-use crate::{Bookmarks, Error, Options};
+use crate::{Bookmarks, Error, Options, Partitions};
 
 /// The timeout of a call. It is longer than a server takes to give up on the catalog or on a peer,
 /// so that its error arrives.
@@ -90,8 +90,8 @@ impl<'a> Cluster<'a> {
 
     /// Begins the import, or resumes it if it was begun before. An unfinished import of other input
     /// under the same name is discarded.
-    pub fn begin(&self, plan: &Plan<'_>) -> Result<Placement, Error> {
-        let schema = plan.schema(GraphId::default());
+    pub fn begin(&self, plan: &dyn Partitions) -> Result<Placement, Error> {
+        let schema = plan.schema();
         let encoded = shoal_wire::encode(&schema);
         let partitions = (0..schema.partitions).map(PartitionId);
         let request = BeginImportRequest {
@@ -112,7 +112,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// Like [`Cluster::begin`], but fails if another import has replaced this one.
-    pub fn look_again(&self, plan: &Plan<'_>) -> Result<Placement, Error> {
+    pub fn look_again(&self, plan: &dyn Partitions) -> Result<Placement, Error> {
         if self.survey()?.fingerprint.is_some_and(|theirs| theirs != plan.fingerprint()) {
             return Err(Error::Refused(
                 "an import of other data, or with other options, has replaced this one. Run one at \

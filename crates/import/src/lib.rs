@@ -11,6 +11,7 @@
 
 mod cluster;
 mod error;
+mod partitions;
 mod share;
 mod sizing;
 mod upload;
@@ -23,6 +24,7 @@ use shoal_partition::source::{Input, Names};
 use shoal_partition::{Contents, Partitioner, Plan, Progress, Report, Silent};
 use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
+use shoal_protocol::proto::SurveyReply;
 use shoal_protocol::status::ClockStatus;
 use shoal_types::{PartitionId, PastRules};
 
@@ -30,6 +32,7 @@ use crate::cluster::{Cluster, Placement};
 use crate::upload::Uploader;
 
 pub use error::Error;
+pub use partitions::Partitions;
 pub use share::Share;
 pub use shoal_partition::{self as partition, source};
 
@@ -144,6 +147,26 @@ pub fn import_with_progress<'a>(
     outcome
 }
 
+/// What the cluster says of itself, and of the graph that `options` name. Blocks.
+pub fn survey(
+    addresses: &str,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<SurveyReply, Error> {
+    Cluster::new(addresses, options, progress)?.survey()
+}
+
+/// Imports partitions that need no planning, such as those of a backup. Blocks.
+pub fn install(
+    addresses: &str,
+    graph: &dyn Partitions,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<(), Error> {
+    let cluster = Cluster::new(addresses, options, progress)?;
+    send(&cluster, graph, cluster.begin(graph)?).map(drop)
+}
+
 /// Imports the table of a graph's string ids, which must be there before the graph appears.
 fn import_names(
     addresses: &str,
@@ -193,7 +216,7 @@ fn load(
             None => bookmarks.extend(proof.clone()),
         }
     }
-    let mut placement = cluster.begin(plan)?;
+    let placement = cluster.begin(plan)?;
     let unset_bookmarks =
         (!cluster.set_bookmarks(placement.graph, &bookmarks)?).then_some(bookmarks);
     match &options.feeds {
@@ -203,6 +226,18 @@ fn load(
         ),
         _ => {}
     }
+    let (placement, built) = send(cluster, plan, placement)?;
+    Ok(conclude(plan, &placement, built, unset_bookmarks))
+}
+
+/// Sends the partitions of an import that has been begun, and commits it unless other shares are missing. Returns
+/// where the partitions are, and how many were built.
+fn send(
+    cluster: &Cluster<'_>,
+    plan: &dyn Partitions,
+    mut placement: Placement,
+) -> Result<(Placement, usize), Error> {
+    let Cluster { options, progress, .. } = *cluster;
     let (mut built, mut refusal) = (0, None);
     let mine = |partitions: Vec<PartitionId>| -> Vec<_> {
         partitions.into_iter().filter(|&partition| options.share.holds(partition)).collect()
@@ -211,7 +246,7 @@ fn load(
     for _ in 0..MAX_ROUNDS {
         if !placement.committed {
             let uploader = Uploader::new(cluster, &placement);
-            match plan.build(placement.graph, &wanted, progress, |built| uploader.send(built)) {
+            match plan.build(placement.graph, &wanted, progress, &|built| uploader.send(built)) {
                 // Another importer may have committed the graph, or a replica may have moved, so ask
                 // again.
                 Err(error @ Error::Refused(_)) => refusal = Some(error),
@@ -237,7 +272,7 @@ fn load(
         }
         let is_others_turn = !lacking.is_empty() && mine(lacking.clone()).is_empty();
         if placement.committed || is_others_turn {
-            return Ok(conclude(plan, &placement, built, unset_bookmarks));
+            return Ok((placement, built));
         }
         wanted = mine(lacking);
     }

@@ -81,6 +81,12 @@ impl SealedPart {
     }
 }
 
+impl AsRef<[u8]> for SealedPart {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 type Done = oneshot::Sender<Result<(), String>>;
 
 struct Put {

@@ -17,15 +17,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Log, Save, SaveRecord, Sources, State, WriteId, WriteRecord};
-use shoal_graph::{ApplyError, BrokenInvariant, Order, Part, Replica, StoreError};
+use shoal_catalog::{Log, Save, SaveRecord, Sources, State, WriteId};
+use shoal_graph::{ApplyError, Order, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_protocol::hedging::Hedged;
 use shoal_types::{Epoch, Schema};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::slot::Slot;
-use super::{Replicas, halt};
+use super::{Replicas, apply_epoch, halt};
 use crate::budget::headroom::{Promise, Shortage};
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::Fetch;
@@ -388,31 +388,14 @@ fn apply(
             Ok(None) => return Ok(None),
             Err(shortage) => return Ok(Some(shortage)),
         };
-        let mut parts = Vec::with_capacity(writes.len());
-        let records = log.record(*epoch).into_iter().flat_map(|record| &record.writes);
-        let records = records.filter(|record| record.partitions.contains(slot.partition));
-        for (record @ &WriteRecord { clock, position, ref nodes, .. }, part) in records.zip(sealed)
-        {
-            // The part has passed its checksum, so these are the bytes that the gateway made. If they
-            // cannot be decoded, that is a bug and not damage.
-            let mut part = Part::decode(part.bytes())
-                .map_err(|error| BrokenInvariant { epoch: *epoch, problem: error.to_string() })?;
-            part.position = position;
-            if let Some(dating) = record.dating() {
-                part.date(dating, schema);
-            }
-            part.place(nodes, slot.partition, schema);
-            if let Some(clock) = clock {
-                part.stamp(clock, schema);
-            }
-            parts.push(part);
+        match log.record(*epoch) {
+            Some(record) => apply_epoch(replica, schema, record, sealed)?,
+            // The log has been thinned of it, so it changes nothing here.
+            None => halt::catching_panics(*epoch, || replica.apply(*epoch, []))?,
         }
-        let clock = log.record(*epoch).and_then(|record| record.new_clock);
-        let clock = clock.unwrap_or(shoal_types::Time::MIN);
-        halt::catching_panics(*epoch, || replica.apply_at(*epoch, clock, &parts))?;
         slot.wake_readers();
         unsaved.retain(|write, _| !writes.contains(write));
-        drop((parts, room));
+        drop(room);
         writes.iter().for_each(|&write| replicas.reserved.end(name(write)));
     }
     Ok(None)

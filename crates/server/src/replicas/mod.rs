@@ -10,7 +10,7 @@
 //!
 //! | subject | modules |
 //! | --- | --- |
-//! | following the log | [`follow`], [`halt`], [`reserved`], [`backlog`], [`chase`], [`reading`] |
+//! | following the log | [`follow`], [`applying`], [`halt`], [`reserved`], [`backlog`], [`chase`], [`reading`] |
 //! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`] |
 //! | getting a replica | [`repair`], [`upload`], [`staging`] |
 //! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers, [`roll_call`] |
@@ -20,6 +20,7 @@
 
 mod answer;
 pub(crate) mod answering;
+mod applying;
 mod backlog;
 mod chase;
 mod earlier;
@@ -63,6 +64,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
+pub use self::applying::apply_epoch;
 use self::earlier::Earlier;
 pub(crate) use self::earlier::REACH;
 use self::home::Home;
