@@ -2,7 +2,8 @@
 //!
 //! One number covers every format: the messages between servers and to clients, the catalog's entries,
 //! and the files. A release supports a range of versions. The catalog holds the one *in use*, which
-//! rises only when an operator runs `shoal upgrade`, and only to a version that every server supports.
+//! rises when an operator runs `shoal upgrade`, and only to a version that every server supports. A server that finds
+//! its cluster in a version below its range raises it to the range's oldest before it joins.
 //!
 //! Metadata is [protobuf](shoal_wire), so a field that an older program may ignore needs no version. A new
 //! variant does, as does a field that changes what the catalog decides or what a replica stores:
@@ -11,7 +12,8 @@
 //! 2. Send, propose or write the new thing only when `Layout::uses` the new version, and send it to a
 //!    client only if its request asks for it.
 //!
-//! A later release may raise `oldest`, and delete what only older versions need.
+//! Only the last release talks to this one. So each release raises `oldest`, and deletes what only older *programs*
+//! need. Whatever reads or replays older *data* stays, including the catalog's own uses of `Layout::uses`.
 //!
 //! # The tags of version 15
 //!
@@ -35,8 +37,10 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-/// What this release supports. Data folders of the versions 8 to 10 are converted as a server starts.
-const SUPPORTED: Versions = Versions { oldest: 11, newest: 15 };
+/// The versions in which this release works. The oldest is the newest of the last release.
+const SUPPORTED: Versions = Versions { oldest: 14, newest: 15 };
+/// The oldest version whose files are read as they are. Data folders of the versions 8 to 10 are converted to it.
+const OLDEST_READABLE: u8 = 11;
 
 // Posing tests an upgrade without a second build, and gains nothing that could be measured. It is
 // off because the program then claims formats that it may not know. Set it only in tests. See
@@ -67,6 +71,11 @@ impl Versions {
             pose.and_then(parse).unwrap_or(SUPPORTED)
         });
         *OWN
+    }
+
+    /// The versions whose data folders this program opens.
+    pub fn readable() -> Self {
+        Self { oldest: OLDEST_READABLE, ..Self::own() }
     }
 
     /// Whether the range has this version.

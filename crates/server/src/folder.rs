@@ -149,11 +149,13 @@ impl DataFolder {
         };
         // Older builds kept the number in `identity`.
         match read(VERSION)?.or(read(IDENTITY)?) {
-            Some(found) if !Versions::own().contains(found) => Err(StartError::FolderVersion {
-                path: self.path.clone(),
-                found,
-                known: Versions::own(),
-            }),
+            Some(found) if !Versions::readable().contains(found) => {
+                Err(StartError::FolderVersion {
+                    path: self.path.clone(),
+                    found,
+                    known: Versions::readable(),
+                })
+            }
             version => Ok(version),
         }
     }

@@ -259,6 +259,10 @@ impl Server {
             Some(server) if state.layout.servers[&server].standing == Standing::Removed => {
                 return Err(StartError::Removed(self.address.clone()));
             }
+            Some(server) if state.layout.format.is_some_and(|it| it < Versions::own().oldest) => {
+                self.raise_format(&state.layout, server, deadline).await;
+                return Ok(None);
+            }
             Some(server) => {
                 let after = state.layout.servers[&server].incarnation;
                 let (zone, memory_bytes) = (self.zone.clone(), Memory::now().total_bytes);

@@ -47,6 +47,7 @@ pub mod parts;
 mod peers;
 pub mod ports;
 mod priority;
+mod raising;
 pub mod reads;
 pub mod replicas;
 mod restore;

@@ -50,7 +50,7 @@ fn a_cluster_is_upgraded_one_server_at_a_time_while_it_serves() {
         let refusal = String::from_utf8(upgrade(&service).stderr).unwrap();
         assert!(refusal.contains(&service.cluster.servers()[2].address), "{refusal}");
     }
-    assert_is_refused(&mut service, 2, &next, "run a release of Shoal that supports it");
+    assert_is_refused(&mut service, 2, &release(2, 3), "upgrade the older one");
     restart_as(&mut service, 2, &new);
     service.wait_until_healthy();
     assert_eq!(service.status().unwrap().format_version, Some(first));

@@ -34,6 +34,6 @@ pub(crate) use hold::Hold;
 pub(crate) use member::Member;
 pub(crate) use mirror::Mirror;
 pub(crate) use past::Past;
-pub(crate) use peers::Peers;
+pub(crate) use peers::{Contact, Peers};
 pub use proposer::ProposeError;
 pub(crate) use proposer::Proposer;

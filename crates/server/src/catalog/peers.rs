@@ -76,6 +76,15 @@ pub(crate) struct Unanswered {
     is_refusal: bool,
 }
 
+/// What [`Peers::contact`] has found.
+#[derive(PartialEq)]
+pub enum Contact {
+    Answers,
+    /// It runs, and gave this reason why it does not work with this server.
+    Refuses(String),
+    Silent,
+}
+
 impl Peers {
     pub fn new(dialer: Dialer, own: &str, name: String) -> Self {
         let (version_in_use, charter, successor, news, claimants, channels) = Default::default();
@@ -118,6 +127,16 @@ impl Peers {
     /// answer in a second.
     pub async fn greet(&self, address: &str) -> Option<Greeting> {
         self.greet_with(Bytes::new(), address).await
+    }
+
+    /// Finds out whether a server runs at `address`, and can work with this one.
+    pub async fn contact(&self, address: &str) -> Contact {
+        match timeout(GREETING_TIMEOUT, self.ask_anyone::<Greeting>(address, &Request::Hello)).await
+        {
+            Ok(Ok(_)) => Contact::Answers,
+            Ok(Err(error)) if error.is_refusal => Contact::Refuses(error.to_string()),
+            _ => Contact::Silent,
+        }
     }
 
     /// As [`Peers::greet`], and tells the server that it is on this cluster's roster. The answer of a

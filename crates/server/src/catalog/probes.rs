@@ -36,7 +36,7 @@ impl Peers {
         layout: &Layout,
         is_suspect: impl Fn(ServerId) -> bool,
     ) -> Vec<(ServerId, Finding)> {
-        let has_deputies = layout.uses(12) && layout.roster().nth(2 * GROUP).is_some();
+        let has_deputies = layout.roster().nth(2 * GROUP).is_some();
         let roster = Vec::from_iter(layout.roster().map(|(id, _)| id));
         let directly = |servers: Vec<ServerId>| {
             join_all(servers.into_iter().map(async |id| (id, self.probe(layout, id).await)))

@@ -278,18 +278,11 @@ impl Gateway {
         mut write: Write,
     ) -> Result<Ack, Error> {
         write.outdated.take().map_or(Ok(()), |problem| Err(Error::InvalidArgument(problem)))?;
-        if write.times.dates_timeless_edges() && !self.ports().state().layout.uses(13) {
-            let problem =
-                "a relation without times cannot keep a known_at yet: run `shoal upgrade`";
-            return Err(Error::InvalidArgument(problem.into()));
-        }
         self.check_times(job).await?;
         if let Some(times) = write.is_backfill.then(|| write.times.summary()).flatten() {
             check_backfill(&self.replicas, &job.schema, times.latest, job.call.deadline).await?;
-            if self.ports().state().layout.uses(12) {
-                let note = shoal_catalog::Command::NoteBackfill(times.latest);
-                self.ports().catalog.propose(note, job.call.deadline).await?;
-            }
+            let note = shoal_catalog::Command::NoteBackfill(times.latest);
+            self.ports().catalog.propose(note, job.call.deadline).await?;
         }
         let given = Counts::of(&write, job.bytes, &job.schema);
         loop {

@@ -53,22 +53,15 @@ impl Gateway {
         Placed { write, resolved, homes }: Placed,
     ) -> Result<(Split, Write), Error> {
         let schema = job.schema.clone();
-        let uses_14 = schema.timed.is_some() && self.ports().state().layout.uses(14);
-        let work = move || (Split::new(&schema, &write, resolved, &homes, uses_14), write);
+        let work = move || (Split::new(&schema, &write, resolved, &homes), write);
         self.compute(&room, job.bytes, job.call.deadline, work).await
     }
 }
 
 impl Split {
-    /// `homes` has the partition of each node that the write may create. From format 14 on the replicas can find
+    /// `homes` has the partition of each node that the write may create. The replicas can find
     /// that it creates a node which has a handle already, because a faster feed has named that for a later time.
-    fn new(
-        schema: &Schema,
-        write: &Write,
-        resolved: Resolved,
-        homes: &[PartitionId],
-        uses_14: bool,
-    ) -> Self {
+    fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let edges_follow_latest = write.times.edges_follow_latest();
@@ -90,11 +83,11 @@ impl Split {
         if schema.drops_idle() {
             note_edges(schema, write, handles, &mut parts);
         }
-        let given = if uses_14 { write.times.given_dates() } else { &[] };
+        let given = write.times.given_dates();
         write.edge_runs.iter().for_each(|run| add_edges(run, write, given, handles, &mut parts));
         add_zeros(schema, write, &created[created.len() - zero_rows..], &unborn, &mut parts);
-        add_rows(schema, write, handles, &mut parts, uses_14);
-        if uses_14 && schema.drops_idle() {
+        add_rows(schema, write, handles, &mut parts);
+        if schema.drops_idle() {
             note_reached(schema, write, handles, &mut parts);
         }
 
@@ -220,13 +213,15 @@ fn add_zeros(
 /// of its row. That partition and the one that owns the node each decide by themselves when the node is
 /// idle, so they must see exactly the same times. Otherwise the directory would go on giving out the
 /// handle of a node that its owner has dropped.
-fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part], uses_14: bool) {
+fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
+    let has_times = schema.timed.is_some();
     let (owners, traits) = (schema.owners(), write.times.traits(write.ids(), &write.row_order));
     let kept = if write.keeps_rows { RowTraits::ONLY_IF_NEW } else { RowTraits::empty() };
     for place in write.row_order.places() {
         let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
         let is_unborn = node.unborn_place().is_some();
-        if write.keeps_rows && !((is_unborn || uses_14) && write.row_order.finds_no_node(id, place))
+        if write.keeps_rows
+            && !((is_unborn || has_times) && write.row_order.finds_no_node(id, place))
         {
             continue;
         }
@@ -238,7 +233,7 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
         for (table, rows) in &run.tables {
             let (owner, width) =
                 (&mut parts[owners.of(node).index()].rows[*table], rows.len() / run.places.len());
-            if let Some(&time) = write.unless_created_at.get(place).filter(|_| uses_14) {
+            if let Some(&time) = write.unless_created_at.get(place).filter(|_| has_times) {
                 owner.unless_created_at.resize(owner.nodes.len(), Time::MIN);
                 owner.unless_created_at.push(time);
             }

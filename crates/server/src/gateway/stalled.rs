@@ -153,10 +153,6 @@ impl Gateway {
                     && *span.start() <= latest
                     && clock < *span.end()
             });
-            // Before format version 13 the catalog knows only an operator's moves, which pass any feed.
-            let reached = busy()
-                .map(|it| it.reached.max(spans.get(&Some(it.name.clone())).map(|it| *it.end())));
-            let most = reached.min().map_or(Time::MAX, |it| it.unwrap_or(Time::MIN));
             for (bookmark, span) in spans {
                 let at = *span.end();
                 tracing::warn!(
@@ -164,10 +160,7 @@ impl Gateway {
                     to = at,
                     "moving the clock to the writes that find no room"
                 );
-                let command = match replicas.ports().state().layout.uses(13) {
-                    true => Command::Stalled { bookmark, at },
-                    false => Command::MoveClock(at.min(most)),
-                };
+                let command = Command::Stalled { bookmark, at };
                 let Outcome::Clock(moved) = propose(command).await? else { return None };
                 clock = moved;
             }

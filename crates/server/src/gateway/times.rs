@@ -98,12 +98,7 @@ impl Times {
         }
     }
 
-    /// Whether the writer gave a `known_at` to an edge without a time.
-    pub(super) fn dates_timeless_edges(&self) -> bool {
-        self.known.is_some()
-    }
-
-    /// When each edge became known, or [`TIMELESS`] if the writer did not say. It is empty unless [`Self::dates_timeless_edges`].
+    /// When each edge became known, or [`TIMELESS`] if the writer did not say. It is empty unless an edge without a time has a `known_at`.
     pub(super) fn given_dates(&self) -> &[Time] {
         self.known.as_deref().unwrap_or_default()
     }

@@ -4,10 +4,8 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::{self, Malformed, PREFIX_BYTES};
-use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request, UnconfirmedMap};
+use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request};
 use shoal_protocol::turns::{STANDING_EVERY, Standing};
-use shoal_protocol::version::Versions;
-use shoal_types::Dtype;
 
 use super::call::{Call, REQUEST_TIMEOUT};
 use super::connections::Idle;
@@ -21,12 +19,7 @@ const FIRST_REQUEST_GRACE: Duration = Duration::from_millis(500);
 const LONGEST_TURN: Duration = Duration::from_secs(20);
 
 /// Serves a client until it leaves. `new` marks the connection as idle until its first request.
-pub async fn run(
-    shared: &Shared,
-    mut stream: Stream,
-    client: Versions,
-    new: Idle,
-) -> io::Result<()> {
+pub async fn run(shared: &Shared, mut stream: Stream, new: Idle) -> io::Result<()> {
     let grace = tokio::time::sleep(FIRST_REQUEST_GRACE);
     tokio::select! {
         biased;
@@ -45,12 +38,6 @@ pub async fn run(
             _ if body_bytes > 0 => return Err(Malformed("a needless body").into()),
             Request::Map(name, history) => {
                 let reply = shared.graphs.find_map(&name, history).await;
-                if let Some(what) = beyond_version_11(&reply).filter(|_| client.newest < 12) {
-                    let why = format!(
-                        "the graph has {what}, which this client would misread: upgrade it"
-                    );
-                    return stream.write_all(&mut &frames::rejection(&why)[..], until).await;
-                }
                 send(&mut stream, &reply, until).await?;
             }
             Request::Turn { timeout } => {
@@ -70,18 +57,6 @@ pub async fn run(
             _ = shared.connections.idle(reads).eviction() => return Ok(()),
         }
     }
-}
-
-/// What a client of format version 11 does not understand of the graph whose map is in a reply.
-fn beyond_version_11(reply: &Reply) -> Option<&'static str> {
-    let (Reply::Map(map) | Reply::Unconfirmed(UnconfirmedMap { map, .. })) = reply else {
-        return None;
-    };
-    let schema = map.schema.as_ref()?;
-    if schema.groups().any(|(_, group)| group.dtype == Dtype::Float8) {
-        return Some("had rows in 8 bits");
-    }
-    schema.rules_changed().map(|_| "had another window or row step")
 }
 
 /// Reads the head of a request. Also returns the length of its body, and the memory for the head.

@@ -20,13 +20,9 @@ use super::stream::Transport;
 use crate::keys::{Keys, Shown};
 use crate::rooms::STRANGER_BYTES;
 
-/// Checks a client's version and token, and returns its connection and its versions if it may read. The
+/// Checks a client's version and token, and returns its connection if it may read. The
 /// `pass` of a Unix socket does as well as a token. The caller limits how long this takes.
-pub async fn greet(
-    keys: &Keys,
-    pass: Option<Pass>,
-    mut socket: Socket,
-) -> io::Result<(Transport, Versions)> {
+pub async fn greet(keys: &Keys, pass: Option<Pass>, mut socket: Socket) -> io::Result<Transport> {
     socket.allow(Some(STRANGER_BYTES));
     let (watched, mut is_private) = (socket.watched()?, socket.is_local());
     let mut stranger = Stranger { watched, transport: Transport::Plain(socket) };
@@ -56,7 +52,7 @@ pub async fn greet(
         return stranger.refuse(&frame).await;
     }
     stranger.transport.socket_mut().allow(None);
-    Ok((stranger.transport, theirs))
+    Ok(stranger.transport)
 }
 
 struct Stranger {

@@ -115,8 +115,7 @@ impl Reads {
         let shared = self.shared.clone();
         let socket = socket::Socket::new(socket, is_local.then(|| shared.closer.clone()))?;
         let pass = shared.local_socket.lock().filter(|_| is_local).map(|(_, pass)| pass);
-        let (transport, versions) =
-            place.on_probation(greeting::greet(&shared.keys, pass, socket)).await??;
+        let transport = place.on_probation(greeting::greet(&shared.keys, pass, socket)).await??;
         let counted = tokio::select! {
             counted = shared.connections.admit(is_local) => counted,
             () = place.must_close() => return Err(io::Error::other("too many readers are connected")),
@@ -125,8 +124,7 @@ impl Reads {
         let idle = shared.connections.idle(0);
         self.pool.spawn(transport.socket().descriptor().clone(), |watch| async move {
             let _counted = counted;
-            if let Err(error) =
-                connection::run(&shared, Stream::new(watch, transport), versions, idle).await
+            if let Err(error) = connection::run(&shared, Stream::new(watch, transport), idle).await
             {
                 tracing::debug!(%error, "a reader's connection ended");
             }

@@ -92,12 +92,6 @@ impl Piece<'_> {
         if !self.sections.iter().all(|it| it.has_places(self.places)) {
             return Err(Malformed("a place outside the array").into());
         }
-        if let Some(view) = view.as_ref().filter(|_| !read.knows_rule_changes) {
-            let check = |it: &Section| it.check_for_format_11(view, self.nodes, self.times);
-            if let Err(refusal) = self.sections.iter().try_for_each(check) {
-                return Ok(Err(refusal));
-            }
-        }
         for &(_, group, since) in read.changes_since.iter().filter(|one| one.0 == self.partition) {
             view = None;
             if let Err(refusal) = self.changes(call, (group, since), out).await? {
@@ -159,10 +153,6 @@ impl Piece<'_> {
             || (rules != self.schema.rules_changed() && matches!(work, Work::Created | Work::Clock))
         {
             return Err(Refusal::Behind);
-        }
-        let misreads_steps = call.read.per_node.times && !call.read.knows_rule_changes;
-        if misreads_steps && rules.is_some() && !self.schema.row_steps().is_uniform() {
-            return Err(Refusal::OtherGraph);
         }
         Ok(view)
     }

@@ -8,7 +8,7 @@ use shoal_graph::View;
 use shoal_memory::Destination;
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::{Read, Refusal, Work};
-use shoal_types::{Dtype, Handle, Schema, TableId, Time};
+use shoal_types::{Dtype, Schema, TableId};
 
 /// The most sections in a call.
 const MAX_SECTIONS: usize = 4 * Schema::MAX_TABLES;
@@ -18,8 +18,6 @@ pub struct Section {
     /// The schema as its table sees it.
     pub schema: Schema,
     pub work: Work,
-    /// Whether it is how a client before format 13 draws as of a time from a relation without times.
-    hides_times: bool,
     /// Where its nodes are in the present piece.
     pub nodes: Range<usize>,
     /// The type that the client wants its rows in, and their width in that type, which is 0 if it wants none.
@@ -53,20 +51,7 @@ pub fn of(read: &Read, schema: &Schema) -> Result<Vec<Section>, Refusal> {
         let has_rows = matches!(work, Work::Rows | Work::RowsInPlace);
         let row_bytes = if has_rows { schema.row_bytes_as(read.dtype) } else { 0 };
         let usual = read.usual_rows.iter().position(|it| it.0 == at && work == Work::Rows);
-        let hides_times = read.per_node.seeds
-            && !read.per_node.times
-            && matches!(work, Work::Draw { seed: 0, .. });
-        Ok(Section {
-            table,
-            schema,
-            work,
-            hides_times,
-            nodes: 0..0,
-            dtype,
-            row_bytes,
-            usual,
-            array: None,
-        })
+        Ok(Section { table, schema, work, nodes: 0..0, dtype, row_bytes, usual, array: None })
     };
     if read.sections.is_empty() {
         let table = match read.work {
@@ -124,31 +109,7 @@ impl Section {
 
     /// The view of its table, given any view of the partition.
     pub fn view(&self, any: &View) -> Result<View, Refusal> {
-        let view = view_of(any, self.table, &self.schema)?;
-        if self.hides_times && view.has_dates() {
-            // The batch would have edges of its future. Such a client shows the text of no other refusal.
-            return Err(Refusal::NoFeatures("known_at for this client: upgrade it".into()));
-        }
-        Ok(view)
-    }
-
-    /// A client of format 11 caches a row for its whole step, once that has begun. This refuses it the row of a node
-    /// that a slower feed may yet give another first row in that step. `nodes` and `times` are the piece's.
-    pub fn check_for_format_11(
-        &self,
-        any: &View,
-        nodes: &[Handle],
-        times: &[Time],
-    ) -> Result<(), Refusal> {
-        if self.work != Work::Rows || times.is_empty() {
-            return Ok(());
-        }
-        let (view, steps) = (self.view(any)?, self.schema.row_steps());
-        let cached = self.nodes.clone().filter(|&at| steps.floor(times[at]) < view.clock());
-        match view.is_any_unborn(&Vec::from_iter(cached.map(|at| nodes[at]))) {
-            true => Err(Refusal::NoFeatures("first rows for this client: upgrade it".into())),
-            false => Ok(()),
-        }
+        view_of(any, self.table, &self.schema)
     }
 }
 

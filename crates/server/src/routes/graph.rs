@@ -223,11 +223,8 @@ impl Graph for Server {
             in_order,
         } = request.into_inner();
         let (columns, dtype) = features::shape(dim, &dtype, columns)?;
-        let catalog = self.proposer.for_graph(graph);
         let change = match hidden {
-            true if in_order && catalog.newest_state(deadline).await?.layout.uses(13) => {
-                GroupChange::HideInOrder(columns, dtype)
-            }
+            true if in_order => GroupChange::HideInOrder(columns, dtype),
             true => GroupChange::Hide(columns, dtype),
             false => GroupChange::Add(columns, dtype),
         };
@@ -274,10 +271,6 @@ impl Graph for Server {
             request.into_inner();
         let catalog = self.proposer.for_graph(graph);
         let state = catalog.newest_state(deadline).await?;
-        if !state.layout.uses(12) {
-            let problem = "the window and the row step can be changed once `shoal upgrade` has run";
-            return Err(Error::InvalidArgument(problem.into()).into());
-        }
         let mut windows = Vec::from_iter(windows.into_iter().map(|it| (TableId(it.0), it.1)));
         windows.sort_unstable();
         let change = shoal_types::RuleChange { windows, row_step, may_shorten };

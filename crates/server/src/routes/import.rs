@@ -88,12 +88,9 @@ impl Import for Server {
         let catalog = self.proposer.for_graph(GraphId(graph));
         let command = match clock.map(|it| shoal_wire::decode(&it)) {
             None => Command::ImportBookmarks(bookmarks),
-            Some(Ok(clock)) if self.proposer.newest_state(deadline).await?.layout.uses(13) => {
-                Command::ImportClock(clock)
-            }
-            Some(_) => {
-                let problem = "the feeds are malformed, or need format version 13";
-                return Err(Error::InvalidArgument(problem.into()).into());
+            Some(Ok(clock)) => Command::ImportClock(clock),
+            Some(Err(_)) => {
+                return Err(Error::InvalidArgument("the feeds are malformed".into()).into());
             }
         };
         match catalog.propose(command, deadline).await {

@@ -79,28 +79,23 @@ impl Replicas {
         let replica = slot.compactable().filter(|_| may_propose)?;
         let number = next_save(state, slot, &replica, None)?.number;
         let saving = *slot.saving.lock();
-        if state.layout.uses(12) {
-            replica.set_disk_short(self.headroom.is_disk_short());
-            replica.seal_lists();
-        }
+        replica.set_disk_short(self.headroom.is_disk_short());
+        replica.seal_lists();
         let saves_anyway = replica.wants_checkpoint()
             || replica.has_freed_slots()
             || replica.unsaved_bytes() >= self.budget.unsaved_bytes()
             || saving.of_peers > replica.last_order()
             || self.holds_wanted_memory(&replica)
             || self.has_old_writes(state, slot, &replica);
-        let widen = |work| match state.layout.uses(13) {
-            true => replica.with_other_relations(work),
-            false => work,
-        };
+        let widen = |work| replica.with_other_relations(work);
         // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
         let mut due = [
             replica.due_merge(self.headroom.is_memory_short()).map(widen),
-            replica.due_rewrite(self.row_policy(state, saves_anyway)),
+            replica.due_rewrite(self.row_policy(saves_anyway)),
         ];
         due.rotate_left(number as usize % 2);
         let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
-        let first = replica.due_move_of_waited().filter(|_| state.layout.uses(14));
+        let first = replica.due_move_of_waited();
         let work = first.or(due.into_iter().flatten().next()).filter(|_| !is_resting);
         let is_due = saves_anyway || work.is_some();
         next_save(state, slot, &replica, work).filter(|save| is_due && save.number == number)
@@ -111,10 +106,10 @@ impl Replicas {
         self.headroom.wants_rows_gone() && replica.row_memory().unsaved_bytes > 0
     }
 
-    pub(super) fn row_policy(&self, state: &State, saves_anyway: bool) -> RowPolicy {
+    pub(super) fn row_policy(&self, saves_anyway: bool) -> RowPolicy {
         RowPolicy {
-            has_spans: state.layout.uses(12),
-            has_groups: state.layout.uses(13),
+            has_spans: true,
+            has_groups: true,
             is_disk_short: self.headroom.is_disk_short(),
             saves_anyway,
         }
@@ -137,7 +132,7 @@ impl Replicas {
     /// Frees what it can of a replica's memory and disk without an order, unless one is pending. This is for a
     /// replica that has no room to reach its next order, or whose catalog has no majority.
     pub(in crate::replicas) async fn save_alone(&self, slot: &Slot) {
-        let policy = self.row_policy(&self.ports.state(), false);
+        let policy = self.row_policy(false);
         let work = move |replica: &Replica| {
             replica.due_rewrite(policy).or_else(|| replica.due_merge(true))
         };

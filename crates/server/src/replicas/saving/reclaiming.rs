@@ -61,7 +61,7 @@ impl Replicas {
     }
 
     async fn compact_fully(&self, slot: &Slot, replica: Arc<Replica>) -> Option<()> {
-        let (mut round, mut work) = (Round::new(self.row_policy(&self.ports.state(), false)), None);
+        let (mut round, mut work) = (Round::new(self.row_policy(false)), None);
         loop {
             slot.saving.lock().is_reclaiming = true;
             let saved = self.have_saved(slot, &replica, work).await;
