@@ -37,7 +37,7 @@ struct Subject {
 }
 
 pub(crate) fn check(program: &Path, dir: &Path, slack: Duration) -> anyhow::Result<()> {
-    let mut plan = Plan::new(program, trial.dir.join("many-groups"), ADDED.len());
+    let mut plan = Plan::new(program, dir.join("many-groups"), ADDED.len());
     // A write is saved once its epoch has expired, so this brings a checkpoint about every second.
     plan.settings = vec!["--retention".into(), "1s".into()];
     let (cluster, patience) = (Cluster::start(plan)?, PATIENCE + slack);
