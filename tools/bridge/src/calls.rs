@@ -69,17 +69,18 @@ pub fn with_write<T>(write: &typed::Write, key: Option<&str>, send: impl FnOnce(
         row_time: &nodes.row_time,
         ..WriteNodes::default()
     });
-    let edges = write.edges.iter().map(|typed::WriteEdges { key, src, dst, time, attr, e_id }| {
-        WriteEdges {
+    let edges = write.edges.iter().map(
+        |typed::WriteEdges { key, src, dst, time, attr, e_id, known_at }| WriteEdges {
             edge_type: (*key).into(),
             src,
             dst,
             time,
             edge_attr: attr,
             e_id,
+            known_at,
             ..WriteEdges::default()
-        }
-    });
+        },
+    );
     let (nodes, edges) = (&Vec::from_iter(nodes), &Vec::from_iter(edges));
     send(&Write { nodes, edges, key, ..Write::default() })
 }

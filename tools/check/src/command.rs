@@ -109,8 +109,10 @@ struct Running {
 
 impl Args {
     fn variant(&self) -> Variant {
+        let feeds = self.local.only.iter().any(|it| it.needs_feeds());
         Variant {
-            timed: self.time || self.long_history,
+            timed: self.time || self.long_history || feeds,
+            feeds,
             typed: self.typed,
             long: self.long_history,
             many_groups: self.local.many_groups,

@@ -118,6 +118,9 @@ pub struct Phase {
     pub name: String,
     /// The service that is owed. Right answers, and errors within the deadline, are always owed.
     pub service: Service,
+    /// Whether one feed has been made to fall behind the others.
+    #[serde(default)]
+    pub has_slow_feed: bool,
 }
 
 /// Which outcomes are allowed or required for a call that lies wholly within a phase.

@@ -21,6 +21,36 @@ const SPREAD: i64 = 4;
 /// The bookmarks of the first writers, if those are feeds. The last writer never is one.
 pub const FEEDS: [&str; 3] = ["check:0", "check:1", "check:2"];
 
+/// The writer whose feed can be made to fall behind.
+pub const SLOW_WRITER: usize = 0;
+/// How far each of its writes moves on while it catches up.
+const CATCHING_UP_TICKS: i64 = 25;
+
+/// How that writer keeps up with the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Pace {
+    /// Its writes have the load's present time, as the others' do.
+    #[default]
+    Level,
+    /// Each is one tick after its last, while the present time moves on with every writer's.
+    Lagging,
+    /// It does not write.
+    Stopped,
+    /// It makes up for either. Once it has, it is level again.
+    CatchingUp,
+}
+
+impl Pace {
+    /// The time of the writer's next write, given that of its `last` and the load's present time.
+    pub fn next_time(self, last: i64, now: i64) -> i64 {
+        match self {
+            Self::Level => now,
+            Self::Lagging | Self::Stopped => now.min(last + 1),
+            Self::CatchingUp => now.min(last + CATCHING_UP_TICKS),
+        }
+    }
+}
+
 /// How the graph treats time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TimeRules {
@@ -57,13 +87,13 @@ impl Rules {
 }
 
 impl TimeRules {
-    /// The rules that a seed chooses.
-    pub fn of(seed: u64, is_long: bool) -> Self {
+    /// The rules that a seed chooses. Half of the seeds have feeds, unless all `need_feeds`.
+    pub fn of(seed: u64, is_long: bool, need_feeds: bool) -> Self {
         let row_step = ROW_STEPS[(seed / 2 % 3) as usize];
         Self {
             window: (seed % 2 == 1).then_some(WINDOW),
             row_step,
-            has_feeds: seed % 4 < 2,
+            has_feeds: need_feeds || seed % 4 < 2,
             is_long,
         }
     }

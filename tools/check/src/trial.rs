@@ -46,8 +46,16 @@ pub struct Variant {
     pub typed: bool,
     /// Rules for times that change, and without types more old rows than the servers' memory holds.
     pub long: bool,
+    /// Feeds, whichever the seed.
+    pub feeds: bool,
     /// Whether the files of a graph with many groups are checked first.
     pub many_groups: bool,
+}
+
+impl Variant {
+    fn time_rules(self, seed: u64) -> Option<TimeRules> {
+        self.timed.then(|| TimeRules::of(seed, self.long, self.feeds))
+    }
 }
 
 /// One run on a local cluster.
@@ -78,7 +86,10 @@ impl Trial<'_> {
     /// Starts a cluster, loads it, harms it, and stops it. Each restore begins another record.
     pub fn run(&self) -> anyhow::Result<Vec<Record>> {
         let mut random = StdRng::seed_from_u64(self.seed);
-        let planned_faults = faults::deal(self.kinds, self.faults, &mut random);
+        let has_feeds = self.variant.time_rules(self.seed).is_some_and(|it| it.has_feeds);
+        let kinds =
+            Vec::from_iter(self.kinds.iter().copied().filter(|it| has_feeds || !it.needs_feeds()));
+        let planned_faults = faults::deal(&kinds, self.faults, &mut random);
         let mut plan = Plan::new(self.program, self.dir, self.servers);
         plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
         // The judge must know for how long a partition has no majority, so no repair may end that early.
@@ -226,7 +237,7 @@ fn import(
     address: &str,
     seed: u64,
     least_partitions: usize,
-    Variant { timed, typed, long, .. }: Variant,
+    variant @ Variant { timed, typed, long, .. }: Variant,
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let (nodes, edges, dim) = if long && !typed { LONG } else { (3000, 20_000, dim) };
@@ -234,7 +245,7 @@ fn import(
         graph: Spec { shape: Shape::Payments, nodes, edges, dim, seed, rows: Default::default() },
         directed: seed % 4 == 3,
         merge: seed % 7 >= 5 && !timed,
-        time: timed.then(|| TimeRules::of(seed, long)),
+        time: variant.time_rules(seed),
         typed,
         partitions: least_partitions as u32 + (seed % 3) as u32,
         owners: Default::default(),

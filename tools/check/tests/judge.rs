@@ -64,7 +64,12 @@ fn honest() -> Record {
         import,
         retention: seconds(60),
         faults: Vec::new(),
-        phases: vec![Phase { began: seconds(0), name: "calm".into(), service: Service::Full }],
+        phases: vec![Phase {
+            began: seconds(0),
+            name: "calm".into(),
+            service: Service::Full,
+            has_slow_feed: false,
+        }],
         incidents: Vec::new(),
         own_delay: Duration::ZERO,
         reads: Vec::new(),
@@ -125,7 +130,12 @@ fn read_old_epoch(record: &mut Record, lag: u64) {
 }
 
 fn from_second(record: &mut Record, began: u64, service: Service) {
-    record.phases.push(Phase { began: seconds(began), name: "a fault".into(), service });
+    record.phases.push(Phase {
+        began: seconds(began),
+        name: "a fault".into(),
+        service,
+        has_slow_feed: false,
+    });
 }
 
 #[track_caller]
@@ -238,6 +248,11 @@ fn errors_that_are_late_untrue_or_uncalled_for() {
         record.reads[1].outcome = Err(failure(Kind::Unavailable(Vec::new())));
     });
     assert_breaks(&[Promise::Availability], |record| {
+        record.writes[1].attempts[0].call.began = seconds(17)
+    });
+    // A slow feed excuses no other writer of a load that cannot reach the limit on what is ahead.
+    assert_breaks(&[Promise::Availability], |record| {
+        (record.phases[0].has_slow_feed, record.writes[1].writer) = (true, 1);
         record.writes[1].attempts[0].call.began = seconds(17)
     });
     assert_breaks(&[Promise::OneEpoch], |record| {

@@ -78,6 +78,11 @@ fn servers_fail_under_types_and_groups_that_come_and_go() {
 }
 
 #[test]
+fn servers_fail_while_a_feed_lags_or_stops() {
+    check_with(&["--typed", "--servers", "3"], "1", &["feed-lags", "feed-stops"]);
+}
+
+#[test]
 fn servers_with_readers_fail() {
     let kinds = ["kill", "pause", "wipe", "rollback", "replace", "two-replicas-gone", "trap"];
     check_with(&["--readers", "--servers", "6"], "3", &kinds);

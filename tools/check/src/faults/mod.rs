@@ -5,6 +5,7 @@
 //! causes it. Only the parts of the injector that need no root are used.
 
 mod compound;
+mod feeds;
 mod limits;
 mod memory;
 mod moves;
@@ -18,6 +19,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use strum::VariantArray;
 
+use crate::timed::Pace;
 pub use restores::PendingRestore;
 pub use rig::Rig;
 pub use zones::ZONES;
@@ -116,6 +118,10 @@ pub enum Fault {
     Restore,
     /// All servers of one of three zones die, freeze, lose power or are cut off.
     ZoneDown,
+    /// One feed runs at a quarter of the others' speed, while a server fails. Then it catches up.
+    FeedLags,
+    /// One feed writes nothing, while a server fails. Then it goes on where it was, and catches up.
+    FeedStops,
 }
 
 /// A fault, and for one that hits a single server, whether that is to be the catalog's leader.
@@ -128,6 +134,11 @@ pub struct PlannedFault {
 impl Fault {
     /// Every kind.
     pub const ALL: &[Self] = Self::VARIANTS;
+
+    /// Whether only a graph with feeds can have it.
+    pub fn needs_feeds(self) -> bool {
+        matches!(self, Self::FeedLags | Self::FeedStops)
+    }
 
     /// Whether the fault hits a single server. Those are the variants that are declared before
     /// `PowerLossAll`.
@@ -172,6 +183,8 @@ impl Rig<'_> {
             Fault::CatalogTrap => self.catalog_trap()?,
             Fault::Storm => self.storm()?,
             Fault::ZoneDown => self.zone_down(victim)?,
+            Fault::FeedLags => self.slow_feed(Pace::Lagging, victim)?,
+            Fault::FeedStops => self.slow_feed(Pace::Stopped, victim)?,
             Fault::FoldersPutBack | Fault::ImagesPutBack | Fault::Restore => {
                 return self.copy_every_disk(fault).map(Some);
             }

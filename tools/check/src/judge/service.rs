@@ -12,6 +12,7 @@ use super::{Case, Promise, raise};
 use crate::record::{
     Answer, At, Attempt, Call, Failure, Import, Kind, Phase, Read, Service, Write,
 };
+use crate::timed::SLOW_WRITER;
 use crate::typed::stored_at;
 
 /// With at most one server faulty, a writer may go this long without an answer.
@@ -183,6 +184,12 @@ fn is_only_slow(write: &Write, first: Call, slack: Duration) -> bool {
         && write.ack().is_some_and(|(it, _)| it.ended.saturating_sub(deadline) < slack)
 }
 
+/// Whether the load can reach the limit on what is ahead of the clock, at which all but the slowest feed must wait.
+/// That takes wide rows, or servers with little memory.
+fn may_fill_the_room_ahead(import: &Import) -> bool {
+    import.graph.row_bytes() >= 1024 || import.time.is_some_and(|it| it.is_long)
+}
+
 /// Checks that no writer stalled for too long while full service was owed. A stall begins with a
 /// writer's call, and ends when that call or a later one by the same writer gets an acknowledgement or
 /// a definite refusal.
@@ -198,9 +205,10 @@ fn stalls(case: &mut Case) {
     };
     for (writer, mut attempts) in by_writer {
         attempts.sort_by_key(|attempt| attempt.call.began);
+        let may_wait = writer != SLOW_WRITER && may_fill_the_room_ahead(&case.record.import);
         for run in attempts.split_inclusive(settles) {
             let (first, ended) = (run[0], run[run.len() - 1].call.ended);
-            let stall = case.timeline.longest_full_service(first.call.began, ended);
+            let stall = case.timeline.longest_full_service(first.call.began, ended, may_wait);
             raise(&mut case.verdict.figures.longest_write_stall_s, stall.as_secs_f64());
             if stall > WRITE_STALL + case.slack {
                 let why =

@@ -83,14 +83,17 @@ impl<'a> Timeline<'a> {
         later.iter().all(|phase| phase.service == first.service).then_some(first)
     }
 
-    /// The longest stretch between two moments in which full service was owed.
-    pub fn longest_full_service(&self, from: Duration, to: Duration) -> Duration {
+    /// The longest stretch between two moments in which full service was owed, to a writer that `may_wait` for a slow
+    /// feed or to another.
+    pub fn longest_full_service(&self, from: Duration, to: Duration, may_wait: bool) -> Duration {
         let phases = self.spanning(from, to);
         let ends = phases.iter().skip(1).map(|phase| phase.began).chain([to]);
         let (mut longest, mut stretch) = (Duration::ZERO, Duration::ZERO);
         for (phase, end) in phases.iter().zip(ends) {
             stretch = match phase.service {
-                Service::Full => stretch + end.saturating_sub(phase.began.max(from)),
+                Service::Full if !(may_wait && phase.has_slow_feed) => {
+                    stretch + end.saturating_sub(phase.began.max(from))
+                }
                 _ => Duration::ZERO,
             };
             longest = longest.max(stretch);

@@ -13,6 +13,7 @@ use crate::record::{
     self, Attempt, Call, Change, Import, Incident, Life, Phase, Read, Record, Restore, RuleCall,
     Rules, Service, Write,
 };
+use crate::timed::Pace;
 
 pub struct Recorder {
     began: Instant,
@@ -34,6 +35,7 @@ pub struct Recorder {
     clients: AtomicUsize,
     acknowledged: AtomicUsize,
     avoided: Mutex<Vec<PartitionId>>,
+    pace: Mutex<Pace>,
     /// Each writer holds this for reading during a write, so a fault can pause all writes by locking
     /// it.
     writing: RwLock<()>,
@@ -60,6 +62,7 @@ impl Recorder {
             clients: AtomicUsize::default(),
             acknowledged: AtomicUsize::default(),
             avoided: Mutex::default(),
+            pace: Mutex::default(),
             writing: RwLock::default(),
         }
     }
@@ -138,7 +141,13 @@ impl Recorder {
             Some(kind) => format!("fault {}, {kind}: {detail}", faults.len()),
             None => detail.into(),
         };
-        self.phases.lock().push(Phase { began: self.began.elapsed(), name, service });
+        let has_slow_feed = self.pace() != Pace::Level;
+        self.phases.lock().push(Phase {
+            began: self.began.elapsed(),
+            name,
+            service,
+            has_slow_feed,
+        });
     }
 
     pub fn incident(&self, what: String) {
@@ -149,6 +158,15 @@ impl Recorder {
     /// others.
     pub fn avoid(&self, partitions: Vec<PartitionId>) {
         *self.avoided.lock() = partitions;
+    }
+
+    /// Tells the [slow writer](crate::timed::SLOW_WRITER) how to keep up with the others.
+    pub fn set_pace(&self, pace: Pace) {
+        *self.pace.lock() = pace;
+    }
+
+    pub fn pace(&self) -> Pace {
+        *self.pace.lock()
     }
 
     /// Waits for the writes under way, and lets none begin until the guard is dropped.

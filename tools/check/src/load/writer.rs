@@ -15,7 +15,7 @@ use shoal_workload::random::derive;
 
 use super::{Load, Numbered, WRITE_TIMEOUT, is_careful};
 use crate::record::{Ack, Attempt, Contents, Write};
-use crate::timed::{Columns, FEEDS};
+use crate::timed::{Columns, FEEDS, Pace, SLOW_WRITER};
 use crate::typed;
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
@@ -33,17 +33,29 @@ pub struct Writer<'a> {
     writes: Vec<Write>,
     /// The indices in `writes` of those that are in doubt.
     in_doubt: Vec<usize>,
+    /// Whether the last call was acknowledged. A feed stops only then, so that its silence is not taken for a stall.
+    is_acknowledged: bool,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(load: &'a Load, number: usize, clients: &'a [Numbered]) -> Self {
         let random = load.random(number);
-        Self { load, number, random, clients, writes: Vec::new(), in_doubt: Vec::new() }
+        Self {
+            load,
+            number,
+            random,
+            clients,
+            writes: Vec::new(),
+            in_doubt: Vec::new(),
+            is_acknowledged: false,
+        }
     }
 
     pub fn run(mut self) {
         while self.load.is_running() {
-            self.step();
+            if !(self.pace() == Pace::Stopped && self.is_acknowledged) {
+                self.step();
+            }
             sleep(MAX_PAUSE.mul_f64(self.random.random()));
         }
         let began = Instant::now();
@@ -81,6 +93,19 @@ impl<'a> Writer<'a> {
                 self.begin(contents, dangling);
             }
         }
+    }
+
+    fn pace(&self) -> Pace {
+        if self.number == SLOW_WRITER { self.load.recorder.pace() } else { Pace::Level }
+    }
+
+    fn next_time(&self) -> i64 {
+        let (pace, now) = (self.pace(), self.load.now.fetch_add(1, Ordering::Relaxed));
+        let time = pace.next_time(self.writes.last().and_then(|it| it.time).unwrap_or(now), now);
+        if pace == Pace::CatchingUp && time == now {
+            self.load.recorder.set_pace(Pace::Level);
+        }
+        time
     }
 
     /// A number that no other write of the run has.
@@ -125,8 +150,7 @@ impl<'a> Writer<'a> {
         let (writer, version) = (self.number, self.serial());
         let key = format!("check:{}:{writer}:{}", self.load.earlier_runs, self.writes.len());
         let contents = Contents { version, ..contents };
-        let time =
-            self.load.nodes.import.time.map(|_| self.load.now.fetch_add(1, Ordering::Relaxed));
+        let time = self.load.nodes.import.time.map(|_| self.next_time());
         self.writes.push(Write { writer, key, contents, time, dangling, attempts: Vec::new() });
         self.send(self.writes.len() - 1, false);
     }
@@ -180,6 +204,7 @@ impl<'a> Writer<'a> {
                 ..Default::default()
             })
         });
+        self.is_acknowledged = outcome.is_ok();
         if outcome.is_ok() && write.ack().is_none() {
             load.recorder.count_acknowledgement();
             load.nodes.add(ids);

@@ -18,7 +18,7 @@ pub fn imported(import: &Import) -> anyhow::Result<Vec<Write>> {
     let row_time = vec![0; contents.ids.len()];
     let columns = Columns { time: data.time, attr: data.attr, e_id: data.e_id, row_time };
     let groups = imported_groups(import);
-    let mut pieces = vec![sorted(import, &contents, &columns, &groups)];
+    let mut pieces = vec![sorted(import, &contents, &columns, &groups, false)];
     for day in (0..TIMELINE.days).filter(|_| import.time.is_some()) {
         let rows = TIMELINE.new_rows(&graph, day, &TIMELINE.rewritten_on(&graph, day));
         let ids = rows.ids.iter().map(|&id| renumbered(&graph, id)).collect();
@@ -28,6 +28,7 @@ pub fn imported(import: &Import) -> anyhow::Result<Vec<Write>> {
             &contents,
             &Columns { row_time: rows.time, ..Columns::default() },
             &groups,
+            false,
         );
         piece.nodes.retain(|nodes| !nodes.features.is_empty());
         pieces.push(piece);
@@ -39,7 +40,8 @@ pub fn imported(import: &Import) -> anyhow::Result<Vec<Write>> {
 pub fn written(import: &Import, contents: &Contents, time: Option<i64>) -> Write {
     let Contents { src, ids, version, .. } = contents;
     let columns = Columns::new(time.unwrap_or(0), *version, src.len(), ids.len());
-    sorted(import, contents, &columns, &groups_of(import, contents))
+    let has_feeds = import.time.is_some_and(|it| it.has_feeds);
+    sorted(import, contents, &columns, &groups_of(import, contents), has_feeds)
 }
 
 /// Whether a write has rows of the group that is added and dropped.
@@ -82,7 +84,14 @@ fn edge(contents: &Contents, at: usize) -> (usize, [i64; 2]) {
     fitting[derive(contents.version, !(at as u64)) as usize % fitting.len()]
 }
 
-fn sorted(import: &Import, contents: &Contents, columns: &Columns, groups: &[Group]) -> Write {
+/// The edges of relations without times get a `known_at` only if they `need_times`, as in a write to a graph with feeds.
+fn sorted(
+    import: &Import,
+    contents: &Contents,
+    columns: &Columns,
+    groups: &[Group],
+    need_times: bool,
+) -> Write {
     let is_timed = import.time.is_some();
     let mut edges =
         Vec::from(RELATIONS.map(|(key, ..)| WriteEdges { key, ..WriteEdges::default() }));
@@ -92,6 +101,7 @@ fn sorted(import: &Import, contents: &Contents, columns: &Columns, groups: &[Gro
         own.src.push(id_of(src));
         own.dst.push(id_of(dst));
         own.time.extend((is_timed && has_times).then(|| columns.time[at]));
+        own.known_at.extend((need_times && !has_times).then(|| columns.time[at]));
         own.e_id.extend(["pays", "sends"].contains(&key[1]).then(|| columns.e_id[at]));
         if ["pays", "uses"].contains(&key[1]) {
             own.attr.extend(&columns.attr[at * ATTR_BYTES..][..ATTR_BYTES]);

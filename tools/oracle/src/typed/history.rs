@@ -48,6 +48,15 @@ pub struct WriteEdges {
     pub attr: Vec<u8>,
     /// Each edge's id.
     pub e_id: Vec<i64>,
+    /// In a relation without times, when each edge became known. A graph with feeds needs that.
+    pub known_at: Vec<i64>,
+}
+
+impl WriteEdges {
+    /// The time that the writer gave each edge, if it gave any.
+    fn given(&self) -> &[i64] {
+        if self.time.is_empty() { &self.known_at } else { &self.time }
+    }
 }
 
 /// The nodes of a type, numbered as they appear.
@@ -199,7 +208,7 @@ impl History {
     ) -> Result<u64, UnknownNode> {
         let superseded = self.add(epoch, write)?;
         let of_rows = write.nodes.iter().flat_map(|it| &it.row_time);
-        let times = write.edges.iter().flat_map(|it| &it.time).chain(of_rows);
+        let times = write.edges.iter().flat_map(WriteEdges::given).chain(of_rows);
         let latest = times.copied().fold(i64::MIN, i64::max);
         self.latest = self.latest.max(latest);
         feed.into_iter().for_each(|feed| self.feeds[feed] = self.feeds[feed].max(latest));
@@ -221,7 +230,7 @@ impl History {
             }
         }
         let superseded = write.nodes.iter().map(|nodes| self.add_nodes(epoch, nodes)).sum();
-        let last_edge = write.edges.iter().flat_map(|it| &it.time).copied().max();
+        let last_edge = write.edges.iter().flat_map(WriteEdges::given).copied().max();
         let of_rows = write.nodes.iter().flat_map(|it| &it.row_time).copied();
         let undated = last_edge.unwrap_or(of_rows.fold(self.latest, i64::max)).max(self.clock());
         for edges in &write.edges {
@@ -241,7 +250,7 @@ impl History {
             for (node_type, ids) in [(edges.key[0], &edges.src), (edges.key[2], &edges.dst)] {
                 ends.extend(ids.iter().enumerate().filter_map(|(at, id)| {
                     let undated = (!with_rows.contains(&(node_type, id))).then_some(undated);
-                    Some((edges.time.get(at).copied().or(undated)?, node_type, *id))
+                    Some((edges.given().get(at).copied().or(undated)?, node_type, *id))
                 }));
             }
         }
@@ -316,7 +325,7 @@ impl History {
         superseded
     }
 
-    /// Those without times become known at the time `undated`.
+    /// Those that were given no time become known at the time `undated`.
     fn add_edges(&mut self, write: &WriteEdges, (epoch, undated): (u64, i64)) {
         let arrival = self.clock();
         let place = self.rules.relations.iter().position(|it| it.key == write.key);
@@ -337,7 +346,8 @@ impl History {
             // An imported edge stays in every read when it is written again.
             let was_imported = edge != new && !table.dates.contains_key(&edge);
             if write.time.is_empty() && epoch > Self::IMPORT && !was_imported {
-                table.dates.entry(edge).or_default().push((undated, self.dated, epoch));
+                let date = write.known_at.get(at).map_or(undated, |&it| it.max(arrival));
+                table.dates.entry(edge).or_default().push((date, self.dated, epoch));
                 self.dated += 1;
             }
             if edge != new {
