@@ -1,5 +1,7 @@
 //! The times, attributes and ids that go with the entries of neighbor lists.
 
+use std::ops::Range;
+
 use shoal_types::dating::known_at;
 
 use crate::packed::columns;
@@ -107,6 +109,25 @@ impl EdgeData {
             12 => copy_each(attrs, data, skipped, 12),
             16 => copy_each(attrs, data, skipped, 16),
             width => copy_each(attrs, data, skipped, width),
+        }
+    }
+
+    /// Makes room for exactly so many more entries, if none of them is late.
+    pub(crate) fn reserve(&mut self, entries: usize, schema: &Schema) {
+        self.times.reserve_exact(if schema.timed.is_some() { entries } else { 0 });
+        self.attrs.reserve_exact(entries * schema.attr_bytes());
+        self.ids.reserve_exact(if schema.edge_ids() { entries } else { 0 });
+    }
+
+    /// The values of some consecutive entries, which must have times. It has `known_at` only if one of them is late.
+    pub(crate) fn piece(&self, places: Range<usize>) -> Self {
+        let width = self.attrs.len().checked_div(self.times.len()).unwrap_or(0);
+        let (times, known) = (&self.times[places.clone()], &self.known()[places.clone()]);
+        Self {
+            times: times.into(),
+            attrs: self.attrs[places.start * width..places.end * width].into(),
+            ids: self.ids.get(places).unwrap_or_default().into(),
+            known_at: if known == times { Vec::new() } else { known.into() },
         }
     }
 

@@ -92,7 +92,10 @@ impl Replica {
             nodes.recount(created(nodes.of_type), epoch, schema);
         }
         let mut times = state.times.clone();
-        times.iter_mut().for_each(|times| times.apply(&record, schema));
+        for times in &mut times {
+            times.apply(&record, schema);
+            times.update_indexes(record.clock);
+        }
         let relations = state.lists.iter().zip(&mut applier.lists).zip(&mut added);
         for ((lists, (appender, expiry)), added) in relations {
             let (nodes, table) = (&nodes[lists.of_type], lists.table());

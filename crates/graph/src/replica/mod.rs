@@ -201,7 +201,8 @@ impl Replica {
         let waited = crate::time::waited::Files::of(dir, &manifest)?;
         waited.all.iter().try_for_each(|(file, _)| file.open(dir).map(drop))?;
         for (times, nodes) in times.iter_mut().zip(&nodes) {
-            times.forget_waited((&layout.kept, &nodes.timeline), waited.clock, &schema);
+            times.forget_waited(&layout.kept, &nodes.timeline, waited.clock);
+            times.update_indexes(nodes.timeline.last().clock);
         }
         let free = nodes.iter().map(|nodes| nodes::free_slots(dir, &manifest, nodes));
         let free: Vec<_> = free.collect::<Result<_, _>>()?;

@@ -33,7 +33,7 @@ impl Replica {
         for (at, (nodes, frozen)) in order.nodes.iter().zip(&*order.frozen).enumerate() {
             let (mut nodes, mut times) = (nodes.clone(), order.times[at].clone());
             let freed = self.drop_idle((at, &nodes), &readable, order.epoch)?;
-            times.forget_waited((&readable.epochs, &nodes.timeline), moved, &self.schema);
+            times.forget_waited(&readable.epochs, &nodes.timeline, moved);
             nodes.keep(&readable.epochs);
             times.keep_former(&readable.epochs);
             times.forget_needless_bars(&self.manifest.load());

@@ -13,6 +13,7 @@ use crate::disk::folder::Kind;
 use crate::part::{Outline, Part};
 use crate::price::{Cost, Counts, Owed};
 use crate::rows::RowStore;
+use crate::time::ahead::Ahead;
 use crate::time::dates::Dates;
 use crate::time::tables::TimeTables;
 use crate::time::waitlist::Waitlist;
@@ -129,7 +130,8 @@ impl Manifest {
         let archive = self.bytes_of(&[Kind::Strings, Kind::NewStrings]) / BLOCK_BYTES * 16;
         of_nodes.chain(of_lists).sum::<u64>()
             + self.interleaving_bytes()
-            + self.bytes_of(&[Kind::Ahead, Kind::Former, Kind::RowTimes, Kind::Runs, Kind::Waiting])
+            + 3 * self.bytes_of(&[Kind::Ahead])
+            + self.bytes_of(&[Kind::Former, Kind::RowTimes, Kind::Runs, Kind::Waiting])
             + 2 * self.bytes_of(&[Kind::Dates])
             + archive
             + log
@@ -159,12 +161,22 @@ impl Replica {
         let state = self.state.load();
         let written_nodes = state.nodes.iter().map(|it| it.slot_count).max().unwrap_or(0).into();
         let held = Counts { written_nodes, versions: self.row_versions(), ..Counts::default() };
-        // While feeds keep something ahead of the clock, any of its rows may have to wait too.
+        // While feeds keep something ahead of the clock, any of its rows and entries may have to wait too.
         let may_wait =
             !state.waited.all.is_empty() || state.times.iter().any(TimeTables::has_had_to_wait);
         let waiting = Part::outline(part).filter_map(|(table, section)| match section {
             Outline::Rows(rows) if may_wait => {
                 Some(Waitlist::cost(state.schema.group_of(table)?.row_bytes()) * rows)
+            }
+            Outline::Lists(entries) if may_wait => {
+                let own = state.schema.only(table)?;
+                Some(
+                    if own.timed.is_some() {
+                        Ahead::cost(&own)
+                    } else {
+                        Waitlist::cost(Dates::ITEM_WIDTH)
+                    } * entries,
+                )
             }
             _ => None,
         });
@@ -212,9 +224,10 @@ impl Replica {
         let of_lists = state.lists.iter().map(|it| {
             let nodes = &state.nodes[it.of_type];
             // Entries that are ahead of the clock have yet to be appended, by an epoch that brings no room for that.
-            let ahead = state.times[it.of_type].ahead[it.table()].count_after(clock);
+            let ahead = &state.times[it.of_type].ahead[it.table()];
+            let (index, ahead) = (ahead.index().live_bytes(), ahead.count_after(clock));
             let ahead = lists::price::cost(&it.schema, nodes.slot_count.into(), ahead);
-            Owed { memory: ahead.lasting_memory, disk: ahead.disk }
+            Owed { memory: ahead.lasting_memory + index, disk: ahead.disk }
                 + it.lists.owed(&it.schema, &it.filled, nodes.slot_count)
         });
         let of_rows = state.rows.iter().map(|it| it.store.owed());

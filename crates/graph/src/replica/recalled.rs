@@ -62,6 +62,8 @@ impl Recalled {
         let mut all = Self::default();
         entries.into_iter().for_each(|(table, (epoch, it))| all.ahead[table].push(epoch, it));
         others.into_iter().for_each(|(table, (epoch, it))| all.waiting[table].push(epoch, it));
+        all.ahead.iter_mut().for_each(|(_, it)| it.update_index(clock));
+        all.waiting.iter_mut().for_each(|(_, it)| it.update_index(clock));
         Ok(all)
     }
 
@@ -78,10 +80,10 @@ impl Recalled {
         state
     }
 
-    /// The memory that it takes, with the index that a read builds of its entries.
+    /// The memory that it takes.
     fn bytes(&self) -> u64 {
-        let of_others = self.waiting.values().map(|it| it.bytes() + it.overhead_bytes());
-        self.ahead.values().map(|it| 3 * it.bytes()).chain(of_others).sum()
+        let of_others = self.waiting.values().map(|it| it.bytes());
+        self.ahead.values().map(Ahead::bytes).chain(of_others).sum()
     }
 }
 

@@ -103,7 +103,7 @@ impl Replica {
         manifest: &mut Manifest,
         pacer: &mut Pacer,
     ) -> Result<Files, StoreError> {
-        let (Manifest { schema, layout, files, .. }, dir) = (&mut *manifest, &self.folder.dir);
+        let (Manifest { layout, files, .. }, dir) = (&mut *manifest, &self.folder.dir);
         if let Some(moved) = &mut layout.waited {
             let is_needed = |it: Cover| it.is_needed(&layout.kept, order.timeline());
             let cover = |it: &Record| Cover { first: it.epoch, latest: it.clock };
@@ -112,7 +112,7 @@ impl Replica {
                 files.retain(|file| file.name != name);
             }
             let span = [moved.clock, order.timeline().last().clock];
-            let records = order.times.iter().flat_map(|it| waited::records(it, span, schema));
+            let records = order.times.iter().flat_map(|it| waited::records(it, span));
             let mut records =
                 records.filter(|it| it.as_ref().is_none_or(|it| is_needed(cover(it)))).peekable();
             while records.peek().is_some() {
@@ -151,11 +151,7 @@ impl Replica {
             self.folder.keep_while_used(file, &before);
         }
         for (times, nodes) in state.times.iter_mut().zip(&state.nodes) {
-            times.forget_waited(
-                (&state.readable.epochs, &nodes.timeline),
-                state.waited.clock,
-                &state.schema,
-            );
+            times.forget_waited(&state.readable.epochs, &nodes.timeline, state.waited.clock);
         }
     }
 }

@@ -5,15 +5,6 @@ use crate::nodes::timeline::Timeline;
 use crate::retention::Retention;
 use crate::{Epoch, Time};
 
-/// Some of what an epoch set aside, with that epoch and the latest time in it.
-pub(crate) type Piece<T> = (Epoch, Time, T);
-
-/// How many of an epoch's `all` items leave memory once so many have been `reached`. A power of two of them stay, so
-/// that an epoch whose items wait for very different times is cut only a few times, and alike on every replica.
-pub(crate) fn leaving(all: usize, reached: usize) -> usize {
-    if reached == all { all } else { all.saturating_sub((all - reached).next_power_of_two()) }
-}
-
 /// What the manifest says of the files.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Moved {

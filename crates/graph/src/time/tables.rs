@@ -55,7 +55,7 @@ impl TimeTables {
         Some((key, item.time))
     }
 
-    /// Adds what an epoch changed.
+    /// Adds what an epoch changed. Call [`TimeTables::update_indexes`] before the next read.
     pub fn apply(&mut self, record: &Record, schema: &Schema) {
         for (table, changes) in record.lists_at(self.of_type, schema) {
             if !changes.ahead.lists.is_empty() {
@@ -77,6 +77,12 @@ impl TimeTables {
         }
     }
 
+    /// Lets reads find what has been added, up to an epoch with this clock.
+    pub fn update_indexes(&mut self, clock: Time) {
+        self.ahead.iter_mut().for_each(|(_, it)| it.update_index(clock));
+        self.waiting.iter_mut().for_each(|(_, it)| it.update_index(clock));
+    }
+
     /// Whether anything was ahead of the clock at an epoch that can be read.
     pub fn has_had_to_wait(&self) -> bool {
         self.ahead.values().any(|it| it.bytes() > 0)
@@ -96,16 +102,9 @@ impl TimeTables {
     }
 
     /// Forgets what waits for the clock at none of the `kept` epochs, and what has been [`moved`](super::waited) to disk.
-    pub fn forget_waited(
-        &mut self,
-        (kept, timeline): (&Retention, &Timeline),
-        moved: Time,
-        schema: &Schema,
-    ) {
+    pub fn forget_waited(&mut self, kept: &Retention, timeline: &Timeline, moved: Time) {
         let clock_from = |epoch| timeline.at(kept.first_from(epoch)).clock;
-        for (table, ahead) in self.ahead.iter_mut() {
-            schema.only(table).inspect(|own| ahead.forget(clock_from, moved, own));
-        }
+        self.ahead.iter_mut().for_each(|(_, it)| it.forget(clock_from, moved));
         self.waiting.iter_mut().for_each(|(_, it)| it.forget(clock_from, moved));
     }
 
@@ -120,7 +119,7 @@ impl TimeTables {
         self.ahead
             .values()
             .map(Ahead::bytes)
-            .chain(self.waiting.values().map(Waitlist::bytes))
+            .chain(self.waiting.values().map(|it| it.bytes()))
             .chain(self.dates.values().map(Dates::bytes))
             .chain(self.row_times.values().map(RowTimes::bytes))
             .sum()

@@ -14,7 +14,7 @@ use super::moved::{Cover, Moved};
 use super::tables::TimeTables;
 use crate::disk::folder::{FileEntry, Kind};
 use crate::record::Record;
-use crate::{Damage, Epoch, Manifest, Schema, Time};
+use crate::{Damage, Epoch, Manifest, Time};
 
 /// The files as readers find them. None is deleted while a reader holds it.
 pub(crate) struct Files {
@@ -49,11 +49,9 @@ impl Files {
 pub(crate) fn records(
     tables: &TimeTables,
     span: [Time; 2],
-    schema: &Schema,
 ) -> impl Iterator<Item = Option<Record>> {
     let entries = tables.ahead.iter().flat_map(move |(table, ahead)| {
-        let pieces = schema.only(table).into_iter().flat_map(move |own| ahead.leaving(span, own));
-        pieces.map(move |piece| {
+        ahead.leaving(span).map(move |piece| {
             let (epoch, latest, entries) = piece?;
             let mut record = Record::new(epoch, latest);
             record.lists[table].ahead = entries.into();

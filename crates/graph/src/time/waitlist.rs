@@ -13,22 +13,16 @@
 //! | a type of node | the creation of a node, which a slower feed may yet bring forward |
 //! | a relation without times | the [date](crate::time::dates) of an entry |
 
-use std::hash::BuildHasher;
-use std::ops::{Bound, Range, RangeInclusive};
-use std::sync::atomic::AtomicI64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::ops::{Deref, Range, RangeInclusive};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::quality::FixedState;
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 
+use super::level::key_of;
+use super::runs::{Items, Run, Runs};
 use crate::price::Cost;
-use crate::time::moved::{Piece, leaving};
 use crate::{Epoch, Time};
-
-/// The number of words in [`Waitlist::filter`].
-const FILTER_WORDS: usize = 1 << 14;
 
 /// Something that holds for one slot from a time on.
 #[derive(Clone, Hash)]
@@ -131,7 +125,7 @@ impl Changes {
         self.items.len() + self.withdrawn.len()
     }
 
-    /// The memory that they take in a waitlist.
+    /// The memory that they take in a waitlist. A replica's manifest depends on this, through the weight of its log.
     pub fn bytes(&self) -> u64 {
         let width = self.items.first().map_or(0, |it| it.bytes.len() as u64).max(self.row_bytes);
         (self.items.len() as u64).saturating_sub(self.zero_rows) * width
@@ -145,23 +139,29 @@ impl Changes {
             && self.items.is_sorted_by_key(|it| it.time)
             && u32::try_from(self.first as usize + self.items.len() + 1).is_ok()
     }
+}
 
-    /// How many items are known by the time `clock`.
+impl Items for Changes {
+    fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    fn item(&self, at: usize) -> (u32, Time) {
+        (self.items[at].slot, self.items[at].time)
+    }
+
     fn count_by(&self, clock: Time) -> usize {
         self.items.partition_point(|it| it.time <= clock)
     }
 
-    /// How many of the first items leave memory once the clock has reached a time.
-    fn leaving(&self, clock: Time) -> usize {
-        leaving(self.items.len(), self.count_by(clock))
+    fn waiting_bytes(&self) -> u64 {
+        self.bytes()
     }
 
-    /// The latest time that they concern.
     fn latest(&self) -> Option<Time> {
         self.withdrawn.iter().map(|key| key.time).chain(self.items.last().map(|it| it.time)).max()
     }
 
-    /// Some of the items. The withdrawals go with the last piece that the changes are cut into.
     fn piece(&self, places: Range<usize>, is_last: bool) -> Self {
         let (first, items) = (self.first + places.start as u32, self.items[places].to_vec());
         let zeros = items.iter().filter(|it| self.zero_rows > 0 && it.bytes.is_empty()).count();
@@ -170,43 +170,26 @@ impl Changes {
     }
 }
 
-#[derive(Clone)]
-struct Run {
-    epoch: Epoch,
-    changes: Arc<Changes>,
-    /// The latest time in this run.
-    latest: Time,
-    /// The latest time in this run or an earlier one.
-    reach: Time,
-    checksum: u64,
-}
-
-impl Run {
-    fn digest(&self) -> u64 {
-        FixedState::default().hash_one((self.epoch, &self.changes, self.latest, self.reach))
-    }
-
-    fn keys(&self) -> impl Iterator<Item = Key> {
-        let items = (self.changes.first..).zip(&self.changes.items);
-        items.map(|(index, it)| Key { slot: it.slot, time: it.time, epoch: self.epoch, index })
-    }
-}
-
-/// A clone is cheap.
+/// The items of one table that wait at some readable epoch. A clone is cheap.
 #[derive(Clone, Default)]
 pub(crate) struct Waitlist {
-    runs: Vector<Run>,
-    /// For each item, the changes that hold it, and the epoch that withdrew it.
-    index: OrdMap<Key, (Arc<Changes>, Option<Epoch>)>,
-    /// For each remainder of a slot, the latest time that any such item has had. It spares most reads the index.
-    filter: Arc<OnceLock<Box<[AtomicI64]>>>,
+    runs: Runs<Changes>,
+    /// For each item that no longer holds, the epoch that withdrew it.
+    withdrawn: OrdMap<Key, Epoch>,
     /// The latest time of a row that became known after its `row_time`.
     last_late: Option<Time>,
-    bytes: u64,
+}
+
+impl Deref for Waitlist {
+    type Target = Runs<Changes>;
+
+    fn deref(&self) -> &Runs<Changes> {
+        &self.runs
+    }
 }
 
 impl Waitlist {
-    /// The memory that an item takes besides its bytes, in a tree whose nodes may be half empty.
+    /// The memory that an item takes besides its bytes, with its part of the index.
     const ITEM_BYTES: u64 = 192;
 
     /// The cost of an item of this width.
@@ -215,31 +198,25 @@ impl Waitlist {
         Cost::new(width as u64 + Self::ITEM_BYTES, 0, saved) + Cost::logged(saved)
     }
 
-    /// Adds what an epoch changed.
+    /// Adds what an epoch changed. Call [`Waitlist::update_index`] before the next read.
     pub fn push(&mut self, epoch: Epoch, changes: Arc<Changes>) {
-        let Some(latest) = changes.latest() else { return };
-        let reach = self.runs.back().map_or(latest, |last| last.reach.max(latest));
-        let run = Run { epoch, changes, latest, reach, checksum: 0 };
-        let filter =
-            self.filter.get_or_init(|| (0..FILTER_WORDS).map(|_| Time::MIN.into()).collect());
-        for (key, item) in run.keys().zip(&run.changes.items) {
-            filter[key.slot as usize % FILTER_WORDS].fetch_max(key.time, Relaxed);
-            self.index.insert(key, (run.changes.clone(), None));
-            if item.given.is_some_and(|given| given < item.time) {
-                self.last_late = self.last_late.max(Some(item.time));
-            }
-        }
-        for key in &run.changes.withdrawn {
-            self.index.get_mut(key).into_iter().for_each(|it| it.1 = Some(epoch));
-        }
-        self.bytes += run.changes.bytes();
-        self.runs.push_back(Run { checksum: run.digest(), ..run });
+        let late = changes.items.iter().filter(|it| it.given.is_some_and(|given| given < it.time));
+        self.last_late = self.last_late.max(late.map(|it| it.time).max());
+        self.withdrawn.extend(changes.withdrawn.iter().map(|&key| (key, epoch)));
+        self.runs.push(epoch, changes);
     }
 
-    /// Whether any item is later than `clock`.
-    #[inline]
-    pub fn reaches_past(&self, clock: Time) -> bool {
-        self.runs.back().is_some_and(|last| last.reach > clock)
+    /// See [`Runs::update_index`].
+    pub fn update_index(&mut self, clock: Time) {
+        self.runs.update_index(clock);
+    }
+
+    /// See [`Runs::forget`].
+    pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time, moved: Time) {
+        self.runs.forget(clock_from, moved);
+        if !self.withdrawn.is_empty() {
+            self.withdrawn = self.withdrawals().collect();
+        }
     }
 
     /// Whether a row that is later than `clock` may have become known after its `row_time`.
@@ -255,124 +232,49 @@ impl Waitlist {
         (epoch, clock): (Epoch, Time),
         until: Time,
     ) -> impl DoubleEndedIterator<Item = (Key, &Item)> {
-        let last_at = |time| Key { slot, time, epoch: Epoch(u64::MAX), index: u32::MAX };
-        let range = (Bound::Excluded(last_at(clock)), Bound::Included(last_at(until)));
-        let found = (clock < until && self.may_have(slot, clock)).then(|| self.index.range(range));
-        found.into_iter().flatten().filter_map(move |(&key, (changes, withdrawn))| {
-            let holds = key.epoch <= epoch && withdrawn.is_none_or(|it| epoch < it);
-            holds.then(|| (key, &changes.items[(key.index - changes.first) as usize]))
-        })
+        let found = self.index().find(key_of(slot), clock, until);
+        found.filter_map(move |it| self.holding(self.run_of(it), it.at as usize, epoch))
     }
 
     /// Whether a slot may have an item that is later than `clock`.
     #[inline]
     pub fn may_have(&self, slot: u32, clock: Time) -> bool {
-        self.filter.get().is_some_and(|it| it[slot as usize % FILTER_WORDS].load(Relaxed) > clock)
+        self.index().levels_after(clock).any(|level| level.may_have(key_of(slot)))
     }
 
     /// The items whose wait ends as the newest epoch's clock moves over `span`, in order of commit.
     pub fn due(&self, span: RangeInclusive<Time>) -> impl Iterator<Item = &Item> {
-        let (before, after) = span.into_inner();
-        let runs = self.beyond(before).take_while(move |_| before < after);
-        runs.flat_map(move |&Run { epoch, ref changes, .. }| {
-            (changes.count_by(before)..changes.count_by(after)).filter_map(move |index| {
-                let item @ &Item { slot, time, .. } = &changes.items[index];
-                let key = Key { slot, time, epoch, index: changes.first + index as u32 };
-                self.index.get(&key)?.1.is_none().then_some(item)
-            })
-        })
+        self.runs.due(span).filter_map(|(run, at)| Some(self.holding(run, at, Epoch(u64::MAX))?.1))
     }
 
-    /// Forgets the items that wait at no readable epoch. `clock_from` gives the clock of the first readable
-    /// epoch at or after the one that it is given. It also forgets those that leave memory by the clock `moved`.
-    pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time, moved: Time) {
-        for mut run in std::mem::take(&mut self.runs) {
-            if clock_from(run.epoch).max(moved) < run.latest {
-                self.shorten(&mut run, moved);
-                self.runs.push_back(run);
-            } else {
-                run.keys().for_each(|key| drop(self.index.remove(&key)));
-                self.bytes -= run.changes.bytes();
-            }
-        }
-    }
-
-    /// Takes from a run the items that leave memory by the clock `moved`.
-    fn shorten(&mut self, run: &mut Run, moved: Time) {
-        let gone @ 1.. = run.changes.leaving(moved) else { return };
-        let rest = Arc::new(run.changes.piece(gone..run.changes.items.len(), true));
-        run.keys().take(gone).for_each(|key| drop(self.index.remove(&key)));
-        for key in run.keys().skip(gone) {
-            self.index.get_mut(&key).into_iter().for_each(|it| it.0 = rest.clone());
-        }
-        self.bytes = self.bytes + rest.bytes() - run.changes.bytes();
-        // The checksum is changed and not made afresh, so that any damage still shows in it.
-        run.checksum ^= run.digest();
-        run.changes = rest;
-        run.checksum ^= run.digest();
-    }
-
-    /// What leaves memory as the clock moves on from `before` to `after`. A piece is `None` if it has changed in memory.
-    pub fn leaving(
+    /// An item with its key, if it has been committed by an epoch and not withdrawn.
+    #[inline]
+    fn holding<'a>(
         &self,
-        [before, after]: [Time; 2],
-    ) -> impl Iterator<Item = Option<Piece<Changes>>> {
-        self.beyond(before).filter_map(move |run| {
-            let places = run.changes.leaving(before)..run.changes.leaving(after);
-            let piece = run.changes.piece(places, run.latest <= after);
-            let latest = piece.latest()?;
-            Some((run.digest() == run.checksum).then_some((run.epoch, latest, piece)))
-        })
-    }
-
-    /// The changes up to an epoch that concern a time after its clock.
-    pub fn runs_at(
-        &self,
+        run: &'a Run<Changes>,
+        at: usize,
         epoch: Epoch,
-        clock: Time,
-    ) -> impl Iterator<Item = (Epoch, Arc<Changes>)> {
-        let runs = self.beyond(clock).take_while(move |run| run.epoch <= epoch);
-        runs.map(|run| (run.epoch, run.changes.clone()))
+    ) -> Option<(Key, &'a Item)> {
+        let item @ &Item { slot, time, .. } = &run.items.items[at];
+        let key = Key { slot, time, epoch: run.epoch, index: run.items.first + at as u32 };
+        let holds = run.epoch <= epoch && self.withdrawn.get(&key).is_none_or(|&it| epoch < it);
+        holds.then_some((key, item))
     }
 
-    /// Each epoch's changes, as [`Waitlist::push`] took them.
-    pub fn runs(&self) -> impl Iterator<Item = (Epoch, Arc<Changes>)> {
-        self.runs.iter().map(|run| (run.epoch, run.changes.clone()))
+    fn withdrawals(&self) -> impl Iterator<Item = (Key, Epoch)> {
+        let runs = self.beyond(Time::MIN);
+        runs.flat_map(|run| run.items.withdrawn.iter().map(|&key| (key, run.epoch)))
     }
 
     /// Whether it is unchanged in memory.
     pub fn is_intact(&self) -> bool {
-        let is_found =
-            |key: Key| self.index.contains_key(&key) && self.may_have(key.slot, key.time - 1);
-        self.runs.iter().all(|run| run.digest() == run.checksum && run.keys().all(is_found))
-    }
-
-    /// The runs that have an item later than `clock`.
-    fn beyond(&self, clock: Time) -> impl Iterator<Item = &Run> {
-        let first = self.runs.binary_search_by(|run| (run.reach, 0).cmp(&(clock, 1)));
-        let places = first.unwrap_or_else(|first| first)..self.runs.len();
-        places.map(|at| &self.runs[at]).filter(move |run| run.latest > clock)
+        self.runs.is_intact() && self.withdrawn == self.withdrawals().collect()
     }
 
     /// At least the memory that the items which are later than `clock` will take once they are stored.
     pub fn bytes_after(&self, clock: Time) -> u64 {
         self.beyond(clock)
-            .map(|Run { changes, .. }| changes.bytes() + changes.zero_rows * changes.row_bytes)
+            .map(|Run { items, .. }| items.bytes() + items.zero_rows * items.row_bytes)
             .sum()
-    }
-
-    /// The memory of the epochs that have no item later than `clock`.
-    pub fn bytes_by(&self, clock: Time) -> u64 {
-        self.bytes - self.beyond(clock).map(|run| run.changes.bytes()).sum::<u64>()
-    }
-
-    /// The memory that it takes besides its items.
-    pub fn overhead_bytes(&self) -> u64 {
-        self.filter.get().map_or(0, |it| size_of_val(&**it) as u64)
-    }
-
-    /// The memory that the items take.
-    pub fn bytes(&self) -> u64 {
-        self.bytes
     }
 }

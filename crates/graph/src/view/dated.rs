@@ -24,12 +24,6 @@ impl DatedList<'_> {
 }
 
 impl View {
-    /// Whether its relation has no times, and some entry that reads as of an early time must not see.
-    pub fn has_dates(&self) -> bool {
-        let since = self.lists().and_then(|lists| self.times().dates.get(lists.table())?.since);
-        since.is_some_and(|it| it <= self.when.epoch)
-    }
-
     pub(super) fn dated(
         &self,
         table: TableId,

@@ -5,9 +5,8 @@
 //! arithmetic. Last, [`Picks`] reads the entries at those positions. A relation with sealed entries goes through
 //! the same stages in [`Wholes`] and [`Answer`].
 
-use std::sync::Arc;
-
 use super::View;
+use super::ahead::WaitingEntries;
 use super::answer::Answer;
 use super::dated::DatedPicks;
 use super::picks::{Picker, Picks};
@@ -15,7 +14,6 @@ use super::spans::{BLOCK, Spans};
 use super::wholes::Wholes;
 use crate::draw::{self, LANES};
 use crate::state::ListsState;
-use crate::time::ahead::Waiting;
 use crate::{EdgeData, Fanout, Handle, ReadError, Time};
 
 /// Up to this fanout, several lists are drawn from at once, in vector registers.
@@ -106,7 +104,7 @@ impl View {
         let is_listing = matches!(choice.take, Take::From(_)) && lists.schema.timed.is_some();
         let expected = nodes.len().saturating_mul(choice.fanout.0 as usize);
         let waiting = self.waiting(lists, until);
-        let waiting = waiting.as_deref();
+        let waiting = waiting.as_ref();
         if !lists.shelves.is_empty() {
             let mut wholes = Wholes::new(self, lists, waiting, until, window)?;
             if is_listing {
@@ -172,7 +170,7 @@ impl View {
         };
         let waiting = self.waiting(lists, &[]);
         if !lists.shelves.is_empty() {
-            let mut wholes = Wholes::new(self, lists, waiting.as_deref(), &[], None)?;
+            let mut wholes = Wholes::new(self, lists, waiting.as_ref(), &[], None)?;
             return self.with_slots(nodes, |slots| {
                 for slots in slots.chunks(BLOCK) {
                     wholes.find(0, slots)?;
@@ -181,7 +179,7 @@ impl View {
                 Ok(())
             });
         }
-        let mut spans = Spans::new(self, lists, waiting.as_deref(), &[], None)?;
+        let mut spans = Spans::new(self, lists, waiting.as_ref(), &[], None)?;
         self.with_slots(nodes, |slots| {
             for slots in slots.chunks(BLOCK) {
                 degrees.extend(spans.find(0, slots).iter().map(|span| span.len));
@@ -251,10 +249,10 @@ impl View {
     }
 
     /// The entries that are ahead of this epoch's clock, unless a read with these bounds sees none.
-    fn waiting(&self, lists: &ListsState, until: &[Time]) -> Option<Arc<Waiting>> {
+    fn waiting(&self, lists: &ListsState, until: &[Time]) -> Option<WaitingEntries<'_>> {
         let (ahead, clock) = (self.times().ahead.get(lists.table())?, self.when.clock);
         let is_past = || !until.is_empty() && until.iter().all(|&until| until <= clock);
-        if ahead.bytes() == 0 || is_past() { None } else { ahead.at(self.when.epoch, clock) }
+        WaitingEntries::new(ahead, &self.when).filter(|_| !is_past())
     }
 }
 

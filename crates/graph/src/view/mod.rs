@@ -7,6 +7,7 @@
 //! Reads take no lock, and keep their scratch space from call to call. Handles come from the
 //! network, so each is checked.
 
+mod ahead;
 mod answer;
 mod archived;
 mod dated;

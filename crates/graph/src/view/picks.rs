@@ -8,13 +8,13 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
+use super::ahead::WaitingEntries;
 use super::spans::Span;
 use crate::lists::entries::Entry;
 use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
 use crate::state::ListsState;
-use crate::time::ahead::Waiting;
 use crate::{EdgeData, Handle, NodeId, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
@@ -63,7 +63,7 @@ impl<'a> Picker<Span<'a>> for Picks<'a> {
 
 pub(super) struct Picks<'a> {
     schema: &'a Schema,
-    waiting: Option<&'a Waiting>,
+    waiting: Option<&'a WaitingEntries<'a>>,
     neighbors: &'a mut Vec<Handle>,
     edges: Option<&'a mut EdgeData>,
     /// The first `count` say where each pick's entry is, unless that is in a tail.
@@ -86,7 +86,7 @@ impl<'a> Picks<'a> {
     /// `expected` is about how many entries will be picked in all.
     pub fn new(
         ListsState { schema, lists, .. }: &'a ListsState,
-        waiting: Option<&'a Waiting>,
+        waiting: Option<&'a WaitingEntries<'a>>,
         expected: usize,
         neighbors: &'a mut Vec<Handle>,
         edges: Option<&'a mut EdgeData>,

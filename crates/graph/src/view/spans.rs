@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
+use super::ahead::WaitingEntries;
 use crate::lists::Lists;
 use crate::lists::list::{List, Place};
 use crate::lists::sealed::layout::shelf_of;
@@ -15,7 +16,7 @@ use crate::lists::search::Search;
 use crate::lists::tails::TailRecord;
 use crate::machine::{Subset, prefetch_all};
 use crate::state::ListsState;
-use crate::time::ahead::{NewEntries, Waiting};
+use crate::time::ahead::NewEntries;
 use crate::{NodeId, ReadError, Time};
 
 /// The most nodes in a block.
@@ -28,7 +29,7 @@ pub(super) struct Span<'a> {
     /// The position in the list at which it begins.
     pub first: u64,
     pub len: u64,
-    /// If it reaches past the end of its list, it goes on with the [`Waiting`] entries from this index.
+    /// If it reaches past the end of its list, it goes on with the [`WaitingEntries`] from this number.
     pub ahead: u32,
 }
 
@@ -38,13 +39,13 @@ impl Span<'_> {
     pub fn waiting<'w>(
         &self,
         position: u64,
-        all: Option<&'w Waiting>,
+        all: Option<&WaitingEntries<'w>>,
     ) -> Option<(&'w NewEntries, usize)> {
         Some(all?.entry(self.ahead + position.checked_sub(self.list.len)? as u32))
     }
 
     /// When the entry at a position became known.
-    pub fn known_at(&self, position: u64, all: Option<&Waiting>) -> Time {
+    pub fn known_at(&self, position: u64, all: Option<&WaitingEntries>) -> Time {
         match self.waiting(position, all) {
             Some((run, at)) => run.edges.known()[at],
             None => self.list.time(position),
@@ -65,7 +66,7 @@ pub(super) struct Spans<'a> {
     shelves: &'a Shelves,
     /// The start of the relation's window.
     pub horizon: Time,
-    waiting: Option<&'a Waiting>,
+    waiting: Option<&'a WaitingEntries<'a>>,
     /// For each node of the request, the latest time that an entry may have. Empty if there is no bound.
     until: &'a [Time],
     /// How much earlier than that time an entry may be.
@@ -83,7 +84,7 @@ impl<'a> Spans<'a> {
     pub fn new(
         view: &'a View,
         ListsState { schema, lists, shelves, .. }: &'a ListsState,
-        waiting: Option<&'a Waiting>,
+        waiting: Option<&'a WaitingEntries<'a>>,
         until: &'a [Time],
         window: Option<i64>,
     ) -> Result<Self, ReadError> {
@@ -251,13 +252,15 @@ impl<'a> Spans<'a> {
 
     /// Lengthens each span by its node's entries that are ahead of the clock.
     #[inline(never)]
-    fn add_waiting(&mut self, waiting: &Waiting, slots: &[u32], until: &[Time]) {
-        for (at, &slot) in slots.iter().enumerate() {
-            let until = until.get(at);
-            let times = until.map_or(Time::MIN..=Time::MAX, |&until| self.since(until)..=until);
-            let (entries, span) = (waiting.find(slot, times), &mut self.found[at]);
-            (span.ahead, span.len) = (entries.start, span.len + entries.len() as u64);
-        }
+    fn add_waiting(&mut self, waiting: &WaitingEntries, slots: &[u32], until: &[Time]) {
+        let mut found = std::mem::take(&mut self.found);
+        let times =
+            |at| until.get(at).map_or(Time::MIN..=Time::MAX, |&it: &Time| self.since(it)..=it);
+        waiting.find(slots, times, |at, entries| {
+            (found[at].ahead, found[at].len) =
+                (entries.start, found[at].len + entries.len() as u64);
+        });
+        self.found = found;
     }
 
     /// The earliest time that an entry may have, given the latest.

@@ -2,7 +2,7 @@
 
 use super::View;
 use crate::time::waitlist::{Item, Role, Wait, Waitlist};
-use crate::{Handle, RowSteps, Time};
+use crate::{RowSteps, Time};
 
 /// The rows of a group that wait at a view's epoch.
 pub(super) struct WaitingRows<'a> {
@@ -23,14 +23,6 @@ impl View {
             list,
             steps: group.schema.row_steps(),
         })
-    }
-
-    /// Whether the creation of any of these nodes waits for the clock. It is false if one of them is unknown.
-    pub fn is_any_unborn(&self, nodes: &[Handle]) -> bool {
-        let (own, mut slots) = (self.nodes(), Vec::new());
-        self.has_unborn()
-            && own.find(nodes, &self.when, &mut slots).is_ok()
-            && slots.iter().any(|&slot| self.times().unborn(slot, &self.when).is_some())
     }
 
     fn has_unborn(&self) -> bool {

@@ -7,12 +7,12 @@ use std::hint::select_unpredictable;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
+use super::ahead::WaitingEntries;
 use super::runs::Runs;
 use super::spans::{BLOCK, Spans};
 use crate::lists::sealed::segment::Reader;
 use crate::machine::prefetch_far;
 use crate::state::ListsState;
-use crate::time::ahead::Waiting;
 use crate::{Damage, NodeId, ReadError, Time};
 
 /// A read is of the newest graph unless it is as of a time that lies this share of the sealed history back.
@@ -30,7 +30,7 @@ pub(super) struct Whole {
 pub(super) struct Wholes<'a> {
     view: &'a View,
     pub lists: &'a ListsState,
-    pub waiting: Option<&'a Waiting>,
+    pub waiting: Option<&'a WaitingEntries<'a>>,
     until: &'a [Time],
     pub runs: Runs<'a>,
     pub spans: Spans<'a>,
@@ -44,7 +44,7 @@ impl<'a> Wholes<'a> {
     pub fn new(
         view: &'a View,
         lists: &'a ListsState,
-        waiting: Option<&'a Waiting>,
+        waiting: Option<&'a WaitingEntries<'a>>,
         until: &'a [Time],
         window: Option<i64>,
     ) -> Result<Self, ReadError> {

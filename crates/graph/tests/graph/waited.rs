@@ -122,3 +122,21 @@ fn a_damaged_file_fails_only_the_epochs_that_need_it() {
     assert!(matches!(replica.view(Epoch(5)), Err(ViewError::Unreadable(Some(_)))));
     assert!(replica.view(Epoch(99)).is_ok());
 }
+
+#[test]
+fn long_lists_that_wait_for_many_epochs_are_right_at_each_of_them() {
+    for (seed, (nodes, entries, lead)) in (0..).zip([(3, 150, 300), (8, 60, 100), (40, 100, 30)]) {
+        let mut pair = Pair::new(timed_schema(None, false), &vec![2; nodes], seed);
+        pair.model.lead = lead;
+        pair.replica.save_alone(Some(Work::Waited), &mut |_| ()).unwrap();
+        for write in 1..=24 {
+            pair.write(0, 2, entries);
+            if write % 12 == 0 {
+                pair.check_all();
+                pair.replica.save_alone(None, &mut |_| ()).unwrap();
+            }
+        }
+        pair.check_all();
+        pair.replica.scrub_memory(&mut |_| ()).unwrap();
+    }
+}

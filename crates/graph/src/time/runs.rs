@@ -1,0 +1,257 @@
+//! What one table has set aside until the clock reaches it.
+//!
+//! Each epoch adds a *run* of items in order of time. An item waits at the epochs from that of its run on whose clock
+//! is before its time. It stays here until no readable epoch is one of those, or it has [moved](super::waited) to disk.
+//! [Entries of lists](super::ahead) and [all other items](super::waitlist) differ only in what their runs hold.
+
+use std::hash::{BuildHasher, Hash};
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use foldhash::quality::FixedState;
+use imbl::Vector;
+
+use super::index::Index;
+use super::level::{Level, Pointer, key_of};
+use crate::{Epoch, Time};
+
+/// What one epoch has set aside, in order of time. Its items are numbered from 0.
+pub(crate) trait Items: Hash {
+    fn len(&self) -> usize;
+
+    /// The slot and the time of an item.
+    fn item(&self, at: usize) -> (u32, Time);
+
+    /// How many are known by the time `clock`.
+    fn count_by(&self, clock: Time) -> usize;
+
+    /// The latest time that they concern, or `None` if they change nothing.
+    fn latest(&self) -> Option<Time>;
+
+    /// Some of the items. What belongs to none of them goes with the last piece that they are cut into.
+    fn piece(&self, places: Range<usize>, is_last: bool) -> Self;
+
+    /// The memory that they take while they wait, with their part of the index.
+    fn waiting_bytes(&self) -> u64;
+}
+
+/// Some of what an epoch set aside, with that epoch and the latest time in it.
+pub(crate) type Piece<T> = (Epoch, Time, T);
+
+pub(crate) struct Run<T> {
+    pub epoch: Epoch,
+    pub items: Arc<T>,
+    /// Its items are not earlier than this, and are so many. Most runs that wait can thus be passed by unread.
+    earliest: Time,
+    len: usize,
+    bytes: u64,
+    /// The latest time in this run.
+    latest: Time,
+    /// The latest time in this run or an earlier one.
+    reach: Time,
+    checksum: u64,
+}
+
+impl<T> Clone for Run<T> {
+    fn clone(&self) -> Self {
+        Self { items: self.items.clone(), ..*self }
+    }
+}
+
+impl<T: Items> Run<T> {
+    /// The places of the items that are later than `before`, and not later than `after`.
+    pub fn between(&self, before: Time, after: Time) -> Range<usize> {
+        let count_by = |clock| match clock {
+            _ if clock < self.earliest => 0,
+            _ if clock >= self.latest => self.len,
+            _ => self.items.count_by(clock),
+        };
+        count_by(before)..count_by(after)
+    }
+
+    /// How many of the first items leave memory once the clock has reached a time. A power of two of them stay, so
+    /// that a run whose items wait for very different times is cut only a few times, and alike on every replica.
+    fn leaving(&self, clock: Time) -> usize {
+        match self.between(clock, Time::MAX).len() {
+            0 => self.len,
+            waiting => self.len.saturating_sub(waiting.next_power_of_two()),
+        }
+    }
+
+    /// The same without its first items.
+    fn without(&self, gone: usize) -> Self {
+        let items = Arc::new(self.items.piece(gone..self.len, true));
+        let rest = Self { len: items.len(), bytes: items.waiting_bytes(), items, ..*self };
+        // The checksum is changed and not made afresh, so that any damage still shows in it.
+        Self { checksum: self.checksum ^ self.digest() ^ rest.digest(), ..rest }
+    }
+
+    fn digest(&self) -> u64 {
+        let Self { epoch, items, earliest, len, latest, reach, .. } = self;
+        FixedState::default().hash_one((epoch, items, earliest, len, latest, reach))
+    }
+
+    fn pointers(&self, run: u32) -> impl Iterator<Item = Pointer> {
+        (0..self.len).map(move |at| {
+            let (slot, time) = self.items.item(at);
+            Pointer { key: key_of(slot), time, run, at: at as u32 }
+        })
+    }
+}
+
+/// A clone is cheap.
+pub(crate) struct Runs<T> {
+    /// In order of epoch.
+    runs: Vector<Run<T>>,
+    index: Index,
+    /// How many of the first runs the index has.
+    indexed: usize,
+    bytes: u64,
+}
+
+impl<T> Clone for Runs<T> {
+    fn clone(&self) -> Self {
+        Self { runs: self.runs.clone(), index: self.index.clone(), ..*self }
+    }
+}
+
+impl<T> Default for Runs<T> {
+    fn default() -> Self {
+        Self { runs: Vector::new(), index: Index::default(), indexed: 0, bytes: 0 }
+    }
+}
+
+impl<T: Items> Runs<T> {
+    /// Adds what must wait from `epoch` on. Call [`Runs::update_index`] before the next read.
+    pub fn push(&mut self, epoch: Epoch, items: Arc<T>) {
+        let Some(latest) = items.latest() else { return };
+        let reach = self.runs.back().map_or(latest, |last| last.reach.max(latest));
+        let (len, bytes) = (items.len(), items.waiting_bytes());
+        let earliest = if len == 0 { latest } else { items.item(0).1 };
+        let run = Run { epoch, items, earliest, len, bytes, latest, reach, checksum: 0 };
+        self.runs.push_back(Run { checksum: run.digest(), ..run });
+        self.bytes += bytes;
+    }
+
+    /// Adds the new runs to the index. Reads will be quickest at epochs with this clock or a later one.
+    pub fn update_index(&mut self, clock: Time) {
+        let mut new = Vec::with_capacity(self.from(self.indexed).map(|run| run.len).sum());
+        for (number, run) in (self.indexed as u32..).zip(self.from(self.indexed)) {
+            new.extend(run.pointers(number));
+        }
+        if !new.is_empty() {
+            self.index.add(new, clock);
+        }
+        self.indexed = self.runs.len();
+    }
+
+    #[inline(always)]
+    pub fn index(&self) -> &Index {
+        assert!(self.indexed == self.runs.len(), "what waits is read before it has been indexed");
+        &self.index
+    }
+
+    /// The run of one of the index's pointers.
+    #[inline(always)]
+    pub fn run_of(&self, pointer: Pointer) -> &Run<T> {
+        &self.runs[pointer.run as usize]
+    }
+
+    /// How many runs an epoch has. They are the first ones.
+    pub fn count_at(&self, epoch: Epoch) -> u32 {
+        self.partition_point(|run| run.epoch <= epoch) as u32
+    }
+
+    /// Whether any item is later than `clock`.
+    #[inline]
+    pub fn reaches_past(&self, clock: Time) -> bool {
+        self.runs.back().is_some_and(|last| last.reach > clock)
+    }
+
+    /// The runs that concern a time after `clock`.
+    pub fn beyond(&self, clock: Time) -> impl Iterator<Item = &Run<T>> {
+        self.from(self.partition_point(|run| run.reach <= clock))
+            .filter(move |run| run.latest > clock)
+    }
+
+    /// The items whose wait ends as the newest epoch's clock moves over `span`, in order of commit.
+    pub fn due(&self, span: RangeInclusive<Time>) -> impl Iterator<Item = (&Run<T>, usize)> {
+        let (before, after) = span.into_inner();
+        let runs = self.beyond(before).take_while(move |_| before < after);
+        runs.flat_map(move |run| run.between(before, after).map(move |at| (run, at)))
+    }
+
+    /// Forgets the items that wait at no readable epoch. `clock_from` gives the clock of the first readable
+    /// epoch at or after the one that it is given. It also forgets those that leave memory by the clock `moved`.
+    pub fn forget(&mut self, clock_from: impl Fn(Epoch) -> Time, moved: Time) {
+        // For each run that stays, its new number and how many of its first items go.
+        let (mut changes, mut kept) = (Vec::new(), Vector::new());
+        for run in &self.runs {
+            let is_needed = clock_from(run.epoch).max(moved) < run.latest;
+            let gone = is_needed.then(|| run.leaving(moved));
+            changes.push(gone.map(|gone| (kept.len() as u32, gone as u32)));
+            kept.extend(gone.map(|gone| if gone == 0 { run.clone() } else { run.without(gone) }));
+        }
+        if changes.iter().all(|it| matches!(it, Some((_, 0)))) {
+            return;
+        }
+        self.index.change(|pointer| {
+            // A pointer that has changed in memory is dropped, and the next scrub misses it.
+            let (run, gone) = (*changes.get(pointer.run as usize)?)?;
+            Some(Pointer { run, at: pointer.at.checked_sub(gone)?, ..pointer })
+        });
+        self.indexed = changes[..self.indexed].iter().flatten().count();
+        (self.bytes, self.runs) = (kept.iter().map(|run| run.bytes).sum(), kept);
+    }
+
+    /// What leaves memory as the clock moves on from `before` to `after`. A piece is `None` if it has changed in memory.
+    pub fn leaving(&self, [before, after]: [Time; 2]) -> impl Iterator<Item = Option<Piece<T>>> {
+        self.beyond(before).filter_map(move |run| {
+            let piece =
+                run.items.piece(run.leaving(before)..run.leaving(after), run.latest <= after);
+            let latest = piece.latest()?;
+            Some((run.digest() == run.checksum).then_some((run.epoch, latest, piece)))
+        })
+    }
+
+    /// The items of each epoch up to this one that concern a time after its clock.
+    pub fn runs_at(&self, epoch: Epoch, clock: Time) -> impl Iterator<Item = (Epoch, Arc<T>)> {
+        let runs = self.beyond(clock).take_while(move |run| run.epoch <= epoch);
+        runs.map(|run| (run.epoch, run.items.clone()))
+    }
+
+    /// Each epoch's items, as [`Runs::push`] took them.
+    pub fn runs(&self) -> impl Iterator<Item = (Epoch, Arc<T>)> {
+        self.runs.iter().map(|run| (run.epoch, run.items.clone()))
+    }
+
+    /// Whether the items are unchanged in memory, and the index has just their pointers.
+    pub fn is_intact(&self) -> bool {
+        let add = |sum: u64, it: Pointer| sum.wrapping_add(FixedState::default().hash_one(it));
+        let pointers = (0..).zip(&self.runs).flat_map(|(number, run)| run.pointers(number));
+        self.runs.iter().all(|run| run.digest() == run.checksum)
+            && self.index().levels().all(Level::is_consistent)
+            && self.index().levels().flat_map(|it| it.pointers.iter().copied()).fold(0, add)
+                == pointers.fold(0, add)
+    }
+
+    /// The memory of the epochs that have no item later than `clock`.
+    pub fn bytes_by(&self, clock: Time) -> u64 {
+        self.bytes - self.beyond(clock).map(|run| run.bytes).sum::<u64>()
+    }
+
+    /// The memory that the items and the index take.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The runs from a number on.
+    fn from(&self, first: usize) -> impl Iterator<Item = &Run<T>> {
+        (first < self.runs.len()).then(|| self.runs.focus().narrow(first..)).into_iter().flatten()
+    }
+
+    fn partition_point(&self, is_before: impl Fn(&Run<T>) -> bool) -> usize {
+        let place = self.runs.binary_search_by(|run| 1.cmp(&if is_before(run) { 2 } else { 0 }));
+        place.unwrap_or_else(|place| place)
+    }
+}
