@@ -119,6 +119,8 @@ pub(super) struct Version {
     pub node: u32,
     pub time: i64,
     pub row: RowHash,
+    /// Whether it is the zeros that its node began with. They go if a slower feed creates the node sooner.
+    pub is_blank: bool,
 }
 
 /// How long each table was at an epoch.
@@ -290,6 +292,7 @@ impl History {
                 node,
                 time: created[node as usize],
                 row,
+                is_blank: true,
             }));
         }
     }
@@ -319,7 +322,12 @@ impl History {
                     superseded += 1;
                     continue;
                 }
-                rows.versions.push(Version { node, time: given_at(at).max(arrival), row });
+                rows.versions.push(Version {
+                    node,
+                    time: given_at(at).max(arrival),
+                    row,
+                    is_blank: false,
+                });
             }
         }
         superseded

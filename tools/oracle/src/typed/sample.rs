@@ -329,7 +329,13 @@ impl Oracle {
     /// step, or the node's first if it has none so early.
     fn row(&self, extent: &Extent, group: usize, node: u32, time: Option<i64>) -> RowHash {
         let (own, all) = (self.versions[group].of(node), &self.history.rows[group].versions);
-        let is_held = |version: &&u32| **version < extent.versions[group];
+        let nodes =
+            &self.history.nodes[self.rules().type_named(self.rules().groups[group].node_type)];
+        let is_held = |&&at: &&u32| {
+            let version = all[at as usize];
+            at < extent.versions[group]
+                && !(version.is_blank && nodes.created(node, extent.epoch) < version.time)
+        };
         let known = time.map_or(own.len(), |time| {
             let start = self.history.eras.step_start(time);
             own.partition_point(|&version| all[version as usize].time <= start)
