@@ -120,7 +120,8 @@ fn a_read_of_any_epoch_is_right_and_allocates_little_however_much_waits() {
     (0..WRITES).for_each(|it| replica.apply_at(epoch_of(it), clock_at(it), [&part(it)]).unwrap());
     let nodes = Vec::from_iter((0..200).map(Handle));
     for write in (0..WRITES).step_by(23).chain(WRITES - 4..WRITES) {
-        let (view, mut counts, mut drawn) = (replica.view(epoch_of(write)).unwrap(), vec![], vec![]);
+        let (view, mut counts, mut drawn) =
+            (replica.view(epoch_of(write)).unwrap(), vec![], vec![]);
         let mut rows = Vec::new();
         let Bytes { allocated, .. } = measure(|| {
             view.draw(&nodes, write, Fanout(10), usize::MAX, &mut counts, &mut drawn).unwrap();
@@ -160,7 +161,8 @@ fn what_waits_takes_no_more_memory_than_is_charged_and_leaves_once_it_is_saved()
     for write in 0..WRITES {
         let (part, before) = (part(write), charged());
         let cost = replica.cost_of(&part.encode());
-        let bytes = measure(|| replica.apply_at(epoch_of(write), clock_at(write), [&part]).unwrap());
+        let bytes =
+            measure(|| replica.apply_at(epoch_of(write), clock_at(write), [&part]).unwrap());
         let room = before + (cost.lasting_memory + cost.passing_memory) as i64;
         assert!(held + bytes.peak <= room, "write {write}: {held} and {} of {room}", bytes.peak);
         (held, allocated) = (held + bytes.held, allocated + bytes.allocated);
