@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from . import Error, Loader, LoaderBatch, _native, connect
+from . import Error, Loader, LoaderBatch, TypedLoaderBatch, _native, connect
 
 
 def main() -> None:
@@ -29,8 +29,10 @@ def main() -> None:
     for request in requests:
         if request is not None:
             seeds = np.array(request["batches"])
-            options = {"batch_size": seeds.shape[1], "seed": request["seed"], **settings["loader"]}
-            batches = iter(Loader(graph, input_nodes=seeds.ravel(), **options))
+            options = {"batch_size": seeds.shape[1], **request["loader"], **settings["loader"]}
+            ids, node_type = seeds.ravel(), request["node_type"]
+            nodes = (node_type, ids) if node_type else ids
+            batches = iter(Loader(graph, input_nodes=nodes, **options))
         print(json.dumps(take(batches)), flush=True)
 
 
@@ -41,30 +43,66 @@ def lines() -> Iterator[Any]:
     sys.exit()
 
 
-def take(batches: Iterator[LoaderBatch]) -> dict[str, Any]:
+def take(batches: Iterator[LoaderBatch | TypedLoaderBatch]) -> dict[str, Any]:
     asked = time.monotonic()
     try:
         batch = next(batches)
     except Error as error:
         return {"failed": str(error)}
     waited = duration(time.monotonic() - asked)
-    arrays = buffer(batch.n_id), buffer(batch.edge_index), buffer(batch.x)
+    began = time.thread_time()
+    whole, parts = (digest(batch), []) if isinstance(batch, LoaderBatch) else (0, digests(batch))
+    nodes, edges = batch._parts()
     held = {
         "epoch": batch.epoch,
         "seed": batch.seed,
-        "clock": 0,  # Only a graph with times has a clock, and `--python` never uses one.
-        "digest": _native.digest(*arrays, batch.num_sampled_nodes, batch.num_sampled_edges),
+        "clock": 0,  # `shoal bench` fills this in.
+        "digest": whole,
+        "digest_cpu": duration(time.thread_time() - began),
         "lag": duration(batch.lag),
-        "nodes": len(batch.n_id),
-        "edges": batch.edge_index.shape[1],
+        "nodes": sum(len(it.n_id) for it in nodes.values()),
+        "edges": sum(it.edge_index.shape[1] for it in edges.values()),
         **batch.stats,
     }
-    return {"held": {"waited": waited, "held": held}}
+    return {"held": {"waited": waited, "held": held, "parts": parts}}
 
 
-def buffer(array: Any) -> _native.Buffer:
-    """The memory under an array."""
-    return array if isinstance(array, _native.Buffer) else buffer(array.base)
+def digest(batch: LoaderBatch) -> int:
+    edge_data = [buffer(it) for it in (batch.batch, batch.time, batch.edge_attr, batch.e_id)]
+    return _native.digest(
+        n_id=buffer(batch.n_id),
+        edge_index=buffer(batch.edge_index),
+        x=buffer(batch.x),
+        num_sampled_nodes=batch.num_sampled_nodes,
+        num_sampled_edges=batch.num_sampled_edges,
+        edge_data=None if batch.time is None else edge_data,
+    )
+
+
+def digests(batch: TypedLoaderBatch) -> list[tuple[tuple[str, ...], int]]:
+    """Names and digests: of each type's nodes, each group's rows and each relation's edges."""
+    parts: list[tuple[tuple[str, ...], int]] = []
+    for name, nodes in batch.nodes.items():
+        n_id, subgraphs = buffer(nodes.n_id), [buffer(nodes.batch), None, None, None]
+        counts = nodes.num_sampled_nodes
+        parts.append(
+            ((name,), _native.digest(n_id=n_id, num_sampled_nodes=counts, edge_data=subgraphs))
+        )
+        for group, x in nodes.features.items():
+            parts.append(((name, group), _native.digest(n_id=n_id, x=buffer(x))))
+    for key, edges in batch.edges.items():
+        own = _native.digest(
+            edge_index=buffer(edges.edge_index),
+            num_sampled_edges=edges.num_sampled_edges,
+            edge_data=[None, buffer(edges.time), buffer(edges.edge_attr), buffer(edges.e_id)],
+        )
+        parts.append((key, own))
+    return parts
+
+
+def buffer(array: Any) -> _native.Buffer | None:
+    """The memory under an array, if there is an array."""
+    return array if array is None or isinstance(array, _native.Buffer) else buffer(array.base)
 
 
 def duration(seconds: float) -> dict[str, int]:

@@ -145,9 +145,11 @@ def cores() -> int: ...
 def memory_bytes() -> int: ...
 def nanoseconds(text: str) -> int | None: ...
 def digest(
-    n_id: Buffer,
-    edge_index: Buffer,
-    x: Buffer,
-    num_sampled_nodes: list[int],
-    num_sampled_edges: list[int],
+    *,
+    n_id: Buffer | None = None,
+    edge_index: Buffer | None = None,
+    x: Buffer | None = None,
+    num_sampled_nodes: list[int] = ...,
+    num_sampled_edges: list[int] = ...,
+    edge_data: list[Buffer | None] | None = None,
 ) -> int: ...

@@ -80,23 +80,34 @@ impl Region {
     }
 }
 
-/// The digest of a batch as Python holds it, for `shoal bench --python`.
+/// The digest of a batch as Python holds it, or of one part of a batch with types, for `shoal bench --python`.
+/// `edge_data` has its `batch`, `time`, `edge_attr` and `e_id`.
 #[pyfunction]
+#[pyo3(signature = (*, n_id=None, edge_index=None, x=None, num_sampled_nodes=vec![], num_sampled_edges=vec![], edge_data=None))]
 pub fn digest(
-    n_id: &Buffer,
-    edge_index: &Buffer,
-    x: &Buffer,
+    n_id: Option<&Buffer>,
+    edge_index: Option<&Buffer>,
+    x: Option<&Buffer>,
     num_sampled_nodes: Vec<usize>,
     num_sampled_edges: Vec<usize>,
+    edge_data: Option<[Option<PyRef<Buffer>>; 4]>,
 ) -> PyResult<u64> {
-    let parts = Parts {
-        n_id: n_id.of_a_batch::<i64>()?,
-        edge_index: edge_index.of_a_batch::<i64>()?,
-        x: x.of_a_batch::<u8>()?,
+    fn values<T: 'static>(buffer: Option<&Buffer>) -> PyResult<&[T]>
+    where
+        shoal_client::Buffer<T>: DerefMut<Target = [T]>,
+    {
+        buffer.map_or(Ok(&[]), |it| Ok(it.of_a_batch::<T>()?))
+    }
+    let digest = shoal_digest::digest(&Parts {
+        n_id: values(n_id)?,
+        edge_index: values(edge_index)?,
+        x: values(x)?,
         num_sampled_nodes: &num_sampled_nodes,
         num_sampled_edges: &num_sampled_edges,
-    };
-    Ok(shoal_digest::digest(&parts).0)
+    });
+    let Some(edge_data) = edge_data else { return Ok(digest.0) };
+    let [batch, time, attr, e_id] = edge_data.each_ref().map(Option::as_deref);
+    Ok(digest.with_edge_data(values(batch)?, values(time)?, values(attr)?, values(e_id)?).0)
 }
 
 pub fn batch(py: Python, batch: TypedBatch) -> PyResult<Bound<PyDict>> {

@@ -78,3 +78,45 @@ def test_every_batch_of_the_typed_variant_is_checked(tmp_path):
     right = report([*argv[:at], "--typed", *argv[at + 2 :]])
     assert right["batches_checked"] == right["batches"] > 0
     assert (right["typed"], right["batches_wrong"], right["read_errors"]) == (True, 0, 0)
+
+
+def with_times(folder, options, python=sys.executable):
+    size = "--nodes 5000 --edges 30000 --servers 3 --trainers 2 --edges-per-second 2000"
+    timing = "--phases throughput --warm-up 0s --timeout 60s"
+    words = f"{size} {timing} {options}".split()
+    return report([BIN / "shoal", "bench", *words, "--python", python, "--dir", folder, "--json"])
+
+
+U_WITH_FEEDS = "--size U8 --feeds --feed-lag 300ms"
+
+
+@pytest.mark.parametrize(
+    "options", ["--typed", "--timed", "--size U32 --default-prefetch", U_WITH_FEEDS]
+)
+def test_python_trainers_are_checked_with_types_and_times(tmp_path, options):
+    right = with_times(tmp_path, options)
+    assert right["batches_checked"] == right["batches"] > 0
+    assert (right["python"], right["batches_wrong"], right["read_errors"]) == (True, 0, 0)
+
+
+def test_one_wrong_bit_in_any_array_of_u_is_noticed(tmp_path):
+    spoiler = tmp_path / "python"
+    spoiler.write_text(f"""#!{sys.executable}
+import itertools
+from shoal import _bench
+turns = itertools.count()
+def spoil(batch):
+    inputs = id(batch.input_id), id(batch.seed_time)
+    arrays = [it for it in batch._arrays() if id(it) not in inputs]
+    # Three types have three arrays each, and so have six relations.
+    assert len(arrays) == 27
+    arrays[next(turns) % 27].reshape(-1).view("uint8")[-1] ^= 1
+    return batch
+Loader = _bench.Loader
+_bench.Loader = lambda *args, **options: map(spoil, Loader(*args, **options))
+_bench.main()
+""")
+    spoiler.chmod(0o755)
+    wrong = with_times(tmp_path, U_WITH_FEEDS, spoiler)
+    assert wrong["batches_wrong"] == wrong["batches"] > 0
+    assert (wrong["read_errors"], wrong["batches_per_s"]) == (0, None)

@@ -3,7 +3,7 @@
 //! The oracle is built from the graph's generator and from every write that was acknowledged since the
 //! import, including those of earlier runs. So a run can be checked only together with the logs of
 //! those before it. The work can be split over several machines, each of which checks a [`Share`] of
-//! the batches and saves its verdict among the logs.
+//! the batches and saves its verdict among the logs. Or only a random sample of the batches is checked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -20,11 +20,26 @@ use crate::recompute::{Case, Written, recompute};
 use crate::share::Share;
 
 impl Run {
-    /// A set of verdicts that together cover every batch, or `None` if some share has not been checked.
+    /// A set of verdicts that together cover every share, or `None` if some share has not been checked. Of
+    /// several sets it is one that found a wrong batch, or else the one that checked the most.
     pub(crate) fn full_verdict(&self) -> Option<Vec<&Verdict>> {
         let all_of =
             |count| (0..count).map(|index| self.verdicts.get(&Share { count, index })).collect();
-        self.verdicts.keys().find_map(|share| all_of(share.count))
+        self.verdicts.keys().filter_map(|share| all_of(share.count)).max_by_key(
+            |set: &Vec<&Verdict>| {
+                (set.iter().any(|it| it.wrong > 0), set.iter().map(|it| it.checked).sum::<u64>())
+            },
+        )
+    }
+
+    /// Whether `share` has been checked whole, or by a `sample` of this size. A check that found a wrong batch is
+    /// final, so that another sample cannot hide it.
+    fn is_checked(&self, share: Share, sample: Option<u64>) -> bool {
+        let suffices = |it: &Verdict| {
+            it.left_out == 0 || it.wrong > 0 || sample.is_some_and(|size| it.checked >= size)
+        };
+        self.verdicts.get(&share).is_some_and(suffices)
+            || self.full_verdict().is_some_and(|set| set.into_iter().all(suffices))
     }
 
     /// Says how many trainers' and writers' logs there are, if some are missing.
@@ -40,13 +55,13 @@ impl Run {
     }
 }
 
-/// Checks `share` of each run that has not been checked, and saves the verdicts in `logs`.
-pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
+/// Checks `share` of each run that has not been checked, and saves the verdicts in `logs`. With a `sample`, it
+/// checks only so many batches of each.
+pub fn check(runs: &mut [Run], share: Share, sample: Option<u64>, logs: &Path) -> Result<()> {
     let wanted = |run: &Run| {
         run.writers.len() as u32 == run.plan().writers()
             && !run.trainers.is_empty()
-            && run.full_verdict().is_none()
-            && !run.verdicts.contains_key(&share)
+            && !run.is_checked(share, sample)
     };
     let kind = |run: &Run| (run.conductor.graph, run.plan().dtype as usize);
     let kinds: BTreeSet<_> = runs.iter().filter(|run| wanted(run)).map(kind).collect();
@@ -58,9 +73,13 @@ pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
         eprintln!("check: building the oracle");
         let (writes, plan) = (acknowledged(&runs)?, runs[0].plan().clone());
         runs.retain(|run| wanted(run) && run.plan().dtype == dtype);
-        let mut cases = Vec::new();
+        let (mut cases, mut left_out) = (Vec::new(), Vec::new());
         for (index, run) in runs.iter().enumerate() {
-            cases.extend(cases_of(run, index, share, &graph)?);
+            let all = cases_of(run, index, share, &graph)?;
+            let size = sample.map_or(all.len(), |size| all.len().min(size as usize));
+            left_out.push((all.len() - size) as u64);
+            // The generator is seeded by the system, so nothing in the run can foresee the sample.
+            cases.extend(fastrand::choose_multiple(all, size));
         }
         let wrong = recompute(&graph, &plan, dtype, &writes, &mut cases)?;
         for (index, run) in runs.into_iter().enumerate() {
@@ -69,6 +88,7 @@ pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
             let verdict = Verdict {
                 share,
                 checked,
+                left_out: left_out[index],
                 wrong: own.clone().count() as u64,
                 first_wrong: own.next().cloned(),
             };
@@ -90,16 +110,20 @@ fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
             writes.extend(log.acks.iter().zip(0..).map(|(&ack, number)| Written {
                 ack,
                 stream,
+                feed: run.plan().feeds().map(|_| log.stream),
                 number,
                 place: number * streams.len() as u64 + log.stream as u64,
             }));
         }
     }
+    // The sort is stable, so the writes that a feed sent in one call stay in order.
     writes.sort_by_key(|write| write.ack.position);
     for pair in writes.windows(2) {
         let (earlier, later) = (pair[0].ack, pair[1].ack);
+        let is_one_call = pair[0].feed.is_some()
+            && (pair[0].stream, earlier.done) == (pair[1].stream, later.done);
         ensure!(
-            earlier.position < later.position && earlier.epoch <= later.epoch,
+            (earlier.position < later.position || is_one_call) && earlier.epoch <= later.epoch,
             "the cluster acknowledged writes out of order: {earlier:?} and {later:?}"
         );
     }
@@ -132,6 +156,7 @@ fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<
             timed: run.plan().timed,
             rank,
             number,
+            time_seed: seeds[&rank].seed(number),
             pieces: pieces.collect::<Option<_>>()?,
             held,
         })

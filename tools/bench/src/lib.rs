@@ -10,10 +10,12 @@
 //!
 //! [`LocalRun`] does all that on one machine. `docs/bench.md` defines the workload and every figure.
 
+mod access;
 mod check;
 pub mod command;
 mod conductor;
 mod dealer;
+mod feeds;
 mod link;
 mod local_run;
 pub mod logs;
@@ -26,8 +28,10 @@ pub mod tcp;
 mod time;
 mod timed;
 
+pub use access::Access;
 pub use check::check;
 pub use conductor::conduct;
+pub use feeds::Feeds;
 pub use local_run::LocalRun;
 pub use plan::{PhaseKind, Plan, SeedKind, Size, Writes};
 pub use report::{Report, timeline};

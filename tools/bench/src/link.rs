@@ -18,7 +18,7 @@ use crate::plan::Phase;
 use crate::{Moment, Plan};
 
 /// Changes whenever a message or the workload does.
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 
 const MAX_LINE_BYTES: u64 = 1 << 20;
 

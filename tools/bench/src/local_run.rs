@@ -15,14 +15,17 @@ use shoal_local::Cluster;
 use shoal_workload::Spec;
 use tempfile::TempDir;
 
-use crate::{Plan, conduct};
+use crate::{Access, Plan, conduct};
 
 const POLL: Duration = Duration::from_millis(20);
+/// The folder of the keys, in the temporary one.
+const KEYS: &str = "keys";
 
 /// Owns processes and a temporary folder, and removes them when it is cleared or dropped.
 pub struct LocalRun {
     program: PathBuf,
     dir: PathBuf,
+    access: Access,
     /// The roles, the servers and the folder, in the order in which they must be dropped. They are
     /// behind a lock so that the handler of Ctrl-C can drop them.
     owned: Mutex<(Children, Option<Cluster>, Option<TempDir>)>,
@@ -50,7 +53,18 @@ impl LocalRun {
                 format!("cannot make a folder in {}: choose another --dir", parent.display())
             })?;
         let dir = folder.path().to_owned();
-        Ok(Self { program, dir, owned: Mutex::new((Children::default(), None, Some(folder))) })
+        let owned = Mutex::new((Children::default(), None, Some(folder)));
+        Ok(Self { program, dir, access: Access::default(), owned })
+    }
+
+    /// Makes keys in the temporary folder, so that the cluster that is then started uses TLS.
+    pub fn make_keys(&mut self) -> Result<()> {
+        let keys = self.dir.join(KEYS);
+        let made = Command::new(&self.program).args(["keys", "--out"]).arg(&keys).output()?;
+        ensure!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
+        let token = std::fs::read_to_string(keys.join("admin.token"))?.trim().to_owned();
+        self.access = Access { token: Some(token), tls_ca: Some(keys.join("ca.pem")) };
+        Ok(())
     }
 
     /// The temporary folder.
@@ -71,6 +85,9 @@ impl LocalRun {
         let mut plan =
             shoal_local::Plan::new(&self.program, self.dir.join("cluster"), servers as usize);
         (plan.zones, plan.settings) = (zones as usize, settings);
+        if self.access.tls_ca.is_some() {
+            plan.settings.push(format!("--keys={}", self.dir.join(KEYS).join("server").display()));
+        }
         let address = self.owned.lock().1.insert(Cluster::start(plan)?).address().to_owned();
 
         let Spec { shape, nodes, edges, dim, seed, rows } = spec;
@@ -107,7 +124,7 @@ impl LocalRun {
         (0..plan.writers()).try_for_each(|_| role("writer", &[]))?;
         (0..plan.watchers).try_for_each(|_| role("watcher", &pids))?;
 
-        let conducted = conduct(&plan, &listener, logs);
+        let conducted = conduct(&plan, &self.access, &listener, logs);
         drop(listener);
         // Wait for the roles even after a failure, so that the writers can save their logs.
         let ended = self.wait();
@@ -128,6 +145,8 @@ impl LocalRun {
         let mut command = Command::new(&self.program);
         // A child's standard output goes to standard error, so that ours has only the report.
         command.args(arguments).env("TMPDIR", &self.dir).stdout(std::io::stderr());
+        command.envs(self.access.token.iter().map(|token| ("SHOAL_TOKEN", token)));
+        command.envs(self.access.tls_ca.iter().map(|path| ("SHOAL_TLS_CA", path)));
         // A child gets its own process group, so that Ctrl-C reaches only this process. Otherwise the
         // children would die first, and each would be reported as lost.
         command.stdin(Stdio::null()).process_group(0);

@@ -18,7 +18,7 @@ pub use crate::plan::Phase;
 use crate::{Moment, Plan, Share};
 
 /// Changes whenever older logs can no longer be read or checked.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const EXTENSION: &str = "bench";
 /// Folders within folders are searched to this depth.
 const MAX_DEPTH: u32 = 8;
@@ -69,6 +69,8 @@ pub struct ConductorLog {
     pub partitions: u32,
     /// The servers that hold them.
     pub servers: u32,
+    /// Whether their connections used TLS.
+    pub tls: bool,
     /// The run's first moment on the conductor's wall clock, to line it up with outside events.
     pub began_unix: Duration,
     /// Where the roles ran.
@@ -165,6 +167,8 @@ pub struct Held {
     /// drawn.
     pub clock: i64,
     pub digest: u64,
+    /// The CPU time that the digest took, which a real trainer would not spend.
+    pub digest_cpu: Duration,
     pub lag: Duration,
     pub nodes: u64,
     pub edges: u64,
@@ -199,10 +203,13 @@ pub struct WriterLog {
 pub struct StreamLog {
     /// Its place among the plan's streams.
     pub stream: usize,
-    /// The acknowledgements, in the order of the stream's writes.
+    /// The acknowledgements, in the order of the stream's writes. Those that a feed sent in one call have the
+    /// same position.
     pub acks: Vec<Ack>,
     /// Calls that failed, and were made again.
     pub errors: u64,
+    /// Edges and rows whose times were before the graph's clock.
+    pub late: u64,
     /// If the last write was given up without knowing whether it was applied, the reason.
     pub abandoned: Option<String>,
 }
@@ -227,6 +234,8 @@ pub struct Verdict {
     pub share: Share,
     /// Batches recomputed.
     pub checked: u64,
+    /// Batches that were not recomputed, because only a random sample was.
+    pub left_out: u64,
     /// The number of batches that differed.
     pub wrong: u64,
     /// A description of the first wrong batch.

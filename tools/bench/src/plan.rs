@@ -11,6 +11,7 @@ use shoal_workload::random::derive;
 use shoal_workload::{Spec, Stream, Typed, WriteMix};
 
 use crate::Moment;
+use crate::feeds::Feeds;
 use crate::timed::Timed;
 
 /// Seeds in a batch.
@@ -33,6 +34,10 @@ pub enum Size {
     /// 100,000 nodes of 256 floats and 580,000 edges a day for 180 days, on 3 servers. Seeds are sampled as of
     /// times in the last 150 days.
     H,
+    /// Types and times together, under TLS: 2 million nodes with up to 256 features in 8 bits, on 8 servers.
+    U8,
+    /// The same with 1 million nodes, in float32.
+    U32,
 }
 
 impl Size {
@@ -43,6 +48,8 @@ impl Size {
             Self::M => (5_000_000, 100_000_000),
             Self::L => (50_000_000, 1_000_000_000),
             Self::H => (100_000, 180 * 580_000),
+            Self::U8 => (2_000_000, 40_000_000),
+            Self::U32 => (1_000_000, 20_000_000),
         }
     }
 
@@ -53,18 +60,28 @@ impl Size {
             Self::M => (8, 16),
             Self::L => (64, 200),
             Self::H => (3, 4),
+            Self::U8 | Self::U32 => (8, 8),
         }
     }
 
     /// The new edges a second, and the writes a second that carry them.
     pub fn write_rates(self) -> (u32, u32) {
-        if matches!(self, Self::S | Self::H) { (8_000, 20) } else { (200_000, 100) }
+        match self {
+            Self::S | Self::H => (8_000, 20),
+            Self::M | Self::L => (200_000, 100),
+            // These are 8 of the 64 servers that take L's writes.
+            Self::U8 | Self::U32 => (25_000, 100),
+        }
     }
 
     /// The warm-up, and the length of each phase.
     pub fn durations(self) -> (Duration, Duration) {
         let (warm_up, phase) = if self == Self::S { (2, 5) } else { (20, 60) };
         (Duration::from_secs(warm_up), Duration::from_secs(phase))
+    }
+
+    pub(crate) fn is_u(self) -> bool {
+        matches!(self, Self::U8 | Self::U32)
     }
 
     pub(crate) fn of(spec: &Spec) -> Option<Self> {
@@ -145,6 +162,8 @@ pub struct Writes {
     pub per_second: u32,
     /// What each write holds.
     pub mix: WriteMix,
+    /// If set, the writes come from declared feeds.
+    pub feeds: Option<Feeds>,
 }
 
 /// Everything that decides what a run asks of a cluster.
@@ -170,6 +189,8 @@ pub struct Plan {
     pub trainers: u32,
     /// If set, trainers take their batches from a `shoal.Loader` that runs in this Python interpreter.
     pub python: Option<PathBuf>,
+    /// Whether that loader chooses how many batches it keeps in flight.
+    pub default_prefetch: bool,
     /// The number of processes that record the servers' CPU time and memory.
     pub watchers: u32,
     /// `None` for a run without writes.
@@ -186,7 +207,7 @@ pub struct Plan {
     pub hedging: bool,
     /// Whether a server on the same host may be read without a socket.
     pub same_host: bool,
-    /// The type that trainers ask for their rows in. The graph holds float32.
+    /// The type that trainers ask for their rows in.
     pub dtype: Dtype,
     /// Whether the graph stores its rows in that type, and not as float32.
     #[serde(default)]
@@ -234,7 +255,19 @@ impl Plan {
     }
 
     pub(crate) fn cache_bytes(&self) -> u64 {
-        (self.cache_share * self.spec.nodes as f64 * self.spec.row_bytes() as f64) as u64
+        let row_bytes = self.spec.dim as usize * self.stored_dtype().bytes();
+        (self.cache_share * self.spec.nodes as f64 * row_bytes as f64) as u64
+    }
+
+    pub(crate) fn feeds(&self) -> Option<Feeds> {
+        self.writes?.feeds
+    }
+
+    /// How long after the first phase begins a write is due. `place` counts the writes of all streams, in the
+    /// order of their records' times.
+    pub(crate) fn due(&self, writes: Writes, place: u64) -> Duration {
+        let on_time = Duration::from_secs(place) / writes.per_second;
+        writes.feeds.map_or(on_time, |feeds| feeds.due(place, on_time, self.warm_up))
     }
 
     /// The key from which one trainer's seeds are generated.
@@ -243,11 +276,15 @@ impl Plan {
     }
 
     /// All streams of writes. Successive writes belong to successive streams, and successive streams to
-    /// successive writer processes.
+    /// successive writer processes. With feeds, each feed is one stream.
     pub(crate) fn streams(&self) -> Vec<Stream> {
         let Some(writes) = self.writes else { return Vec::new() };
-        let count =
-            (f64::from(writes.per_second) * Self::STREAM_PERIOD.as_secs_f64()).ceil() as u64;
+        let count = match writes.feeds {
+            Some(_) => Feeds::COUNT as u64,
+            None => {
+                (f64::from(writes.per_second) * Self::STREAM_PERIOD.as_secs_f64()).ceil() as u64
+            }
+        };
         (0..count)
             .map(|stream| Stream { name: derive(!self.run, stream), mix: writes.mix })
             .collect()

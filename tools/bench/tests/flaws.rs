@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_bench::logs::*;
-use shoal_bench::{Moment, PhaseKind, Plan, Report, SeedKind, Share, Writes};
+use shoal_bench::{Feeds, Moment, PhaseKind, Plan, Report, SeedKind, Share, Writes};
 use shoal_workload::{Pool, Shape, Spec, WriteMix};
 
 fn ms(milliseconds: u64) -> Moment {
@@ -32,13 +32,19 @@ fn sound() -> Run {
         hops: 3,
         trainers: 1,
         watchers: 0,
-        writes: Some(Writes { writers: 1, per_second: 10, mix: WriteMix::with_edges(7) }),
+        writes: Some(Writes {
+            writers: 1,
+            per_second: 10,
+            mix: WriteMix::with_edges(7),
+            feeds: None,
+        }),
         seeds: SeedKind::Shuffled,
         hub_edges: 0,
         cache_share: 0.0,
         cache_pool: 1,
         hedging: true,
         python: None,
+        default_prefetch: false,
         same_host: false,
         dtype: shoal_types::Dtype::Float32,
         stores_dtype: false,
@@ -74,6 +80,7 @@ fn sound() -> Run {
             graph: 0,
             partitions: 1,
             servers: 1,
+            tls: false,
             began_unix: Duration::ZERO,
             machines: Vec::new(),
             phases: vec![phase],
@@ -86,7 +93,7 @@ fn sound() -> Run {
         deals: BTreeMap::new(),
         verdicts: [(
             Share::ALL,
-            Verdict { share: Share::ALL, checked: 100, wrong: 0, first_wrong: None },
+            Verdict { share: Share::ALL, checked: 100, left_out: 0, wrong: 0, first_wrong: None },
         )]
         .into(),
     }
@@ -112,6 +119,43 @@ fn a_sound_run_has_the_figures_worked_out_by_hand() {
     assert_eq!(phase["writes"]["edges_per_s"], 70.0);
     assert_eq!(phase["writes"]["acknowledgement_ms"]["p50"], 10.0);
     assert_eq!(phase["writes"]["readable_ms"]["worst"], 40.0);
+}
+
+#[test]
+fn the_cpu_of_a_batch_leaves_out_the_digest_and_the_writers() {
+    let mut run = sound();
+    let usage = |seconds| Usage { cpu: Duration::from_secs(seconds), memory_bytes: 0 };
+    run.trainers.get_mut(&0).unwrap().phases[0].usage = usage(5);
+    run.writers.get_mut(&0).unwrap().usage = vec![usage(1)];
+    run.watchers.insert(0, vec![usage(7)]);
+    for held in batches(&mut run) {
+        (held.digest_cpu, held.bytes_received) = (Duration::from_millis(20), 3_000_000);
+    }
+    run.verdicts.values_mut().for_each(|it| (it.checked, it.left_out) = (40, 60));
+    let report = Report::new(&run);
+    assert_eq!(
+        report.to_string().lines().last().unwrap(),
+        "10.00 checked batches/s; 100.0 ms of CPU a batch; 3.0 MB a batch; p99 30 ms; \
+         writes p50 10 ms, p99 10 ms; 40 of 100 checked"
+    );
+    assert_eq!(
+        serde_json::to_value(report).unwrap()["phases"][0]["per_batch"]["cpu_ms"],
+        serde_json::json!({ "trainers": 30.0, "servers": 70.0, "digest": 20.0, "writers": 10.0 })
+    );
+}
+
+#[test]
+fn what_a_lagging_feed_has_yet_to_send_is_no_backlog() {
+    let mut run = sound();
+    let feeds = Feeds { lag: Duration::from_secs(8), stop: Duration::ZERO };
+    run.conductor.plan.writes.as_mut().unwrap().feeds = Some(feeds);
+    // Of the last feed's 25 writes, only five are due within the ten seconds.
+    for (acknowledged, backlog_s) in [(80, 0.0), (65, 1.5)] {
+        streams(&mut run).for_each(|stream| stream.acks.truncate(acknowledged));
+        let report = serde_json::to_value(Report::new(&run)).unwrap();
+        assert_eq!(report["phases"][0]["writes"]["backlog_s"], backlog_s);
+        assert_eq!(report["batches_per_s"].is_null(), backlog_s > 1.0);
+    }
 }
 
 #[test]

@@ -6,9 +6,11 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::Duration;
 
-use anyhow::Result;
-use serde_json::Value;
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use shoal_bench::logs::{Log, Run};
 use shoal_import::source::Memory;
 use shoal_local::{Cluster, Plan, Port};
 use shoal_workload::{Graph, Shape, Spec};
@@ -89,7 +91,7 @@ fn a_balanced_phase_deals_whole_steps_and_every_batch_is_checked() -> Result<()>
     let report = json(&bench(&cluster, &logs, "--phases throughput,barrier --balance")?)?;
     assert_all_right(&report);
     assert_eq!(report["phases"][1]["phase"], "balanced");
-    for deal in shoal_bench::logs::Run::read_all(&logs)?[0].deals.values() {
+    for deal in Run::read_all(&logs)?[0].deals.values() {
         assert_eq!(deal.iter().flatten().map(|piece| piece.seeds.len()).sum::<usize>(), 2 * 1024);
     }
     Ok(())
@@ -182,5 +184,97 @@ fn generated_files_hold_the_graph_that_the_oracle_expects() -> Result<()> {
         format!("import --cluster {} --nodes {out}/nodes --edges {out}/edges", cluster.address());
     assert!(shoal(&import).status()?.success());
     assert_all_right(&json(&bench(&cluster, &dir.path().join("logs"), "--phases throughput")?)?);
+    Ok(())
+}
+
+/// A graph of 1,000 edges a day, which gains two days a second.
+const SMALL_WITH_TIMES: &str = "--nodes 3000 --edges 30000 --servers 3 --trainers 2 --timeout 60s \
+                                --edges-per-second 2000 --phases throughput --warm-up 500ms --duration 3s";
+const FEEDS: &str = "--feeds --feed-lag 300ms --feed-stop 700ms";
+
+#[test]
+fn types_and_times_are_checked_together_under_tls() -> Result<()> {
+    let arguments = format!("bench --json --size U32 --seeds home --one-day {SMALL_WITH_TIMES}");
+    let report = json(&shoal(&arguments).output()?)?;
+    assert_all_right(&report);
+    let kind =
+        ["typed", "timed", "dim", "stored_dtype", "tls", "same_host"].map(|key| &report[key]);
+    assert_eq!(json!(kind), json!([true, "one_day", 256, "float32", true, false]));
+    Ok(())
+}
+
+#[test]
+fn feeds_into_a_graph_without_types_are_checked() -> Result<()> {
+    let arguments = format!("bench --json --timed --tls --writers 2 {FEEDS} {SMALL_WITH_TIMES}");
+    let report = json(&shoal(&arguments).output()?)?;
+    assert_all_right(&report);
+    assert_eq!((&report["late_records"], &report["tls"]), (&0.into(), &true.into()));
+    Ok(())
+}
+
+#[test]
+fn u_with_feeds_is_checked_by_a_sample_or_whole_and_needs_the_slow_feed() -> Result<()> {
+    let dir = TempDir::new()?;
+    let (logs, out) = (dir.path().join("logs"), dir.path().join("out"));
+    let arguments = format!("bench --size U8 {FEEDS} {SMALL_WITH_TIMES} --check-later --logs");
+    assert!(shoal(&arguments).arg(&logs).status()?.success());
+    let report = |logs: &Path, more: &str| -> Result<Value> {
+        let (from, to) = (logs.display(), out.display());
+        shoal(&format!("bench report --logs {from} --out {to} {more}")).status()?;
+        Ok(serde_json::from_slice(&fs::read(out.join("bench.json"))?)?)
+    };
+
+    let sampled = report(&logs, "--check-sample 2")?;
+    let counts = ["batches_checked", "batches_wrong", "check_is_sample"].map(|key| &sampled[key]);
+    assert_eq!(json!(counts), json!([2, 0, true]));
+    let whole = report(&logs, "")?;
+    assert_all_right(&whole);
+    let kind = ["typed", "timed", "stored_dtype", "tls", "late_records", "check_is_sample"];
+    assert_eq!(
+        json!(kind.map(|key| &whole[key])),
+        json!([true, "as_of", "float8_e4m3fn", true, 0, false])
+    );
+
+    // The last feed begins 300 ms after its turn. What falls into its stop is sent in one call.
+    let mut run = Run::read_all(&logs)?.remove(0);
+    let (id, begins) = (run.plan().run, run.conductor.phases[0].begins);
+    let mut writer = run.writers.remove(&0).context("no writer's log")?;
+    let slow = &mut writer.streams[3].acks;
+    let due_ms = Vec::from_iter(slow.iter().take(7).map(|ack| (ack.due - begins).as_millis()));
+    assert_eq!(due_ms, [330, 370, 410, 450, 490, 1200, 1200]);
+    assert_eq!(slow[5].position, slow[6].position);
+    assert!(slow[5].done - begins > Duration::from_millis(1200));
+
+    // An oracle that has not heard of that feed's writes finds the batches that hold them wrong.
+    slow.clear();
+    let without = dir.path().join("without");
+    let trainers = run.trainers.into_values().map(Log::Trainer);
+    for log in trainers.chain([Log::Writer(writer), Log::Conductor(Box::new(run.conductor))]) {
+        log.save(id, &without)?;
+    }
+    let wrong = report(&without, "")?;
+    assert!(
+        wrong["batches_wrong"].as_u64() > Some(0) && wrong["batches_per_s"].is_null(),
+        "{wrong}"
+    );
+    Ok(())
+}
+
+#[test]
+fn feeds_are_refused_where_an_earlier_run_would_make_them_late() -> Result<()> {
+    let dir = TempDir::new()?;
+    let cluster = Cluster::start(Plan::new(SHOAL, dir.path().join("cluster"), 1))?;
+    let import = format!(
+        "import --cluster {} --generate payments --nodes 3000 --edges 30000 --dim 8 --seed 5 \
+         --with-times all --row-step 86400000",
+        cluster.address()
+    );
+    assert!(shoal(&import).status()?.success());
+    let run = |more| {
+        bench(&cluster, &dir.path().join("logs"), &format!("--timed --phases throughput {more}"))
+    };
+    assert_all_right(&json(&run("--edges-per-second 2000")?)?);
+    let refused = run("--feeds")?;
+    assert!(String::from_utf8(refused.stderr)?.contains("the feeds would be late"));
     Ok(())
 }

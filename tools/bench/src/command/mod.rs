@@ -20,7 +20,7 @@ use crate::logs::Run;
 use crate::plan::Plan;
 use crate::report::{Report, timeline};
 use crate::share::Share;
-use crate::{roles, tcp};
+use crate::{Access, roles, tcp};
 
 /// The exit status of a program that was interrupted, by the shell's convention.
 const INTERRUPTED: i32 = 130;
@@ -32,7 +32,7 @@ pub struct Args {
     #[command(subcommand)]
     role: Option<Role>,
     /// Use this cluster, which holds the graph already, instead of starting one.
-    #[arg(long, value_name = "ADDRS", requires = "logs", conflicts_with_all = ["servers", "zones", "partitions", "partitioner", "no_readers"])]
+    #[arg(long, value_name = "ADDRS", requires = "logs", conflicts_with_all = ["servers", "zones", "partitions", "partitioner", "no_readers", "tls"])]
     cluster: Option<String>,
     /// Keep the logs here. Checking a run needs the logs of all earlier runs against the same
     /// cluster.
@@ -42,8 +42,15 @@ pub struct Args {
     // because an unchecked run proves nothing. Turn it on for a series that one report will check.
     // See journal/oracle.md.
     /// Do not check the batches now. `shoal bench report` can check many runs at once, later.
-    #[arg(long, requires = "logs", conflicts_with_all = ["json", "out"])]
+    #[arg(long, requires = "logs", conflicts_with_all = ["json", "out", "check_sample"])]
     check_later: bool,
+    #[command(flatten)]
+    checking: Checking,
+    // This shows what trainers on an untrusted network would get: see benchmarks/one-machine. It is off
+    // because servers without keys use no TLS. Turn it on to measure the transport. See journal/tls.md.
+    /// Start the servers with new keys, and read over TLS. It implies --sockets-only [default: on U8 and U32].
+    #[arg(long)]
+    tls: bool,
     /// Servers to start [default: by --size].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     servers: Option<u32>,
@@ -74,6 +81,15 @@ pub struct Args {
     out: Option<PathBuf>,
     #[command(flatten)]
     workload: Workload,
+}
+
+#[derive(clap::Args)]
+struct Checking {
+    // The check then takes a time that does not grow with the run. It is off because a rare wrong batch
+    // could go unseen. Set it for runs that are too large to check whole. See journal/bench-of-u.md.
+    /// Check only this many batches of a run, which are drawn at random after it has ended.
+    #[arg(long, value_name = "BATCHES", value_parser = clap::value_parser!(u64).range(1..))]
+    check_sample: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -144,8 +160,10 @@ enum Role {
         // because wrong batches would go unseen. Turn it on only for a first look. See
         // journal/oracle.md.
         /// Skip the check, for a first look. An unchecked run reports no headline throughput.
-        #[arg(long)]
+        #[arg(long, conflicts_with = "check_sample")]
         unchecked: bool,
+        #[command(flatten)]
+        checking: Checking,
     },
     /// Send bytes to `tcp-pull`, until stopped.
     TcpSource {
@@ -176,16 +194,16 @@ pub fn run(mut args: Args, shoal: PathBuf) -> Result<()> {
         None => run_here(&args, shoal),
         Some(Role::Conductor { listen: address, cluster, logs, watchers, workload }) => {
             let plan = Plan { cluster, watchers, ..workload.plan()? };
-            conduct(&plan, &listen(&address)?, &logs)?;
+            conduct(&plan, &Access::default(), &listen(&address)?, &logs)?;
             println!("The run is over. Gather every role's log, and run `shoal bench report`.");
             Ok(())
         }
         Some(Role::Trainer { joining, home }) => roles::train(&joining.join, home, &joining.logs),
         Some(Role::Writer(joining)) => roles::write(&joining.join, &joining.logs),
         Some(Role::Watcher { joining, pids }) => roles::watch(&joining.join, &pids, &joining.logs),
-        Some(Role::Check { logs, share }) => check(&mut Run::read_all(&logs)?, share, &logs),
-        Some(Role::Report { logs, out, unchecked }) => {
-            let runs = if unchecked { Run::read_all(&logs)? } else { checked(&logs)? };
+        Some(Role::Check { logs, share }) => check(&mut Run::read_all(&logs)?, share, None, &logs),
+        Some(Role::Report { logs, out, unchecked, checking }) => {
+            let runs = if unchecked { Run::read_all(&logs)? } else { checked(&logs, &checking)? };
             report(&runs, out.as_deref())
         }
         Some(Role::TcpSource { listen: address }) => tcp::source(&listen(&address)?),
@@ -199,7 +217,12 @@ pub fn run(mut args: Args, shoal: PathBuf) -> Result<()> {
 
 fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
     let mut plan = args.workload.plan()?;
-    let local_run = Arc::new(LocalRun::new(shoal, &args.dir)?);
+    let mut local_run = LocalRun::new(shoal, &args.dir)?;
+    if args.tls || (args.workload.size.is_u() && args.cluster.is_none()) {
+        local_run.make_keys()?;
+        plan.same_host = false;
+    }
+    let local_run = Arc::new(local_run);
     let doomed = Arc::downgrade(&local_run);
     ctrlc::set_handler(move || {
         // Hold the lock on standard error until exit. Otherwise other threads would report the child
@@ -236,7 +259,7 @@ fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
         return Ok(());
     }
 
-    let runs = checked(&logs)?;
+    let runs = checked(&logs, &args.checking)?;
     let report = Report::new(
         runs.iter().find(|run| run.plan().run == plan.run).context("the run left no log")?,
     );
@@ -277,10 +300,10 @@ fn report(runs: &[Run], out: Option<&Path>) -> Result<()> {
     Ok(())
 }
 
-fn checked(logs: &Path) -> Result<Vec<Run>> {
+fn checked(logs: &Path, checking: &Checking) -> Result<Vec<Run>> {
     let mut runs = Run::read_all(logs)?;
     ensure!(!runs.is_empty(), "{} holds no log of a run", logs.display());
-    check(&mut runs, Share::ALL, logs)?;
+    check(&mut runs, Share::ALL, checking.check_sample, logs)?;
     Ok(runs)
 }
 

@@ -37,8 +37,11 @@ pub struct Report {
     python: bool,
     writers: u32,
     seeds: SeedKind,
+    feeds: Option<FeedsReport>,
     same_host: bool,
+    tls: bool,
     dtype: shoal_types::Dtype,
+    stored_dtype: shoal_types::Dtype,
     cache_bytes: u64,
     cache_pool: u32,
     machines: Vec<Machine>,
@@ -48,6 +51,13 @@ pub struct Report {
     batches_per_s: Option<f64>,
     /// The nodes in those batches, by which variants whose batches differ in size can be compared.
     nodes_per_s: Option<f64>,
+    /// What one of those batches cost the trainers and the servers, without the benchmark's digest.
+    cpu_ms_a_batch: Option<f64>,
+    /// The bytes over sockets for one of them, in millions.
+    mb_a_batch: Option<f64>,
+    /// How long they took, and how long the writes beside them did.
+    full_load_wait_ms: Option<Spread>,
+    full_load_write_ms: Option<Spread>,
     steps_per_s: Option<f64>,
     wait_ms: Option<Spread>,
     /// The reasons for which the run is invalid.
@@ -56,11 +66,22 @@ pub struct Report {
     /// This and the following counts cover all phases, warm-up included.
     batches: u64,
     batches_checked: u64,
+    /// Whether the checked batches are only a random sample.
+    check_is_sample: bool,
     batches_wrong: u64,
     read_errors: u64,
     read_error_messages: Messages,
     write_errors: u64,
+    /// The written edges and rows whose times were before the graph's clock.
+    late_records: u64,
     phases: Vec<PhaseReport>,
+}
+
+/// How far the last feed stayed behind, and for how long it stopped.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct FeedsReport {
+    lag_s: f64,
+    stop_s: f64,
 }
 
 impl Report {
@@ -72,6 +93,8 @@ impl Report {
             (0..conductor.phases.len()).map(|index| PhaseReport::new(run, index)).collect();
         let flaws = flaws::of(run, &phases);
         let first = |kind| phases.iter().find(|phase| phase.phase == kind && flaws.is_empty());
+        let full_load = first(PhaseKind::Throughput);
+        let per_batch = full_load.and_then(|phase| phase.per_batch.as_ref());
         let verdicts = run.full_verdict().unwrap_or_default();
         let outcomes = || run.attempts().map(|(.., attempt)| &attempt.outcome);
         let mut read_error_messages = Messages::default();
@@ -96,14 +119,26 @@ impl Report {
             python: plan.python.is_some(),
             writers: plan.writers(),
             seeds: plan.seeds,
+            feeds: plan.feeds().map(|it| FeedsReport {
+                lag_s: it.lag.as_secs_f64(),
+                stop_s: it.stop.as_secs_f64(),
+            }),
             same_host: plan.same_host,
+            tls: conductor.tls,
             dtype: plan.dtype,
+            stored_dtype: plan.stored_dtype(),
             cache_bytes: plan.cache_bytes(),
             cache_pool: plan.cache_pool,
             machines: conductor.machines.clone(),
-            batches_per_s: first(PhaseKind::Throughput).map(|phase| phase.delivered_per_s),
-            nodes_per_s: first(PhaseKind::Throughput)
-                .and_then(|it| Some(it.delivered_per_s * it.per_batch.as_ref()?.nodes)),
+            batches_per_s: full_load.map(|phase| phase.delivered_per_s),
+            nodes_per_s: full_load
+                .zip(per_batch)
+                .map(|(phase, batch)| phase.delivered_per_s * batch.nodes),
+            cpu_ms_a_batch: per_batch.and_then(|batch| batch.cpu_ms.of_service()),
+            mb_a_batch: per_batch.map(|batch| batch.bytes / 1e6),
+            full_load_wait_ms: full_load.and_then(|phase| phase.wait_ms),
+            full_load_write_ms: full_load
+                .and_then(|phase| phase.writes.as_ref()?.acknowledgement_ms),
             steps_per_s: first(PhaseKind::Barrier)
                 .or(first(PhaseKind::Balanced))
                 .and_then(|phase| phase.steps_per_s),
@@ -111,11 +146,13 @@ impl Report {
             batches: outcomes().filter(|outcome| matches!(outcome, Outcome::Held(_))).count()
                 as u64,
             batches_checked: verdicts.iter().map(|verdict| verdict.checked).sum(),
+            check_is_sample: verdicts.iter().any(|verdict| verdict.left_out > 0),
             batches_wrong: verdicts.iter().map(|verdict| verdict.wrong).sum(),
             read_errors: outcomes().filter(|outcome| matches!(outcome, Outcome::Failed)).count()
                 as u64,
             read_error_messages,
             write_errors: run.streams().map(|stream| stream.errors).sum(),
+            late_records: run.streams().map(|stream| stream.late).sum(),
             flaws,
             phases,
         }

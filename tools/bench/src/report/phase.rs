@@ -44,6 +44,8 @@ pub(super) struct PerBatch {
     pub(super) edges: f64,
     /// The CPU time of the trainers, the writers and the servers that were watched.
     pub(super) cpu_s: f64,
+    /// The same time, by what spent it.
+    pub(super) cpu_ms: Cpu,
     /// The bytes sent and received.
     pub(super) bytes: f64,
     pub(super) bytes_sent: f64,
@@ -52,6 +54,25 @@ pub(super) struct PerBatch {
     pub(super) hedges: f64,
     /// The share of rows that came from a cache.
     pub(super) cache_hits: f64,
+}
+
+/// Milliseconds of CPU time for one batch.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct Cpu {
+    /// Without the digest.
+    pub(super) trainers: f64,
+    /// With their work on the writes. It is `None` if no watcher process measured the servers.
+    pub(super) servers: Option<f64>,
+    /// The benchmark's own digest of the batch.
+    pub(super) digest: f64,
+    pub(super) writers: f64,
+}
+
+impl Cpu {
+    /// What a batch costs the trainers and the servers, if both are known.
+    pub(super) fn of_service(&self) -> Option<f64> {
+        Some(self.trainers + self.servers?)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -101,6 +122,8 @@ impl PhaseReport {
         let mean = |figure: fn(&Held) -> u64| {
             done.iter().map(|held| figure(held) as f64).sum::<f64>() / batches
         };
+        let ms_a_batch = |cores: f64| 1e3 * cores / delivered_per_s;
+        let digest = mean(|held| held.digest_cpu.as_micros() as u64) / 1e3;
         let steps = run.conductor.steps.get(index).filter(|_| phase.kind.has_barrier());
         Self {
             phase: phase.kind,
@@ -120,6 +143,12 @@ impl PhaseReport {
                 nodes: mean(|held| held.nodes),
                 edges: mean(|held| held.edges),
                 cpu_s: cores_busy.total() / delivered_per_s,
+                cpu_ms: Cpu {
+                    trainers: (ms_a_batch(cores_busy.trainers) - digest).max(0.0),
+                    servers: cores_busy.servers.map(ms_a_batch),
+                    digest,
+                    writers: ms_a_batch(cores_busy.writers),
+                },
                 bytes: mean(|held| held.bytes_received + held.bytes_sent),
                 bytes_sent: mean(|held| held.bytes_sent),
                 calls: mean(|held| held.calls),
@@ -156,8 +185,10 @@ impl WriteReport {
         let acknowledged_per_s =
             run.acks().filter(|ack| phase.covers(ack.done)).count() as f64 / phase.seconds();
         let elapsed = phase.ends - run.conductor.phases[0].begins;
-        let kept_up = run.acks().filter(|ack| ack.done < phase.ends).count() as f64
-            / f64::from(writes.per_second);
+        let places = 0..(elapsed.as_secs_f64() * f64::from(writes.per_second)).ceil() as u64;
+        let were_due = places.filter(|&place| run.plan().due(writes, place) < elapsed).count();
+        let backlog =
+            were_due.saturating_sub(run.acks().filter(|ack| ack.done < phase.ends).count());
 
         let first_held = first_held(run);
         let readable = |epoch: u64, acknowledged: Moment| -> Option<Duration> {
@@ -166,7 +197,7 @@ impl WriteReport {
         Self {
             acknowledged_per_s,
             edges_per_s: acknowledged_per_s * f64::from(writes.mix.edges),
-            backlog_s: (elapsed.as_secs_f64() - kept_up).max(0.0),
+            backlog_s: backlog as f64 / f64::from(writes.per_second),
             acknowledgement_ms: Spread::of(due().map(|ack| ack.done - ack.due)),
             readable_ms: Spread::of(due().filter_map(|ack| readable(ack.epoch, ack.done)))
                 .filter(|_| phase.kind != PhaseKind::Writes),

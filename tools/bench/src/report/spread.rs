@@ -8,8 +8,8 @@ use serde::Serialize;
 /// The median, the 99th percentile and the maximum of some durations, in milliseconds.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Spread {
-    p50: f64,
-    p99: f64,
+    pub(super) p50: f64,
+    pub(super) p99: f64,
     worst: f64,
 }
 

@@ -2,39 +2,70 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::Report;
-use super::phase::{ByRole, PhaseReport};
+use super::phase::{ByRole, Cpu, PhaseReport};
 use super::trainers::Trainers;
+use super::{FeedsReport, Report};
+use crate::Feeds;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { label, graph, nodes, edges, dim, seed, servers, trainers, .. } = self;
-        let types = if self.typed { " with types" } else { "" };
+        let with = match (self.typed, self.timed.is_some()) {
+            (true, true) => " with types and times",
+            (true, false) => " with types",
+            (false, true) => " with times",
+            (false, false) => "",
+        };
+        let dtype = self.stored_dtype;
         writeln!(
             f,
-            "{label}: {graph}{types}, {nodes} nodes, {edges} edges, {dim} floats, seed {seed}"
+            "{label}: {graph}{with}, {nodes} nodes, {edges} edges, {dim} features in {dtype}, seed {seed}"
         )?;
         let python = if self.python { " in Python" } else { "" };
         write!(f, "{servers} servers, {trainers} trainers{python}, ")?;
         serde::Serialize::serialize(&self.seeds, &mut *f)?;
-        writeln!(f, " seeds")?;
+        writeln!(f, " seeds{}", if self.tls { ", TLS" } else { "" })?;
+        if let Some(FeedsReport { lag_s, stop_s }) = self.feeds {
+            writeln!(
+                f,
+                "{} feeds, of which one is {lag_s} s behind, and stops for {stop_s} s",
+                Feeds::COUNT
+            )?;
+        }
         self.phases.iter().try_for_each(|phase| write!(f, "\n{phase}"))?;
 
         let Self { batches, batches_checked, batches_wrong, read_errors, write_errors, .. } = self;
-        writeln!(f, "\n{batches_checked} of {batches} batches checked, {batches_wrong} wrong")?;
+        let sample = if self.check_is_sample { "a random " } else { "" };
+        writeln!(
+            f,
+            "\n{sample}{batches_checked} of {batches} batches checked, {batches_wrong} wrong"
+        )?;
         writeln!(f, "{read_errors} reads failed, {write_errors} writes were sent again")?;
         self.read_error_messages.0.iter().try_for_each(|message| writeln!(f, "  {message}"))?;
         self.flaws.iter().try_for_each(|flaw| writeln!(f, "NO NUMBER: {flaw}"))?;
         self.nodes_per_s
             .iter()
             .try_for_each(|rate| writeln!(f, "{:.2} million nodes/s", rate / 1e6))?;
-        match (self.batches_per_s, self.wait_ms) {
-            (Some(rate), Some(wait)) => {
-                writeln!(f, "{rate:.1} checked batches/s; at half load, {wait}")
-            }
-            (Some(rate), None) => writeln!(f, "{rate:.1} checked batches/s"),
-            (None, _) => Ok(()),
-        }
+        self.headline().iter().try_for_each(|line| writeln!(f, "{line}"))
+    }
+}
+
+impl Report {
+    /// The line by which two runs are compared, if the run has a number.
+    fn headline(&self) -> Option<String> {
+        let Self { batches, batches_checked, read_errors, .. } = self;
+        let figures = [
+            Some(format!("{:.2} checked batches/s", self.batches_per_s?)),
+            self.cpu_ms_a_batch.map(|ms| format!("{ms:.1} ms of CPU a batch")),
+            self.mb_a_batch.map(|megabytes| format!("{megabytes:.1} MB a batch")),
+            self.full_load_wait_ms.map(|wait| format!("p99 {:.0} ms", wait.p99)),
+            self.full_load_write_ms
+                .map(|it| format!("writes p50 {:.0} ms, p99 {:.0} ms", it.p50, it.p99)),
+            self.wait_ms.map(|wait| format!("at half load, {wait}")),
+            self.check_is_sample.then(|| format!("{batches_checked} of {batches} checked")),
+            (*read_errors > 0).then(|| format!("{read_errors} reads failed")),
+        ];
+        Some(Vec::from_iter(figures.into_iter().flatten()).join("; "))
     }
 }
 
@@ -60,11 +91,10 @@ impl Display for PhaseReport {
         }
         line("lag", self.lag_ms.map(|lag| lag.to_string()))?;
         if let Some(batch) = &self.per_batch {
-            let (cpu_ms, megabytes, hits) =
-                (batch.cpu_s * 1e3, batch.bytes / 1e6, batch.cache_hits * 1e2);
-            let costs =
-                format!("{cpu_ms:.1} ms of CPU, {megabytes:.1} MB in {:.0} calls", batch.calls);
+            let (megabytes, hits) = (batch.bytes / 1e6, batch.cache_hits * 1e2);
+            let costs = format!("{megabytes:.1} MB in {:.0} calls", batch.calls);
             line("a batch", Some(format!("{:.0} nodes, {hits:.0}% cached, {costs}", batch.nodes)))?;
+            line("its CPU, ms", Some(batch.cpu_ms.to_string()))?;
         }
         line(
             "busiest",
@@ -89,6 +119,19 @@ impl Display for PhaseReport {
         line(
             "skipped",
             (*skipped > 0).then(|| format!("{skipped}, whose deadlines passed in the trainer")),
+        )
+    }
+}
+
+impl Display for Cpu {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { trainers, servers, digest, writers } = self;
+        if let Some(servers) = servers {
+            write!(f, "servers {servers:.1}, ")?;
+        }
+        write!(
+            f,
+            "trainers {trainers:.1}; apart from those, the digest {digest:.1} and writers {writers:.1}"
         )
     }
 }

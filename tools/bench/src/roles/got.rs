@@ -4,6 +4,7 @@ use shoal_client::{Batch, EdgeValues, Stats, TypedBatch};
 use shoal_oracle::{Digest, Parts, digest};
 use shoal_types::Schema;
 
+use super::usage;
 use crate::logs::Held;
 
 #[allow(clippy::large_enum_variant, reason = "a trainer holds one at a time")]
@@ -21,6 +22,7 @@ impl Got {
     }
 
     pub fn summary(&self, schema: &Schema, clock: i64) -> Held {
+        let began = usage::of_this_thread();
         let (epoch, seed, lag, nodes, ends, digest) = match self {
             Self::Plain(it) => {
                 (it.epoch, it.seed, it.lag(), it.n_id.len(), it.edge_index.len(), digest_of(it).0)
@@ -40,6 +42,7 @@ impl Got {
             seed,
             clock,
             digest,
+            digest_cpu: usage::of_this_thread() - began,
             lag,
             nodes,
             edges,

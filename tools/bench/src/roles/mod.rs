@@ -4,6 +4,7 @@ mod got;
 mod machine;
 mod pool;
 mod python;
+mod records;
 mod session;
 mod trainer;
 mod usage;

@@ -1,7 +1,7 @@
 //! A trainer's batches, taken from a `shoal.Loader` in a Python process.
 //!
 //! Python (`shoal/_bench.py`) connects, fetches ahead, holds the arrays and takes their digest, as a
-//! training script would. This side only gives it each pass's seeds and says when the next batch is
+//! training script would. This side only gives it each pass's seeds and times, and says when the next batch is
 //! due, in a line of JSON each way. So the wait that is recorded is the one that a training loop would
 //! see. It is almost zero if the loader already had the batch.
 
@@ -13,11 +13,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shoal_workload::{Graph, Seeds};
+use shoal_oracle::Digest;
+use shoal_oracle::typed::Digests;
+use shoal_workload::{Graph, Seeds, Typed};
 
-use crate::Plan;
 use crate::logs::Held;
 use crate::plan::IN_FLIGHT;
+use crate::{Plan, Timed};
 
 pub(super) struct Python {
     process: Child,
@@ -27,12 +29,21 @@ pub(super) struct Python {
     next: u64,
     /// The number of the first batch whose seeds Python has not been given.
     given: u64,
+    /// The graph's clock when it was given those, before which their times were drawn.
+    clock: i64,
+    timed: Option<Timed>,
+    typed: bool,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Reply {
-    Held { waited: Duration, held: Held },
+    Held {
+        waited: Duration,
+        held: Held,
+        /// In a graph with types, the names and the digest of each part of the batch.
+        parts: Vec<(Vec<String>, u64)>,
+    },
     Failed(String),
 }
 
@@ -47,8 +58,10 @@ impl Python {
             shoal_local::spawn_owned(command).context("give --python one that can import shoal")?;
         let pipes = process.stdin.take().zip(process.stdout.take());
         let (requests, replies) = pipes.context("Python has no pipes")?;
+        let (replies, &Plan { timed, typed, .. }) = (BufReader::new(replies), plan);
         let mut this =
-            Self { process, requests, replies: BufReader::new(replies), next: 0, given: 0 };
+            Self { process, requests, replies, next: 0, given: 0, clock: 0, timed, typed };
+        let prefetch = (!plan.default_prefetch).then_some(IN_FLIGHT);
         this.ask(&json!({
             "connect": {
                 "addresses": plan.cluster,
@@ -57,7 +70,7 @@ impl Python {
                 "share_cache": plan.cache_pool > 1,
                 "same_host": plan.same_host,
             },
-            "loader": { "fanouts": plan.fanouts(), "prefetch": IN_FLIGHT, "dtype": plan.dtype },
+            "loader": { "fanouts": plan.fanouts(), "prefetch": prefetch, "dtype": plan.dtype },
         }))?;
         Ok(this)
     }
@@ -67,21 +80,45 @@ impl Python {
     }
 
     /// Takes the next batch from the loader. Returns its number and, unless it failed, how long Python
-    /// waited for it and its summary.
-    pub(super) fn take(&mut self, graph: &Graph, seeds: &Seeds) -> (u64, Result<(Duration, Held)>) {
+    /// waited for it and its summary. `clock` is where the graph's clock should be.
+    pub(super) fn take(
+        &mut self,
+        graph: &Graph,
+        seeds: &Seeds,
+        clock: i64,
+    ) -> (u64, Result<(Duration, Held)>) {
         let number = self.next;
-        let mut request = Value::Null;
-        if number == self.given {
-            self.given += seeds.batches_per_pass();
-            let batches: Vec<_> = (number..self.given).map(|at| seeds.ids(graph, at)).collect();
-            request = json!({ "batches": batches, "seed": seeds.seed(number) });
-        }
+        let request =
+            if number == self.given { self.next_pass(graph, seeds, clock) } else { Value::Null };
         let answer = self.ask(&request).and_then(|line| match serde_json::from_str(&line)? {
-            Reply::Held { waited, held } => Ok((waited, held)),
+            Reply::Held { waited, held, parts } => {
+                let digest = if self.typed { sum_of(&parts) } else { held.digest };
+                Ok((waited, Held { clock: self.clock, digest, ..held }))
+            }
             Reply::Failed(message) => Err(anyhow::Error::msg(message)),
         });
         self.next += u64::from(answer.is_ok());
         (number, answer)
+    }
+
+    /// What Python needs to make the loader of the next pass.
+    fn next_pass(&mut self, graph: &Graph, seeds: &Seeds, clock: i64) -> Value {
+        let numbers = self.given..self.given + seeds.batches_per_pass();
+        (self.given, self.clock) = (numbers.end, clock);
+        let batches = Vec::from_iter(numbers.clone().map(|number| seeds.ids(graph, number)));
+        let times = numbers.clone().zip(&batches).filter_map(|(number, ids)| {
+            self.timed?.input_times(seeds.seed(number), ids.len(), clock)
+        });
+        let (times, windows): (Vec<_>, Vec<_>) = times.unzip();
+        json!({
+            "batches": batches,
+            "node_type": self.typed.then_some(Typed::TYPES[0]),
+            "loader": {
+                "seed": seeds.seed(numbers.start),
+                "input_time": (!times.is_empty()).then(|| times.concat()),
+                "time_window": windows.first(),
+            },
+        })
     }
 
     fn ask(&mut self, request: &Value) -> Result<String> {
@@ -91,6 +128,15 @@ impl Python {
         read.ok().filter(|&bytes| bytes > 0).context("Python has ended: see its output above")?;
         Ok(line)
     }
+}
+
+/// The digest of a batch with types, from those of its parts.
+fn sum_of(parts: &[(Vec<String>, u64)]) -> u64 {
+    let mut digests = Digests::default();
+    for (names, part) in parts {
+        digests.add(&Vec::from_iter(names.iter().map(String::as_str)), Digest(*part));
+    }
+    digests.whole
 }
 
 impl Drop for Python {

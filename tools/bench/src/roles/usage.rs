@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use procfs::process::Process;
+use rustix::time::{ClockId, Timespec, clock_gettime};
 
 use super::session::Session;
 use crate::logs::Usage;
@@ -27,6 +28,12 @@ pub(super) fn during(phase: &Phase, session: &Session, pids: &[u32]) -> Usage {
         cpu: Duration::from_secs_f64(used as f64 / procfs::ticks_per_second() as f64),
         memory_bytes: processes.iter().filter_map(proportional_bytes).sum(),
     }
+}
+
+/// The CPU time that the calling thread has used so far.
+pub(super) fn of_this_thread() -> Duration {
+    let Timespec { tv_sec, tv_nsec } = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(tv_sec as u64, tv_nsec as u32)
 }
 
 fn proportional_bytes(process: &Process) -> Option<u64> {

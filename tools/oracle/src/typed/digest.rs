@@ -72,7 +72,8 @@ impl Digests {
         self.structure = self.structure.wrapping_add(self.add(names, part));
     }
 
-    fn add(&mut self, names: &[&str], part: Digest) -> u64 {
+    /// Adds to `whole` a part that has been digested already, and returns its term of the sum.
+    pub fn add(&mut self, names: &[&str], part: Digest) -> u64 {
         let term = mix(salt(names) ^ part.0);
         self.whole = self.whole.wrapping_add(term);
         term
