@@ -280,7 +280,7 @@ fn report(runs: &[Run], out: Option<&Path>) -> Result<()> {
     let mut flawed = Vec::new();
     for run in runs {
         let (label, report) = (run.plan().label.as_str(), Report::new(run));
-        println!("\n{report}");
+        print!("\n{report}");
         if let Some(dir) = out {
             // A run that repeats a label must not replace the earlier one's files.
             let repeated = runs.iter().filter(|other| other.plan().label == label).count() > 1;
