@@ -1,11 +1,11 @@
-//! Drawing from a relation without times as of a time, which sees only the entries that were [known](crate::dates).
+//! Drawing from a relation without times as of a time, which sees only the entries that were [known](crate::time::dates).
 
 use std::ops::Range;
 
 use super::View;
 use super::picks::{Picker, Picks};
 use super::spans::Span;
-use crate::dates::{FoundAhead, Known};
+use crate::time::dates::{FoundAhead, Known};
 use crate::{NodeId, TableId, Time};
 
 /// A list as of a time.
@@ -26,7 +26,7 @@ impl DatedList<'_> {
 impl View {
     /// Whether its relation has no times, and some entry that reads as of an early time must not see.
     pub fn has_dates(&self) -> bool {
-        let since = self.lists().and_then(|lists| self.nodes().dates.get(lists.table())?.since);
+        let since = self.lists().and_then(|lists| self.times().dates.get(lists.table())?.since);
         since.is_some_and(|it| it <= self.when.epoch)
     }
 
@@ -38,8 +38,8 @@ impl View {
         until: Time,
         found: &mut FoundAhead,
     ) -> DatedList<'_> {
-        let (nodes, at) = (self.nodes(), (self.when.epoch, self.when.clock));
-        let known = nodes.dates[table].as_of((&nodes.waiting[table], found), slot, at, until);
+        let (times, at) = (self.times(), (self.when.epoch, self.when.clock));
+        let known = times.dates[table].as_of((&times.waiting[table], found), slot, at, until);
         DatedList { id: whole.id, len: known.as_ref().map_or(whole.len, Known::len), known }
     }
 }
