@@ -31,7 +31,7 @@ fn import(dir: &std::path::Path) -> Replica {
     let edges = EdgeData { times: vec![0; DEGREE as usize], ..EdgeData::default() };
     for node in 0..NODES {
         let row = [(0, &[1; 4 * DIM as usize][..])];
-        writer.push_node_versions(NodeId(node as i64), row.into_iter()).unwrap();
+        writer.push_node_versions(NodeId(node as i64), row).unwrap();
         writer.push_list_with(&nodes(node, DEGREE), &edges).unwrap();
     }
     writer.finish().unwrap().install(dir).unwrap();

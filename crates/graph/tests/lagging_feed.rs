@@ -71,7 +71,7 @@ fn replica() -> (tempfile::TempDir, Replica) {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = SegmentWriter::create(dir.path(), &schema, PartitionId(0)).unwrap();
     for node in 0..NODES {
-        writer.push_node_versions(NodeId(node as i64), [(0, &[0; 4][..])].into_iter()).unwrap();
+        writer.push_node_versions(NodeId(node as i64), [(0, &[0; 4][..])]).unwrap();
         writer.push_list_with(&[], &EdgeData::default()).unwrap();
     }
     writer.finish().unwrap().install(dir.path()).unwrap();
