@@ -10,11 +10,11 @@
 
 use std::sync::Arc;
 
-use super::level::{Level, Pointer, merge};
+use super::level::{Level, Pointer, take_reached};
 use crate::Time;
 
 /// With more, applying an epoch copies fewer pointers, and a read looks in more places.
-const LIVE_LEVELS: usize = 2;
+const LIVE_LEVELS: usize = 3;
 /// Past levels are merged until they have this many pointers, or this share of the largest live level's.
 const PAST_POINTERS: usize = 1 << 15;
 const PAST_SHARE: usize = 4;
@@ -29,19 +29,18 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    /// Adds some pointers at an epoch with this clock.
+    /// Adds some pointers, which must be in order, at an epoch with this clock.
     pub fn add(&mut self, mut new: Vec<Pointer>, clock: Time) {
-        new.sort_unstable();
         let mut copied = new.len();
         while let Some((before, level)) = self.live.last()
             && (self.live.len() >= LIVE_LEVELS || copied >= level.pointers.len())
         {
-            new = merge(&level.pointers, &new);
+            new = level.merged_with(&new);
             copied = before + new.len();
             self.live.pop();
         }
         if self.live.is_empty() {
-            let reached = Vec::from_iter(new.extract_if(.., |it| { it.time } <= clock));
+            let reached = take_reached(&mut new, clock);
             self.retire(reached, new.len());
         }
         self.live.extend(Level::new(new).map(|level| (copied, level.into())));
@@ -52,7 +51,7 @@ impl Index {
         while let Some((_, level)) = self.past.last()
             && level.pointers.len() < (2 * reached.len()).min(PAST_POINTERS.max(live / PAST_SHARE))
         {
-            reached = merge(&level.pointers, &reached);
+            reached = level.merged_with(&reached);
             self.past.pop();
         }
         let reach = self.past.last().map_or(Time::MIN, |it| it.0);
@@ -74,11 +73,16 @@ impl Index {
         self.live = live.flatten().collect();
     }
 
-    /// The levels that have a pointer later than `clock`.
+    /// The levels that have a pointer later than `clock`, newest first.
     #[inline(always)]
     pub fn levels_after(&self, clock: Time) -> impl Iterator<Item = &Level> + Clone {
         let past = self.past.iter().rev().take_while(move |it| it.0 > clock).map(|it| &*it.1);
-        self.live.iter().map(|it| &*it.1).chain(past).filter(move |level| level.latest > clock)
+        self.live
+            .iter()
+            .rev()
+            .map(|it| &*it.1)
+            .chain(past)
+            .filter(move |level| level.latest > clock)
     }
 
     /// A key's pointers that are later than `clock`, and not later than `until`, in order.

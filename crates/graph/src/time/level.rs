@@ -1,11 +1,16 @@
 //! One immutable, sorted part of the [index](super::index) of what waits for the clock.
 
+use std::hint::select_unpredictable;
+use std::num::NonZero;
 use std::ops::Range;
 
 use crate::Time;
+use crate::machine::{Subset, prefetch_all};
 
 /// A bucket has about this many pointers.
 const BUCKET_POINTERS: usize = 2;
+/// Up to so many are gone through one by one, and not searched.
+pub(crate) const FEW_POINTERS: usize = 32;
 /// So many consecutive pointers share a note of which runs they are of.
 const ZONE_POINTERS: usize = 256;
 
@@ -19,6 +24,16 @@ pub(crate) struct Pointer {
     /// The number of its run, and its place in that.
     pub run: u32,
     pub at: u32,
+}
+
+impl Pointer {
+    /// A number that puts it in order among the pointers of other runs, or with other times.
+    #[inline(always)]
+    fn rank(&self) -> u128 {
+        u128::from(self.key) << 96
+            | u128::from((self.time ^ Time::MIN) as u64) << 32
+            | u128::from(self.run)
+    }
 }
 
 /// A number that no other slot has. Busy nodes have neighboring slots, and this spreads them over the buckets.
@@ -46,7 +61,6 @@ pub(crate) struct Level {
     zones: Box<[[u32; 2]]>,
     /// The same for all pointers.
     pub runs: [u32; 2],
-    pub earliest: Time,
     pub latest: Time,
 }
 
@@ -57,16 +71,16 @@ impl Level {
 
     /// Takes pointers that are in order. It is `None` if there are none.
     pub fn new(pointers: Vec<Pointer>) -> Option<Self> {
-        let (mut earliest, mut latest) = (pointers.first()?.time, Time::MIN);
-        let count = pointers.len().div_ceil(BUCKET_POINTERS);
+        let count = NonZero::new(pointers.len())?.get().div_ceil(BUCKET_POINTERS);
         let (mut buckets, mut zones) = (vec![Bucket::default(); count + 1], Vec::new());
+        let (mut latest, mut last, mut filter) = (Time::MIN, 0, 0);
         for (first, zone) in (0..).step_by(ZONE_POINTERS).zip(pointers.chunks(ZONE_POINTERS)) {
             let mut runs = [u32::MAX, 0];
             for (end, &Pointer { key, time, run, .. }) in (first + 1..).zip(zone) {
                 let (bucket, bit) = place(key, count);
-                buckets[bucket] = Bucket { end, filter: buckets[bucket].filter | bit };
-                (earliest, latest) = (earliest.min(time), latest.max(time));
-                runs = cover(runs, [run; 2]);
+                filter = select_unpredictable(bucket == last, filter, 0) | bit;
+                (buckets[bucket], last) = (Bucket { end, filter }, bucket);
+                (latest, runs) = (latest.max(time), cover(runs, [run; 2]));
             }
             zones.push(runs);
         }
@@ -77,13 +91,23 @@ impl Level {
         }
         let runs = zones.iter().copied().reduce(cover)?;
         let (pointers, buckets, zones) = (pointers.into(), buckets.into(), zones.into());
-        Some(Self { pointers, buckets, zones, runs, earliest, latest })
+        Some(Self { pointers, buckets, zones, runs, latest })
     }
 
-    /// The bucket of a key. This does not read it.
+    /// The places of those of up to `N` keys that it may have. It brings their pointers into the cache.
     #[inline(always)]
-    pub fn bucket(&self, key: u32) -> &Bucket {
-        &self.buckets[place(key, self.buckets.len() - 1).0]
+    pub fn fetch<const N: usize>(&self, keys: &[u32]) -> Subset<N> {
+        let (mut are_here, mut here) = ([false; N], Subset::default());
+        // This loop is short enough for its cache misses to overlap.
+        are_here.iter_mut().zip(keys).for_each(|(is_here, &key)| *is_here = self.may_have(key));
+        (0..keys.len()).for_each(|at| here.add_if(are_here[at], at));
+        prefetch_all(here.iter(), |at, fetch| {
+            let near = self.near(keys[at]);
+            fetch.add(Some(&self.pointers[near.start].key));
+            fetch.add(Some(&self.pointers[near.start.midpoint(near.end)].key));
+            fetch.add(Some(&self.pointers[near.end - 1].at));
+        });
+        here
     }
 
     /// Whether it may have a key. It says so of about one in sixteen that it does not have.
@@ -110,6 +134,16 @@ impl Level {
         near.start + count_by(clock)..near.start + count_by(until.max(clock))
     }
 
+    /// The last of a key's pointers that are later than `clock`, and are of the first `runs` runs.
+    #[inline(always)]
+    pub fn last(&self, key: u32, clock: Time, runs: u32) -> Option<Pointer> {
+        let near = self.near(key);
+        let places =
+            if near.len() > FEW_POINTERS { self.find(key, clock, Time::MAX) } else { near };
+        let is_wanted = |it: &Pointer| (it.key == key) & ({ it.time } > clock) & (it.run < runs);
+        self.pointers[places].iter().copied().rfind(is_wanted)
+    }
+
     /// Passes on those of some `places` whose pointers are of the first `runs` runs, in order.
     pub fn select(&self, mut places: Range<usize>, runs: u32, mut each: impl FnMut(Range<usize>)) {
         if self.runs[1] < runs {
@@ -129,6 +163,26 @@ impl Level {
         }
     }
 
+    /// Its pointers and some `new` ones, which must be in order too.
+    pub fn merged_with(&self, mut new: &[Pointer]) -> Vec<Pointer> {
+        let (mut old, mut all) =
+            (&*self.pointers, Vec::with_capacity(self.pointers.len() + new.len()));
+        // Neither can run out within so many steps. A branch on which comes next would often be mispredicted.
+        while let steps @ 1.. = old.len().min(new.len()) {
+            let (mut from_old, mut from_new) = (0, 0);
+            all.extend((0..steps).map(|_| {
+                let is_old = old[from_old].rank() < new[from_new].rank();
+                let next = select_unpredictable(is_old, &old[from_old], &new[from_new]);
+                (from_old, from_new) =
+                    (from_old + usize::from(is_old), from_new + usize::from(!is_old));
+                *next
+            }));
+            (old, new) = (&old[from_old..], &new[from_new..]);
+        }
+        all.extend_from_slice(if old.is_empty() { new } else { old });
+        all
+    }
+
     /// Whether its pointers are in order, and all else agrees with them.
     pub fn is_consistent(&self) -> bool {
         self.pointers.is_sorted() && Self::new(self.pointers.to_vec()).as_ref() == Some(self)
@@ -146,15 +200,17 @@ fn cover(a: [u32; 2], b: [u32; 2]) -> [u32; 2] {
     [a[0].min(b[0]), a[1].max(b[1])]
 }
 
-/// Puts together two series of pointers that are each in order. It is quickest if `new` is much the shorter.
-pub(super) fn merge(mut old: &[Pointer], new: &[Pointer]) -> Vec<Pointer> {
-    let mut all = Vec::with_capacity(old.len() + new.len());
-    for pointer in new {
-        let before;
-        (before, old) = old.split_at(old.iter().take_while(|&it| it < pointer).count());
-        all.extend_from_slice(before);
-        all.push(*pointer);
+/// Removes the pointers that are not later than `clock`, and returns them.
+pub(super) fn take_reached(all: &mut Vec<Pointer>, clock: Time) -> Vec<Pointer> {
+    let count = all.iter().filter(|it| { it.time } <= clock).count();
+    // Each is written to both, since a branch would often be mispredicted.
+    let (mut reached, mut taken) = (vec![Pointer::default(); count + 1], 0);
+    for at in 0..if count == 0 { 0 } else { all.len() } {
+        let pointer = all[at];
+        (reached[taken], all[at - taken]) = (pointer, pointer);
+        taken += usize::from({ pointer.time } <= clock);
     }
-    all.extend_from_slice(old);
-    all
+    all.truncate(all.len() - count);
+    reached.truncate(count);
+    reached
 }

@@ -91,11 +91,15 @@ impl<T: Items> Run<T> {
         FixedState::default().hash_one((epoch, items, earliest, len, latest, reach))
     }
 
+    /// The pointer to an item, if this is the run with that number.
+    #[inline(always)]
+    fn pointer(&self, run: u32, at: u32) -> Pointer {
+        let (slot, time) = self.items.item(at as usize);
+        Pointer { key: key_of(slot), time, run, at }
+    }
+
     fn pointers(&self, run: u32) -> impl Iterator<Item = Pointer> {
-        (0..self.len).map(move |at| {
-            let (slot, time) = self.items.item(at);
-            Pointer { key: key_of(slot), time, run, at: at as u32 }
-        })
+        (0..self.len as u32).map(move |at| self.pointer(run, at))
     }
 }
 
@@ -136,9 +140,15 @@ impl<T: Items> Runs<T> {
     /// Adds the new runs to the index. Reads will be quickest at epochs with this clock or a later one.
     pub fn update_index(&mut self, clock: Time) {
         let mut new = Vec::with_capacity(self.from(self.indexed).map(|run| run.len).sum());
+        let mut order = Vec::new();
         for (number, run) in (self.indexed as u32..).zip(self.from(self.indexed)) {
-            new.extend(run.pointers(number));
+            // Sorting integers is quicker, and a run is in order of time already.
+            order.clear();
+            order.extend(run.pointers(number).map(|it| u64::from(it.key) << 32 | u64::from(it.at)));
+            order.sort_unstable();
+            new.extend(order.iter().map(|&it| run.pointer(number, it as u32)));
         }
+        new.sort();
         if !new.is_empty() {
             self.index.add(new, clock);
         }

@@ -21,6 +21,7 @@ use imbl::OrdMap;
 
 use super::level::key_of;
 use super::runs::{Items, Run, Runs};
+use crate::machine::{Subset, prefetch_all};
 use crate::price::Cost;
 use crate::{Epoch, Time};
 
@@ -240,6 +241,36 @@ impl Waitlist {
     #[inline]
     pub fn may_have(&self, slot: u32, clock: Time) -> bool {
         self.index().levels_after(clock).any(|level| level.may_have(key_of(slot)))
+    }
+
+    /// For up to `N` slots, calls `each` with the place of every one that has had an item committed by an epoch which is
+    /// later than that epoch's clock. It also gets the last such item, unless that has been withdrawn.
+    #[inline]
+    pub fn last_of_each<'a, const N: usize>(
+        &'a self,
+        slots: &[u32],
+        (epoch, clock): (Epoch, Time),
+        mut each: impl FnMut(usize, Option<&'a Item>),
+    ) {
+        let (mut keys, mut last, runs) = ([0; N], [None; N], self.count_at(epoch));
+        keys.iter_mut().zip(slots).for_each(|(key, &slot)| *key = key_of(slot));
+        for level in self.index().levels_after(clock).filter(|level| level.runs[0] < runs) {
+            for at in level.fetch::<N>(&keys[..slots.len()]).iter() {
+                last[at] = last[at].max(level.last(keys[at], clock, runs));
+            }
+        }
+        let mut found = Subset::<N>::default();
+        (0..slots.len()).for_each(|at| found.add_if(last[at].is_some(), at));
+        let found =
+            found.iter().filter_map(|at| last[at].map(|it| (at, self.run_of(it), it.at as usize)));
+        let found = Vec::from_iter(found);
+        prefetch_all(&found, |&(_, run, at), fetch| {
+            fetch.add(Some(&run.items.items[at].role));
+            fetch.add(Some(&run.items.items[at].bytes));
+        });
+        found
+            .into_iter()
+            .for_each(|(place, run, at)| each(place, self.holding(run, at, epoch).map(|it| it.1)));
     }
 
     /// The items whose wait ends as the newest epoch's clock moves over `span`, in order of commit.

@@ -1,7 +1,7 @@
 //! Finding the entries that are [ahead](crate::time::ahead) of the clock, with which each list goes on.
 //!
 //! A list's entries may lie in several levels of the index, between those of later epochs. For most lists they are a
-//! few, and their pointers are copied and sorted. A hub may have a million, so a *long* list is instead described by
+//! few, and their pointers are copied and sorted. A hub may have a million, so a list is *long* if any level has more than a few of its entries. It is described by
 //! the stretches of the levels that make it up. A read does that once, however many of its subgraphs reach the hub.
 
 use std::cell::RefCell;
@@ -11,20 +11,17 @@ use foldhash::HashMap;
 
 use super::spans::BLOCK;
 use crate::Time;
-use crate::machine::{Subset, prefetch_all};
 use crate::nodes::When;
 use crate::time::ahead::{Ahead, NewEntries};
-use crate::time::level::{Level, Pointer, key_of};
+use crate::time::level::{FEW_POINTERS, Level, Pointer, key_of};
 
-/// A list is long if one level has more of its entries than this.
-const SHORT: usize = 32;
 /// The entries of long lists are numbered from here on, and the others from 0.
 const FIRST_LONG: u32 = 1 << 31;
 
 /// The entries that wait at one epoch, as one read finds them.
 pub(super) struct WaitingEntries<'a> {
     all: &'a Ahead,
-    /// The levels that may have any.
+    /// The levels that may have any, oldest first.
     levels: Vec<&'a Level>,
     /// The epoch has this many of the runs.
     runs: u32,
@@ -34,12 +31,41 @@ pub(super) struct WaitingEntries<'a> {
 
 #[derive(Default)]
 struct Found {
-    /// The entries of the present block's short lists.
+    /// The entries of the present block's short lists, level by level. Each has its list's place in the block as its key.
+    met: Vec<Pointer>,
+    /// The same in order.
     short: Vec<Pointer>,
     /// The stretches of all long lists so far, in order of their entries' numbers.
     stretches: Vec<Stretch>,
     /// The numbers of each long list's entries, by key.
     long: HashMap<u32, Range<u32>>,
+}
+
+impl Found {
+    /// Puts the first `total` pointers that were met in order, given how many each list has. Returns where each ends.
+    #[inline(always)]
+    fn sort_out(&mut self, total: usize, counts: &[u32]) -> [u32; BLOCK] {
+        let (mut ends, mut start) = ([0; BLOCK], 0);
+        for (end, count) in ends.iter_mut().zip(counts) {
+            (*end, start) = (start, start + count);
+        }
+        self.short.resize(total, Pointer::default());
+        for &pointer in &self.met[..total] {
+            let end = &mut ends[pointer.key as usize % BLOCK];
+            self.short[*end as usize] = pointer;
+            *end += 1;
+        }
+        // Later levels mostly have later times, so few lists need sorting.
+        for at in 1..total {
+            let [before, it] = [self.short[at - 1], self.short[at]];
+            if (before.key == it.key) & (before.time >= it.time) && before > it {
+                let list = it.key as usize;
+                self.short[(ends[list] - counts[list]) as usize..ends[list] as usize]
+                    .sort_unstable();
+            }
+        }
+        ends
+    }
 }
 
 /// Consecutive pointers of one level, which end at the place `end` there and at the entry numbered `next`.
@@ -53,70 +79,58 @@ impl<'a> WaitingEntries<'a> {
     /// It is `None` if no entry waits at that epoch.
     pub fn new(all: &'a Ahead, &When { epoch, clock, .. }: &When) -> Option<Self> {
         let runs = all.reaches_past(clock).then(|| all.count_at(epoch))?;
-        let levels = Vec::from_iter(all.index().levels_after(clock).filter(|it| it.runs[0] < runs));
+        let mut levels =
+            Vec::from_iter(all.index().levels_after(clock).filter(|it| it.runs[0] < runs));
+        levels.reverse();
         (!levels.is_empty()).then(|| Self { all, levels, runs, clock, found: Default::default() })
     }
 
     /// Finds the entries of up to [`BLOCK`] slots that have one of `times(at)`, and calls `each(at, numbers)` for
-    /// the slots that may have any. Those numbers hold until the next call.
+    /// each slot. Those numbers hold until the next call.
     pub fn find(
         &self,
         slots: &[u32],
         times: impl Fn(usize) -> RangeInclusive<Time>,
         mut each: impl FnMut(usize, Range<u32>),
     ) {
-        let (found, key) = (&mut *self.found.borrow_mut(), |at: usize| key_of(slots[at]));
-        let mut may_have = [false; BLOCK];
-        for level in &self.levels {
-            prefetch_all(0..slots.len(), |at, fetch| fetch.add(Some(level.bucket(key(at)))));
-            let mut here = Subset::<BLOCK>::default();
-            (0..slots.len()).for_each(|at| here.add_if(level.may_have(key(at)), at));
-            prefetch_all(here.iter(), |at, fetch| {
-                let near = level.near(key(at));
-                may_have[at] = true;
-                fetch.add(level.pointers.get(near.start));
-                fetch.add(level.pointers.get(near.end - 1));
-            });
-        }
-        let mut doubtful = Subset::<BLOCK>::default();
-        (0..slots.len()).for_each(|at| doubtful.add_if(may_have[at], at));
-        found.short.clear();
-        for at in doubtful.iter() {
+        let found = &mut *self.found.borrow_mut();
+        let (mut keys, mut bounds) = ([0; BLOCK], [(0, 0); BLOCK]);
+        for (at, &slot) in slots.iter().enumerate() {
             let (since, until) = times(at).into_inner();
-            let bounds = (self.clock.max(since.saturating_sub(1)), until);
-            let short = self.find_short(key(at), bounds, &mut found.short);
-            each(at, short.unwrap_or_else(|| self.find_long(key(at), bounds, found)));
+            (keys[at], bounds[at]) =
+                (key_of(slot), (self.clock.max(since.saturating_sub(1)), until));
         }
-    }
-
-    /// Appends a list's entries that are later than `after` and not later than `until`, unless it is long.
-    #[inline(always)]
-    fn find_short(
-        &self,
-        key: u32,
-        (after, until): (Time, Time),
-        short: &mut Vec<Pointer>,
-    ) -> Option<Range<u32>> {
-        let first = short.len();
-        for level in self.levels.iter().filter(|level| level.may_have(key)) {
-            let mut places = level.near(key);
-            if places.len() > SHORT {
-                places = level.find(key, after, until);
-            }
-            if places.len() > SHORT {
-                short.truncate(first);
-                return None;
-            }
-            for &it in &level.pointers[places] {
-                let Pointer { time, run, .. } = it;
-                let is_wanted =
-                    (it.key == key) & (after < time) & (time <= until) & (run < self.runs);
-                short.push(it);
-                short.truncate(short.len() - usize::from(!is_wanted));
+        let (keys, mut counts, mut is_long) = (&keys[..slots.len()], [0; BLOCK], [false; BLOCK]);
+        let mut total = 0;
+        for level in &self.levels {
+            for at in level.fetch::<BLOCK>(keys).iter() {
+                let (key, (after, until), before) = (keys[at], bounds[at], total);
+                let mut places = level.near(key);
+                if places.len() > FEW_POINTERS {
+                    places = level.find(key, after, until);
+                }
+                if places.len() > FEW_POINTERS {
+                    is_long[at] = true;
+                    continue;
+                }
+                if found.met.len() < total + FEW_POINTERS {
+                    found.met.resize(2 * (total + FEW_POINTERS), Pointer::default());
+                }
+                // Each pointer is written, and kept only if it is wanted, since a branch would often be mispredicted.
+                for &it @ Pointer { time, run, .. } in &level.pointers[places] {
+                    found.met[total] = Pointer { key: at as u32, ..it };
+                    total += usize::from(
+                        (it.key == key) & (after < time) & (time <= until) & (run < self.runs),
+                    );
+                }
+                counts[at] += (total - before) as u32;
             }
         }
-        short[first..].sort_unstable();
-        Some(first as u32..short.len() as u32)
+        let ends = found.sort_out(total, &counts[..keys.len()]);
+        for (at, &key) in keys.iter().enumerate() {
+            let short = ends[at] - counts[at]..ends[at];
+            each(at, if is_long[at] { self.find_long(key, bounds[at], found) } else { short });
+        }
     }
 
     #[inline(never)]

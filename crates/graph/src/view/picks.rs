@@ -80,6 +80,8 @@ pub(super) struct Picks<'a> {
     values: Vec<&'a [u8]>,
     /// For each pick in a tail, its index among the waiting picks, and where its entry is.
     in_tails: Vec<(u16, &'a Tails, u64)>,
+    /// The same for each pick that is ahead of the clock.
+    in_runs: Vec<(u16, &'a Handle, &'a Time)>,
 }
 
 impl<'a> Picks<'a> {
@@ -108,6 +110,7 @@ impl<'a> Picks<'a> {
             may_be_late,
             values: Vec::new(),
             in_tails,
+            in_runs: Vec::new(),
         }
     }
 
@@ -192,13 +195,11 @@ impl<'a> Picks<'a> {
         }
 
         self.in_tails.clear();
+        self.in_runs.clear();
         for pick in noted {
             let list = list_of(pick);
             if let Some((run, at)) = waiting(pick) {
-                neighbors[usize::from(pick.place)] = run.neighbors[at];
-                if let Some(time) = times.get_mut(usize::from(pick.place)) {
-                    *time = run.edges.times[at];
-                }
+                self.in_runs.push((pick.place, &run.neighbors[at], &run.edges.times[at]));
             } else if let Some(position) = pick.position.checked_sub(list.in_stripe) {
                 self.in_tails.push((pick.place, list.tail.tails, list.tail.address(position)));
             }
@@ -209,6 +210,18 @@ impl<'a> Picks<'a> {
                 neighbors[usize::from(place)] = tails.neighbor(address);
                 if let Some(time) = times.get_mut(usize::from(place)) {
                     *time = tails.own_time(address);
+                }
+            }
+        }
+        for group in self.in_runs.chunks(CAPACITY / 8) {
+            prefetch_all(group, |&(_, neighbor, time), fetch| {
+                fetch.add(Some(neighbor));
+                fetch.add((!times.is_empty()).then_some(time));
+            });
+            for &(place, neighbor, time) in group {
+                neighbors[usize::from(place)] = *neighbor;
+                if let Some(own) = times.get_mut(usize::from(place)) {
+                    *own = *time;
                 }
             }
         }

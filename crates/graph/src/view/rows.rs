@@ -7,10 +7,27 @@ use std::ops::{Range, RangeInclusive};
 
 use super::View;
 use super::waiting::WaitingRows;
-use crate::machine::LaterRow;
+use crate::machine::{LINE_BYTES, LaterRow, prefetch};
 use crate::rows::{Gathered, Lease, gathering_bytes};
 use crate::time::waitlist::{Item, Wait};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
+
+/// How many such rows lie between the prefetch of an unstored row and its use.
+const UNSTORED_AHEAD: usize = 4;
+
+/// A row that is not in the store, with the place and the id of its node.
+type Unstored<'a> = (usize, NodeId, &'a [u8]);
+
+/// The values of the other nodes.
+fn without<T: Copy>(all: &[T], unstored: &[Unstored]) -> Vec<T> {
+    let (mut rest, mut next) = (Vec::with_capacity(all.len() - unstored.len()), 0);
+    for &(at, ..) in unstored {
+        rest.extend_from_slice(&all[next..at]);
+        next = at + 1;
+    }
+    rest.extend_from_slice(&all[next..]);
+    rest
+}
 
 /// The rows of some nodes, to be read in order, as few at a time as suits the reader.
 pub struct Rows<'a> {
@@ -79,38 +96,54 @@ impl Rows<'_> {
     }
 
     /// Calls `each` with the id and the row of every node, whether that is stored, waits for the clock or is zeros.
+    #[inline(always)]
     fn for_each_anywhere(
         &self,
         nodes: &[Handle],
         as_of: Option<&[Time]>,
-        each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
+        each: &mut impl FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
-        let (view, mut unstored) = (self.view, Vec::with_capacity(nodes.len()));
+        let unstored = self.find_unstored(nodes, as_of)?;
+        let (stored, times) = (without(nodes, &unstored), as_of.map(|it| without(it, &unstored)));
+        let (mut rows, mut next) = (self.view.stored_rows(&stored, times.as_deref()), 0);
+        for (number, &(at, id, row)) in unstored.iter().enumerate() {
+            let later = unstored.get(number + UNSTORED_AHEAD).map_or(&[][..], |it| it.2);
+            later.chunks(LINE_BYTES).take(4).for_each(|line| prefetch(line.as_ptr()));
+            rows.for_each_in_slots(at - next, &mut *each)?;
+            each(id, row, LaterRow::default());
+            next = at + 1;
+        }
+        rows.for_each_in_slots(nodes.len() - next, each)
+    }
+
+    /// The nodes whose rows wait for the clock or are zeros, in order.
+    #[inline(never)]
+    fn find_unstored(
+        &self,
+        nodes: &[Handle],
+        as_of: Option<&[Time]>,
+    ) -> Result<Vec<Unstored<'_>>, ReadError> {
+        let (view, mut all) = (self.view, Vec::new());
         view.with_slots(nodes, |slots| {
-            let with_id = |at: usize, row| (view.nodes().slots.id(slots[at]), row);
-            unstored.extend(slots.iter().enumerate().map(|(at, &slot)| {
-                let waiting =
-                    self.waiting.as_ref().and_then(|it| it.find(slot, as_of.map(|it| it[at])));
-                let zeros = || (view.is_sparse() && !view.has_row(slot)).then(|| view.zeros());
-                waiting.map(|it| it.row(view.zeros())).or_else(zeros).map(|row| with_id(at, row))
-            }));
-            let as_of = as_of.filter(|_| self.zeros_before_creation);
-            for at in as_of.iter().flat_map(|it| view.unborn(slots, it)) {
-                unstored[at] = Some(with_id(at, view.zeros()));
+            // A node that is found twice keeps what it was given first.
+            let mut add = |at, row| all.push((at, NodeId(0), row));
+            if let Some(times) = as_of.filter(|_| self.zeros_before_creation) {
+                view.unborn(slots, times).for_each(|at| add(at, view.zeros()));
             }
+            if let Some(waiting) = &self.waiting {
+                waiting.find_all(slots, as_of, |at, item| add(at, item.row(view.zeros())));
+            }
+            if view.is_sparse() {
+                (0..slots.len())
+                    .filter(|&at| !view.has_row(slots[at]))
+                    .for_each(|at| add(at, view.zeros()));
+            }
+            all.sort_by_key(|it| it.0);
+            all.dedup_by_key(|it| it.0);
+            all.iter_mut().for_each(|it| it.1 = view.nodes().slots.id(slots[it.0]));
             Ok(())
         })?;
-        let places = (0..nodes.len()).filter(|&at| unstored[at].is_none());
-        let stored = Vec::from_iter(places.clone().map(|at| nodes[at]));
-        let times = as_of.map(|times| Vec::from_iter(places.map(|at| times[at])));
-        let mut rows = view.stored_rows(&stored, times.as_deref());
-        for run in unstored.chunk_by(|a, b| a.is_none() && b.is_none()) {
-            match run[0] {
-                Some((id, row)) => each(id, row, LaterRow::default()),
-                None => rows.for_each_in_slots(run.len(), &mut *each)?,
-            }
-        }
-        Ok(())
+        Ok(all)
     }
 
     /// As [`Rows::for_each`], for nodes that have rows in the store.

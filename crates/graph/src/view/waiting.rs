@@ -1,6 +1,8 @@
 //! Finding the rows that [wait](crate::time::waitlist) for the clock. A node's waiting rows come after all its stored ones.
 
 use super::View;
+use super::spans::BLOCK;
+use crate::nodes::When;
 use crate::time::waitlist::{Item, Role, Wait, Waitlist};
 use crate::{RowSteps, Time};
 
@@ -41,12 +43,31 @@ impl<'a> WaitingRows<'a> {
     /// The row that a read gets, if that is one of these. A node's first row answers for any earlier time too.
     #[inline]
     pub fn find(&self, slot: u32, as_of: Option<Time>) -> Option<&'a Item> {
-        if !self.list.may_have(slot, self.view.when.clock) {
-            return None;
-        }
         let until = as_of.map_or(Time::MAX, |time| self.steps.floor(time));
         let first = || self.of_slot(slot, Time::MAX).next().filter(|it| it.role.is_first());
         self.of_slot(slot, until).next_back().or_else(first)
+    }
+
+    /// Calls `each` with the place and the row of every slot for which [`WaitingRows::find`] finds one, in order.
+    pub fn find_all(
+        &self,
+        slots: &[u32],
+        as_of: Option<&[Time]>,
+        mut each: impl FnMut(usize, &'a Item),
+    ) {
+        let When { epoch, clock, .. } = self.view.when;
+        for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
+            self.list.last_of_each::<BLOCK>(block, (epoch, clock), |at, last| {
+                let (slot, as_of) = (block[at], as_of.map(|times| times[first + at]));
+                let is_read = |row: &&Item| {
+                    row.role == Role::Plain
+                        && as_of.is_none_or(|time| row.time <= self.steps.floor(time))
+                };
+                last.filter(is_read)
+                    .or_else(|| self.find(slot, as_of))
+                    .inspect(|row| each(first + at, row));
+            });
+        }
     }
 
     /// The earliest time as of which a read gets a row.
