@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use super::heap::{Heap, PAGE_BITS, Page};
 use super::history::{Pages, Root, TimeSearch, frame_of};
-use super::places::Places;
+use super::places::{PLACE_BYTES, Places};
 use super::version::{Stamp, Version};
 use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
 use crate::{Epoch, NodeId};
@@ -140,7 +140,7 @@ fn count_while(count: u32, test: impl Fn(u32) -> bool) -> u32 {
 }
 
 impl Index {
-    pub const NODE_BYTES: u64 = 24;
+    pub const NODE_BYTES: u64 = PLACE_BYTES;
 
     /// The index of a group in which every node has a row.
     pub fn dense(imported: u32, is_timed: bool) -> Self {

@@ -9,13 +9,14 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::index::Index;
 use crate::machine::Words;
 
+/// What the index holds at each place.
+pub(super) const PLACE_BYTES: u64 = 24;
 const BLOCK_SLOTS: u64 = 8;
 const BRANCH_BLOCKS: u64 = 16;
 const BRANCH_SLOTS: u64 = BLOCK_SLOTS * BRANCH_BLOCKS;
-const BLOCK_BYTES: u64 = BLOCK_SLOTS * Index::NODE_BYTES;
+const BLOCK_BYTES: u64 = BLOCK_SLOTS * PLACE_BYTES;
 const BRANCH_BYTES: u64 = BRANCH_BLOCKS * 8;
 
 /// One thread at a time adds places, and any number find them.

@@ -1,166 +1,43 @@
-//! Building an imported partition, in memory that does not depend on its size.
+//! Checks what an import pushes, hands it to its table's stream, and makes the manifest.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::{fs, io};
 
 use zerocopy::IntoBytes;
 
-use crate::carried::{DatesWriter, WaitlistWriter};
-use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
-use crate::disk::items::save_items;
-use crate::disk::layout::{Layout, ListsLayout, NodesLayout, Progress};
+use super::lists::ListsStream;
+use super::nodes::NodesStream;
+use super::refusal::{invalid, no_table, require};
+use super::rows::RowsStream;
+use crate::disk::folder::{FileEntry, FileSet, Folder, Kind};
+use crate::disk::layout::{Layout, Progress};
 use crate::lists::count::EntryCount;
 use crate::lists::merge::width_for;
-use crate::lists::sealed::layout::{ShelfLayout, shelf_of};
-use crate::lists::sealed::rule::Rule;
-use crate::lists::sealed::spool::{Importer, Spool};
+use crate::lists::sealed::layout::shelf_of;
+use crate::lists::sealed::spool::Importer;
 use crate::lists::sealing;
 use crate::lists::stripe::entry_bytes;
-use crate::lists::writer::{ListsWriter, Plan};
-use crate::nodes::created::CreatedWriter;
-use crate::nodes::files::save_timeline;
 use crate::nodes::imported::ImportedDirectory;
 use crate::nodes::life::Life;
-use crate::nodes::timeline::Moment;
-use crate::packed::framed;
 use crate::retention::Retention;
 use crate::rows::RowsWriter;
 use crate::sections::Sections;
-use crate::time::ahead::{Ahead, NewEntries};
-use crate::time::row_times::RowTimes;
-use crate::{
-    EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Repeats, Schema, TableId, Time, Wait,
-};
+use crate::{EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Schema, TableId, Time, Wait};
 
 /// Writes the files of one partition of an import.
 ///
 /// Each table is a stream in the order of its type's rows, and the streams may be pushed in any interleaving.
 /// The methods that name no table are for a graph that has one of each kind.
 pub struct SegmentWriter {
-    schema: Schema,
+    pub(super) schema: Schema,
     partition: PartitionId,
     set: FileSet,
     files: Vec<FileEntry>,
     /// The tables of each kind, in the schema's order.
-    nodes: Vec<NodesStream>,
+    pub(super) nodes: Vec<NodesStream>,
     rows: Vec<RowsStream>,
     lists: Vec<ListsStream>,
     stripe_bytes: u64,
-}
-
-struct NodesStream {
-    /// The file of the nodes' ids. If the graph drops idle nodes it has a whole [`Life`] for each,
-    /// which includes the time of the node's latest row or edge.
-    ids: FileWriter,
-    created: CreatedWriter,
-    count: u32,
-    /// In order of handle.
-    activity: Vec<(Handle, Time)>,
-    /// No node of the type has a greater handle.
-    largest: Handle,
-    unborn: WaitlistWriter,
-}
-
-struct RowsStream {
-    table: TableId,
-    writer: RowsWriter,
-    count: u32,
-    /// The latest of the nodes' [bars](crate::time::row_times), and the file that has the earlier ones.
-    bars: RowTimes,
-    bars_file: FileWriter,
-    waiting: WaitlistWriter,
-}
-
-impl RowsStream {
-    /// The bars of this many slots are written at a time. It is a whole number of words of their bitmap.
-    const BARS: u32 = 1 << 14;
-
-    fn add_node(
-        &mut self,
-        write: impl FnOnce(&mut RowsWriter) -> io::Result<()>,
-    ) -> io::Result<()> {
-        if self.count.is_multiple_of(Self::BARS) {
-            self.write_bars()?;
-        }
-        write(&mut self.writer).map(|()| self.count += 1)
-    }
-
-    fn write_bars(&mut self) -> io::Result<()> {
-        let bars = std::mem::take(&mut self.bars);
-        Ok(bars.pieces().try_for_each(|piece| self.bars_file.write(&framed(&piece)))?)
-    }
-}
-
-struct ListsStream {
-    /// The schema as this table sees it.
-    schema: Schema,
-    /// The place of its source among the types.
-    source: usize,
-    set: FileSet,
-    writer: ListsWriter,
-    entries: EntryCount,
-    /// The entries that are later than the clock.
-    ahead: NewEntries,
-    dates: DatesWriter,
-    partition: PartitionId,
-    /// If its lists are sealed, the rule for that. The lists of the present shelf then wait in the spool.
-    rule: Option<Rule>,
-    spool: Spool,
-    shelves: Vec<ShelfLayout>,
-    /// Whether the writer is in the middle of a list and, if repeats are merged, its neighbors so far.
-    is_open: bool,
-    sorted: Vec<Handle>,
-}
-
-impl ListsStream {
-    /// How many lists it has been given.
-    fn count(&self) -> u32 {
-        self.writer.slot() + self.spool.lists()
-    }
-
-    fn end_shelf(&mut self, clock: Time, files: &mut Vec<FileEntry>) -> io::Result<()> {
-        let Some(rule) = self.rule else { return Ok(()) };
-        let (spool, schema) = (std::mem::take(&mut self.spool), self.schema.clone());
-        spool.finish(rule, (&schema, clock), self, files).map(|shelf| self.shelves.extend(shelf))
-    }
-}
-
-impl Importer for ListsStream {
-    fn next_files(&mut self) -> FileSet {
-        self.set.serial += 1;
-        self.set.clone()
-    }
-
-    fn next_node(&self) -> (u32, Handle) {
-        (self.writer.slot(), self.schema.owners().handle(self.partition, self.writer.slot().into()))
-    }
-
-    fn push_unsealed(
-        &mut self,
-        neighbors: &[Handle],
-        edges: &EdgeData,
-        is_last: bool,
-    ) -> io::Result<()> {
-        let Self { schema, set, writer, is_open, sorted, .. } = self;
-        if !std::mem::replace(is_open, !is_last) {
-            writer.begin_list(|| {
-                set.serial += 1;
-                set.clone()
-            })?;
-        }
-        writer.push(neighbors.iter().copied(), edges)?;
-        edges.known().first().into_iter().for_each(|&time| writer.note_oldest(time));
-        if schema.repeats() == Repeats::Merge {
-            sorted.extend(neighbors);
-        }
-        if !is_last {
-            return Ok(());
-        }
-        sorted.sort_unstable();
-        writer.push_members(sorted.drain(..))?;
-        Ok(writer.end_list(&[], &[])?)
-    }
 }
 
 impl SegmentWriter {
@@ -198,59 +75,16 @@ impl SegmentWriter {
         let set =
             FileSet { folder, epoch: Epoch::IMPORT, serial: 0, table: None, seed, durable: false };
         let only = |table| schema.only(table).ok_or_else(no_table);
-        let (ids, created) = match schema.drops_idle() {
-            true => (Kind::Slots, Kind::Created),
-            false => (Kind::Ids, Kind::ImportedCreated),
-        };
         let nodes =
-            schema.node_types.iter().map(|it| set.of_table(it.table)).map(|set| NodesStream {
-                ids: set.create(ids),
-                created: CreatedWriter::new(set.create(created)),
-                count: 0,
-                activity: Vec::new(),
-                unborn: WaitlistWriter::default(),
-                largest: Handle::imported(Handle::MAX_INDEX),
-            });
-        let rows = schema.groups().filter(|it| it.1.dropped.is_none()).map(|(_, group)| {
-            let writer = RowsWriter::new(&only(group.table)?, set.of_table(group.table));
-            let (bars, bars_file) =
-                (RowTimes::default(), set.of_table(group.table).create(Kind::RowTimes));
-            Ok(RowsStream {
-                table: group.table,
-                writer,
-                count: 0,
-                bars,
-                bars_file,
-                waiting: WaitlistWriter::default(),
-            })
-        });
+            schema.node_types.iter().map(|it| NodesStream::new(schema, &set.of_table(it.table)));
+        let rows = schema
+            .groups()
+            .filter(|it| it.1.dropped.is_none())
+            .map(|(_, group)| Ok(RowsStream::new(&only(group.table)?, group.table, &set)));
         let lists = schema.relations.iter().map(|relation| {
             let (own, set) = (only(relation.table)?, set.of_table(relation.table));
-            let plan = Plan {
-                schema: own.clone(),
-                stripe_bytes,
-                width: width_for(0),
-                kept: Retention::new(Epoch::IMPORT, []),
-                horizon: Time::MIN,
-            };
             let source = schema.type_index(relation.source).ok_or_else(no_table)?;
-            let writer = ListsWriter::new(plan, 0, &set)?;
-            let (entries, ahead, rule, spool, shelves, sorted) = Default::default();
-            Ok(ListsStream {
-                schema: own,
-                source,
-                dates: DatesWriter::new(&set),
-                set,
-                writer,
-                entries,
-                ahead,
-                partition,
-                rule,
-                spool,
-                shelves,
-                is_open: false,
-                sorted,
-            })
+            ListsStream::new(own, source, partition, set, stripe_bytes)
         });
         Ok(Self {
             schema: schema.clone(),
@@ -453,49 +287,6 @@ impl SegmentWriter {
         Ok(file.finish(&mut self.files)?)
     }
 
-    /// See [`SegmentWriter::set_largest_handle_of`].
-    pub fn set_largest_handle(&mut self, largest: Handle) -> io::Result<()> {
-        self.set_largest_handle_of(self.schema.node_type().table, largest)
-    }
-
-    /// As [`SegmentWriter::set_activity_of`], with a time for every handle.
-    pub fn set_activity(&mut self, times: Arc<Vec<Time>>) {
-        self.nodes[0].activity = (0..).map(Handle).zip(times.iter().copied()).collect();
-    }
-
-    /// Adds the next node, with a row that is older than every edge.
-    pub fn push_node(&mut self, id: NodeId, row: &[u8]) -> io::Result<()> {
-        self.push_node_versions(id, [(Time::MIN, row)])
-    }
-
-    /// Adds the next node, with each version of its row and that version's time, oldest first. The node
-    /// is created at the time of the first.
-    pub fn push_node_versions<'a>(
-        &mut self,
-        id: NodeId,
-        versions: impl IntoIterator<Item = (Time, &'a [u8])>,
-    ) -> io::Result<()> {
-        let mut versions = versions.into_iter().peekable();
-        let created = versions.peek().map_or(Time::MIN, |first| first.0);
-        self.push_node_of(self.schema.node_type().table, id, created)?;
-        self.push_rows_of(self.schema.group().table, id, versions)
-    }
-
-    /// Adds the next node's list. `neighbors` has their handles, in the order of their ids.
-    pub fn push_list(&mut self, neighbors: &[Handle]) -> io::Result<()> {
-        self.push_list_with(neighbors, &EdgeData::default())
-    }
-
-    /// See [`SegmentWriter::push_list_of`].
-    pub fn push_list_with(&mut self, neighbors: &[Handle], edges: &EdgeData) -> io::Result<()> {
-        self.push_list_of(self.schema.relation().table, neighbors, edges)
-    }
-
-    /// See [`SegmentWriter::write_directory_of`].
-    pub fn write_directory(&mut self, shard: &[(NodeId, Handle)]) -> io::Result<()> {
-        self.write_directory_of(self.schema.node_type().table, shard)
-    }
-
     /// Completes the files. They become a replica, here or where they are sent, by [`Manifest::install`].
     pub fn finish(self) -> io::Result<Manifest> {
         let (epoch, clock) = (Epoch::IMPORT, self.clock());
@@ -503,45 +294,15 @@ impl SegmentWriter {
         let (progress, mut serial) = (Progress { epoch, logged: 0, clock }, 0);
         let (mut nodes, mut lists) = (Sections::default(), Sections::default());
         for (own, stream) in schema.node_types.iter().zip(self.nodes) {
-            stream.ids.finish(&mut files)?;
-            stream.created.finish(&mut files)?;
-            stream.unborn.finish(&set.of_table(own.table), &mut files)?;
-            let first = Moment { epoch, clock, nodes: stream.count.into() };
-            save_timeline(&[first], &set.of_table(own.table), &mut files)?;
-            nodes[own.table] = NodesLayout { imported: stream.count, slots: stream.count };
+            nodes[own.table] = stream.finish(&set.of_table(own.table), clock, &mut files)?;
         }
-        for (own, mut stream) in schema.relations.iter().zip(self.lists) {
-            stream.end_shelf(clock, &mut files)?;
-            let ListsStream { schema: only, set, writer, entries, ahead, dates, shelves, .. } =
-                stream;
-            dates.finish(&set, &mut files)?;
-            let mut expired = EntryCount::default();
-            shelves.iter().flat_map(|it| &it.segments).for_each(|it| expired += it.count);
-            require(
-                nodes[own.target].slots == writer.slot(),
-                "there are not as many lists as nodes",
-            )?;
-            if !ahead.lists.is_empty() {
-                let [_, in_order] = Ahead::default().sort_out(ahead, clock..=clock, &only);
-                save_items(
-                    [(epoch, in_order)].into_iter(),
-                    set.create(Kind::Ahead),
-                    &mut files,
-                    &mut |_| (),
-                )?;
-            }
-            let stripes = writer.finish(&mut files)?.into_iter().map(|it| (it, progress)).collect();
-            lists[own.table] = ListsLayout { entries, expired, stripes, shelves };
-            serial = serial.max(set.serial);
+        for (own, stream) in schema.relations.iter().zip(self.lists) {
+            let (layout, last) = stream.finish(nodes[own.target].slots, progress, &mut files)?;
+            (lists[own.table], serial) = (layout, serial.max(last));
         }
-        for ((own, _), mut stream) in
-            schema.groups().filter(|it| it.1.dropped.is_none()).zip(self.rows)
+        for ((own, _), stream) in schema.groups().filter(|it| it.1.dropped.is_none()).zip(self.rows)
         {
-            stream.write_bars()?;
-            stream.bars_file.finish(&mut files)?;
-            stream.waiting.finish(&set.of_table(stream.table), &mut files)?;
-            require(nodes[own.table].slots == stream.count, "there are not as many rows as nodes")?;
-            serial = serial.max(stream.writer.finish(&mut files)?);
+            serial = serial.max(stream.finish(nodes[own.table].slots, &set, &mut files)?);
         }
         let layout = Layout {
             logged: 0,
@@ -578,16 +339,4 @@ impl SegmentWriter {
         let active = all.binary_search_by_key(&handle, |it| it.0).map(|at| all[at].1);
         Life { id, handle, born: Epoch::IMPORT, active: active.unwrap_or(self.clock()) }
     }
-}
-
-fn no_table() -> io::Error {
-    invalid("the schema has no such table")
-}
-
-fn invalid(problem: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidInput, problem)
-}
-
-fn require(condition: bool, problem: &str) -> io::Result<()> {
-    if condition { Ok(()) } else { Err(invalid(problem)) }
 }

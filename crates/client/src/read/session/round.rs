@@ -1,0 +1,172 @@
+//! One round of calls: the I/O around the scheduler's state machine.
+//!
+//! The scheduler says which [calls](super::call) to send and cancel, and how long to wait. This file does that, and
+//! tells the scheduler what comes back. It decides nothing itself.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
+use shoal_protocol::reads::{MAX_REPLY_BYTES, Work};
+use shoal_protocol::{Error, edge_data};
+use shoal_scheduler::{Action, Stop};
+
+use super::Session;
+use super::call::{Call, wait_for_any};
+use crate::options::Deadline;
+use crate::read::task::{Sink, Task};
+
+/// A round that is waiting both for replies and for a free connection looks for the latter this often.
+const LEASE_TICK: Duration = Duration::from_millis(1);
+/// If a round has waited this long for a free connection, it opens an extra one.
+const INSIST_AFTER: Duration = Duration::from_millis(250);
+
+/// A round that lacks a majority asks whether the graph has been restored on other servers. It does so once,
+/// when only the read's time divided by the first of these is left, or the second if that is less. Until
+/// then the silent servers may still return, and such a restore may be given up.
+const SUSPECT_RESTORE_WITH: (u32, Duration) = (3, Duration::from_secs(2));
+
+impl Session<'_> {
+    /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
+    pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
+        self.read.begin(task.step(&self.schema), Instant::now());
+        if self.may_read_history(task) {
+            self.read.round().prefer_keepers();
+        }
+        if can_page {
+            self.read.round().allow_paging();
+        }
+        self.run(task, sink)
+    }
+
+    /// Runs a round that the scheduler has begun by itself, and whose calls ask only for reports.
+    pub fn ask(&mut self, work: Work) -> Result<(), Stop> {
+        let pieces = vec![Vec::new(); self.cluster.schema.partitions as usize];
+        self.run(&Task::new(work, &pieces), &mut |_| Ok(()))
+    }
+
+    fn may_read_history(&self, task: &Task) -> bool {
+        match task.work {
+            Work::Draw { .. } => self.cluster.schema.timed.is_some(),
+            work => task.times.is_some() && matches!(work, Work::Rows | Work::RowsInPlace),
+        }
+    }
+
+    fn run(&mut self, task: &Task, sink: &mut Sink) -> Result<(), Stop> {
+        let connections = &self.process.connections;
+        let (mut calls, mut leases) = (Vec::<Call>::new(), VecDeque::new());
+        // How long the round has been waiting for a connection since it last got one.
+        let mut starved = Duration::ZERO;
+        let mut has_looked_beyond = false;
+        let last_part = (self.allowed / SUSPECT_RESTORE_WITH.0).min(SUSPECT_RESTORE_WITH.1);
+        let mut may_suspect = true;
+        self.map = self.cluster.map.load_full();
+        loop {
+            let (leases_ended, mut lacks_connection) = (connections.leases_ended(), false);
+            let mut take_connection = |server| {
+                let lease = connections.lease(server, starved > INSIST_AFTER);
+                lacks_connection |= lease.is_none();
+                lease.map(|lease| leases.push_back(lease)).is_some()
+            };
+            match self.schedule(|read, cx| read.round().poll(cx, &mut take_connection)) {
+                Action::Send { server, asks, is_hedge } => {
+                    let lease = leases.pop_front().filter(|lease| lease.server == server);
+                    let lease = lease.expect("calls are sent in the order of their leases");
+                    let mut call = Call::new(lease, asks, task.work);
+                    self.stats.hedges += u64::from(is_hedge);
+                    starved = Duration::ZERO;
+                    match self.send(&mut call, task) {
+                        Ok(()) => calls.push(call),
+                        Err(error) => self.failed(call, &error),
+                    }
+                }
+                Action::Cancel(server) => {
+                    let at = calls.iter().position(|call| call.lease.server == server);
+                    at.into_iter().for_each(|at| self.cancel(calls.swap_remove(at)));
+                }
+                Action::Wait(_)
+                    if !has_looked_beyond && self.cluster.look_beyond(&self.map, self.deadline) =>
+                {
+                    (self.map, has_looked_beyond) = (self.cluster.map.load_full(), true);
+                }
+                Action::Wait(_)
+                    if may_suspect
+                        && self.deadline.left() <= last_part
+                        && self.cluster.lacks_a_majority(&self.map) =>
+                {
+                    may_suspect = false;
+                    if let Err(error) = self.cluster.check_not_restored(&self.map, self.deadline) {
+                        self.read.round().fail(error);
+                    }
+                }
+                Action::Wait(timeout) => {
+                    let lacking = lacks_connection.then_some(leases_ended);
+                    let (ready, waited) = self.wait(&mut calls, lacking, timeout);
+                    starved += if lacks_connection { waited } else { Duration::ZERO };
+                    for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
+                        match self.receive(&mut calls[at], task, sink) {
+                            Ok(None) => {}
+                            Ok(Some(report)) => self.finished(calls.swap_remove(at), &report),
+                            Err(error) => self.failed(calls.swap_remove(at), &error),
+                        }
+                    }
+                    self.check_size(task, calls.iter().map(|call| call.pending_bytes).sum());
+                    self.redial_forgotten(&mut calls, task, waited);
+                    if let Err(interrupted) = self.check_interrupted() {
+                        self.read.round().fail(interrupted);
+                    }
+                }
+                Action::Finish(outcome) => return outcome,
+            }
+        }
+    }
+
+    /// Waits until some calls can make progress, and returns them and the time waited. If the round
+    /// is waiting for a connection, `leases_ended` is the pool's count from before it asked for
+    /// one.
+    fn wait(
+        &mut self,
+        calls: &mut [Call],
+        leases_ended: Option<u64>,
+        timeout: Duration,
+    ) -> (Vec<bool>, Duration) {
+        let (before, mut timeout) = (Instant::now(), timeout.min(Deadline::TICK));
+        let ready = match leases_ended {
+            Some(leases_ended) if calls.is_empty() => {
+                self.process.connections.wait(leases_ended, timeout);
+                Vec::new()
+            }
+            _ => {
+                timeout = if leases_ended.is_some() { timeout.min(LEASE_TICK) } else { timeout };
+                wait_for_any(calls, timeout)
+            }
+        };
+        // Any time beyond the timeout was this process not being scheduled, and is not the server's
+        // fault.
+        let waited = before.elapsed().min(timeout);
+        self.read.round().waited(waited);
+        (ready, waited)
+    }
+
+    /// Ends a round once all its answers together exceed the limits of a batch. The size of a sample
+    /// that reaches nodes of high degree is not known in advance, and each server can only limit its
+    /// own answer.
+    ///
+    /// `pending_bytes` are those of chunks that have not arrived whole. All the replicas of a partition
+    /// may be sending the same one.
+    fn check_size(&mut self, task: &Task, pending_bytes: usize) {
+        if task.is_for_rows() {
+            return;
+        }
+        self.most_drawn_bytes = self.most_drawn_bytes.max(self.taken_bytes + pending_bytes);
+        let schemas = task.sections.iter().map(|it| &it.schema).chain([&self.schema]);
+        let width: usize = schemas.map(|it| edge_data::widths(it).iter().sum()).max().unwrap_or(0);
+        let most = MAX_REPLY_BYTES + (MAX_BATCH_EDGES * width).min(MAX_BATCH_ROW_BYTES);
+        let copies = || self.map.placement.iter().map(Vec::len).fold(1, usize::max);
+        if self.taken_bytes + pending_bytes > most
+            && self.taken_bytes + pending_bytes / copies() > most
+        {
+            self.read.round().fail(Error::too_large());
+        }
+    }
+}
