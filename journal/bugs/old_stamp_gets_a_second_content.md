@@ -18,6 +18,7 @@ Refusing every mark of a forgotten branch would have been simpler. But old pins 
 
 **Cost.** Up to two more branches for each pin, of about 20 bytes each, in the cluster's map. A pin's stamp that was taken after writes which an image has lost now still opens, if the pin itself was not lost.
 
-**What remains.** A `history.mark` names the newest epoch that its client had seen. Once that epoch has expired and 1,024 leaders have passed, the mark is checked by its name alone. So is a stamp whose branch an earlier format has forgotten.
+**A second fix.** A `history.mark` names the newest epoch that its client had seen. Once that epoch had expired and 1,024 leaders had passed, the mark was still checked by its name alone, as was a stamp whose branch
+an earlier format had forgotten. Pins now keep their branches, so a refusal no longer hits sound stamps. Such a mark raises `OtherHistory`, which says to save a stamp. The same test covers it.
 
 **Review.** A tester found that the release before could not load a pickled batch of this one, whose history had a second argument. That is now the pickle's state, which any release takes.

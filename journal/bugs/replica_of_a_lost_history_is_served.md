@@ -18,6 +18,13 @@ A field in the manifest was rejected too, since every writer of manifests and ev
 
 **Cost.** One small write without a sync, and a hash of the manifest, for each step of a save. No format changes, and earlier releases ignore the file.
 
-**What remains.** A folder has no valid note if an earlier release saved it last, if its server died just after a checkpoint, or if it is from `earlier/`. A tester showed that a note which cannot be read counts as none too (`known_bugs/4-memory-and-disk/replica_of_a_lost_history_is_served_if_its_origin_cannot_be_read.py`). No fix was tried for that. Such a folder is found only by the comparison with its peers.
+**A second fix.** A folder has no valid note if an earlier release saved it last, or if its server died just after a checkpoint. A tester showed that a note which cannot be read counted as none too, and was then replaced.
+Once a graph has been restored, such a folder is now in doubt (`replicas/repair/doubt.rs`). It is not offered to peers, so two of them cannot confirm each other. It is opened once a peer has the same manifest, and otherwise replaced by a peer's checkpoint.
+If every running peer is in doubt or in repair too, a folder without a note is opened with a warning, since a full stop of an old release looks just so. One with an unreadable note goes on waiting, unless it has no peers.
+Two more tests in `test_content.py` cover both.
+
+The doubt is limited to restored graphs. A note is not synced, so after a loss of power nearly every folder lacks one, and every cluster would then wait and copy. In a restored graph the note is synced, which costs two syncs for each step of a save.
+
+**What remains.** A folder without a note is believed if no running peer can tell, if the history was lost to images that nobody noticed, or if it is from `earlier/`. It is then found only by the comparison with its peers.
 
 **Review.** A tester put such a folder back twice. The second could not be renamed, since the first had its name, and it was then opened. The name is now numbered, and the note is checked again before a folder is opened. The test covers the name.

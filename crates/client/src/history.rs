@@ -36,15 +36,7 @@ impl Client {
         if newest < saved.epoch && saved.epoch <= self.cluster.resolve(None, deadline)? {
             newest = reach(saved.epoch)?.epoch;
         }
-        let lineage = &self.cluster.map.load().lineage;
-        if newest < saved.epoch || lineage.has_lost(saved) || lineage.has_passed_by(saved, newest) {
-            return Err(Error::OtherHistory(format!(
-                "this `history` was saved at epoch {}, which the graph has lost since: its disks were \
-                 put back to an earlier state, so the epoch that was saved may now have other contents",
-                saved.epoch
-            )));
-        }
-        Ok(())
+        self.cluster.map.load().lineage.check_saved(saved, newest)
     }
 }
 

@@ -184,6 +184,25 @@ impl Lineage {
         mark.epoch <= newest && mark.branch.number > self.last().number
     }
 
+    /// Fails unless a mark that a user has saved is certainly of this lineage, which is complete up to `newest`.
+    pub fn check_saved(&self, saved: Mark, newest: Epoch) -> Result<(), Error> {
+        let epoch = saved.epoch;
+        if newest < epoch || self.has_lost(saved) || self.has_passed_by(saved, newest) {
+            return Err(Error::OtherHistory(format!(
+                "this `history` was saved at epoch {epoch}, which the graph has lost since: its disks were \
+                 put back to an earlier state, so the epoch that was saved may now have other contents"
+            )));
+        }
+        if self.branch_of(epoch).is_none() {
+            return Err(Error::OtherHistory(format!(
+                "this `history` was saved at epoch {epoch}, over {MAX_BRANCHES} leaders of the catalog ago, so \
+                 it can no longer be checked: save the `stamp` of a pinned snapshot instead, which can be \
+                 checked for as long as the pin is kept"
+            )));
+        }
+        Ok(())
+    }
+
     /// What a reader with this lineage, who has seen `seen`, claims when it reads `epoch`.
     pub fn claim(&self, seen: Mark, epoch: Epoch) -> Claim {
         // The acknowledgement of a write can name a branch before the reader's lineage has it.

@@ -13,6 +13,7 @@ import pytest
 
 import shoal
 from cluster import eventually, run
+from hazards import IoErrors
 
 
 def test_edges_that_left_the_window_are_not_counted(servers):
@@ -135,9 +136,12 @@ def test_a_saved_epoch_that_a_disk_image_took_back_is_refused(servers, restarts)
     assert graph.snapshot(kept.epoch, history=kept.history).features([7]).x[0, 0] == 1
 
 
-@pytest.mark.parametrize("put_back", [[0], [0, 1]])
-def test_a_replica_of_a_lost_history_that_is_put_back_by_hand_is_set_aside(servers, put_back):
-    cluster = servers(3, "--retention", "2s").up().load(100, 300, 4, "--partitions", 1)
+def put_back_lost_replicas(cluster, put_back):
+    """Gives these servers, which it leaves stopped, the replica of a history that was lost.
+
+    Node 7 had 2 there, and has 3 in the pin `kept`. Returns the folders.
+    """
+    cluster.up().load(100, 300, 4, "--partitions", 1)
     cluster.stop(*cluster.all)
     for server in cluster.all:
         run("cp", "-a", cluster.data(server), cluster.folder / f"backup-{server}")
@@ -176,10 +180,39 @@ def test_a_replica_of_a_lost_history_that_is_put_back_by_hand_is_set_aside(serve
         # An earlier attempt has left a folder under the name that this one would get.
         for lost in list(folder.glob("[0-9]*")):
             shutil.copytree(lost, lost.with_suffix(f".lost-{graph.history}"))
-    cluster.up(*put_back)
+    return [replica(server) for server in put_back]
+
+
+def assert_pin_is_right(cluster):
     for _ in range(20):
         assert cluster.connect(cache_bytes=0).snapshot("kept").features([7]).x[0, 0] == 3
+
+
+@pytest.mark.parametrize("put_back", [[0], [0, 1]])
+def test_a_replica_of_a_lost_history_that_is_put_back_by_hand_is_set_aside(servers, put_back):
+    put_back_lost_replicas(cluster := servers(3, "--retention", "2s"), put_back)
+    assert_pin_is_right(cluster.up(*put_back))
     assert all("this replica is of a lost history" in cluster.log(it) for it in put_back)
+
+
+def test_two_such_replicas_without_a_note_of_their_origin_do_not_outvote_the_third(servers):
+    for folder in put_back_lost_replicas(cluster := servers(3, "--retention", "2s"), [0, 1]):
+        for note in folder.glob("*/origin"):
+            note.unlink()
+    assert_pin_is_right(cluster.up(0, 1))
+
+
+def test_no_replica_answers_while_every_note_of_an_origin_is_unreadable(servers):
+    errors = IoErrors(cluster := servers(3, "--retention", "2s"))
+    put_back_lost_replicas(cluster, cluster.all)
+    for server in cluster.all:
+        errors.fail(server, "open", "*/origin")
+    cluster.start(*cluster.all)
+    eventually(lambda: all("`origin` cannot be read" in cluster.log(it) for it in cluster.all))
+    with pytest.raises(shoal.Unavailable):
+        cluster.connect(timeout=3).snapshot("kept").features([7])
+    errors.clear()
+    eventually(lambda: all("is of a lost history" in cluster.log(it) for it in cluster.all))
 
 
 def test_the_stamp_of_a_pin_names_the_leader_of_its_own_epoch(servers):

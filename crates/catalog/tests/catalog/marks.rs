@@ -49,6 +49,13 @@ fn a_lost_epoch_is_told_from_a_pinned_or_retained_one_after_2000_leaders() {
             assert!(epoch > kept.epoch || rig.state().holds(earlier.mark(epoch)));
         }
         assert_eq!(lineage.has_forgotten(marks[10].branch), is_pinned);
+
+        let check = |mark| lineage.check_saved(mark, rig.state().newest());
+        assert_eq!([import, kept, marks[1999]].map(check), [Ok(()), Ok(()), Ok(())]);
+        assert!(check(lost).unwrap_err().to_string().contains("has lost"));
+        // Nothing says whether the mark of an epoch that has expired so long ago is of this history.
+        let refusal = check(marks[10]).err().map(|it| it.to_string());
+        assert_eq!(refusal.is_some_and(|it| it.contains("`stamp`")), is_pinned);
     }
 }
 

@@ -66,6 +66,7 @@ questions! {
     31: Collect on Writes gives Relayed;
     32: CallRoll on Writes gives Vec<Witness>;
     33: Testify on Writes gives Witness;
+    350: IsTroubled on Repairs gives bool;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -243,6 +244,10 @@ pub(crate) struct Lend {
     pub partition: PartitionId,
 }
 shoal_wire::message! { Lend { 1: partition } }
+
+/// Asks whether something keeps the server's replica of a partition from working. That is not so while it is being opened.
+pub(crate) struct IsTroubled(pub PartitionId);
+shoal_wire::newtype! { IsTroubled(PartitionId) }
 
 /// Asks a replica to [keep the log from being cut](crate::replicas::chase) for a few seconds.
 pub(crate) struct HoldLog {

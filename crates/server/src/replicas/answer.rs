@@ -153,6 +153,9 @@ impl Replicas {
                 self.reply(self.fetch(question).await)
             }
             Request::Lend(question) => self.reply(self.lend(&question)?),
+            Request::IsTroubled(question) => {
+                self.reply(self.slot(question.0).is_some_and(|slot| slot.is_troubled()))
+            }
             Request::HoldLog(HoldLog { partition }) => {
                 self.slot(partition).inspect(|slot| slot.hold_log());
                 self.reply(())

@@ -175,6 +175,10 @@ impl Slot {
         *noted = trouble;
     }
 
+    pub fn is_troubled(&self) -> bool {
+        self.trouble.lock().is_some()
+    }
+
     pub fn report(&self) -> ReplicaReport {
         let replica = self.replica();
         let halted = self.halted().as_ref().map(describe_halt);

@@ -28,6 +28,7 @@ use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
 
 use super::cramped::Needless;
+use super::doubt::{self, Advice};
 use super::offers::Wanted;
 use super::tenancy::{Tenancy, Turn};
 use super::transfer::{Offer, Source, Transfer};
@@ -37,7 +38,7 @@ use crate::replicas::Replicas;
 use crate::replicas::follow::Follower;
 use crate::replicas::generation::Generation;
 use crate::replicas::memory::WARM_UP;
-use crate::replicas::origin;
+use crate::replicas::origin::{self, Origin};
 use crate::replicas::slot::Slot;
 use crate::replicas::staging::{Staging, Trust, import_digest};
 
@@ -62,10 +63,12 @@ pub(in crate::replicas) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slo
         was_mended: false,
         unopened: None,
     };
+    copier.settle_doubt().await;
     // A sound folder can be opened where it lies, unless a replica that has moved away may still write to
     // it. If the folders cannot be listed, the first attempt to replace the replica reports that. A folder
     // whose manifest has just failed is not known to be the latest.
     if !tenancy.is_in_use()
+        && slot.replica().is_none()
         && let Ok(generations) = copier.generations().await
         && let Some(latest) = generations.into_iter().next().filter(|it| it.limit.is_none())
         && !matches!(latest.checkpoint, Err(StoreError::Io { .. }))
@@ -174,6 +177,40 @@ impl Copier<'_> {
             lost.iter().try_for_each(|lost| lost.set_aside(history)).map(|()| kept)
         };
         ports.disk.run(self.turn.admit(job).await).await
+    }
+
+    /// Returns once this server's latest checkpoint is not in [doubt], or has been replaced.
+    async fn settle_doubt(&mut self) {
+        loop {
+            let generations = self.generations().await.unwrap_or_default();
+            let donors = Vec::from_iter(generations.iter().map(|it| it.dir.clone()));
+            let Some(own) = generations.into_iter().find_map(|it| it.checkpoint.ok()) else {
+                return;
+            };
+            let (state, judged) = (self.replicas.ports.state(), own.clone());
+            let judge = move || origin::judge(&judged, &state);
+            let Origin::InDoubt(doubt) = self.replicas.ports.disk.run(judge).await else { return };
+            let trouble = format!("the replica may be of a lost history, since {doubt}");
+            self.slot.note(Some(format!("{trouble}: waiting for a peer's word")));
+            match self.replicas.advice(self.slot, &own, &doubt).await {
+                Advice::Confirmed => return self.slot.note(None),
+                Advice::Unknowable => {
+                    tracing::warn!(partition = %self.slot.partition, "{trouble}, and no peer can tell");
+                    // The peers that are in doubt too should find the same, and not copy from this one.
+                    sleep(2 * doubt::ROUND).await;
+                    return self.slot.note(None);
+                }
+                Advice::Copy => {
+                    let wanted = Wanted { at_least: Epoch::IMPORT, own: own.manifest().epoch };
+                    if self.copy(wanted, &donors).await.is_ok() {
+                        self.failed.clear();
+                        return self.slot.has_finished_copy.store(true, Ordering::Relaxed);
+                    }
+                }
+                Advice::Wait => {}
+            }
+            sleep(doubt::ROUND).await;
+        }
     }
 
     /// Opens the replica in `dir`, puts it into service, and deletes the partition's other folders. It

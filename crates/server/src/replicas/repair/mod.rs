@@ -2,6 +2,7 @@
 
 pub(super) mod copy;
 mod cramped;
+mod doubt;
 mod offers;
 pub(super) mod tenancy;
 mod transfer;
