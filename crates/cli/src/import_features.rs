@@ -182,7 +182,6 @@ fn check_latest(client: &Client, latest: Time) -> Result<()> {
     rules
         .check_future(latest, now)
         .map_err(|it| anyhow!("{it}: check its unit and its time zone"))?;
-    // Before format 13 the servers do not tell the latest time that has been written.
     let status = client.writers(&call)?.clock.filter(|_| rules.last_time < Some(latest));
     let Some(status) = status else { return Ok(()) };
     let [clock, written] = [status.time, status.latest].map(|it| it.unwrap_or(Time::MIN));

@@ -21,6 +21,7 @@ use shoal_protocol::proto::{
     SwapRequest, UpgradeRequest,
 };
 pub use shoal_protocol::status::*;
+use shoal_protocol::version::Versions;
 use shoal_protocol::{Channel, Dialer, Error, ServerId, majority};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Request, Response, Status};
@@ -126,15 +127,10 @@ impl Admin {
     /// Binds a swap or a drop to the graphs that have these names now.
     fn conditions(&self, names: &[&str], force: bool) -> Result<Conditions, Error> {
         let ClusterStatus { graphs: mut meant, format_version, .. } = self.status()?;
-        meant.retain(|graph| names.contains(&graph.name.as_str()));
-        let has_writes = meant.iter().any(|graph| graph.epoch > shoal_types::Epoch::IMPORT);
-        if has_writes && !force && format_version.is_some_and(|version| version < 13) {
-            return Err(Error::InvalidArgument(
-                "nothing was changed, since only format version 13 can prove that no write would be lost: \
-                 run `shoal upgrade`, and import a new export. To do without the proof, add --force"
-                    .into(),
-            ));
+        if format_version.is_some_and(|it| it < Versions::own().oldest) {
+            return Err(Error::InvalidArgument(Versions::own().refuse_cluster()));
         }
+        meant.retain(|graph| names.contains(&graph.name.as_str()));
         let histories =
             meant.into_iter().filter_map(|graph| Some((graph.name, graph.history?))).collect();
         Ok(Conditions { histories, force })

@@ -9,11 +9,11 @@ use arc_swap::ArcSwap;
 use shoal_protocol::history::{Claim, Mark};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
+use shoal_protocol::version::Versions;
 use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
 use shoal_types::{Epoch, Schema};
 
-use crate::admin::Admin;
 use crate::admission::Admission;
 use crate::buffer::Pool;
 use crate::caching::Caches;
@@ -65,8 +65,6 @@ pub struct Process {
     pub budget: shoal_protocol::hedging::Budget,
     /// When an acknowledgement last made this process ask for a newer map.
     asked_for_map: Mutex<Option<Instant>>,
-    /// The format that the cluster was last said to use, with the version that the map had then.
-    format: Mutex<Option<(u64, u8)>>,
 }
 
 impl Cluster {
@@ -83,6 +81,10 @@ impl Cluster {
             Proof::Guess,
             deadline,
         )?;
+        // A map does not say the format, but it shows those in which a read would go wrong.
+        if map.dated_from == Some(ClusterMap::UNDATED) {
+            return Err(Error::InvalidArgument(Versions::own().refuse_cluster()));
+        }
         let (seen, map) = (Seen::new(&map, &options)?, ArcSwap::from_pointee(map));
         let is_guess = AtomicBool::new(proof == Proof::Guess);
         let cluster = Self {
@@ -225,25 +227,8 @@ impl Cluster {
     }
 
     /// Whether an epoch that a server has answered for [has the rules](ClusterMap::dated_from) of format 13.
-    pub fn is_dated(&self, epoch: Epoch, deadline: Deadline) -> Result<bool, Error> {
-        loop {
-            let (process, map) = (self.process.get(), self.map.load_full());
-            if let Some(first) = map.dated_from {
-                return Ok(first <= epoch);
-            }
-            // The map is from a server of an earlier release, which tells the format only in its status.
-            let servers = Vec::from_iter(map.servers.values().map(String::as_str));
-            let known = lock(&process.format).filter(|it| it.0 == map.version).map(|it| it.1);
-            let ask = || Admin::new(&servers.join(","), &self.dialer)?.status();
-            match known.map_or_else(|| ask().map(|it| it.format_version), |it| Ok(Some(it)))? {
-                Some(format @ ..14) => {
-                    *lock(&process.format) = Some((map.version, format));
-                    return Ok(format == 13);
-                }
-                _ => _ = self.ask_for_map(&servers, deadline),
-            }
-            deadline.check()?;
-        }
+    pub fn is_dated(&self, epoch: Epoch) -> bool {
+        self.map.load().dated_from.is_none_or(|first| first <= epoch)
     }
 
     /// The addresses that the user gave.

@@ -102,20 +102,11 @@ impl Client {
 
     /// Drops a group. Earlier epochs keep it. Returns the first epoch that does not have it.
     pub fn drop_features(&self, node_type: &str, name: &str, call: &Call) -> Result<Epoch, Error> {
-        self.drop_group((node_type, name), None, call)
-    }
-
-    fn drop_group(
-        &self,
-        (node_type, name): (&str, &str),
-        hidden: Option<u32>,
-        call: &Call,
-    ) -> Result<Epoch, Error> {
         let request = |known_version| proto::DropFeaturesRequest {
             node_type: node_type.into(),
             name: name.into(),
             nonce: getrandom::u64().ok(),
-            hidden,
+            hidden: None,
             known_version,
         };
         let send =
@@ -181,11 +172,7 @@ impl FeatureImport {
 
     /// Drops what this import has written. It leaves alone any other group that has taken the name.
     pub fn abandon(&self, call: &Call) -> Result<Epoch, Error> {
-        // Servers of earlier releases know only this call, which needs the admin's right.
-        match self.client.drop_group((&self.node_type, &self.name), Some(self.table), call) {
-            Err(Error::Unauthorized(_)) => self.end(false, call),
-            dropped => dropped,
-        }
+        self.end(false, call)
     }
 
     /// Shows the group, with all that has been written. Returns the first epoch that has it.

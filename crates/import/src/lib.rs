@@ -26,6 +26,7 @@ use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::SurveyReply;
 use shoal_protocol::status::ClockStatus;
+use shoal_protocol::version::Versions;
 use shoal_types::{PartitionId, PastRules};
 
 use crate::cluster::{Cluster, Placement};
@@ -123,6 +124,9 @@ pub fn import_with_progress<'a>(
 ) -> Result<Imported, Error> {
     let (input, cluster) = (input.into(), Cluster::new(addresses, options, progress)?);
     let survey = cluster.survey()?;
+    if survey.format < Versions::own().oldest.into() {
+        return Err(Error::Refused(Versions::own().refuse_cluster()));
+    }
     if survey.committed {
         progress.note(
             "the cluster holds a graph of this name already: checking whether it is this one",

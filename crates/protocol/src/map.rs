@@ -49,10 +49,10 @@ pub struct ClusterMap {
     pub placement: Vec<Vec<ServerId>>,
     /// For each partition, the replicas that answer reads too, but count towards no majority.
     pub readers: Vec<Vec<ServerId>>,
-    /// Whether every server can return the rows of several tables in one call, as those of format version 12 can.
+    /// Always true. Without it, a client of the last release asks for the rows of one table at a time.
     pub mixes_tables: bool,
     /// The first epoch that has the rules for times of format 13, in which no node has neighbors before it exists. It is
-    /// the greatest epoch while the cluster uses an earlier format. Only a server that knows format 14 says it.
+    /// [`Self::UNDATED`] while the cluster uses an earlier format.
     pub dated_from: Option<Epoch>,
     /// The servers that [call the roll](crate::reads::Witness) of the voters for a read.
     pub tellers: Vec<ServerId>,
@@ -65,6 +65,9 @@ shoal_wire::message! {
 }
 
 impl ClusterMap {
+    /// See [`Self::dated_from`].
+    pub const UNDATED: Epoch = Epoch(u64::MAX);
+
     /// The servers that can answer for a partition: its voters, and then its readers.
     pub fn answerers(&self, partition: PartitionId) -> impl Iterator<Item = ServerId> + Clone {
         let readers = self.readers.get(partition.index()).into_iter().flatten();

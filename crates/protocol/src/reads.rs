@@ -97,7 +97,7 @@ pub struct Read {
     /// For the client's cache: the answer for each of these partitions begins with the
     /// [`Reply::Changes`] of a group since the given epoch.
     pub changes_since: Vec<(PartitionId, TableId, Epoch)>,
-    /// Clients before format 12 take every step of `--row-step` to be equally long, and leave this out.
+    /// Always true. Without it, a server of the last release takes the client for one of format 11.
     pub knows_rule_changes: bool,
     /// How far behind the client's trainer is.
     pub urgency: Urgency,

@@ -31,6 +31,7 @@
 //! | 240 | the import's workers | 320 | handles of 40 bits |
 //! | 250, 260 | backups, and the catalog's notes for them | 330 | priorities, and reads through gRPC |
 //! | 270 | removals, and the holes that they leave | 340 | the slices that loaders will read next |
+//! | 350 | replicas whose origin is in doubt | | |
 
 use std::fmt;
 use std::sync::LazyLock;
@@ -76,6 +77,14 @@ impl Versions {
     /// The versions whose data folders this program opens.
     pub fn readable() -> Self {
         Self { oldest: OLDEST_READABLE, ..Self::own() }
+    }
+
+    /// What a client of these versions says to a cluster that has the last release, but uses an older version.
+    pub fn refuse_cluster(self) -> String {
+        format!(
+            "the cluster uses a format version before {}, which this release needs: run `shoal upgrade`",
+            self.oldest
+        )
     }
 
     /// Whether the range has this version.

@@ -17,12 +17,16 @@ fn release(oldest: u8, newest: u8) -> String {
     format!("{}-{}", now + oldest, now + newest)
 }
 
-fn restart_as(service: &mut Service, id: usize, versions: &str) {
+fn start_as(service: &mut Service, id: usize, versions: &str) {
     let mut environments = Vec::from_iter(service.machines.iter().map(|it| it.environment()));
     environments[id].push((POSE_AS.into(), versions.into()));
     service.cluster.set_environments(environments);
-    service.cluster.terminate(id);
     service.cluster.restart(id).unwrap();
+}
+
+fn restart_as(service: &mut Service, id: usize, versions: &str) {
+    service.cluster.terminate(id);
+    start_as(service, id, versions);
 }
 
 fn assert_is_refused(service: &mut Service, id: usize, versions: &str, saying: &str) {
@@ -70,6 +74,31 @@ fn a_cluster_is_upgraded_one_server_at_a_time_while_it_serves() {
     restart_as(&mut service, 0, &next);
     service.wait_until_healthy();
     service.write(&client, service.nth_write(11));
+}
+
+#[test]
+fn a_release_raises_a_format_that_it_lacks_once_no_older_server_runs() {
+    let (old, next, first) = (release(0, 0), release(1, 2), Versions::own().newest);
+    let mut service = Service::start(5);
+    service.write(&service.client(), service.nth_write(0));
+    (0..4).for_each(|id| _ = service.cluster.terminate(id));
+    (0..4).for_each(|id| start_as(&mut service, id, &next));
+    let waits = |id: usize| service.cluster.servers()[id].log_tail().contains("every older server");
+    eventually("the new servers wait for the old one", || (0..4).any(waits));
+
+    // They do not wait for it to come back, and it is not let in again.
+    service.cluster.terminate(4);
+    eventually("the format is raised as far as is needed", || {
+        service.status().is_some_and(|it| it.format_version == Some(first + 1))
+    });
+    start_as(&mut service, 4, &old);
+    eventually("a refusal", || service.cluster.servers()[4].log_tail().contains("the older one"));
+    restart_as(&mut service, 4, &next);
+    service.wait_until_healthy();
+    assert_eq!(service.status().unwrap().format_version, Some(first + 1));
+    (0..5).for_each(|id| restart_as(&mut service, id, &release(0, 1)));
+    service.wait_until_healthy();
+    service.assert_nothing_is_lost(&service.client());
 }
 
 #[test]

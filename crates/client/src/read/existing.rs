@@ -100,7 +100,7 @@ pub fn draw(
     let mut open =
         Vec::from_iter((0..askers.len()).filter(|&at| own.exists(askers[at].0, askers[at].2)));
     // A replay of an epoch from before that rule must give the same batch as it did then.
-    if open.len() < askers.len() && !session.cluster.is_dated(session.epoch, session.deadline)? {
+    if open.len() < askers.len() && !session.cluster.is_dated(session.epoch) {
         open = Vec::from_iter(0..askers.len());
     }
     let mut search = Search {

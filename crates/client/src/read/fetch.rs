@@ -17,11 +17,9 @@ use shoal_protocol::reads::Work;
 use shoal_types::Handle;
 
 use super::filling::{self, AsOf, Filling, Lookout, Want, Workspace};
-use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::tables::{self, Asked};
 use super::task::{Chunk, Task};
-use super::times::creation;
 use crate::batch::TimeRules;
 use crate::buffer::{Buffer, Pool, Writers};
 
@@ -69,13 +67,7 @@ impl Fetcher {
         session: &mut Session,
         wants: &[Want],
     ) -> Result<Vec<Fetched>, Stop> {
-        let unborn = wants.iter().map(|it| missed_zeros(session, it));
-        let unborn = unborn.collect::<Result<Vec<_>, _>>()?;
         let mut fetched = self.fetch_by(session, wants, TimeRules::default())?;
-        for (want, (_, rows), places) in izip!(wants, &mut fetched, unborn) {
-            let width = rows.len() / want.nodes.len().max(1);
-            places.into_iter().for_each(|at| rows[at * width..][..width].fill(0));
-        }
         for (want, (_, rows)) in wants.iter().zip(&mut fetched).filter(|it| !it.1.1.is_empty()) {
             let Some(as_of) = want.as_of.filter(|it| !it.newborn.is_empty()) else { continue };
             let places = as_of.newborn.iter().map(|&place| place as usize);
@@ -135,21 +127,6 @@ impl Fetcher {
         }
         Ok(fetched)
     }
-}
-
-/// The places whose nodes have yet to be created, if a server of format 11 may give them their first rows in place of zeros.
-fn missed_zeros(session: &mut Session, want: &Want) -> Result<Vec<usize>, Stop> {
-    let is_needed = want.work == Work::Rows
-        && !want.nodes.is_empty()
-        && !session.cluster.map.load().mixes_tables;
-    let of_type = || session.tables.type_of(want.table).map(|it| it.table);
-    let asked = want.as_of.filter(|_| is_needed).and_then(|as_of| Some((as_of, of_type()?)));
-    let Some((as_of, of_type)) = asked else { return Ok(Vec::new()) };
-    session.look_at(of_type)?;
-    let (nodes, mut pieces) = ((0..).zip(want.nodes.iter().copied()), Pieces::default());
-    pieces.deal(session.schema.partitions, nodes, &session.deadline)?;
-    let (_, created) = creation(session, Task::new(Work::Created, &pieces.nodes), &pieces.places)?;
-    Ok((0..created.len()).filter(|&at| created[at] > as_of.time_at(at)).collect())
 }
 
 fn fill(

@@ -24,8 +24,7 @@ pub fn ask(
     asked: &[Asked],
     mut sink: impl FnMut(Chunk) -> Result<(), Malformed>,
 ) -> Result<(), Stop> {
-    let in_a_round = if session.cluster.map.load().mixes_tables { MAX_ARRAYS } else { 1 };
-    for (first, asked) in (0..).step_by(in_a_round).zip(asked.chunks(in_a_round)) {
+    for (first, asked) in (0..).step_by(MAX_ARRAYS).zip(asked.chunks(MAX_ARRAYS)) {
         session.look_at(asked[0].section.table)?;
         let mut ends = vec![0; asked[0].nodes.len()];
         let sections = Vec::from_iter(asked.iter().map(|it| {

@@ -240,8 +240,8 @@ fn map_of(state: &State) -> ClusterMap {
     let is_up = |id: &ServerId| layout.servers[id].silent_since.is_none();
     ClusterMap {
         version: layout.version,
-        mixes_tables: layout.uses(12),
-        dated_from: Some(if layout.uses(13) { layout.dated_from } else { Epoch(u64::MAX) }),
+        mixes_tables: true,
+        dated_from: Some(if layout.uses(13) { layout.dated_from } else { ClusterMap::UNDATED }),
         schema,
         lineage: layout.lineage.clone(),
         newest: state.newest(),
