@@ -5,6 +5,8 @@ PYTHON ?= python3
 PROFILE ?= release
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shoal
 OLD := $(CACHE)/releases
+# The last release. Earlier ones are tested through python/tests/old_folders, and in place only if you add them here.
+RELEASES ?= 239b0ff6
 
 CORES := $(shell nproc)
 # Most tests run several servers, which miss their heartbeats if the machine is overloaded. Each also needs 2 GB.
@@ -60,12 +62,12 @@ simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted b
 test-python: build .venv/.test .venv/.torch ## Run only the Python tests
 	$(PYTEST)
 
-test-old-releases: build old-releases .venv/.test ## Build the earlier releases from git, and upgrade their clusters in place
-	SHOAL_OLD_RELEASES=$(OLD) $(BIN)/pytest --numprocesses $$(($(JOBS) * 2)) --maxschedchunk 1 python/tests/regressions/test_old_exports.py python/tests/test_old_folders.py python/tests/test_old_programs.py python/tests/test_old_replays.py python/tests/test_rolling_upgrade.py
+test-old-releases: build old-releases .venv/.test ## Build the last release from git, and upgrade its clusters in place
+	SHOAL_OLD_RELEASES=$(OLD) $(BIN)/pytest --numprocesses $$(($(JOBS) * 2)) --maxschedchunk 1 $(if $(word 2,$(RELEASES)),python/tests/test_old_folders.py) python/tests/test_old_programs.py python/tests/test_rolling_upgrade.py
 
 # They share one folder of built dependencies. Their files get new times, so that cargo builds each release's own.
 old-releases:
-	for commit in 2c36274 3343da7 0a047371 84c61b27 77ff45b1 28813b8f; do \
+	for commit in $(RELEASES); do \
 		[ -x "$(OLD)/$$commit/bin/shoal" ] || { \
 		mkdir -p "$(OLD)/$$commit/bin" && git archive $$commit | tar --extract --touch --directory "$(OLD)/$$commit" && \
 		(cd "$(OLD)/$$commit" && CARGO_INCREMENTAL=0 cargo build --locked --lib --bin shoal --target-dir ../target && \

@@ -118,6 +118,7 @@ in the history, at the commit that its entry names.
 | [write-keys](write-keys.md) | The keys of an hour's writes, in segments that are saved once. |
 | [named-graphs](named-graphs.md) | Each graph has a whole catalog of its own. |
 | [upgrades](upgrades.md) | One version for all formats, raised only by an operator. |
+| [last-release-only](last-release-only.md) | Programs need format 14, an older cluster is raised to it, and frozen folders stand in for old releases. |
 | [security](security.md) | One certificate, random tokens, and what was fuzzed. |
 | [monitoring](monitoring.md) | What is worth waking someone for. |
 | [less-code](less-code.md) | The source has almost no repeated or unused code, and did not shrink. |

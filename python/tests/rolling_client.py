@@ -87,19 +87,15 @@ def advance(number: int) -> dict[str, int]:
 
 
 def digest(name: str, snapshot: Any) -> list[str]:
-    """A digest of each batch that this client is not refused."""
+    """A digest of each of a few batches."""
     if name in KINDS:
         return [record.digest(snapshot, KINDS[name])]
     seeds: Any = ("account", np.arange(60)) if name == "typed" else np.arange(60)
     groups = {of: list(own) for of, own in snapshot.feature_names.items()}
     options = {"seed": 1, "features": groups if name == "typed" else True}
     past = {"input_time": snapshot.clock - np.arange(60) // 2, "time_window": 4 * DAY}
-    batches, digests = [snapshot.sample(seeds, [3, 2], **options)], []
-    try:
-        batches.append(snapshot.sample(seeds, [3, 2], **options, **past))
-    except shoal.InvalidArgument as error:
-        if "upgrade it" not in str(error):
-            raise
+    batches = [snapshot.sample(seeds, [3, 2], **options, **it) for it in ({}, past)]
+    digests = []
     for batch in batches:
         found = hashlib.sha256()
         for part in [*batch.nodes.values(), *batch.edges.values()] if name == "typed" else [batch]:

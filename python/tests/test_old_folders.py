@@ -1,19 +1,18 @@
-"""Folders and exports that earlier releases wrote open whole.
+"""Folders and exports that the releases of formats 8 to 10 wrote open whole.
 
 `old_folders/` has what `record.py` got from each release. Servers know an unpacked folder for a
-copy, and begin a new history. To upgrade folders in place, set `SHOAL_OLD_RELEASES` to a folder
-with a `COMMIT/bin/shoal` and a `COMMIT/python` for each release, as `make test-old-releases` does.
+copy, and begin a new history. To upgrade folders in place, build those releases too:
+`make test-old-releases RELEASES="239b0ff6 2c36274 3343da7 0a047371"`.
 """
 
 import json
 import os
 import shlex
-import socket
 import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +21,7 @@ import pytest
 import shoal
 from cluster import BIN, PATIENCE, eventually, free_ports, run
 from old_folders import record
+from old_folders.running import built, serving, started, unpacked
 
 RELEASES = {8: "2c36274", 9: "3343da7", 10: "0a047371"}
 # An import orders each list anew. These are the digests that all three releases give when they
@@ -32,43 +32,13 @@ IMPORTED = json.loads(Path(record.__file__).with_name("imported.json").read_text
 @pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
 def answers(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[dict[str, Any]]:
     """What the release answered. Its folders are in `tmp_path`."""
-    if releases := os.environ.get("SHOAL_OLD_RELEASES"):
-        release = Path(releases, RELEASES[request.param]).resolve()
+    if release := built(RELEASES[request.param]):
         old = {"PYTHONPATH": f"{release}/python", "SHOAL_PROGRAM": f"{release}/bin/shoal"}
         run(sys.executable, record.__file__, tmp_path, free_ports(3), env=os.environ | old)
+        yield json.loads((tmp_path / "answers.json").read_text())
     else:
-        packed = Path(record.__file__).with_name(f"format-{request.param}.tar.xz")
-        run("tar", "--extract", "--file", packed, cwd=tmp_path)
-    answers = json.loads((tmp_path / "answers.json").read_text())
-    # The packed folders' addresses are fixed, so two runs on one machine take turns.
-    with socket.socket(type=socket.SOCK_DGRAM) as claim:
-        while not releases:
-            with suppress(OSError):
-                claim.bind(("127.0.0.1", answers["first_port"]))
-                break
-            time.sleep(1)
-        yield answers
-
-
-@contextmanager
-def started(folder: Path, first_port: int) -> Iterator[str]:
-    """Runs this release on the folders, and gives the cluster's address."""
-    cluster = ",".join(record.addresses(first_port))
-    with ExitStack() as running:
-        for server, address in enumerate(record.addresses(first_port)):
-            place = ["--listen", address, "--data", folder / f"data-{server}"]
-            serve = [BIN / "shoal", "serve", *place, "--cluster", cluster, "--retention", "1h"]
-            running.callback(running.enter_context(subprocess.Popen(serve)).kill)
-        yield cluster
-
-
-@contextmanager
-def serving(folder: Path, first_port: int) -> Iterator[str]:
-    """The same, once the cluster is healthy."""
-    with started(folder, first_port) as cluster:
-        status = [BIN / "shoal", "status", "--cluster", cluster]
-        eventually(lambda: subprocess.run(status, capture_output=True).returncode == 0)
-        yield cluster
+        with unpacked(request.param, tmp_path) as answers:
+            yield answers
 
 
 def check_graph(cluster: str, kind: record.Kind, answered: dict[str, Any]) -> None:
@@ -171,9 +141,7 @@ def test_an_old_backup_is_converted_when_it_is_copied_over_upgraded_folders(
         check_graph(cluster, kind, answers["graphs"][kind.name])
 
 
-@pytest.mark.skipif(
-    "SHOAL_OLD_RELEASES" not in os.environ, reason="needs folders that are no copies"
-)
+@pytest.mark.skipif(not built(RELEASES[10]), reason="needs folders that are no copies")
 @pytest.mark.parametrize("answers", [10], indirect=True)
 def test_one_damaged_log_is_set_aside(answers: dict[str, Any], tmp_path: Path) -> None:
     log = tmp_path / "data-2/catalog/log"

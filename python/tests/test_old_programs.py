@@ -1,4 +1,7 @@
-"""Upgrades of clusters that earlier releases are running. `make test-old-releases` runs these."""
+"""Upgrades of clusters that earlier releases are running. `make test-old-releases` runs these.
+
+It builds only the last release, so those of formats 8 to 10 are skipped: see `test_old_folders.py`.
+"""
 
 import json
 import os
@@ -13,11 +16,10 @@ import pytest
 
 import shoal
 from cluster import BIN, PATIENCE, eventually, free_ports, run
+from old_folders.running import built
 from test_old_folders import RELEASES
 
-OLD = os.environ.get("SHOAL_OLD_RELEASES", "")
-pytestmark = pytest.mark.skipif(not OLD, reason="SHOAL_OLD_RELEASES is not set")
-
+LAST = "239b0ff6"
 NEW, ALL, FIRST_ID = BIN / "shoal", range(5), 10**15
 # Eight threads create nodes without a pause, and print each write that is acknowledged.
 WRITERS = f"""
@@ -33,17 +35,18 @@ for _ in range(8):
 
 
 class Upgrade:
-    """Five servers, each of which runs the old release or this one."""
+    """Servers, each of which runs the old release or this one."""
 
-    def __init__(self, release: Path, folder: Path) -> None:
-        first = free_ports(5)
-        self.addresses = [f"127.0.0.1:{first + server}" for server in ALL]
+    def __init__(self, commit: str, folder: Path, addresses: list[str]) -> None:
+        release = built(commit) or pytest.skip(f"needs `make old-releases RELEASES={commit}`")
+        self.addresses = addresses
         self.cluster, self.old, self.folder = (
             ",".join(self.addresses),
             release / "bin/shoal",
             folder,
         )
         self.old_python = os.environ | {"PYTHONPATH": str(release / "python")}
+        self.options: list[str] = []
         self.processes: dict[Any, subprocess.Popen[bytes]] = {}
 
     def spawn(self, name: Any, *argv: Any, **options: Any) -> None:
@@ -54,8 +57,8 @@ class Upgrade:
 
     def start(self, program: Path, *servers: int) -> None:
         for server in servers:
-            place = ["--listen", self.addresses[server], "--data", self.folder / str(server)]
-            self.spawn(server, program, "serve", *place, "--cluster", self.cluster)
+            place = ["--listen", self.addresses[server], "--data", self.folder / f"data-{server}"]
+            self.spawn(server, program, "serve", *place, "--cluster", self.cluster, *self.options)
 
     def kill(self, *names: Any) -> None:
         for name in names:
@@ -77,7 +80,8 @@ class Upgrade:
 
 @contextmanager
 def old_cluster(release: str, folder: Path) -> Iterator[Upgrade]:
-    it = Upgrade(Path(OLD, release).resolve(), folder)
+    first = free_ports(len(ALL))
+    it = Upgrade(release, folder, [f"127.0.0.1:{first + server}" for server in ALL])
     try:
         it.start(it.old, *ALL)
         it.await_health(it.old)
@@ -90,12 +94,13 @@ def old_cluster(release: str, folder: Path) -> Iterator[Upgrade]:
 
 @pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
 def upgrade(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]:
-    with old_cluster(RELEASES[request.param], tmp_path) as it:
+    with old_cluster(RELEASES.get(request.param, LAST), tmp_path) as it:
         yield it
 
 
+@pytest.mark.parametrize("upgrade", [*RELEASES, 14], indirect=True)
 def test_servers_that_were_killed_under_load_lose_no_write(upgrade: Upgrade) -> None:
-    """Server 2 stops first, and is converted only after the others have taken new writes."""
+    """Server 2 stops first, and gets this release only after the others have taken new writes."""
     writers = [sys.executable, "-c", WRITERS, upgrade.cluster]
     upgrade.spawn("writers", *writers, env=upgrade.old_python, stderr=subprocess.DEVNULL)
     upgrade.await_writes(200)

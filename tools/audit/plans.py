@@ -518,7 +518,7 @@ if "SHOAL_OLD_RELEASES" in os.environ:
         "kind": "timed",
         "partitions": 2,
         "spec": {"step": 1, "window": 6000, "dim": 64, "edges": 150_000, "usual": True},
-        "cluster": {"release": Path(os.environ["SHOAL_OLD_RELEASES"], "84c61b27").resolve()},
+        "cluster": {"release": Path(os.environ["SHOAL_OLD_RELEASES"], "239b0ff6").resolve()},
         "cast": [
             *TIMED[1:],
             *((f"old-{name}", *rest) for name, *rest in CAST[:7:3]),

@@ -69,8 +69,9 @@ def expected_to_fail(script: Path) -> object:
 @pytest.mark.skipif(not can_play(), reason="needs root, iproute2, nftables and e2fsprogs")
 @pytest.mark.parametrize("script", list(map(expected_to_fail, sorted(HERE.glob("[0-9]*/*.py")))))
 def test_the_bug_is_gone(script):
-    if "SHOAL_FORMAT" in script.read_text() and not OLD:
-        pytest.skip("needs the earlier releases: make old-releases")
+    for variable, release in RELEASES.items():
+        if variable in script.read_text() and not Path(release).is_dir():
+            pytest.skip(f"needs an earlier release: make old-releases RELEASES={release[-8:]}")
     lines = play(script)
     verdicts = [line for line in lines if line.startswith(("BUG: ", "ok: "))]
     assert verdicts, "\n".join([f"{script.stem} reached no verdict:", *lines[-30:]])
