@@ -1,7 +1,7 @@
 # Only the last release talks to this one
 
 **The problem.** Servers and clients of four formats could meet. The server asked in 15 places which format was in use, both sides had paths for what the other might lack, and CI built six earlier releases to try them.
-Each new rule for times had to say what it did in formats 11, 12 and 13, and several bugs came from those answers alone.
+Each new rule for times had to say what it did in formats 11, 12 and 13.
 
 **The decision.** A program works in formats 14 and 15, and opens folders from 8 on. The catalog keeps all its gates, because it replays old logs. So does every reader of stored parts.
 
@@ -33,7 +33,7 @@ Each cluster packs into 1.0 to 1.8 MB. The first recording had no sealed lists, 
 Two of the recorded answers were not kept by any later release, and 239b0ff6 gives the same as this one:
 
 - Format 11 gave a neighbor its first row before that row's time. Of 4,131 single reads as of a time, 59 differed, and each that was looked at had zeros in place of such a row. Live batches never differ.
-- Of the seven exports, five of format 11 and four of format 12 import as another graph than they were taken from. Those formats' exports lacked what waits for the clock, among other things. All of formats 13 and 14 are whole.
+- Of the seven exports, five of format 11 and four of format 12 import as another graph than they were taken from. What those exports lack was not looked into again. All of formats 13 and 14 are whole.
 
 For those, the expected answer is what 239b0ff6 makes of the folder. So is the state after the clock has passed all that waited.
 
