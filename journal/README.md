@@ -18,6 +18,7 @@ in the history, at the commit that its entry names.
 | [format-11-tests](format-11-tests.md) | Two tests of the graph and the catalog had been weakened, and are restored. |
 | [protobuf](protobuf.md) | Metadata is protobuf, by a tag for each field of the types themselves. |
 | [conversion](conversion.md) | An old log is replayed by the old rules, and its uncommitted entries state their results. |
+| [governed-folders](governed-folders.md) | A folder must agree with its log in both directions, on a disk as in a store. |
 | [input-forms](input-forms.md) | A table as people save it gives the same graph as a clean one, or an error that names the cause. |
 | [ids](ids.md) | Lists hold four-byte handles, and users see only their own ids. |
 | [draw](draw.md) | Neighbors are drawn by Floyd's algorithm, from the seed and the node's id. |

@@ -145,6 +145,11 @@ impl Names {
             {
                 match found {
                     Found::Id(id) => ids[at] = id,
+                    // It is how a missing value is written, and would link all that have one.
+                    Found::Free(_) if names[at].is_empty() => {
+                        let problem = "an id is an empty string: fill it in, or drop that record";
+                        return Err(Error::InvalidArgument(problem.into()));
+                    }
                     Found::Free(id) => {
                         claims.entry(id).or_insert(names[at]);
                         open.push(at);

@@ -52,7 +52,7 @@ impl Files {
         has_a_past: bool,
     ) -> Result<Self> {
         let locations = Vec::from_iter(nodes.into_iter().chain(edges).map(str::to_owned));
-        let mut source = Tables::open_feed(nodes, edges, columns, |at| saved.has_read(at))?;
+        let mut source = Tables::open_feed(nodes, edges, columns, saved)?;
         ensure!(
             source.has_files() || written.records > 0,
             "{}: there are no files here. Name a Parquet or CSV file, or a folder of them.",

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use shoal_client::Time;
-use shoal_import::source::Tables;
+use shoal_import::source::{Past, Tables};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::contents::{Contents, Sketch};
@@ -206,12 +206,23 @@ impl Order {
     pub fn tag_of(&self, file: &File) -> Tag {
         if self.has_short_tags { (file.tag as u32).max(1).into() } else { file.tag }
     }
+}
 
-    /// Whether an earlier run was given this path, which is therefore not mistyped. Earlier releases saved none.
-    pub fn has_read(&self, location: &str) -> bool {
+impl Past for Order {
+    /// Earlier releases saved no locations.
+    fn has_read(&self, location: &str) -> bool {
         self.locations.contains(&hash_of_location(location))
             || (self.locations.is_empty() && self.groups.iter().any(|it| !it.pieces.is_empty()))
     }
+
+    fn has_found(&self, path: &str) -> bool {
+        let tags = [Table::Nodes, Table::Edges].map(|table| tag_of(table, path));
+        self.groups.iter().flat_map(|it| &it.pieces).any(|it| tags.contains(&it.tag))
+    }
+}
+
+fn tag_of(table: Table, path: &str) -> Tag {
+    xxh3_64_with_seed(path.trim_start_matches('/').as_bytes(), table as u64).max(1)
 }
 
 /// The first of so many pieces that is among the latest, of which at least `kept` are wanted. It moves seldom, since
@@ -367,7 +378,6 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
         let mut start = 0;
         for group in chunks.chunk_by(|a, b| a.0 == b.0) {
             let path = group[0].0.strip_prefix(folder).unwrap_or(group[0].0);
-            let hash = xxh3_64_with_seed(path.trim_start_matches('/').as_bytes(), table as u64);
             let records = group.iter().map(|&(_, rows)| rows).sum();
             let about = std::fs::metadata(group[0].0).ok();
             files.push(File {
@@ -376,7 +386,7 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
                 modified: about.and_then(|it| it.modified().ok()).map(hash_of_time),
                 chunks: start..start + group.len(),
                 records,
-                tag: hash.max(1),
+                tag: tag_of(table, path),
             });
             start += group.len();
         }

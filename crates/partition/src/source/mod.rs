@@ -25,9 +25,10 @@ pub use place::Place;
 pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, ROW_TIME,
-    Role, TIME_IF_OLDER, TableSpec, Tables, TypedTables, WAITS, checksum, checksums_of_files,
-    folder_value, parse_timestamp, read_small_file, seal_description,
+    Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, Past,
+    ROW_TIME, Role, TIME_IF_OLDER, TableSpec, Tables, TypedTables, WAITS, checksum,
+    checksums_of_files, folder_value, object_store_at, parse_timestamp, read_small_file,
+    seal_description,
 };
 
 /// Nodes and edges to import.

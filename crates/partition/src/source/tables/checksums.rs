@@ -8,7 +8,8 @@ use rayon::prelude::*;
 use serde_json::Value;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::files::{self, InputFile};
+use super::files::InputFile;
+use super::finding;
 use super::parquet::Parquet;
 use crate::{Error, Result};
 
@@ -59,7 +60,7 @@ fn read_files(location: &str) -> Result<BTreeMap<String, Found>> {
         let checksum = format!("{:016x}{}", digest.digest(), length(reader.len()));
         Ok((path.to_owned(), Found { checksum, file }))
     };
-    files::find(location)?.into_par_iter().map(Arc::new).map(of_file).collect()
+    finding::find(location)?.into_par_iter().map(Arc::new).map(of_file).collect()
 }
 
 /// Fails unless the files at `location` are those that were `written`. If the table `has_all_rows`, another program

@@ -8,7 +8,7 @@ use shoal_types::{Column, Dtype, Epoch, Group, PastRules, Repeats, Time, TimeUni
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::table::Table;
-use super::{checksums, files};
+use super::{checksums, store};
 use crate::{Contents, Error, Result};
 
 /// The name of the file that describes an export.
@@ -193,7 +193,7 @@ impl Origin {
     /// others use its name too.
     pub fn read(place: &str) -> Result<Option<Self>> {
         // A file that is not JSON may be another program's. Beside an export's own tables, it is refused.
-        let json = files::read_if_there(place)?.and_then(|text| serde_json::from_slice(&text).ok());
+        let json = store::read_if_there(place)?.and_then(|text| serde_json::from_slice(&text).ok());
         json.map_or(Ok(None), |json| Self::parse(place, json))
     }
 
@@ -223,7 +223,7 @@ impl Origin {
                 if !matches!(path.split('/').next(), Some("nodes" | "edges")) {
                     continue;
                 }
-                let Some(text) = files::read_if_there(&place)? else { continue };
+                let Some(text) = store::read_if_there(&place)? else { continue };
                 let json =
                     serde_json::from_slice(&text).map_err(|cause| damaged(&place, &cause))?;
                 if let Some(origin) = Self::parse(&place, json)?

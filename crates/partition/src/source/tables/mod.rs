@@ -12,14 +12,18 @@ mod csv;
 mod description;
 mod edges;
 mod files;
+mod finding;
 mod format;
 mod ids;
 mod lakes;
+mod listing;
 mod matching;
 mod naming;
 mod nodes;
 mod numbers;
 mod parquet;
+mod placeholders;
+mod store;
 mod table;
 mod times;
 mod typed;
@@ -43,9 +47,10 @@ pub use columns::{
     Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS,
 };
 pub use description::{DESCRIPTION, Origin};
-pub use files::read_if_there as read_small_file;
+pub use finding::Past;
 pub use matching::Role;
 pub use shoal_types::Casts;
+pub use store::{object_store_at, read_if_there as read_small_file};
 pub(crate) use table::Table;
 pub use table::folder_value;
 pub use times::parse_timestamp;
@@ -75,18 +80,18 @@ impl Tables {
     /// Such files often arrive while they are being read, and a record cannot be taken back. So a text
     /// file that ends in the middle of a line is refused.
     pub fn open_any(nodes: Option<&str>, edges: Option<&str>, columns: Columns) -> Result<Self> {
-        Self::open_records(nodes, edges, columns, files::find)
+        Self::open_records(nodes, edges, columns, finding::find)
     }
 
     /// As [`open_any`](Self::open_any), for a feed that deletes its finished files. A folder may be empty, and
-    /// `may_be_gone` says which locations need not exist at all.
+    /// one that the feed has read in its `past` need not exist at all.
     pub fn open_feed(
         nodes: Option<&str>,
         edges: Option<&str>,
         columns: Columns,
-        may_be_gone: impl Fn(&str) -> bool,
+        past: &dyn Past,
     ) -> Result<Self> {
-        Self::open_records(nodes, edges, columns, |at| files::find_any(at, may_be_gone(at)))
+        Self::open_records(nodes, edges, columns, |at| finding::find_for_feed(at, past))
     }
 
     fn open_records(
@@ -127,7 +132,7 @@ impl Tables {
         let open = |at: Option<&str>, files, key| {
             at.map_or(Ok(Table::default()), |at| open(at, files, key))
         };
-        let (nodes, edges) = files::find_together(nodes_at, edges_at, find)?;
+        let (nodes, edges) = finding::find_together(nodes_at, edges_at, find)?;
         let nodes = open(nodes_at, nodes, &columns.id)?;
         let edges = open(edges_at, edges, &columns.src)?;
         let own = Description::check(nodes_at, &nodes)?.or(Description::check(edges_at, &edges)?);
@@ -175,7 +180,7 @@ impl Tables {
             ));
         }
         let mut tables =
-            Self::open_columns(nodes, Some(edges), columns, files::find, Table::open_files)?;
+            Self::open_columns(nodes, Some(edges), columns, finding::find, Table::open_files)?;
         let (node_types, relations) = (vec![(0, String::new())], vec![(0, [0, 0])]);
         Whole { tables: std::slice::from_mut(&mut tables), node_types, relations, is_empty }
             .settle()?;

@@ -10,10 +10,10 @@ use shoal_types::{ColumnMatch, is_same_name};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::csv::{Compression, Csv};
-use super::files::{self, InputFile};
+use super::files::InputFile;
 use super::format::Format;
 use super::parquet::Parquet;
-use super::{ids, lakes};
+use super::{finding, ids};
 use crate::source::Place;
 use crate::{Error, Result};
 
@@ -56,14 +56,14 @@ impl Table {
     /// Opens the files at `location`, which must have the column `key`. No column is read until it is
     /// [required](Self::require).
     pub fn open(location: &str, key: &str) -> Result<Self> {
-        Self::open_files(location, files::find(location)?, key)
+        Self::open_files(location, finding::find(location)?, key)
     }
 
     /// As [`open`](Self::open), for files that have been found already.
     pub(super) fn open_files(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
-        let table = Self::open_despite_bad_lines(location, files, key)?;
+        let table = Self::open_despite_bad_lines(files, key)?;
         if !table.is_given() {
-            return Err(files::none_at(location));
+            return Err(finding::none_at(location));
         }
         for TableFile { file, format, .. } in &table.files {
             if let Some(cause) = format.bad_line() {
@@ -76,16 +76,15 @@ impl Table {
     /// As [`open`](Self::open), but a line that cannot be parsed is an error only once it is read. Every
     /// row before an error is handed over first, so whatever takes the rows must not fail.
     pub(super) fn open_up_to_errors(
-        location: &str,
+        _location: &str,
         files: Vec<InputFile>,
         key: &str,
     ) -> Result<Self> {
-        let table = Self::open_despite_bad_lines(location, files, key)?;
+        let table = Self::open_despite_bad_lines(files, key)?;
         Ok(Self { keeps_rows_before_an_error: true, ..table })
     }
 
-    fn open_despite_bad_lines(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
-        let files = lakes::current(location, files)?;
+    fn open_despite_bad_lines(files: Vec<InputFile>, key: &str) -> Result<Self> {
         let files: Vec<_> = files.into_par_iter().map(|file| TableFile::open(file, key)).collect();
         let files = files.into_iter().collect::<Result<Vec<_>>>()?;
         let mut chunks = Vec::new();

@@ -8,7 +8,7 @@ use super::columns::{Columns, expand};
 use super::description::{Description, Origin};
 use super::table::{Table, folder_value};
 use super::whole::Whole;
-use super::{Tables, files};
+use super::{Tables, finding};
 use crate::source::input::{title_of_edges, title_of_nodes};
 use crate::source::{Input, RelationOptions};
 use crate::{Error, Result};
@@ -126,7 +126,7 @@ impl TableSpec {
         let (own, usual) = (&self.columns, Columns::default());
         let [key, usual_key] =
             if is_of_nodes { [&own.id, &usual.id] } else { [&own.src, &usual.src] };
-        let open = |at, key| Table::open_files(at, files::find(at)?, key);
+        let open = |at, key| Table::open_files(at, finding::find(at)?, key);
         let table = match self.location.as_deref() {
             Some(at) if self.shared.contains(key) => match open(at, key) {
                 Ok(table) if table.has(key) => table,

@@ -11,7 +11,7 @@ use shoal_types::{Time, TimeUnit};
 
 use super::columns::KNOWN_AT;
 use super::naming::{self, IdColumn, Naming};
-use super::{Tables, ids, times};
+use super::{Tables, ids, placeholders, times};
 use crate::source::{Names, Source};
 use crate::{Error, Result, workers};
 
@@ -124,6 +124,9 @@ impl Whole<'_> {
             let blame = |error: Error| error.within(title);
             let found = naming::strings_of(&columns, own.columns.string_ids, !self.is_empty);
             if let Some(found) = found.map_err(blame)? {
+                if !own.nodes.table.is_given() {
+                    placeholders::check(&found, &columns, own.columns.string_ids).map_err(blame)?;
+                }
                 strings.push((*at, found));
             } else if !own.nodes.table.is_given() && !self.is_empty {
                 let implied = naming::distinct(&columns, |column, title, place| {
