@@ -81,6 +81,10 @@ class Book:
         rest = (it for it in self.entries if it not in paired and it.verdict != "alone")
         return [it for it in rest if it.partners.get(other.rank) not in shared]
 
+    def seeds_had_whole(self) -> set[str]:
+        """The seeds that this rank has taken all of, as its part of a split."""
+        return {it.seeds for it in self.entries if it.seeds and it.verdict == "own"}
+
     def _equals(self, entry: Entry) -> list[Entry]:
         return [it for it in self.by_digest.get(entry.digest, []) if it.may_be_shared]
 

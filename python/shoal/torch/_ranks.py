@@ -251,7 +251,7 @@ class Comparison:
         for rank, book in list(ledger.others.items()):
             partner = partners.get(rank)
             if partner and ledger.are_used_together(entry, partner):
-                continue  # The ranks may well have had each other's parts in earlier passes.
+                continue
             if ledger.has_missed(entry, book, partner):
                 raise InvalidArgument(
                     f"rank {rank} has a loader like this one, but one of the two was used before"
@@ -271,10 +271,27 @@ class Comparison:
         details = self._read("details", sorted(self._partners))
         settings, samples, findings = zip(*details.values(), strict=True)
         if not _are_same(settings, samples):
+            self._refuse_parts_of_others()
             return "own"
         self.findings, self.name = [Findings(*it) for it in findings], self._key(0, "common")
         self._is_dealt_alike = all(it.layout == self.findings[0].layout for it in self.findings)
         return "shared"
+
+    def _refuse_parts_of_others(self) -> None:
+        """Raises if any rank is about to take a part of the seeds that another has had whole.
+
+        Ranks that go over shared loaders in different orders would repeat every seed, and make the
+        same calls as ranks that pass their parts round. All ranks judge alike, so all raise.
+        """
+        takers = {it.seeds: rank for rank, it in sorted(self._partners.items())}
+        for rank, current in sorted(self._partners.items()):
+            if had := self._ledger.book(rank).seeds_had_whole() & takers.keys() - {current.seeds}:
+                raise InvalidArgument(
+                    f"rank {takers[min(had)]} has the seeds that rank {rank} had before. If the"
+                    " ranks pass their parts of the seeds round, pass rank=0, world_size=1. If they"
+                    " should share each loader, use the loaders in one order on all ranks, or pass"
+                    " each rank its rank= and world_size="
+                )
 
     def _key(self, rank: int, topic: str) -> str:
         return self._ledger.book(rank).key(f"loader-{self._partners[rank].number}/{topic}")

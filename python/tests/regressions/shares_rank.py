@@ -550,7 +550,32 @@ def a_new_loader_right_after_a_refused_pass():
 
 def parts_that_go_round():
     parts = [np.arange((rank + number) % ranks, COUNT, ranks) for number in range(5)]
-    return [[it.n_id[: it.batch_size].tolist() for it in loader_of(part)] for part in parts]
+    loaders = (loader_of(part, rank=0, world_size=1) for part in parts)
+    return [[it.n_id[: it.batch_size].tolist() for it in loader] for loader in loaders]
+
+
+def two_parts_in_turn(choose):
+    outcomes = []
+    for number in range(2):
+        try:
+            loader = loader_of(np.arange(choose(number), COUNT, 2 * ranks), seed=number)
+            outcomes.append(sum(it.batch_size for it in loader))
+        except shoal.InvalidArgument as error:
+            outcomes.append(str(error))
+    dist.barrier()
+    return outcomes
+
+
+def splits_in_another_order():
+    return two_parts_in_turn(lambda number: (rank + number) % ranks)
+
+
+def one_rank_takes_anothers_part():
+    return two_parts_in_turn(lambda number: rank + number * (1 if rank == 0 else ranks))
+
+
+def the_same_parts_twice():
+    return two_parts_in_turn(lambda _: rank)
 
 
 def own_parts_beside_unused_shared_ones():

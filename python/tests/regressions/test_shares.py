@@ -200,6 +200,19 @@ def test_ranks_that_wait_for_each_other_in_different_loaders_raise(server):
     assert all("only one rank's share" in it for it in job(server, "passes_over_different_loaders"))
 
 
+@pytest.mark.parametrize(
+    ("script", "ranks"), [("splits_in_another_order", 2), ("one_rank_takes_anothers_part", 3)]
+)
+def test_all_ranks_raise_if_one_takes_a_part_that_another_has_had(server, script, ranks):
+    for first, second in job(server, script, ranks):
+        assert first >= COUNT // (2 * ranks)
+        assert "pass their parts of the seeds round, pass rank=0, world_size=1" in str(second)
+
+
+def test_a_rank_may_take_its_own_part_again(server):
+    assert all(first == second > 0 for first, second in job(server, "the_same_parts_twice"))
+
+
 def test_a_lone_loader_that_has_passed_for_a_part_is_found_out(server):
     refusal, _ = job(server, "a_lone_loader_while_the_other_rank_waits_at_the_next")
     assert "rank=0, world_size=1" in refusal
