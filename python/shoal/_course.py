@@ -24,6 +24,9 @@ from .errors import InvalidArgument
 BRIEF = 3
 # More looks in a row than this are a script that trains on them.
 MAX_LOOKS = 5
+# A framework may go over a short loader several times in one epoch. Each further loop adds this to
+# the number of the pass, so that it repeats no other epoch's.
+NEXT_ROUND = 2**32
 ADVICE = (
     "call loader.set_epoch(epoch) before each loop, or loop over in_step(loader). To look at a"
     " batch, call loader(index)"
@@ -129,7 +132,7 @@ class Course:
 
         It counts an epoch that was cut short as done, and begins a short loader anew within an
         epoch. So if it `goes_on` with an epoch, a loaded place holds whatever the `number`. And all
-        ranks follow a loop that has ended with the next pass.
+        ranks follow a loop that has ended with the next round of that epoch.
         """
         if self._resumed and goes_on and not self._loops:
             number = self._resumed.number
@@ -186,7 +189,8 @@ class Course:
                 earlier.is_overtaken = True
         hold = self._hold
         if self._is_managed and loop.is_finished and hold in (None, loop.hold):
-            self.next, self._hold, self._resumed = Place(loop.start.number + 1, 0), Hold(), None
+            self.next = Place(loop.start.number + NEXT_ROUND, 0)
+            self._hold, self._resumed = Hold(), None
             return
         if hold is None or hold is not loop.hold:
             return

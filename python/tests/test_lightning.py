@@ -100,6 +100,20 @@ def test_uneven_runs_of_one_process(cluster, reference, tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_a_short_loader_repeats_no_pass_in_a_later_epoch(cluster, reference):
+    graph, seeds = cluster.connect(), []
+
+    def note(data: Any) -> Any:
+        seeds.append(data.seed)
+        return data
+
+    short = NeighborLoader(graph, [1], reference.ids[:2], transform=note)
+    trainer = lightning.Trainer(max_epochs=PASSES, enable_checkpointing=False, **settings(1))
+    trainer.fit(Model(), [NeighborLoader(graph, [1], reference.ids[:STEPS]), short])
+    assert len(set(seeds)) == len(seeds) == STEPS * PASSES
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_one_process(cluster, reference, tmp_path):
     check_every_checkpoint(cluster.address, reference.ids[:STEPS].tolist(), tmp_path)
 
