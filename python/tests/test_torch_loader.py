@@ -210,7 +210,9 @@ def test_a_data_that_is_not_the_graph_is_refused(start_cluster, directed):
     for same in whole, as_data(once), Data(num_nodes=50):
         NeighborLoader(same, [3], graph=graph)
     others = as_data(once[:, :20]), as_data(once + 1), as_data(once, 60), Data(num_nodes=45)
-    for other in others:
+    rewired = once.clone()
+    rewired[0, [5, 20]] = once[0, [20, 5]]  # Every node keeps its degree.
+    for other in [*others, as_data(rewired)]:
         with pytest.raises(shoal.InvalidArgument, match="not the same graph"):
             LinkNeighborLoader(other, [3], once[:, :5], graph=graph)
     graph.write(src=[0], dst=[7], e_id=[40])

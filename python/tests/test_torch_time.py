@@ -8,7 +8,7 @@ from torch_geometric.data import Data
 
 import shoal
 from cluster import Cluster
-from shoal.torch import LinkNeighborLoader, NeighborLoader
+from shoal.torch import LinkNeighborLoader, NeighborLoader, import_data
 from timed_graph import NODES, SPAN, TimedGraph
 
 DATA = TimedGraph()
@@ -129,3 +129,18 @@ def test_without_a_table_of_nodes_no_negative_comes_before_its_first_edge(
     for how in ("binary", "triplet"):
         (data,) = LinkNeighborLoader(graph, [2], pairs, None, 10, neg_sampling=how, batch_size=100)
         assert graph.created(data.n_id).max() == 10
+
+
+@pytest.mark.parametrize("options", [{}, {"window": 30}])
+@pytest.mark.parametrize("times", [40, 41], ids=["of edges", "of nodes"])
+def test_time_attr_must_name_the_times_of_the_graph(start_cluster, times, options):
+    booked, edge_index = torch.arange(times), torch.tensor([range(1, 41), [0] * 40])
+    data = Data(edge_index=edge_index, booked=booked, settled=booked.clone(), num_nodes=41)
+    data.settled[35] += 1
+    graph = import_data(start_cluster(1).address, data, time_attr="booked", **options)
+    NeighborLoader(data, [-1], [0], 39, time_attr="booked", graph=graph)
+    with pytest.raises(shoal.InvalidArgument, match="time_attr='settled' must name"):
+        NeighborLoader(data, [-1], [0], 39, time_attr="settled", graph=graph)
+    data.edge_index[0, 36] = 1
+    with pytest.raises(shoal.InvalidArgument, match="other edges than the graph"):
+        NeighborLoader(data, [-1], [0], 39, graph=graph)

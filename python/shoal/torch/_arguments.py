@@ -51,7 +51,6 @@ def loader_options(given: dict[str, Any], times: str) -> dict[str, Any]:
                 raise InvalidArgument(f"{name} is not supported: {reason}")
         elif name not in IGNORED and name not in ("directed", "generator", "time_attr"):
             raise InvalidArgument(f"this loader has no argument {name}: leave it out")
-    # Times always come from the graph in the cluster, so the name in `time_attr` is not used.
     if given.get("time_attr") is not None and options.get("input_time") is None:
         raise InvalidArgument(
             f"time_attr needs the seeds' times, but {times!r} is not set. To sample each seed as of"

@@ -68,8 +68,6 @@ class BaseLoader:
         self.data, self.transform = data, transform
         self.graph = data if graph is None else graph
         self._local = data if is_local else None
-        if self._local is not None:
-            _same_graph.check(self._local, self.graph)
         self._repeated_edges: _same_graph.RepeatedEdges | None = None
         self._subgraph_type = subgraph_type
         self._delivery = delivery
@@ -79,6 +77,7 @@ class BaseLoader:
         options = _arguments.loader_options(given, times)
         if self._local is not None:
             time_attr = given.get("time_attr")
+            _same_graph.check(self._local, self.graph, time_attr)
             self._repeated_edges = _same_graph.RepeatedEdges(self._local, self.graph, time_attr)
         is_directed = given.get("directed", True) and not options.get("induced")
         self._subgraph_type = _arguments.subgraph_type(self._subgraph_type, is_directed)

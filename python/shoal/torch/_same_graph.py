@@ -4,6 +4,7 @@ The edges of a batch come from the cluster. So a script that passes a training s
 the whole graph as `graph=`, would train on the edges that it had held out.
 """
 
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -15,19 +16,29 @@ from .._checks import Ids
 from .._schema import EdgeType, Relation
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
-from ._stores import Local, edge_stores, has_edges, node_stores, store, title
+from . import _entries
+from ._stores import (
+    Local,
+    edge_stores,
+    edge_times,
+    has_edges,
+    node_stores,
+    node_times,
+    store,
+    title,
+)
 
 # How many edges with other values are looked into, to tell whether they were moved or changed.
 EDGES_TO_TRACE = 32
 
 
-def check(data: Local, graph: Graph | Snapshot) -> None:
-    """Raises unless both have the same nodes, with the same number of neighbors.
+def check(data: Local, graph: Graph | Snapshot, time_attr: str | None) -> None:
+    """Raises unless both have the same nodes and edges, at the times that `time_attr` names.
 
     A graph with a window may have fewer nodes and fewer neighbors, since old ones expire.
     """
     snapshot = graph if isinstance(graph, Snapshot) else live_graph(graph).snapshot()
-    if problem := _difference(data, snapshot):
+    if problem := _difference(data, snapshot, time_attr):
         raise InvalidArgument(
             f"data and graph= are not the same graph: {problem}. Batches take their edges from"
             " graph=, so import the very Data that you pass, such as the training split. If the"
@@ -35,7 +46,7 @@ def check(data: Local, graph: Graph | Snapshot) -> None:
         )
 
 
-def _difference(data: Local, snapshot: Snapshot) -> str | None:
+def _difference(data: Local, snapshot: Snapshot, time_attr: str | None) -> str | None:
     schema, of_nodes, of_edges = snapshot._schema, node_stores(data), edge_stores(data)
     if of_nodes.keys() != schema.node_types.keys():
         ours, theirs = (
@@ -58,15 +69,18 @@ def _difference(data: Local, snapshot: Snapshot) -> str | None:
         if len(ids[name]) < count and not may_have_less:
             return f"{title(name)} has {count} nodes, and the graph has {len(ids[name])}"
     for key, relation in schema.relations.items():
-        own, count = of_edges.get(key, ()), of_nodes[key[2]].num_nodes or 0
-        if has_edges(own) and (problem := _of_edges(own, relation, snapshot, ids[key[2]], count)):
+        if key in listed and (
+            problem := _of_edges(data, relation, snapshot, ids[key[2]], time_attr)
+        ):
             return problem
     return None
 
 
-def _of_edges(own: Any, relation: Relation, snapshot: Snapshot, ids: Ids, count: int) -> str | None:
+def _of_edges(
+    data: Local, relation: Relation, snapshot: Snapshot, ids: Ids, time_attr: str | None
+) -> str | None:
     """Compares the edges of one relation. `ids` are the graph's nodes of its target type."""
-    key, where = relation.key, title(relation.key)
+    key, where, own = relation.key, title(relation.key), store(data, relation.key)
     degrees = np.concatenate([snapshot.degree((key[2], some), key) for some in _seeds.pages(ids)])
     sizes = (
         f"{where} has {own.num_edges} edges, and the graph's nodes have {degrees.sum()} neighbors"
@@ -76,19 +90,31 @@ def _of_edges(own: Any, relation: Relation, snapshot: Snapshot, ids: Ids, count:
         return sizes if degrees.sum() > most else None
     agree = np.equal if relation.window is None else np.less_equal
     pairs = _checks.array(f"{where}.edge_index", own.edge_index)
-    if any(agree(degrees, it[ids]).all() for it in _possible_degrees(pairs, count, relation)):
-        return None
-    return f"{sizes}, which are not the ends of those edges"
+    of_ends = [node_times(it, store(data, it), time_attr) for it in key[::2]]
+    times = edge_times(key, own, time_attr, pairs, of_ends)
+    count, problem = store(data, key[2]).num_nodes or 0, f"{sizes}, which are not its edges' ends"
+    for entries in _possible_entries(pairs, times, relation):
+        if agree(degrees, np.bincount(entries[1], minlength=count)[ids]).all():
+            if _entries.are_in(snapshot, relation, ids, degrees, entries):
+                return None
+            problem = f"{where} has other edges than the graph"
+            if times is not None:
+                problem += f", or other times: time_attr={time_attr!r} must name the imported ones"
+    return problem
 
 
-def _possible_degrees(pairs: Ids, count: int, relation: Relation) -> list[NDArray[np.int64]]:
-    """The degrees that these edges give. An undirected edge may be among them once or twice."""
-    lists = [pairs]
-    if not relation.is_directed:
-        lists.append(np.concatenate([pairs, pairs[::-1, pairs[0] != pairs[1]]], axis=1))
-    if relation.merges_repeats:
-        lists = [np.unique(entries, axis=1) for entries in lists]
-    return [np.bincount(entries[1], minlength=count) for entries in lists]
+def _possible_entries(pairs: Ids, times: Any, relation: Relation) -> Iterator[_entries.Entries]:
+    """The neighbors that these edges give. An undirected edge may be among them once or twice."""
+    for is_mirrored in [False] if relation.is_directed else [False, True]:
+        ends, own = pairs, times
+        if is_mirrored:
+            mirrored = pairs[0] != pairs[1]
+            ends = np.concatenate([pairs, pairs[::-1, mirrored]], axis=1)
+            own = None if times is None else np.concatenate([times, times[mirrored]])
+        if relation.merges_repeats:
+            ends, first = np.unique(ends, axis=1, return_index=True)
+            own = None if own is None else own[first]
+        yield _entries.Entries(ends[0], ends[1], own)
 
 
 class RepeatedEdges:

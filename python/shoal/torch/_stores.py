@@ -1,11 +1,15 @@
 """Treats a `Data` as a `HeteroData` with one type of node and one of edge, as the schema does."""
 
+from collections.abc import Iterable
 from typing import Any, TypeAlias
 
+import numpy as np
 import torch
 import torch_geometric.data as pyg
+from numpy.typing import NDArray
 from torch_geometric.data import Data, HeteroData
 
+from .. import _checks
 from .._schema import PLAIN_EDGES, EdgeType
 from ..errors import InvalidArgument
 
@@ -63,3 +67,24 @@ def gathered(data: Any) -> Any:
     for name, size in sizes.items():
         store(whole, name).num_nodes = size
     return whole
+
+
+def node_times(node_type: str, own: Any, time_attr: str | None) -> NDArray[Any] | None:
+    """The times that `time_attr` gives the nodes of one store, if any."""
+    if time_attr in own and not own.is_edge_attr(time_attr):
+        return _checks.array(f"{title(node_type)}.{time_attr}", own[time_attr])
+    return None
+
+
+def edge_times(
+    key: EdgeType,
+    own: Any,
+    time_attr: str | None,
+    ends: Iterable[NDArray[Any]],
+    times_of_ends: Iterable[NDArray[Any] | None],
+) -> NDArray[Any] | None:
+    """The times that `time_attr` gives a store's edges: their own, or those of their newer ends."""
+    if time_attr in own and (key[1] or own.is_edge_attr(time_attr)):
+        return _checks.array(f"{title(key)}.{time_attr}", own[time_attr])
+    times = [it[ids] for ids, it in zip(ends, times_of_ends, strict=True) if it is not None]
+    return np.maximum(times[0], times[-1]) if times else None

@@ -12,7 +12,7 @@ from .._schema import PLAIN_EDGES, EdgeType
 from ..errors import InvalidArgument, warn
 from ..graph import Graph
 from ..importing import import_graph, log
-from ._stores import edge_stores, gathered, has_edges, node_stores, title
+from ._stores import edge_stores, edge_times, gathered, has_edges, node_stores, node_times, title
 
 Table = dict[str, Any]
 
@@ -77,9 +77,8 @@ def import_data(
 
 def _nodes(node_type: str, own: Any, time_attr: str | None) -> Table:
     table = {"id": np.arange(own.num_nodes or 0), **_float_matrix(own, "x")}
-    if time_attr in own and not own.is_edge_attr(time_attr):
-        table["time"] = _checks.array(f"{title(node_type)}.{time_attr}", own[time_attr])
-    return table
+    times = node_times(node_type, own, time_attr)
+    return table if times is None else table | {"time": times}
 
 
 def _edges(key: EdgeType, own: Any, time_attr: str | None, nodes: dict[str, Table]) -> Table:
@@ -94,12 +93,8 @@ def _edges(key: EdgeType, own: Any, time_attr: str | None, nodes: dict[str, Tabl
     else:
         src = dst = np.empty(0, np.int64)
     table = {"src": src, "dst": dst, "e_id": np.arange(len(src)), **_float_matrix(own, "edge_attr")}
-    ends = [(nodes[key[0]], src), (nodes[key[2]], dst)]
-    if time_attr in own and (key[1] or own.is_edge_attr(time_attr)):
-        table["time"] = _checks.array(f"{title(key)}.{time_attr}", own[time_attr])
-    elif times := [end["time"][ids] for end, ids in ends if "time" in end]:
-        table["time"] = np.maximum(times[0], times[-1])
-    return table
+    times = edge_times(key, own, time_attr, (src, dst), [nodes[it].get("time") for it in key[::2]])
+    return table if times is None else table | {"time": times}
 
 
 def _float_matrix(own: Any, name: str) -> Table:

@@ -1,0 +1,78 @@
+"""Compares a relation's neighbor lists in the cluster with edges in memory, by their hashes."""
+
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .. import _times
+from .._checks import Ids
+from .._schema import Relation
+from ..graph import Snapshot
+
+# About how many nodes and neighbors are read at a time.
+PAGE = 1 << 21
+# A node with more neighbors than this may not fit in a batch, so only its degree is compared.
+MAX_DEGREE = 1 << 23
+
+Hashes = NDArray[np.uint64]
+
+# Scripts make several loaders of one `Data`, and only the first needs to read all edges.
+_found_alike: set[tuple[Any, ...]] = set()
+
+
+class Entries(NamedTuple):
+    """Neighbors, each in the list of its `dst`."""
+
+    src: Ids
+    dst: Ids
+    time: NDArray[Any] | None
+
+    def hashes(self) -> Hashes:
+        mixed = np.zeros(len(self.src), np.uint64)
+        for column in (it for it in self if it is not None):
+            mixed += column.astype(np.int64, copy=False).view(np.uint64) + np.uint64(1)
+            mixed *= np.uint64(0x9E3779B97F4A7C15)
+            mixed ^= mixed >> np.uint64(32)
+            mixed *= np.uint64(0xD6E8FEB86659FD93)
+            mixed ^= mixed >> np.uint64(32)
+        return mixed
+
+
+def are_in(snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, own: Entries) -> bool:
+    """Whether the nodes `ids` have these neighbors or, with a window, some of them."""
+    if own.time is not None and own.time.dtype.kind == "M":
+        times = _times.times("time_attr", own.time, len(own.time), snapshot.time_unit)
+        own = own._replace(time=times)
+    hashes, is_hub = own.hashes(), degrees > MAX_DEGREE
+    if is_hub.any():
+        hashes = hashes[~np.isin(own.dst, ids[is_hub])]
+    total = int(hashes.sum())
+    question = str(snapshot.history), snapshot.epoch, relation.key, total
+    if question not in _found_alike:
+        is_read = (degrees > 0) & ~is_hub
+        pages = _read(snapshot, relation, ids[is_read], degrees[is_read], own.time is not None)
+        if relation.window is None:
+            are_alike = sum(int(it.sum()) for it in pages) % 2**64 == total
+        else:
+            hashes.sort()
+            nearest = ((it, hashes.take(hashes.searchsorted(it), mode="clip")) for it in pages)
+            are_alike = all(np.array_equal(*it) for it in nearest)
+        if are_alike:
+            _found_alike.add(question)
+    return question in _found_alike
+
+
+def _read(
+    snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, with_times: bool
+) -> Iterator[Hashes]:
+    key, page_of = relation.key, np.cumsum(degrees + 1) // PAGE
+    for page in np.split(ids, np.flatnonzero(np.diff(page_of)) + 1) if len(ids) else ():
+        batch: Any = snapshot.sample(
+            (key[2], page), {key: [-1]} if key[1] else [-1], features=False
+        )
+        nodes, relations = batch._parts()
+        edges = relations[key]
+        src, dst = (nodes[of].n_id[at] for of, at in zip(key[::2], edges.edge_index, strict=True))
+        yield Entries(src, dst, edges.time if with_times else None).hashes()
