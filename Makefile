@@ -29,10 +29,10 @@ demo: build ## Start five servers, stream writes, feed Python trainers, and chec
 	$(BIN)/shoal bench --size S --label demo --python $(BIN)/python --phases throughput,waits --duration 10s
 	@echo; echo "The servers and their data are gone. To train on a graph of your own: docs/guide.md"
 
-test: build test-programs .venv/.test .venv/.torch ## Run every test: most in one pool of WORKERS, and then those of clusters under load
-	SHOAL_RUST_TESTS=$(abspath $(TARGET)/test-programs.json) $(PYTEST) --ignore python/tests/known_bugs \
-		--deselect 'python/tests/test_rust.py::test_rust[cli/cli/faults::'
-	cargo test --test cli -- faults:: --test-threads $$((($(CORES) + 7) / 8))
+test: export SHOAL_RUST_TESTS = $(abspath $(TARGET)/test-programs.json)
+test: build test-programs .venv/.test .venv/.torch ## Run every test: most in one pool of WORKERS, and then those that race deadlines, on eight cores each
+	$(PYTEST) --ignore python/tests/known_bugs --cores shared
+	$(PYTEST) --ignore python/tests/known_bugs --cores own --numprocesses $$((($(CORES) + 7) / 8))
 	cargo test --doc
 
 known-bugs: build .venv/.test .venv/.torch ## Show each open bug as an expected failure. Needs root and a quiet machine

@@ -1,6 +1,11 @@
-"""A plugin for pytest that starts the longest tests first, so that no run ends waiting for one.
+"""A plugin for pytest that decides when each test runs, and on which cores.
 
-`long_tests.json` has their seconds. `make test TEST_OPTIONS=--record-long-tests` writes it again.
+The longest tests start first, so that no run ends waiting for one. `long_tests.json` has their
+seconds, and `make test TEST_OPTIONS=--record-long-tests` brings it up to date.
+
+Most tests share all cores. Those that race a real deadline run afterwards, with `--cores own`,
+where each worker and all that it starts have an equal share of the cores to themselves.
+
 With `--junitxml`, each test reports its CPU seconds, without those of `shoal up`'s servers.
 """
 
@@ -15,10 +20,32 @@ import pytest
 
 RECORD = Path(__file__).with_name("long_tests.json")
 LONG_SECONDS = 20
+# A test races a real deadline if its id has one of these in it.
+RACING = [
+    "regressions/test_deadlines.py",
+    "regressions/test_large_writes.py",
+    "regressions/test_security.py",
+    "regressions/test_stalled_trainer.py",
+    "[cli/cli/faults::",
+    "[cli/promises/amnesia::a_read_does_not_begin_again",
+    "[cli/promises/races::large_writes",
+]
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--record-long-tests", action="store_true", help=f"rewrite {RECORD.name}")
+    parser.addoption("--record-long-tests", action="store_true", help=f"update {RECORD.name}")
+    parser.addoption(
+        "--cores", choices=["shared", "own"], help="run only the tests that need those"
+    )
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    worker = getattr(config, "workerinput", None)
+    if worker and config.getoption("--cores") == "own":
+        cores = sorted(os.sched_getaffinity(0))
+        share = max(len(cores) // worker["workercount"], 1)
+        first = int(worker["workerid"].removeprefix("gw")) * share % len(cores)
+        os.sched_setaffinity(0, cores[first : first + share])
 
 
 @pytest.fixture(autouse=True)
@@ -28,8 +55,14 @@ def _cpu_seconds(request: pytest.FixtureRequest) -> Iterator[None]:
     request.node.user_properties.append(("cpu_seconds", round(sum(os.times()[:4]) - before, 2)))
 
 
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+def is_racing(test: pytest.Item) -> bool:
+    return any(part in test.nodeid for part in RACING)
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     """A worker always holds its next test too, so each long test is followed by a short one."""
+    if cores := config.getoption("--cores"):
+        items[:] = [it for it in items if is_racing(it) == (cores == "own")]
     seconds = json.loads(RECORD.read_text())
     long = sorted((it for it in items if it.nodeid in seconds), key=lambda it: -seconds[it.nodeid])
     short = [it for it in items if it.nodeid not in seconds]
@@ -47,5 +80,6 @@ def pytest_terminal_summary(terminalreporter: Any, config: pytest.Config) -> Non
     if config.getoption("--record-long-tests"):
         reports = itertools.chain(*terminalreporter.stats.values())
         calls = [it for it in reports if getattr(it, "when", None) == "call"]
-        seconds = {it.nodeid: round(it.duration) for it in calls if it.duration >= LONG_SECONDS}
-        RECORD.write_text(json.dumps(seconds, indent=0, sort_keys=True) + "\n")
+        seconds = json.loads(RECORD.read_text()) | {it.nodeid: round(it.duration) for it in calls}
+        long = {name: it for name, it in seconds.items() if it >= LONG_SECONDS}
+        RECORD.write_text(json.dumps(long, indent=0, sort_keys=True) + "\n")
