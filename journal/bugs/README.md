@@ -41,7 +41,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that make and use the same loaders in different orders each take all seeds | no |
 | [loop_of_one_batch_counts_as_a_look](loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
 | [ingest_doubles_what_nothing_shows_to_be_old](ingest_doubles_what_nothing_shows_to_be_old.md) | An ingest writes old edges again if nothing shows that they are old | no |
 | [ranks_that_take_turns_are_refused](ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
@@ -51,6 +50,11 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that made and used the same loaders in different orders each took all seeds | no |
+| [data_that_is_not_the_graph](data_that_is_not_the_graph.md) | A loader took a `Data` with other edges or other times than the graph's | no |
+| [lightning_repeats_the_batches_of_a_short_loader](lightning_repeats_the_batches_of_a_short_loader.md) | Lightning repeated the batches of a short loader | no |
+| [values_that_changed_in_silence](values_that_changed_in_silence.md) | A gap in pandas became NaN, PySpark's rows swapped columns, and float16 gave infinity | no |
+| [governed_folders](../governed-folders.md) | A Spark stream lost a day, failed jobs doubled edges, a key was read as a URL, and `NULL` became a hub | no |
 | [sound_checkpoint_is_deleted_while_its_replica_waits_for_repair](sound_checkpoint_is_deleted_while_its_replica_waits_for_repair.md) | The only sound checkpoint was deleted while its replica waited for a repair | no |
 | [malformed_line_backdates_the_undated_logins_that_begin_later_files](malformed_line_backdates_the_undated_logins_that_begin_later_files.md) | A malformed line let edges without `known_at` go ahead of earlier files | no |
 | [write_without_times_waits_for_good_in_a_copy](write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |

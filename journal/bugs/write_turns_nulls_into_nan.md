@@ -8,7 +8,7 @@
 
 **Cause.** NumPy converts both without a word, and only a masked array as a whole was looked at.
 
-**Fix.** `_checks.array` refuses masked values in a list, and a NaN that was a null in Arrow, Polars or pandas. A NaN that was given as one is still stored.
+**Fix.** `_checks.array` refuses masked values in a list, and a NaN that was a null in Arrow, Polars or pandas. A NaN that was given as one is still stored, except [in pandas](values_that_changed_in_silence.md).
 
 **Test.** `python/tests/regressions/test_input_values.py::test_a_write_turns_no_null_into_nan`.
 

@@ -58,7 +58,7 @@ def array(name: str, value: Any) -> NDArray[Any]:
         raise InvalidArgument(f"{name} must be an array, a tensor or a list: {error}") from None
     is_converted = given.dtype.kind == "f" and not (given is value or _is_tensor(value))
     if ((is_converted and np.isnan(given).any()) or _is_encoded(value)) and has_nulls(value):
-        how = ", with NaN if that is what you mean" if is_converted else ""
+        how = ", or pass an array with NaN if that is what you mean" if is_converted else ""
         raise InvalidArgument(f"{name} has nulls: replace them{how}")
     if given.dtype.kind == "M" and isinstance(value, list | tuple):
         # NumPy has given all these times the finest of their units, in which some may wrap around.
@@ -87,7 +87,11 @@ def _is_encoded(value: Any) -> bool:
 def has_nulls(value: Any) -> bool:
     """Whether `value` holds a null of Arrow, Polars or pandas, which NumPy turns into NaN."""
     kind = type(value)
-    if kind.__module__.partition(".")[0] in ("pyarrow", "polars", "pandas"):
+    library = kind.__module__.partition(".")[0]
+    # In pandas a NaN is how a float says that it is missing, as after a left join.
+    if library == "pandas" and hasattr(kind, "isna") and np.asarray(value.isna()).any():
+        return True
+    if library in ("pyarrow", "polars", "pandas"):
         for lister in ("to_pylist", "rows", "to_list", "tolist"):
             if hasattr(kind, lister):
                 return has_nulls(getattr(value, lister)())

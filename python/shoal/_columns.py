@@ -85,11 +85,13 @@ def _distinct(name: str, titles: list[Any]) -> list[Any]:
 
 
 def _of_rows(name: str, rows: Any) -> list[tuple[Any, Any]]:
-    """The columns of a list of dicts, of named tuples, or of the rows of a pandas frame."""
+    """The columns of a list of dicts, of named tuples, or of the rows of a frame."""
 
     def fields(row: Any) -> dict[Any, Any]:
         if hasattr(type(row), "_asdict"):
             return dict(row._asdict())
+        if hasattr(type(row), "asDict"):  # A row of PySpark's.
+            return dict(zip(_distinct(name, list(row.__fields__)), row, strict=True))
         if isinstance(row, np.void):
             return {title: row[title] for title in row.dtype.names or ()}
         if hasattr(type(row), "keys"):

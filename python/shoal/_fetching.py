@@ -192,7 +192,10 @@ class Fetcher:
         self.min_epoch = max(self.min_epoch, read.epoch)
         if queue.has_reached_limit() and not self._has_warned_of_clamping:
             self._has_warned_of_clamping = True
-            problem = "some features reach ±448, and 8-bit rows clamp larger ones to that"
+            problem = (
+                "some features reach the limit of this dtype. float16 turns those beyond ±65,504"
+                " into infinity, and 8-bit rows clamp those beyond ±448"
+            )
             warn(ClampWarning(f'{problem}: scale the features, or use dtype="bfloat16"'))
         scale = 1.0 if step.weight is None else step.weight * len(request.positions)
         # The padding is the step's last input, which may have been left out as unknown.

@@ -101,7 +101,7 @@ class LagWarning(UserWarning):
 
 
 class ClampWarning(UserWarning):
-    """A loader's 8-bit rows reached ±448, so larger features may have been clamped to that."""
+    """A loader's `dtype` may have lost features: 8 bits reached ±448, or float16 infinity."""
 
 
 class LateWarning(UserWarning):

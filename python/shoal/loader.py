@@ -60,7 +60,7 @@ class Loader:
         prefetch: How many batches to fetch ahead, each on a thread. No more are ever held. By
             default from 2 to 64: as many as the trainer needs, and as fit its cores and 4 GiB.
         dtype: `"bfloat16"`, `"float16"` or `"float8_e4m3fn"` has the servers round `x` to that
-            type. The first 8-bit value that reaches ±448 gives a `ClampWarning`.
+            type. The first value that reaches its limit gives a `ClampWarning`.
         timeout: Seconds that fetching a batch may take, in place of the connection's.
         retry_for: Seconds for which a batch that fails with `Unavailable` is tried again, with a
             `RetryWarning`, before the error is raised.

@@ -101,6 +101,19 @@ def test_a_loader_gives_the_true_8_bit_type_and_warns_once_at_its_limit(graph, n
     assert [warning.category for warning in caught] == [shoal.ClampWarning]
 
 
+def test_a_loader_warns_when_float16_makes_a_feature_infinite(graph, new_ids):
+    ids, x = new_ids(1), np.full((1, graph.dim), 65_504, np.float32)
+    graph.write(ids=ids, x=x)
+    loader = shoal.Loader(graph, [], ids, dtype="float16")
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", shoal.ClampWarning)
+        assert np.isfinite(next(iter(loader)).x).all()
+    x[0, -1] = -70_000
+    graph.write(ids=ids, x=x)
+    with pytest.warns(shoal.ClampWarning, match="infinity"):
+        list(loader)
+
+
 @pytest.mark.parametrize("same_host", [True, False])
 def test_rows_as_of_a_time_are_narrowed_too(start_cluster, same_host):
     ids, times = np.arange(3000).repeat(2), np.tile([1, 5], 3000)

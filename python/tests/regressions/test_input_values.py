@@ -391,7 +391,6 @@ def test_a_file_that_is_replaced_during_an_ingest_is_refused(server, load, file)
         lambda value: [np.ma.array(np.float32([np.nan]), mask=[value is None])],
         lambda value: pl.DataFrame({"a": [value]}, {"a": pl.Float32}),
         lambda value: pl.Series([[value]], dtype=pl.Array(pl.Float32, 1)),
-        lambda value: pd.DataFrame({"a": pd.Series([value], dtype="f4" if value else "Float32")}),
         lambda value: pa.table({"a": pa.array([value], pa.float32())}),
         lambda value: pl.DataFrame({"a": [value]}, {"a": pl.Float32}).to_struct(),
         lambda value: [pa.array([value], pa.float32())],

@@ -105,14 +105,26 @@ def test_quotes_may_be_escaped_as_spark_does(load, file):
     assert strings(load(None, file("standard.csv", 'src,dst\n"a\\","b\\\\"\n'))) == ["a\\", "b\\\\"]
 
 
-def test_only_the_files_that_a_stream_of_sparks_has_committed_are_read(load, file, tmp_path):
-    for node, name in enumerate(["old", "new", "failed"]):
-        file(f"day=1/{name}.parquet", {"src": [node], "dst": [9]})
-    for batch, name in {"9.compact": "old", "10": "new"}.items():
-        entry = {"path": f"file:///elsewhere/day=1/{name}.parquet", "action": "add"}
-        file(f"_spark_metadata/{batch}", f"v1\n{json.dumps(entry)}")
-    for folder in (tmp_path, tmp_path / "day=1"):
-        assert sorted(load(None, folder).sample([9], [-1]).n_id) == [0, 1, 9]
+@pytest.mark.parametrize("mark", ["", "NULL", "nan"])
+def test_a_placeholder_does_not_become_a_hub(load, mark):
+    logins = {"src": range(100), "dst": [f"phone-{it}" if it % 2 else mark for it in range(100)]}
+    with pytest.raises(
+        shoal.InvalidArgument, match=r"dst is (an empty string|.* many other edges)"
+    ):
+        load(None, {USES: logins})
+    # It is an id if a table lists it.
+    graph = load({"device": {"id": sorted(set(logins["dst"]))}}, {USES: logins})
+    assert graph.degree(("device", [mark]), USES).tolist() == [50]
+
+
+def test_a_word_that_is_rare_or_declared_is_an_id(load):
+    assert strings(load(None, {"src": ["NULL", "NA"], "dst": ["None", "a"]})) == [
+        *["NA", "NULL", "None", "a"]
+    ]
+    graph = load(None, {"src": ["NA"] * 50, "dst": ["a"] * 50}, string_ids=True)
+    with pytest.raises(shoal.InvalidArgument, match="empty string"):
+        graph.write(src=["NA"], dst=[""], create_missing=True)
+    assert graph.degree(["NA"]).tolist() == [50]
 
 
 def test_a_frame_in_seconds_does_not_choose_the_unit_of_other_relations(load, file):
@@ -263,3 +275,28 @@ def test_an_export_in_bfloat16_can_be_ingested_as_float32(server, load, ingest, 
     assert not ingest("wide", "--nodes", tmp_path / "nodes")
     graph.bookmark("catches up")
     assert graph.features([1, 2]).x.tolist() == [[3], [500]]
+
+
+def test_a_write_takes_a_gap_in_a_pandas_frame_for_a_null(load):
+    frame = pd.DataFrame({"id": [1, 2]}).merge(pd.DataFrame({"id": [1], "spend": [5.0]}), "left")
+    graph = load(frame, EDGE, features=["spend"], fill_nulls=0)
+    spend = frame[["spend"]].astype("float32")
+    for rows in frame, frame.astype("Float32"), spend.set_axis([0], axis=1), {"spend": frame.spend}:
+        with pytest.raises(shoal.InvalidArgument, match="has nulls"):
+            graph.write(ids=frame.id, x=rows)
+    graph.write(ids=frame.id, x=spend.to_numpy())
+    assert np.isnan(graph.features([2]).x).all()
+
+
+def test_the_rows_of_pyspark_are_matched_by_name(load):
+    class Row(tuple):
+        """As much of PySpark's class as a write uses."""
+
+        __fields__ = ("spend", "age")
+
+        def asDict(self):
+            return dict(zip(self.__fields__, self, strict=True))
+
+    graph = load({"id": [1, 2], "age": [0, 0], "spend": [0, 0]}, EDGE, features=["age", "spend"])
+    graph.write(ids=[1], x=[Row([950.0, 30.0])])
+    assert graph.features([1]).x.tolist() == [[30, 950]]

@@ -196,8 +196,8 @@ impl Loader {
         }
     }
 
-    /// Whether any batch so far had an 8-bit feature at the limit of that type's range. Larger values
-    /// are clamped to the limit, so they may have been lost.
+    /// Whether any batch so far had a feature that was converted to 8 bits or float16, and is at the limit
+    /// of that type's range. It may have been larger.
     pub fn has_reached_limit(&self) -> bool {
         self.shared.reached_limit.load(Ordering::Relaxed)
     }

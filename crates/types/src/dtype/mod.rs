@@ -115,12 +115,17 @@ impl Dtype {
         out
     }
 
-    /// Whether any of these values is at the limit to which [`convert`](Self::convert) clamps.
+    /// Whether any of these values is what [`convert`](Self::convert) makes of one that is too large.
     pub fn reaches_limit(self, values: &[u8]) -> bool {
-        // The inner loop has no early exit, so that the compiler vectorizes it.
-        let has_limit =
-            |page: &[u8]| page.iter().fold(false, |has, bits| has | (bits & 0x7f == FLOAT8_LIMIT));
-        self == Self::Float8 && values.chunks(4096).any(has_limit)
+        const FLOAT16_INFINITY: u16 = 0x7c00;
+        // The inner loops have no early exit, so that the compiler vectorizes them.
+        values.chunks(4096).any(|page| match self {
+            Self::Float8 => page.iter().fold(false, |has, it| has | (it & 0x7f == FLOAT8_LIMIT)),
+            Self::Float16 => page.as_chunks().0.iter().fold(false, |has, &it| {
+                has | (u16::from_le_bytes(it) & 0x7fff == FLOAT16_INFINITY)
+            }),
+            _ => false,
+        })
     }
 }
 
