@@ -35,6 +35,7 @@ mod folder;
 pub mod fuzzing;
 pub mod gateway;
 mod graph_folders;
+mod gzip;
 mod hosted;
 mod joining;
 pub mod keys;

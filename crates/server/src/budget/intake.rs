@@ -27,6 +27,7 @@ use tonic::body::Body;
 
 use super::Budget;
 use super::headroom::{Promise, Shortage};
+use crate::gzip::{self, Unpacked};
 use crate::ports::Disk;
 use crate::ports::live::Threads;
 
@@ -36,6 +37,8 @@ const HEAD_BYTES: usize = 5;
 const NUMBER_BYTES: usize = 11;
 /// The most bytes that the key of a write takes, with its tag and its length.
 const KEY_BYTES: usize = 3 + MAX_NAME_BYTES;
+/// That key lies within so many bytes of a write that is compressed.
+const PACKED_KEY_BYTES: usize = 4 << 10;
 /// A message up to this size is of no concern by itself. On a line it is not even charged, since a line
 /// reads one message at a time.
 const SMALL_BYTES: usize = 256 << 10;
@@ -100,14 +103,35 @@ impl Announced {
     pub async fn read(body: Body) -> Result<Option<Self>, Status> {
         let mut reader = Reader::new(body);
         let Some((head, length)) = reader.head().await? else { return Ok(None) };
-        if length > MAX_WRITE_MESSAGE_BYTES {
+        if let Err(error) = check_length(length) {
             reader.drain().await?;
-            let problem = format!(
-                "a write of {length} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
-            );
-            return Err(Error::InvalidArgument(problem).into());
+            return Err(error.into());
         }
         Ok(Some(Self { reader, head }))
+    }
+
+    /// If the write is compressed, reads all of it, since only its end tells its true length. From then on it
+    /// is like one that came plain. Without room for that, it stays unread, and can only be refused.
+    pub async fn unpack(&mut self, intake: &Intake) -> Result<Result<(), Shortage>, Status> {
+        if self.head[0] != gzip::FLAG {
+            return Ok(Ok(()));
+        }
+        let mut room = match intake.admit_write(self.length(), Instant::now()).await {
+            Ok(room) => room,
+            Err(shortage) => return Ok(Err(shortage)),
+        };
+        let packed = self.reader.skip_all_but(usize::MAX).await?;
+        self.reader.drain().await?;
+        room.arriving.fetch_sub(std::mem::take(&mut room.bytes), SeqCst);
+        let plain = Unpacked::new(packed)?;
+        check_length(plain.left)?;
+        let frames = plain.map(move |piece| {
+            let _held = &room;
+            piece.map(Frame::data).map_err(Status::from)
+        });
+        self.reader = Reader::new(Body::new(StreamBody::new(futures::stream::iter(frames))));
+        (self.head, _) = self.reader.head().await?.ok_or_else(broken_off)?;
+        Ok(Ok(()))
     }
 
     pub fn length(&self) -> usize {
@@ -143,9 +167,23 @@ impl Announced {
 
     /// Reads the write to its end, and keeps only its key, if its message began with that.
     pub async fn refuse(mut self) -> Result<Option<String>, Status> {
-        let start = self.reader.skip_all_but(KEY_BYTES).await?;
+        let start = match self.head[0] {
+            gzip::FLAG => {
+                gzip::start_of(&self.reader.skip_all_but(PACKED_KEY_BYTES).await?, KEY_BYTES)
+            }
+            _ => self.reader.skip_all_but(KEY_BYTES).await?,
+        };
         self.reader.drain().await.map(|()| key_in(&start))
     }
+}
+
+fn check_length(length: usize) -> Result<(), Error> {
+    if length <= MAX_WRITE_MESSAGE_BYTES {
+        return Ok(());
+    }
+    Err(Error::InvalidArgument(format!(
+        "a write of {length} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
+    )))
 }
 
 impl Intake {

@@ -24,6 +24,7 @@ use tonic::Status;
 use super::table::{self, MAX_LIST_BYTES, MAX_SMALL_BYTES, ROUTES, Route, Size};
 use super::{TIMEOUT_HEADER, deadline_of, status_page, timeout_in};
 use crate::caller::Caller;
+use crate::gzip::{self, Unpacked};
 use crate::keys::Keys;
 use crate::rooms::{Charge, Place};
 
@@ -63,6 +64,13 @@ pub(super) async fn guard(
     };
     let patience = timeout_in(request.headers(), TIMEOUT_HEADER);
     let answer = async {
+        let is_unpacked = |route: &Route| route.size != Size::Bulk || route.path == table::WRITE;
+        let checked = checked.and_then(|route| {
+            match is_unpacked(route).then(|| gzip::accept(request.headers_mut())) {
+                Some(Err(error)) => Err(Status::from(error).into_http().into()),
+                _ => Ok(route),
+            }
+        });
         let answer = match checked {
             Ok(route) if route.size == Size::Bulk => return next.run(request).await,
             Ok(route) => {
@@ -219,6 +227,10 @@ async fn read_small(mut body: Body, most_bytes: usize, is_grpc: bool) -> Result<
         {
             Err(Error::InvalidArgument("the request is not one whole message".into()))
         }
+        Some((&[gzip::FLAG, ..], packed)) if is_grpc => match Unpacked::new(packed.to_vec())? {
+            plain if plain.left > most_bytes => Err(too_large()),
+            plain => Ok(plain.collect::<Result<Vec<_>, _>>()?.concat()),
+        },
         _ => Ok(bytes),
     }
 }

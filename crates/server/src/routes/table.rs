@@ -4,6 +4,8 @@ use shoal_protocol::access::Right::{self, Admin, Read, Server, Write};
 
 use self::Size::{Bulk, Costly, List, Small};
 
+/// The path of the call that writes.
+pub(super) const WRITE: &str = "/shoal.v1.Graph/Write";
 /// The most bytes in the request of a call that is [`Size::Small`] or costly. Those carry a few names and
 /// numbers.
 pub(super) const MAX_SMALL_BYTES: usize = 4 << 10;
@@ -49,7 +51,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/metrics", Read, Costly(2)),
     route("/shoal.v1.Graph/Resolve", Read, Small),
     route("/shoal.v1.Graph/Describe", Read, Costly(32)),
-    route("/shoal.v1.Graph/Write", Write, Bulk),
+    route(WRITE, Write, Bulk),
     route("/shoal.v1.Graph/Backlog", Write, Small),
     route("/shoal.v1.Graph/Withdraw", Write, Small),
     route("/shoal.v1.Graph/NoteRefusal", Write, Small),

@@ -16,7 +16,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 
-use super::{Deadline, deadline_of, given_patience};
+use super::{Deadline, deadline_of, given_patience, table};
 use crate::budget::intake::{Announced, Intake};
 use crate::caller::Caller;
 use crate::gateway::{Call, Counts, Outline, Place};
@@ -66,7 +66,7 @@ pub(super) async fn admit(
     request: Request,
     next: Next,
 ) -> Response {
-    if request.uri().path() != "/shoal.v1.Graph/Write" {
+    if request.uri().path() != table::WRITE {
         return next.run(request).await;
     }
     let (mut head, body) = request.into_parts();
@@ -122,13 +122,16 @@ async fn admitted(
         serving.graphs.wait_for(server.meant_graph(&headers, deadline).await?, deadline).await
     };
     let Some(mut write) = Announced::read(body).await? else { return Ok((Body::empty(), None)) };
-    let (intake, length) = (&serving.intake, write.length());
-    let share = intake.share_of(length);
+    let intake = &serving.intake;
+    let unpacked = write.unpack(intake).await?;
+    let length = write.length();
+    let share = intake.share_of(length).filter(|_| unpacked.is_ok());
     let outline = match share.and_then(|_| counts_in(headers, length)) {
         Some(counts) => write.key().await?.map(|key| Outline { key, counts }),
         None => None,
     };
     let room = async {
+        unpacked?;
         let Some(share) = share else {
             return Ok((intake.admit_write(length, Instant::now()).await?, None));
         };
