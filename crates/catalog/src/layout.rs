@@ -42,11 +42,13 @@ pub struct Layout {
     pub graph: Option<Graph>,
     /// The epochs that are kept by name.
     pub pins: BTreeMap<String, Epoch>,
+    /// When the graph was swapped out, if it is. From format version 15 on.
+    pub swapped_out_at: Option<Time>,
 }
 shoal_wire::message! {
     Layout {
         1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
-        8: servers, 9: graph, 10: pins, 15: overruled, 80: dated_from
+        8: servers, 9: graph, 10: pins, 15: overruled, 80: dated_from, 220: swapped_out_at
     }
 }
 

@@ -434,7 +434,13 @@ impl Catalogs {
             }
         }
         for (id, is_swapped_out) in [(self.id_of(live)?, true), (self.id_of(next)?, false)] {
-            self.graphs.entry(id).and_modify(|graph| graph.is_swapped_out = is_swapped_out);
+            let graph = self.graphs.get_mut(&id).expect("a name's graph exists");
+            graph.is_swapped_out = is_swapped_out;
+            if graph.state.layout.uses(15) {
+                // It may have been out of service already, and then has lacked writes since that swap.
+                let since = graph.state.layout.swapped_out_at.unwrap_or(graph.state.now);
+                graph.edit().swapped_out_at = is_swapped_out.then_some(since);
+            }
         }
         let names = &mut self.root.edit().names;
         for pair in [[first.clone(), second.clone()], [companion(first), companion(second)]] {

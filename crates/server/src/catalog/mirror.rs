@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::Stream;
 use parking_lot::{Mutex, RwLock};
@@ -25,6 +25,8 @@ use super::wire::{Feed, Newest, STALE, Seats};
 
 /// The most entries in [`Shared::confirmations`]. Under load they cover a quarter of an hour.
 const MAX_CONFIRMATIONS: usize = 10_000;
+/// A swap is dated this much earlier, for the time that its news has taken to arrive.
+const SWAP_SLACK: Duration = Duration::from_secs(1);
 
 /// A copy of one catalog. It is cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -44,6 +46,8 @@ struct Shared {
     /// What majorities of the members have confirmed, as pairs of an epoch and an instant, both
     /// ascending. The epoch holds every write that was acknowledged before that instant.
     confirmations: RwLock<VecDeque<(Epoch, Moment)>>,
+    /// If the graph is swapped out, a moment at which it was still in service, unless the clock cannot show one.
+    in_service_until: RwLock<Option<Option<Moment>>>,
     /// What the root's mirror passes on to others.
     offer: watch::Sender<Offer>,
 }
@@ -55,8 +59,18 @@ impl Mirror {
     }
 
     fn with_seats(seats: watch::Sender<Seats>) -> Self {
-        let (state, map, graphs, absent, confirmations, offer) = Default::default();
-        Self(Arc::new(Shared { state, map, seats, graphs, absent, confirmations, offer }))
+        let (state, map, graphs, absent, confirmations, in_service_until, offer) =
+            Default::default();
+        Self(Arc::new(Shared {
+            state,
+            map,
+            seats,
+            graphs,
+            absent,
+            confirmations,
+            in_service_until,
+            offer,
+        }))
     }
 
     /// The mirror of a graph's catalog. It stops changing once the graph has been dropped. While anyone
@@ -114,6 +128,15 @@ impl Mirror {
         let confirmations = self.0.confirmations.read();
         let newer = confirmations.partition_point(|&(confirmed, _)| confirmed <= epoch);
         confirmations[newer.checked_sub(1)?].1.to_instant()
+    }
+
+    /// The same for a reader, who also lacks every write to a graph that has taken this one's name.
+    pub fn fresh_until(&self, epoch: Epoch) -> Option<Instant> {
+        let confirmed = self.confirmed(epoch)?;
+        match *self.0.in_service_until.read() {
+            Some(until) => Some(confirmed.min(until?.to_instant()?)),
+            None => Some(confirmed),
+        }
     }
 
     /// Who the members and the leader are thought to be, as that changes.
@@ -186,6 +209,14 @@ impl Mirror {
         if state.layout.version != self.map().version {
             *self.0.map.write() = Arc::new(map_of(&state));
         }
+        // Catalog time stands still without a leader, and a state may arrive late. Both make the swap seem more
+        // recent, so the earliest estimate is kept.
+        let mut until = self.0.in_service_until.write();
+        *until = state.layout.swapped_out_at.map(|at| {
+            let estimate = Moment::now().shifted(Duration::ZERO, state.now.since(at) + SWAP_SLACK);
+            until.map_or(estimate, |earlier| earlier.min(estimate))
+        });
+        drop(until);
         self.0.state.send_replace(state);
     }
 

@@ -71,7 +71,7 @@ impl Holdings for Held {
     }
 
     fn confirmed(&self, epoch: Epoch) -> Option<Instant> {
-        self.mirror.confirmed(epoch)
+        self.mirror.fresh_until(epoch)
     }
 
     fn has_old_rows_on_disk(&self) -> bool {
