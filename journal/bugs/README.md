@@ -10,15 +10,8 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
-| [resumed_ingest_of_format_13_ignores_known_at](resumed_ingest_of_format_13_ignores_known_at.md) | An ingest that an earlier release began goes on without `known_at`, in silence | no |
-| [ingest_of_logins_is_stuck_when_the_refused_record_is_removed](ingest_of_logins_is_stuck_when_the_refused_record_is_removed.md) | An ingest is stuck if the record that placed an edge without `known_at` is removed | no |
-| [renewed_copy_stores_an_ingests_undated_row_twice_and_its_parent_once](renewed_copy_stores_an_ingests_undated_row_twice_and_its_parent_once.md) | A copy stores a slower feed's undated row twice, and its parent once | no |
-| [second_renewal_stores_a_row_that_the_first_copy_supersedes](second_renewal_stores_a_row_that_the_first_copy_supersedes.md) | The copy of an earlier release's copy stores a row that its parent supersedes | no |
 | [idle_feed_holds_back_the_clock_of_a_copy](idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
-| [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest wrote a new node's undated row again, over another feed's later one (fixed in part) | no |
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
-| [ingested_copy_with_a_written_added_group_gets_no_proof](ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
-| [export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested](export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested.md) | An export with nodes that were imported ahead of the clock cannot be ingested whole | no |
 | [clock_passes_a_feed_that_begins_with_rows_without_times](clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle (fixed in part) | no |
 | [new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared](new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md) | With feeds, a new node with an undated row outlives the window | no |
 | [committed_write_is_not_acknowledged_again_while_a_partition_is_down](committed_write_is_not_acknowledged_again_while_a_partition_is_down.md) | A committed write is not acknowledged again while a partition is down (fixed in part) | no |
@@ -51,6 +44,22 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [compressed_write_is_in_doubt_for_ever](compressed_write_is_in_doubt_for_ever.md) | A compressed write was in doubt for ever | no |
+| [grpc_write_after_a_renewal_stops_every_backup](grpc_write_after_a_renewal_stops_every_backup.md) | One gRPC write after a renewal stopped every export | no |
+| [reader_of_a_swapped_out_graph_reports_no_lag](reader_of_a_swapped_out_graph_reports_no_lag.md) | The reader of a swapped-out graph reported no lag | no |
+| [typed_export_refuses_a_corrected_count](typed_export_refuses_a_corrected_count.md) | A typed export refused a corrected count | no |
+| [relation_added_to_an_export_makes_the_replayed_payments_late](relation_added_to_an_export_makes_the_replayed_payments_late.md) | A relation that was added to an export made the replayed payments late | no |
+| [json_ids_as_text_or_with_a_point_are_refused](json_ids_as_text_or_with_a_point_are_refused.md) | Ids in JSON were refused as text or with a point | no |
+| [relation_whose_time_has_another_name_is_timeless](relation_whose_time_has_another_name_is_timeless.md) | A relation whose time had another name had no times | no |
+| [known_at_of_a_row_is_ignored](known_at_of_a_row_is_ignored.md) | The `known_at` of a row was ignored | no |
+| [ingest_forgets_the_imports_column_of_times](ingest_forgets_the_imports_column_of_times.md) | An ingest forgot the import's column of times | no |
+| [second_renewal_stores_a_row_that_the_first_copy_supersedes](second_renewal_stores_a_row_that_the_first_copy_supersedes.md) | The copy of an earlier release's copy stores a row that its parent supersedes | no |
+| [export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested](export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested.md) | An export with nodes that were imported ahead of the clock cannot be ingested whole | no |
+| [ingested_copy_with_a_written_added_group_gets_no_proof](ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
+| [ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one](ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) | An ingest wrote a new node's undated row again, over another feed's later one | no |
+| [renewed_copy_stores_an_ingests_undated_row_twice_and_its_parent_once](renewed_copy_stores_an_ingests_undated_row_twice_and_its_parent_once.md) | A copy stores a slower feed's undated row twice, and its parent once | no |
+| [ingest_of_logins_is_stuck_when_the_refused_record_is_removed](ingest_of_logins_is_stuck_when_the_refused_record_is_removed.md) | An ingest is stuck if the record that placed an edge without `known_at` is removed | no |
+| [resumed_ingest_of_format_13_ignores_known_at](resumed_ingest_of_format_13_ignores_known_at.md) | An ingest that an earlier release began goes on without `known_at`, in silence | no |
 | [sound_checkpoint_is_deleted_while_its_replica_waits_for_repair](sound_checkpoint_is_deleted_while_its_replica_waits_for_repair.md) | The only sound checkpoint was deleted while its replica waited for a repair | no |
 | [malformed_line_backdates_the_undated_logins_that_begin_later_files](malformed_line_backdates_the_undated_logins_that_begin_later_files.md) | A malformed line let edges without `known_at` go ahead of earlier files | no |
 | [write_without_times_waits_for_good_in_a_copy](write_without_times_waits_for_good_in_a_copy.md) | A write without times could wait for good in a copy | no |

@@ -1,6 +1,6 @@
 # An export with nodes that were imported ahead of the clock cannot be ingested whole
 
-**Status:** open
+**Status:** fixed, by a change of rule
 
 **Found by.** An independent review.
 
@@ -8,8 +8,10 @@
 
 **Cause.** Only an import can store a row that is later than the clock without moving it, or leave a node with an edge from before its creation. A write moves the clock, and brings the creation forward.
 
-**Fix.** None was built. Each of these was rejected on paper. [A feed of the ingest's own](ingest_runs_past_an_exports_clock.md) would hold the clock only until it was removed. The rows would also wait, so that earlier rows got in before them, which the original supersedes. A backfill moves no clock, but creates no node. What is left is a new kind of write that does what the import already does.
+**At first.** None was built. Each of these was rejected on paper. [A feed of the ingest's own](ingest_runs_past_an_exports_clock.md) would hold the clock only until it was removed. The rows would also wait, so that earlier rows got in before them, which the original supersedes. A backfill moves no clock, but creates no node. What is left is a new kind of write that does what the import already does.
 
-**Test.** `regressions/test_ingested_copies.py::test_a_node_that_was_imported_ahead_of_the_clock_is_ingested` is an expected failure.
+**Fix.** Only an import makes a graph of an export. [The decision](../ingest-by-rule.md) has the reasons.
+
+**Test.** `regressions/test_exports_and_ingests.py::test_a_graph_that_no_writes_could_give_is_copied_with_the_proof`.
 
 **Cost.** None.

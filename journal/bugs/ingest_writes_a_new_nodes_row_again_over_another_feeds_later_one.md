@@ -1,6 +1,6 @@
 # An ingest wrote a new node's undated row again, over another feed's later one
 
-**Status:** fixed, but for rows of zeros and the rarer cases under Cost
+**Status:** fixed, by a change of rule
 
 **Found by.** A tester.
 
@@ -8,7 +8,7 @@
 
 **Cause.** An ingest cannot know which of its nodes are new. So it brings each undated row along with the node's first edge, and sends it again at the end.
 
-**Fix.** Before it sends such a row again, the ingest reads when its node was created, and with which row. If that is its own, it marks the row as `unless_created_at` that time. From format 14 on, the replicas then leave it out, or let it wait for the case that a slower feed creates the node sooner, exactly as in one write.
+**At first.** Before it sends such a row again, the ingest reads when its node was created, and with which row. If that is its own, it marks the row as `unless_created_at` that time. From format 14 on, the replicas then leave it out, or let it wait for the case that a slower feed creates the node sooner, exactly as in one write.
 
 | option | why, or why not |
 | --- | --- |
@@ -20,6 +20,8 @@
 
 The first four were rejected on paper. At first any creation from the edge's time on counted as the ingest's own, if the rows were equal. A tester then lost a row that set a node back to its first one. Now the times must be equal too, and later than the import, and zeros never count: `create_missing` gives a node those too, so counting them lost a row that cleared a flag.
 
-**Test.** `regressions/test_undated_rows.py`: `test_a_new_nodes_row_does_not_replace_another_feeds_later_one` and `test_new_nodes_with_strings_and_groups_keep_the_later_rows`. `test_a_new_nodes_row_of_zeros_does_not_replace_another_feeds_later_one` is an expected failure. The others there show that no row is left out wrongly.
+**Fix.** A graph with feeds takes no row without a time. Without feeds such a row holds from the last edge, whether or not its node is new. The ingest no longer asks which rows have created their nodes. [The decision](../ingest-by-rule.md) has the reasons.
 
-**Cost.** Each write of such rows is preceded by one read of when their nodes were created, and one of each group for the new ones. That was not measured. Format 14 has one more column in a write's parts. Where the ingest cannot show that the row created its node, it is stored again as before: if it is all zeros, if the creation has left the window or is no later than the import or the feed's earlier files, or if the first edge was late and the clock has moved since the files were found. If another writer has created the node at exactly that time with exactly that row, the row counts as the ingest's own, as it would have been had the ingest been faster.
+**Test.** `regressions/test_undated_rows.py::test_a_graph_with_feeds_takes_none_of_a_run_that_has_undated_rows` and `test_a_row_holds_from_the_last_edge_and_a_new_node_begins_with_it`.
+
+**Cost.** A new node has one more version.

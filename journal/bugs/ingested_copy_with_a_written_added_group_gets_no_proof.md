@@ -1,6 +1,6 @@
 # An ingested copy gets no proof if a group was added, or imported edges have no times
 
-**Status:** open
+**Status:** fixed, by a change of rule
 
 **Found by.** A tester.
 
@@ -8,8 +8,10 @@
 
 **Cause.** In an added group, a written node's first version is zeros without a time. The copy's groups all come from its import, so it has those zeros from the node's creation, and the digests of the rows differ. Likewise, an imported edge without a time can be written only once both its ends exist, so it gets a `known_at` if they have times.
 
-**Fix.** None was built. Another digest would take the proof from all earlier exports.
+**At first.** None was built. Another digest would take the proof from all earlier exports.
 
-**Test.** `regressions/test_ingested_copies.py::test_a_copy_with_a_row_of_an_added_group_gets_the_proof` and `test_a_copy_with_imported_edges_without_times_gets_the_proof` are expected failures.
+**Fix.** Only an import makes a graph of an export. [The decision](../ingest-by-rule.md) has the reasons.
+
+**Test.** `regressions/test_exports_and_ingests.py::test_a_graph_that_no_writes_could_give_is_copied_with_the_proof`.
 
 **Cost.** None.

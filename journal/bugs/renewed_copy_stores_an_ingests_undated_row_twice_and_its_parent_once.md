@@ -1,6 +1,6 @@
 # A copy stores a slower feed's undated row twice, and its parent once
 
-**Status:** open
+**Status:** fixed, by a change of rule
 
 **Found by.** A tester.
 
@@ -8,8 +8,10 @@
 
 **Cause.** [The fix that stores such a row once](ingest_writes_a_new_nodes_row_again_over_another_feeds_later_one.md) takes no creation up to the import's latest time for the ingest's own. In a copy, that is the fastest feed's time at the export.
 
-**Fix.** None was tried. The doubt is needed only for nodes that the import had. The earlier fix stays, since without it both graphs lose the later row.
+**At first.** None was tried. The doubt is needed only for nodes that the import had. The earlier fix stays, since without it both graphs lose the later row.
 
-**Test.** `known_bugs/3-times-and-feeds/renewed_copy_stores_an_ingests_undated_row_twice_and_its_parent_once.py`.
+**Fix.** A graph with feeds takes no row without a time. Without feeds such a row holds from the last edge, whether or not its node is new. The ingest no longer asks which rows have created their nodes. [The decision](../ingest-by-rule.md) has the reasons.
 
-**Cost.** None.
+**Test.** `regressions/test_undated_rows.py::test_a_graph_with_feeds_takes_none_of_a_run_that_has_undated_rows` and `test_a_row_holds_from_the_last_edge_and_a_new_node_begins_with_it`.
+
+**Cost.** A new node has one more version.

@@ -1,6 +1,6 @@
 # An ingest that an earlier release began goes on without `known_at`, in silence
 
-**Status:** open
+**Status:** fixed, by a change of rule
 
 **Found by.** A tester.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A group that was begun unsorted must keep its order, and `sort` in `ingest/sorted.rs` also drops its times.
 
-**Fix.** None was tried.
+**At first.** None was tried.
 
-**Test.** `known_bugs/3-times-and-feeds/resumed_ingest_of_format_13_ignores_known_at.py`.
+**Fix.** A run is refused if a group is partly written, and one of its pieces has a `known_at` of which the saved order knows nothing. That also covers rows, whose `known_at` every earlier release ignored.
+
+**Test.** `regressions/test_known_at_in_files.py::test_files_that_were_begun_without_their_known_at_are_not_finished_without_it`. It makes the saved order of format 13 by renaming the column, and does not run that release.
 
 **Cost.** None.

@@ -64,6 +64,22 @@ def sort(nodes: Any, edges: Mapping[Any, Any], options: Options) -> dict[str | E
     return own
 
 
+def relations_in(name: str, chosen: Any, edges: Iterable[EdgeType]) -> list[EdgeType]:
+    """The relations that an argument names: one of `edges`, several, or a dict of flags."""
+    if isinstance(chosen, Mapping):
+        chosen = [key for key, is_chosen in chosen.items() if is_chosen]
+    elif chosen is None or chosen is False:
+        chosen = []
+    elif not isinstance(chosen, Iterable) or isinstance(chosen, str) or is_edge_type(chosen):
+        chosen = [chosen]
+    known, found = list(edges), []
+    for key in chosen:
+        if not (meant := [it for it in known if key in (it, it[1])]):
+            raise InvalidArgument(f"{name} names {key!r}, which is not among the relations {known}")
+        found += meant
+    return found
+
+
 def _refuse_namesakes(
     dtype: Mapping[Any, Any], node_type: str, options: Options, types: Iterable[Any]
 ) -> None:

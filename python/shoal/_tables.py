@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _checks
+from . import _checks, _times
 from .errors import InvalidArgument
 
 # Row groups are read in parallel, so a large table needs many.
@@ -21,13 +21,18 @@ ROW_GROUP_BYTES = 16 << 20
 ALWAYS_READ = ["x", "known_at", "shoal_*"]
 # Parquet turns seconds into milliseconds. This tells the import which unit a column had.
 IN_SECONDS = {"shoal.unit": "s"}
+# What Arrow raises for a value that it cannot convert.
+UNREADABLE = (TypeError, ValueError, NotImplementedError, OverflowError)
 
 
-def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> None:
+def write(
+    name: str, table: Any, wanted: Sequence[str], path: Path, times: Sequence[str] | None = None
+) -> None:
     """Writes the table that the argument `name` holds to `path`.
 
     A column that the import will not read may hold anything, so only its name is written. It gets a
-    type that the import refuses to read, since mere nulls could be filled in.
+    type that the import refuses to read, since mere nulls could be filled in. But if the table
+    has none of the columns `times`, the import gets its timestamps and its text, to refuse them.
     """
     try:
         import pyarrow as pa
@@ -37,11 +42,15 @@ def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> None:
     wanted = [*wanted, *ALWAYS_READ]
 
     def convert(columns: Iterable[tuple[Any, Any]], how: Callable[[Any, str, Any], Any]) -> Any:
-        titles, arrays = [], []
-        for title, column in columns:
-            titles.append(str(title))
-            with _refusing(f"{name} has a column {title} that cannot be read"):
-                arrays.append(how(pa, str(title), column) if is_among(str(title), wanted) else None)
+        columns = list(columns)
+        titles, arrays = [str(title) for title, _ in columns], []
+        lacks_times = times is not None and not any(is_among(it, times) for it in titles)
+        for title, (_, column) in zip(titles, columns, strict=True):
+            if is_among(title, wanted):
+                with _refusing(f"{name} has a column {title} that cannot be read"):
+                    arrays.append(how(pa, title, column))
+            else:
+                arrays.append(_if_like_times(pa, how, title, column) if lacks_times else None)
         nulls = pa.nulls(next((len(it) for it in arrays if it is not None), 0), pa.binary())
         return pa.table([nulls if it is None else it for it in arrays], names=titles)
 
@@ -66,6 +75,26 @@ def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> None:
                 writer.write_table(batch, row_group_size=rows)
 
 
+def _if_like_times(pa: Any, how: Callable[[Any, str, Any], Any], title: str, column: Any) -> Any:
+    """A column as an Arrow array, if it holds timestamps, or text that might."""
+    try:
+        array = how(pa, title, column)
+        kind = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+    except (InvalidArgument, AttributeError, *UNREADABLE):
+        return None
+    is_text = str(kind) in ("string", "large_string", "string_view")
+    return array if is_text or pa.types.is_timestamp(kind) or pa.types.is_date(kind) else None
+
+
+def objects_in(table: Any, names: Sequence[str]) -> Iterator[Any]:
+    """The Python objects in some columns of a frame or a dict. Typed arrays have none."""
+    for title, column in table.items() if hasattr(table, "items") else ():
+        if is_among(str(title), names) and (
+            isinstance(column, list | tuple) or str(getattr(column, "dtype", "")) == "object"
+        ):
+            yield from column
+
+
 def is_among(column: str, names: Iterable[str]) -> bool:
     """Whether the import may take one of `names`, which may end in `*`, to mean this column."""
     column, names = column.strip().lower(), [name.strip().lower() for name in names]
@@ -78,7 +107,7 @@ def _refusing(problem: str) -> Iterator[None]:
         yield
     except InvalidArgument:
         raise
-    except (TypeError, ValueError, NotImplementedError, OverflowError) as error:
+    except UNREADABLE as error:
         raise InvalidArgument(f"{problem}: {error}") from None
 
 
@@ -160,4 +189,7 @@ def _objects(pa: Any, name: str, values: Any) -> Any:
         for it in values
     ]
     unit = "ns" if any(getattr(it, "nanosecond", 0) > 0 for it in moments) else "us"
-    return pa.array(moments, pa.timestamp(unit), from_pandas=True)
+    has_zone = any(getattr(it, "tzinfo", None) for it in moments)
+    if has_zone:
+        _times.refuse_naive(name, values)
+    return pa.array(moments, pa.timestamp(unit, "UTC" if has_zone else None), from_pandas=True)

@@ -6,6 +6,7 @@ here are done on integers, and checked.
 """
 
 import datetime
+from collections.abc import Iterable
 from fractions import Fraction
 from typing import Any
 
@@ -29,20 +30,38 @@ SECONDS |= {
 TEN_YEARS = 3653 * SECONDS["D"]
 
 
-def times(name: str, value: Any, count: int, unit: str | None, *, exact: bool = False) -> Times:
-    """`count` times, or one time that holds for all.
+def times(
+    name: str, value: Any, count: int, unit: str | None, has_zone: bool, *, exact: bool = False
+) -> Times:
+    """`count` times, or one time that holds for all. `has_zone` is said of the graph's own times.
 
     A timestamp finer than the graph's unit is rounded down, which changes nothing that a read
     sees. A write's times must be `exact`.
     """
     given = _checks.array(name, value)
     if given.dtype == object and all(isinstance(one, DATES) for one in given.flat):
+        if has_zone:
+            refuse_naive(name, given.flat)
         # Each is converted by itself, because they may have different units.
         counts = [_in_unit(name, np.asarray(_datetime64(it)), unit, exact) for it in given.flat]
         given = np.array(counts, np.int64).reshape(given.shape)
     elif given.dtype.kind == "M":
         given = _in_unit(name, given, unit, exact)
     return int64s(name, np.broadcast_to(given, count) if given.ndim == 0 else given, count)
+
+
+def is_naive(moment: Any) -> bool:
+    """Whether this is a `datetime` without a zone. NaT, which is unequal to itself, is not."""
+    return isinstance(moment, datetime.datetime) and moment == moment and moment.utcoffset() is None
+
+
+def refuse_naive(name: str, moments: Iterable[Any]) -> None:
+    """Raises if a time may be meant as a local one. It would be hours off, and leak or be late."""
+    for moment in filter(is_naive, moments):
+        raise InvalidArgument(
+            f"{name} holds {moment}, which has no time zone, although the graph's times have one:"
+            " give it its zone, as `datetime.now(timezone.utc)` does"
+        )
 
 
 def _in_unit(name: str, given: NDArray[Any], unit: str | None, exact: bool) -> Times:
@@ -80,7 +99,7 @@ def as_of(
     """
     schema, given = client.schema(), _checks.array(name, value)
     unit, own = schema["time_unit"], list(schema["imported_times"] or ())
-    counts = times(name, given, count, unit)
+    counts = times(name, given, count, unit, schema["has_zone"])
     if unit is None or given.dtype.kind not in "iu" or not count:
         return counts
     ends, slack = (int(counts.min()), int(counts.max())), TEN_YEARS // SECONDS[unit]

@@ -167,7 +167,8 @@ class Sections:
     def _times(self, given: Columns, name: str, count: int) -> bytes:
         if given.get(name) is None:
             return b""
-        return _times.times(name, given[name], count, self._graph.time_unit, exact=True).tobytes()
+        unit, has_zone = self._graph.time_unit, self._graph._has_zone
+        return _times.times(name, given[name], count, unit, has_zone, exact=True).tobytes()
 
     def _hints(self, given: Columns, name: str, node_type: str, count: int) -> dict[str, Any]:
         """A column of hints, which name nodes of `node_type` unless they are `(type, ids)`."""

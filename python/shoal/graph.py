@@ -131,6 +131,7 @@ class Graph(Reader):
         } | (told_columns or {})
         self._communities, self._drops_idle = schema["communities"], schema["drops_idle"]
         self._has_time, self.time_unit = schema["has_time"], schema["time_unit"]
+        self._has_zone = schema["has_zone"]
         self.num_partitions = schema["partitions"]
         self.directed = all(it.is_directed and not it.is_reverse for it in relations)
 
@@ -497,6 +498,7 @@ class Snapshot(Reader, Stamped):
         self._epoch, self._client, self._names_of = self.epoch, graph._client, graph._names_of
         self._last_schema, self._communities = graph._schema, graph._communities
         self._has_time, self.time_unit = graph._has_time, graph.time_unit
+        self._has_zone = graph._has_zone
 
     def ids(
         self, node_type: str | None = None, *, timeout: float | None = None

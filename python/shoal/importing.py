@@ -10,9 +10,9 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeAlias, TypeVar
 
-from . import _checks, _command, _schema_file
+from . import _checks, _command, _schema_file, _times
 from ._schema_file import Options, word
-from ._tables import write
+from ._tables import objects_in, write
 from .errors import Error, InvalidArgument, Unauthorized, Unavailable, warn
 from .graph import Graph, connect
 
@@ -51,6 +51,7 @@ def import_graph(
     # a node samples all that it has dealt with. Turn it on if messages should flow one way only. It
     # has no journal entry of its own: journal/import.md covers the import.
     directed: ByType[bool | None] = None,
+    timeless: Any = None,
     token: str | None = None,
     tls_ca: str | os.PathLike[str] | None = None,
     **options: Any,
@@ -81,6 +82,8 @@ def import_graph(
         directed: Makes each node sample only the nodes that point to it. By default the graph is
             undirected, and an input that lists every edge in both directions is refused. With
             types, it leaves out each relation's reverse.
+        timeless: A relation, or a list of them, that is to have no times although its table has
+            timestamps. In a graph with times, such a table is otherwise refused.
         token, tls_ca: As for `connect`.
         **options: Any other option of `shoal import`, such as `dtype="bfloat16"`,
             `repeats="merge"` or `partitions=8`.
@@ -102,6 +105,8 @@ def import_graph(
         tables = {**(nodes or {}), **edges}
     else:
         own, tables = {"nodes": {}, "edges": {}}, {"nodes": nodes, "edges": edges}
+    for key in _schema_file.relations_in("timeless", timeless, edges if is_typed else ()):
+        own[key]["timeless"] = True
     if options.get("directed") is False:
         options["undirected"] = True
     if (scratch := options.get("scratch")) is not None:
@@ -118,6 +123,7 @@ def import_features(
     *,
     name: str,
     time: str | None = None,
+    timeless: bool | str = False,
     node_type: str | None = None,
     id: str = "id",
     features: str | Sequence[str] | None = None,
@@ -136,6 +142,8 @@ def import_features(
         name: The name of the new group.
         time: The column of the time from which each row holds. Without it, each node has one row,
             which holds for all time.
+        timeless: Says that this is meant, although the table has timestamps. In a graph with times,
+            it is otherwise refused. It is True, or the group's name.
         node_type: On a graph with types, the type that gets the group.
         id: The column of the nodes' ids.
         features: The columns of the features. By default, all the others.
@@ -144,15 +152,15 @@ def import_features(
     """
     options |= {"name": _checks.text("name", name), "graph": _checks.text("graph", graph)}
     options |= {"time": time, "node_type": node_type, "id": id, "features": features}
+    options |= {"timeless": timeless}
+    naive = next(filter(_times.is_naive, objects_in(table, _names([time, "known_at"]))), None)
+    if naive and connect(addresses, graph=graph, token=token, tls_ca=tls_ca)._has_zone:
+        _times.refuse_naive("table", [naive])
     with tempfile.TemporaryDirectory(prefix="shoal-") as folder:
         options["table"] = table if isinstance(table, str | os.PathLike) else Path(folder, "table")
         if options["table"] is not table:
-            write(
-                "table",
-                table,
-                _names([id, time, "*" if features is None else features]),
-                options["table"],
-            )
+            wanted = _names([id, time, "*" if features is None else features])
+            write("table", table, wanted, options["table"], None if timeless else _names(time))
         epoch = _run("import-features", addresses, options, folder, token, tls_ca)["epoch"]
     return connect(addresses, graph=graph, min_epoch=epoch, token=token, tls_ca=tls_ca)
 
@@ -167,6 +175,7 @@ def _write_tables(
     """Writes the tables that are in memory into `folder`, and makes `options` name all of them."""
     # A stream can be read only once, so a table that is given twice is written once for both uses.
     written: dict[int, Path] = {}
+    has_times = any(it.get("time") for it in [options, *own.values()])
     for number, (key, table) in enumerate(tables.items()):
         if isinstance(table, str | os.PathLike):
             is_local = is_typed and "://" not in os.fspath(table)
@@ -178,7 +187,10 @@ def _write_tables(
                 continue
             uses = [options | own[other] for other, it in tables.items() if it is table]
             wanted = _names([chosen.get(option) for chosen in uses for option in COLUMNS])
-            write(str(key), table, wanted + (KEYS if is_typed else []), path)
+            times = _names([chosen.get("time") for chosen in uses])
+            is_checked = has_times and isinstance(key, tuple) and not own[key].get("timeless")
+            wanted += KEYS if is_typed else []
+            write(str(key), table, wanted, path, times if is_checked else None)
     if is_typed:
         options["schema"] = folder / "graph.toml"
         options["schema"].write_text(_schema_file.text(own), encoding="utf-8")

@@ -47,6 +47,7 @@ class Reader:
     _communities: int
     _epoch: int | None
     _has_time: bool
+    _has_zone: bool
     _names: Names
     _names_of: dict[str, Names]
     _source: _native.Source

@@ -255,7 +255,7 @@ def test_a_copy_keeps_both_times_of_a_late_edge(timed: Timed, tmp_path: Path) ->
     assert pairs == [(0, 0), (10, 50), (20, 60), (50, 50), (60, 60)]
     for more in [], ["--empty"]:
         timed.name += "-copy"
-        run(*timed.command("import", *options.split(), *more))
+        run(*timed.command("import", *options.split()[: 4 if more else None], *more))
         if more:
             run(*timed.command(*ingest(tmp_path / "edges"), "--nodes", tmp_path / "nodes"))
         timed.graph = timed.cluster.connect(graph=timed.name)

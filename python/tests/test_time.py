@@ -234,7 +234,8 @@ def test_timestamps_keep_their_unit_and_have_limits(start_cluster):
         cluster.address, edges=edges, time="at", edge_attr="amount", window=30 * day
     )
     assert (graph.time_unit, graph.window) == ("ms", 30 * 86_400_000)
-    batch = graph.sample([1], [-1], input_time=datetime.datetime(2025, 3, 3), time_window=day)
+    monday = datetime.datetime(2025, 3, 3, tzinfo=datetime.timezone.utc)
+    batch = graph.sample([1], [-1], input_time=monday, time_window=day)
     assert (batch.n_id.tolist(), batch.edge_attr.tolist()) == ([1, 3], [[2.0]])
     assert batch.time.view("M8[ms]")[0] == np.datetime64("2025-03-02")
     graph.write(src=[1], dst=[2], time=pd.Series(when[-1:] + day), edge_attr=[5.0])

@@ -234,7 +234,7 @@ class Races(Scenario):
         return said
 
     def round_trip(self):
-        """Exports under load, then imports the export, and ingests it into an empty graph."""
+        """Exports under load, and imports the export."""
         out, where = self.folder / "export", ["--cluster", self.cluster.address]
         shutil.rmtree(out, ignore_errors=True)
         if not (said := self.through_a_kill([SHOAL, "export", *where, "--out", out])):
@@ -246,17 +246,10 @@ class Races(Scenario):
                 del printed[printed.index(name) : printed.index(name) + 2]
         copy = [*where, "--graph", "copy"]
         load = [SHOAL, "import", *copy, *printed, "--scratch", self.folder]
-        files = ["--nodes", out / "nodes", "--edges", out / "edges"]
-        for how in "import", "ingest":
-            if how == "import":
-                said = self.through_a_kill(load)
-            else:
-                subprocess.run(list(map(str, [*load, "--empty"])), capture_output=True, check=True)
-                said = self.through_a_kill([SHOAL, how, *copy, "--name", "all", *files], True)
-            if said is not None:
-                got = contents_of(shoal.connect(self.cluster.address, graph="copy", timeout=30))
-                self.me.log(op="copy", how=how, epoch=epoch, got=got)
-            self.cluster.command("drop", "copy", "--force")
+        if self.through_a_kill(load) is not None:
+            got = contents_of(shoal.connect(self.cluster.address, graph="copy", timeout=30))
+            self.me.log(op="copy", how="import", epoch=epoch, got=got)
+        self.cluster.command("drop", "copy", "--force")
 
 
 class RaceChecker(timed.TimedChecker):

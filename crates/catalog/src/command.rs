@@ -372,7 +372,8 @@ pub enum GroupChange {
     /// It is added, but hidden until it has been backfilled. It replaces any hidden group of its name.
     Hide(ColumnSet, Dtype),
     /// The same, and no write may give it a row that is earlier than one of the writes before. It needs format 13.
-    HideInOrder(ColumnSet, Dtype),
+    /// From format 15 on, it may have its [column of times](shoal_types::Group::time_column).
+    HideInOrder(ColumnSet, Dtype, Option<String>),
     /// The hidden group in this table is shown.
     Show(TableId),
     /// It is dropped. If no group that is shown has the name, a hidden one is.
@@ -383,7 +384,7 @@ pub enum GroupChange {
 shoal_wire::oneof! {
     GroupChange {
         1: Add(1: a, 2: b), 2: Hide(1: a, 2: b), 3: Show(1: it), 4: Drop, 5: Abandon(1: it),
-        6: HideInOrder(1: a, 2: b)
+        6: HideInOrder(1: a, 2: b, 210: c)
     }
 }
 

@@ -6,27 +6,19 @@
 //! Some of them are the *proof* that the new graph has the exported graph's other writes, which a swap asks for.
 //! A graph gets those only if it has the export's [contents](Contents).
 //!
-//! The import sets them before the graph appears. They are set afterwards only if it could not, or if the
-//! graph is imported empty and the export is then ingested.
+//! The import sets them before the graph appears, and afterwards only if it could not.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use shoal_client::{Bookmark, Call, Client, Error, Options, Write};
+use shoal_client::{Bookmark, Call, Client, Options, Write};
 use shoal_import::partition::Contents;
 use shoal_import::source::{DESCRIPTION, Origin};
-use shoal_protocol::bookmarks::{
-    EXPORTED_ORIGIN, GIVEN_TIMES, LATEST_WRITER, ORIGIN, PARENT, writes_of,
-};
-use shoal_protocol::status::ClockStatus;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::export;
-use crate::patience::patiently;
+use shoal_protocol::bookmarks::{EXPORTED_ORIGIN, ORIGIN, PARENT};
 
 const AGAIN: &str = "the graph lacks some of its bookmarks: run this again before you write to it";
-/// The name of the bookmark that says which export's bookmarks an empty graph is waiting for.
+/// The bookmark with which earlier releases marked an empty graph that an ingest was to load with an export.
 pub const AWAITED: &str = "the bookmarks of an export, once it is ingested";
 
 /// The value of each bookmark, by its name.
@@ -39,7 +31,7 @@ pub struct Export {
     /// Whether the user has named its description, and so says that the input is that export.
     is_named: bool,
     /// Whether the input is all of its own tables.
-    pub is_whole: bool,
+    is_whole: bool,
 }
 
 impl Export {
@@ -103,60 +95,22 @@ impl Export {
     }
 
     /// Adds what it carries besides its tables to the `options` of its import. A graph that `is_empty` although the
-    /// export is not has no bookmarks yet, and at most notes that it awaits them.
+    /// export is not gets only its row steps.
     pub fn hand_over(&self, options: &mut shoal_import::Options, is_empty: bool) -> Result<()> {
-        let past = self.origin.past_rules.clone();
-        options.past_rules = past.map(|it| if self.is_whole { it } else { it.without_horizons() });
-        options.feeds = self.feeds()?;
-        if is_empty && self.origin.nodes != Some(0) {
-            options.feeds.take_if(|it| !self.is_whole || it.feeds.is_empty() || it.time.is_none());
-            options
-                .bookmarks
-                .extend(self.is_awaited().then(|| (AWAITED.to_owned(), self.digest())));
+        let lacks_records = is_empty && self.origin.nodes != Some(0);
+        let (past, is_whole) = (self.origin.past_rules.clone(), self.is_whole && !lacks_records);
+        options.past_rules = past.map(|it| if is_whole { it } else { it.without_horizons() });
+        if lacks_records {
+            ensure!(
+                !self.is_named,
+                "only an import of its records makes a graph of an export: leave out --empty. For an empty graph \
+                 with the same columns, leave out --bookmarks"
+            );
             return Ok(());
         }
-        (options.bookmarks, options.proof) = (self.bookmarks()?.0, self.proof()?);
-        Ok(())
-    }
-
-    /// Its clock and its feeds, if it has recorded them.
-    pub fn feeds(&self) -> Result<Option<ClockStatus>> {
         let feeds = self.origin.feeds.clone().map(serde_json::from_value).transpose();
-        feeds.context("the export's feeds are damaged")
-    }
-
-    /// Whether an empty graph that is made for it takes no other ingest until it has been loaded.
-    pub fn is_awaited(&self) -> bool {
-        self.is_named && self.origin.bookmarks.iter().any(|all| !all.is_empty())
-    }
-
-    /// Gives its bookmarks to a graph that was imported empty, now that it has been ingested there. Those
-    /// that the ingest `uses_itself` are left out.
-    pub fn finish_ingest(
-        &self,
-        client: &Client,
-        uses_itself: impl Fn(&str) -> bool,
-        patience: Duration,
-    ) -> Result<()> {
-        let call =
-            Call { timeout: Some(patience.max(client.options().timeout)), ..Call::default() };
-        let (_, held) = client.bookmarks(&call).context(AGAIN)?;
-        let awaited = held.get(AWAITED);
-        if client.schema().imported_nodes() > 0 || awaited.is_some_and(|it| *it != self.digest()) {
-            return Ok(());
-        }
-        let mut bookmarks = self.bookmarks()?;
-        // Unless the graph awaits them, feeds may have moved on since an earlier run set them.
-        let is_free = |name: &String| awaited.is_some() || !held.contains_key(name);
-        bookmarks.0.retain(|name, _| is_free(name) && !uses_itself(name) && name != PARENT);
-        bookmarks.set_with(client, &call)?;
-        if let Some(proof) = self.proof()?.filter(|_| self.is_whole || awaited.is_some()) {
-            prove(client, proof, &call).context(AGAIN)?;
-        }
-        if let Some(from) = awaited {
-            let done = Bookmark { name: AWAITED, from, to: &[] };
-            client.write_and_move(&Write::default(), &done, &call).context(AGAIN)?;
-        }
+        options.feeds = feeds.context("the export's feeds are damaged")?;
+        (options.bookmarks, options.proof) = (self.bookmarks()?.0, self.proof()?);
         Ok(())
     }
 
@@ -176,11 +130,6 @@ impl Export {
         }
         Ok(self.origin.contents.clone().zip(writes))
     }
-
-    fn digest(&self) -> Vec<u8> {
-        let fields = self.origin.bookmarks.iter().flatten().flat_map(|(name, value)| [name, value]);
-        fields.fold(0, |digest, it| xxh3_64_with_seed(it.as_bytes(), digest)).to_le_bytes().into()
-    }
 }
 
 fn decode<'a>(
@@ -190,58 +139,12 @@ fn decode<'a>(
     all.collect::<Result<_>>().context("the export's bookmarks are damaged")
 }
 
-/// Gives the `proof` to a graph into which an export has been ingested, if it holds what was `exported`.
-fn prove(
-    client: &Client,
-    (exported, mut proof): (Contents, shoal_import::Bookmarks),
-    call: &Call,
-) -> Result<()> {
-    if !client.bookmark(ORIGIN, call)?.is_empty() {
-        return Ok(());
-    }
-    if let Some(warning) = exported.warning_for(&export::contents(client, call)?) {
-        eprintln!("{warning}. An import of the export loses nothing");
-        return Ok(());
-    }
-    // The ingest's own writes have set these, and the exported graph may have had neither.
-    for name in [GIVEN_TIMES, LATEST_WRITER] {
-        proof.entry(name.into()).or_default();
-    }
-    // The origin comes last, since it says that the rest is there.
-    let own = writes_of(client.schema().graph);
-    let (origin, rest): (Vec<_>, Vec<_>) =
-        proof.iter().filter(|it| *it.0 != own).partition(|it| it.0 == ORIGIN);
-    for (name, to) in rest.into_iter().chain(origin) {
-        let from = &client.bookmark(name, call)?;
-        match client.write_and_move(&Write::default(), &Bookmark { name, from, to }, call) {
-            Err(Error::Unauthorized(_)) => {
-                eprintln!(
-                    "warning: the graph is a whole copy, but only an operator may record that. To swap it in \
-                     without --force, run this again with the admin token before anything else writes to it"
-                );
-                break;
-            }
-            moved => moved?,
-        };
-    }
-    Ok(())
-}
-
 impl Bookmarks {
-    /// Whether the graph awaits an export's bookmarks, without which a feed would write its records again.
-    pub fn are_awaited(client: &Client, patience: Duration) -> Result<bool> {
-        let awaited = || patiently(patience, || client.bookmark(AWAITED, &Call::default()));
-        Ok(client.schema().imported_nodes() == 0 && !awaited()?.is_empty())
-    }
-
     /// Sets only the bookmarks that the graph does not have yet, so it is safe to repeat after a
     /// failure.
     pub fn set(&self, cluster: &str, graph: &str, patience: Duration) -> Result<()> {
         let options = Options { graph: graph.into(), timeout: patience, ..Options::default() };
-        self.set_with(&Client::connect(cluster, options).context(AGAIN)?, &Call::default())
-    }
-
-    fn set_with(&self, client: &Client, call: &Call) -> Result<()> {
+        let (client, call) = (Client::connect(cluster, options).context(AGAIN)?, &Call::default());
         for (name, to) in &self.0 {
             let bookmark = Bookmark { name, from: &[], to };
             let Err(error) = client.write_and_move(&Write::default(), &bookmark, call) else {

@@ -97,8 +97,9 @@ pub fn escaped(name: &str) -> String {
     name.replace('\\', r"\\").replace(',', r"\,")
 }
 
-/// Says which columns are not being read. `title` names the tables' type, if they have one.
+/// Says which columns are not being read, and how many rows are not. `title` names the tables' type, if they have one.
 pub fn report_left_out(tables: &Tables, title: Option<&str>) {
+    report_overtaken(tables, title.unwrap_or("the nodes"));
     for (table, names, flags) in [
         ("the nodes", tables.unread_node_columns(), "--features"),
         ("the edges", tables.unread_edge_columns(), "--time or --edge-attr"),
@@ -107,5 +108,14 @@ pub fn report_left_out(tables: &Tables, title: Option<&str>) {
             let (table, names) = (title.unwrap_or(table), names.join(", "));
             eprintln!("note: these columns of {table} are left out: {names} (see {flags})");
         }
+    }
+}
+
+/// Says how many rows of a table were left out.
+pub fn report_overtaken(tables: &Tables, title: &str) {
+    if let rows @ 1.. = tables.overtaken_rows() {
+        eprintln!(
+            "warning: {rows} rows of {title} were left out, because their nodes had later ones by their known_at"
+        );
     }
 }

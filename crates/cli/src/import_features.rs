@@ -15,8 +15,8 @@ use shoal_types::{Dtype, format_time};
 use crate::cluster::{Cluster, GraphName};
 use crate::sort::{BUFFER_BYTES, Sorted, Sorter};
 
-/// A record is a time, an id and a row.
-const HEAD_BYTES: usize = 2 * size_of::<i64>();
+/// A record is the time from which it holds, an id, its own time and a row.
+const HEAD_BYTES: usize = 3 * size_of::<i64>();
 const SEND_AGAIN: Duration = Duration::from_millis(200);
 const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
@@ -41,6 +41,9 @@ pub struct Args {
     /// The column of the time from which each row holds [default: each node has one row, for all time].
     #[arg(long, value_name = "COLUMN")]
     time: Option<String>,
+    /// Take each row to hold for all time, although the table has timestamps. It may repeat the group's name.
+    #[arg(long, value_name = "NAME", conflicts_with = "time")]
+    timeless: Option<Option<String>>,
     /// The columns of the features [default: all the others].
     #[arg(long, value_name = "COLUMNS", default_value = "*", hide_default_value = true)]
     features: Vec<String>,
@@ -97,8 +100,10 @@ fn import(args: &Args) -> Result<(u64, u64)> {
     let names =
         nodes.names.map(|_| client.table(nodes.table)?.connect_to_names(&call)).transpose()?;
     let names = names.map(Arc::new);
-    let source = open(args, &client, names.clone())?;
+    let mut source = open(args, &client, names.clone())?;
     source.check_kinds_of_time()?;
+    source.leave_out_overtaken_rows()?;
+    crate::columns::report_overtaken(&source, "the table");
     check_rows(&source)?;
     let (sorted, latest) = sort(&source)?;
     check_unit(&client, latest)?;
@@ -116,8 +121,14 @@ fn import(args: &Args) -> Result<(u64, u64)> {
     }
 
     let Features { columns, dtype, .. } = source.groups().remove(0);
-    let job =
-        client.import_features_in_order(&args.node_type, &args.name, columns, dtype, &call)?;
+    let time = source.time_of_rows();
+    let job = client.import_features_in_order(
+        &args.node_type,
+        &args.name,
+        (columns, dtype),
+        time,
+        &call,
+    )?;
     if let Err(error) = send(&sorted, source.row_bytes(), &job, *args.patience) {
         // If this fails too, the group stays hidden until the next run replaces it.
         let _ = job.abandon(&call);
@@ -132,7 +143,12 @@ fn open(args: &Args, client: &Client, names: Option<Arc<Names>>) -> Result<Table
         args.time.is_none() || timed.is_some(),
         "this graph was imported without --time, so it cannot keep times"
     );
+    if let Some(name) = args.timeless.iter().flatten().find(|it| **it != args.name) {
+        anyhow::bail!("--timeless names {name:?}, but the group is called {:?}", args.name);
+    }
     let columns = Columns {
+        graph_has_times: timed.is_some(),
+        needs_time: timed.is_some() && args.time.is_none() && args.timeless.is_none(),
         id: args.id.clone(),
         time: args.time.clone(),
         time_unit: timed.and_then(|it| it.unit),
@@ -142,7 +158,7 @@ fn open(args: &Args, client: &Client, names: Option<Arc<Names>>) -> Result<Table
         ..Columns::default()
     };
     let mut source = Tables::open_any(Some(&args.table), None, columns)?;
-    if let Some(time) = args.time.as_ref().filter(|_| !source.rows_have_times()) {
+    if let Some(time) = args.time.as_ref().filter(|_| source.time_of_rows().is_none()) {
         anyhow::bail!("the table has no column {time}: check the name given to --time");
     }
     if let Some(names) = names {
@@ -203,7 +219,7 @@ fn check_nodes(of_type: Client, sorted: &Sorted, row_bytes: usize) -> Result<()>
     Ok(())
 }
 
-/// The time of a sorted row, at 0, or its id, at 1.
+/// One of the numbers that a sorted record begins with.
 fn number(record: &[u8], at: usize) -> i64 {
     i64::from_le_bytes(record.as_chunks().0[at])
 }
@@ -222,7 +238,9 @@ fn sort(source: &Tables) -> Result<(Sorted, Time)> {
         source.read_nodes(chunk, &mut |run| {
             for (at, id) in run.ids.iter().enumerate() {
                 latest = latest.max(run.time_of(at));
-                records.extend([run.time_of(at), *id].iter().flat_map(|it| it.to_le_bytes()));
+                let (known, own) = (run.time_of(at), run.row_time_of(at));
+                let head = [known, *id, if own == Time::MIN { known } else { own.min(known) }];
+                records.extend(head.iter().flat_map(|it| it.to_le_bytes()));
                 records.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
             }
             if records.len() >= BUFFER_BYTES {
@@ -245,13 +263,15 @@ fn send(sorted: &Sorted, row_bytes: usize, job: &FeatureImport, patience: Durati
         for alike in
             records.chunk_by(|a, b| (number(a, 0) == Time::MIN) == (number(b, 0) == Time::MIN))
         {
-            let times =
-                Vec::from_iter(alike.iter().map(|it| number(it, 0)).filter(|&it| it != Time::MIN));
+            let dated = alike.iter().filter(|it| number(it, 0) != Time::MIN);
+            let [known, own] =
+                [0, 2].map(|at| Vec::from_iter(dated.clone().map(|it| number(it, at))));
+            let times = [&own[..], if known == own { &[] } else { &known }];
             let ids = Vec::from_iter(alike.iter().map(|it| number(it, 1)));
             let rows = Vec::from_iter(alike.iter().map(|it| &it[HEAD_BYTES..])).concat();
             // Servers that are full make room as they seal what has been sent. A refused write has left nothing.
             let began = Instant::now();
-            while let Err(error) = job.write(&ids, &rows, &times, &Call::default()) {
+            while let Err(error) = job.write_known_at(&ids, &rows, times, &Call::default()) {
                 let is_short = matches!(error, Error::Unavailable { lack: Some(_), .. });
                 ensure!(is_short && began.elapsed() < patience, error);
                 std::thread::sleep(SEND_AGAIN);

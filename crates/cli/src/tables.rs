@@ -17,12 +17,12 @@ use arrow_array::{
 use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
-use shoal_client::{Call, EdgePage, Names, NodePage};
+use shoal_client::{EdgePage, Error, NodePage};
+pub use shoal_import::source::TIME;
 use shoal_import::source::{FIRST_ROW, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS};
 use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit, Timed};
 
-/// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
-pub const TIME: &str = "time";
+/// The columns that `shoal export` writes edge data to, and that `shoal ingest` looks in.
 pub const EDGE_ATTR: &str = "edge_attr";
 pub const EDGE_ID: &str = "e_id";
 
@@ -244,13 +244,17 @@ pub fn import_flags(schema: &Schema) -> String {
 }
 
 /// Replaces the ids of nodes in the `named` columns of a page by their string ids.
-pub fn with_names(page: &RecordBatch, named: &[&str], names: &Names) -> Result<RecordBatch> {
+pub fn with_names(
+    page: &RecordBatch,
+    named: &[&str],
+    names: impl Fn(&[i64]) -> Result<Vec<String>, Error>,
+) -> Result<RecordBatch> {
     let mut columns = Vec::new();
     for (field, column) in page.schema().fields().iter().zip(page.columns()) {
         let column: ArrayRef = match field.name().as_str() {
             name if named.contains(&name) => {
                 let ids = column.as_primitive::<Int64Type>().values();
-                Arc::new(StringArray::from(names.names(ids, &Call::default())?))
+                Arc::new(StringArray::from(names(ids)?))
             }
             _ => Arc::clone(column),
         };

@@ -10,9 +10,10 @@ const REMEDY: &str = "Look at the graph's features to see whether the change was
 
 /// How far the rows of a group's past come in order of time.
 #[derive(Clone, Copy, PartialEq)]
-enum Order {
+enum Order<'a> {
     WithinNodes,
-    AcrossNodes,
+    /// With the name of the times' column.
+    AcrossNodes(Option<&'a str>),
 }
 
 impl Client {
@@ -44,23 +45,28 @@ impl Client {
     }
 
     /// The same, if no call will have a row that is earlier than any of the calls before it. The servers then need
-    /// no memory for the past, however long it is.
+    /// no memory for the past, however long it is. The group remembers its `time_column`.
     pub fn import_features_in_order(
         &self,
         node_type: &str,
         name: &str,
-        columns: ColumnSet,
-        dtype: Dtype,
+        (columns, dtype): (ColumnSet, Dtype),
+        time_column: Option<&str>,
         call: &Call,
     ) -> Result<FeatureImport, Error> {
-        self.begin_import((node_type, name), (columns, dtype), Order::AcrossNodes, call)
+        self.begin_import(
+            (node_type, name),
+            (columns, dtype),
+            Order::AcrossNodes(time_column),
+            call,
+        )
     }
 
     fn begin_import(
         &self,
         (node_type, name): (&str, &str),
         shape: (ColumnSet, Dtype),
-        order: Order,
+        order: Order<'_>,
         call: &Call,
     ) -> Result<FeatureImport, Error> {
         let table = self.add_group((node_type, name), shape, Some(order), call)?.table;
@@ -76,7 +82,7 @@ impl Client {
         &self,
         (node_type, name): (&str, &str),
         (columns, dtype): (ColumnSet, Dtype),
-        past: Option<Order>,
+        past: Option<Order<'_>>,
         call: &Call,
     ) -> Result<proto::ChangeFeaturesReply, Error> {
         let column = |it: &Column| proto::Column { name: it.name.clone(), width: it.width };
@@ -89,7 +95,11 @@ impl Client {
             nonce: getrandom::u64().ok(),
             hidden: past.is_some(),
             known_version,
-            in_order: past == Some(Order::AcrossNodes),
+            in_order: matches!(past, Some(Order::AcrossNodes(_))),
+            time_column: match past {
+                Some(Order::AcrossNodes(name)) => name.map(str::to_owned),
+                _ => None,
+            },
         };
         let send =
             async |mut graph: GraphClient<Channel>, request| graph.add_features(request).await;
@@ -164,9 +174,26 @@ impl FeatureImport {
         times: &[Time],
         call: &Call,
     ) -> Result<(), Error> {
+        self.write_known_at(ids, rows, [times, &[]], call)
+    }
+
+    /// The same for rows that hold only from when they became known, which may be after their own time.
+    pub fn write_known_at(
+        &self,
+        ids: &[i64],
+        rows: &[u8],
+        [row_time, row_known_at]: [&[Time]; 2],
+        call: &Call,
+    ) -> Result<(), Error> {
         let (node_type, features) = (&*self.node_type, vec![(&*self.name, rows)]);
-        let nodes =
-            &[WriteNodes { node_type, ids, features, row_time: times, ..WriteNodes::default() }];
+        let nodes = &[WriteNodes {
+            node_type,
+            ids,
+            features,
+            row_time,
+            row_known_at,
+            ..WriteNodes::default()
+        }];
         match self
             .client
             .send(&Write { nodes, ..Write::default() }, (None, Some(self.table)), call)?

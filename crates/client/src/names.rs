@@ -160,15 +160,22 @@ impl Names {
 
     /// The name of each id. It fails with [`Error::UnknownNode`] if one has none.
     pub fn names(&self, ids: &[i64], call: &Call) -> Result<Vec<String>, Error> {
+        let names = self.names_if_any(ids, call)?;
+        let unknown =
+            Vec::from_iter(ids.iter().zip(&names).filter(|it| it.1.is_none()).map(|it| *it.0));
+        if !unknown.is_empty() {
+            return Err(Error::unknown(unknown));
+        }
+        Ok(names.into_iter().flatten().collect())
+    }
+
+    /// The name of each id, or `None` if it has none.
+    pub fn names_if_any(&self, ids: &[i64], call: &Call) -> Result<Vec<Option<String>>, Error> {
         let deadline = self.client.deadline(call);
         let is_incomplete = |held: &HashMap<_, _>| ids.iter().any(|id| !held.contains_key(id));
         let held =
             self.look_up(|| self.read(ids, deadline, call), is_incomplete, deadline, call)?;
-        let unknown = Vec::from_iter(ids.iter().copied().filter(|id| !held.contains_key(id)));
-        if !unknown.is_empty() {
-            return Err(Error::unknown(unknown));
-        }
-        Ok(ids.iter().map(|id| String::from_utf8_lossy(&held[id]).into_owned()).collect())
+        Ok(ids.iter().map(|id| Some(String::from_utf8_lossy(held.get(id)?).into_owned())).collect())
     }
 
     /// Replaces each id in an error's message by its name, in quotes. An id is a hash of 63 bits, so no

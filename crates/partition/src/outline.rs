@@ -90,6 +90,9 @@ impl<'a> Outline<'a> {
                 source == target && !is_directed && repeats == Repeats::Keep && !is_chosen;
             routes.push(Route { ends, forward, backward, refuses_mirroring });
         }
+        if options.format >= 15 {
+            input.name_times(&mut schema);
+        }
         schema
             .check()
             .and_then(|()| schema.check_size(Schema::MAX_IMPORTED_BYTES))

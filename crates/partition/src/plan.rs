@@ -138,9 +138,6 @@ impl<'a> Plan<'a> {
         digest.update(plan.nodes.ids.as_bytes());
         digest.update(&plan.layout.handles.bytes);
         plan.graph.digest(&mut digest);
-        // A graph that has been loaded with one export must not pass for the empty graph of another.
-        let awaited = plan.outline.input.awaited_export();
-        awaited.into_iter().for_each(|it| digest.update(&it.to_le_bytes()));
         plan.fingerprint = digest.digest();
         Ok(plan)
     }

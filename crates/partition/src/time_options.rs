@@ -109,10 +109,9 @@ pub(crate) fn complete(
 ) -> Result<Timed> {
     let first_time = earliest.into_iter().filter(|&it| Timed::is_valid(it)).min();
     let last_time = latest.into_iter().filter(|&it| Timed::is_valid(it)).max();
-    // An export keeps a clock that its feeds held back, unless later edges have been added to it.
-    let is_held = format >= 12 && input.last_edge_ahead() == Some(last_edge);
+    // An export keeps its clock, from which its writers go on. Later edges wait, even those that were added to it.
     let (first_clock, last_edge_ahead) = match input.clock() {
-        Some(clock) if is_held => (clock, Some(last_edge)),
+        Some(clock) if format >= 12 && last_edge > clock => (clock, Some(last_edge)),
         clock => (clock.map_or(last_edge, |clock| clock.max(last_edge)), None),
     };
     let last_row_ahead = input.last_row_ahead().filter(|&it| format >= 12 && it > first_clock);

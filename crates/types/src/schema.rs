@@ -106,6 +106,7 @@ pub(crate) static NO_GROUP: LazyLock<Group> = LazyLock::new(|| Group {
     shown: None,
     columns_digest: None,
     is_filled_in_order: false,
+    time_column: None,
 });
 static NO_RELATION: LazyLock<Relation> = LazyLock::new(|| Relation {
     table: TableId(u32::MAX),

@@ -25,7 +25,14 @@ impl Schema {
     /// Adds a type of node that has integer ids and no features.
     pub fn add_node_type(&mut self, name: &str) -> TableId {
         let (table, name) = (self.next_table(), name.into());
-        let nodes = NodeType { table, name, names: None, imported_nodes: 0, groups: Vec::new() };
+        let nodes = NodeType {
+            table,
+            name,
+            names: None,
+            imported_nodes: 0,
+            groups: Vec::new(),
+            time_column: None,
+        };
         Arc::make_mut(&mut self.node_types).push(nodes);
         table
     }
@@ -183,7 +190,8 @@ impl Schema {
                 .map(|timed| Timed { window: relation.window.or(timed.window), ..timed }),
         };
         let relation = relation.or(self.relations.first().filter(|_| !self.is_typed()));
-        let node_types = vec![NodeType { groups, name: nodes.name.clone(), ..*nodes }].into();
+        let (name, time_column) = (nodes.name.clone(), nodes.time_column.clone());
+        let node_types = vec![NodeType { groups, name, time_column, ..*nodes }].into();
         let relations = Vec::from_iter(relation.cloned()).into();
         Some(Self {
             timed,

@@ -54,6 +54,9 @@ pub struct NodeType {
     pub imported_nodes: u64,
     /// Its features, with the groups that have been dropped.
     pub groups: Vec<Group>,
+    /// The column that its nodes' times were imported from. From format version 15 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_column: Option<String>,
 }
 
 impl NodeType {
@@ -134,6 +137,10 @@ pub struct Group {
     /// Whether the catalog keeps its backfill in order of time, so that replicas can seal its past as it arrives.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_filled_in_order: bool,
+    /// The column that its rows' times were imported from, if that was in a table of its own. From format
+    /// version 15 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_column: Option<String>,
 }
 
 impl Group {
@@ -206,6 +213,9 @@ pub struct Relation {
     /// Whether its edges have no times, although the graph has. They never leave a window.
     #[serde(default)]
     pub is_untimed: bool,
+    /// The column that its edges' times were imported from. From format version 15 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_column: Option<String>,
 }
 
 impl Relation {
@@ -226,6 +236,7 @@ impl Relation {
             window: None,
             reverse_of: None,
             is_untimed: false,
+            time_column: None,
         }
     }
 
@@ -300,14 +311,14 @@ impl ColumnSet {
 shoal_wire::newtype! { TableId(u32) }
 shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
 shoal_wire::message! {
-    NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups }
+    NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups, 210: time_column }
     Group {
         1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped, 7: shown, 8: columns_digest,
-        9: is_filled_in_order
+        9: is_filled_in_order, 210: time_column
     }
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
-        9: window, 10: reverse_of, 11: is_untimed,
+        9: window, 10: reverse_of, 11: is_untimed, 210: time_column,
     }
     Column { 1: name, 2: width }
     ColumnSet { 1: dim, 2: named }

@@ -37,10 +37,13 @@ pub struct Timed {
     /// was written ahead of the clock of the graph that was exported. From format version 12 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_edge_ahead: Option<Time>,
+    /// Whether the imported timestamps came with a time zone. From format version 15 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_zone: bool,
 }
 shoal_wire::message! {
     Timed { 1: window, 2: row_step, 3: drop_idle, 4: unit, 5: max_late, 6: max_jump, 7: first_clock,
-        8: max_future, 9: first_time, 10: last_time, 20: last_edge_ahead }
+        8: max_future, 9: first_time, 10: last_time, 20: last_edge_ahead, 210: has_zone }
 }
 
 impl Default for Timed {
@@ -57,6 +60,7 @@ impl Default for Timed {
             first_time: None,
             last_time: None,
             last_edge_ahead: None,
+            has_zone: false,
         }
     }
 }

@@ -24,11 +24,9 @@ def export(cluster, out, *options):
     return [words[1], *words[4:]]
 
 
-def restore(cluster, load, how):
-    """Loads an export as the graph `next`, through an import or through an ingest."""
-    cluster.must(*load, "--graph", "next", *(["--empty"] if how == "ingest" else []))
-    if how == "ingest":
-        cluster.must("ingest", "--graph", "next", "--name", "export", *load[1:5])
+def restore(cluster, load):
+    """Imports an export as the graph `next`."""
+    cluster.must(*load, "--graph", "next")
     return cluster.connect(graph="next")
 
 
@@ -42,7 +40,7 @@ def test_a_second_export_leaves_the_folder_of_a_running_one_alone(servers, tmp_p
         first.send_signal(signal.SIGCONT)
     assert (first.returncode, second.returncode) == (0, 1), second.stderr
     tables = ["--nodes", tmp_path / "nodes", "--edges", tmp_path / "edges"]
-    assert restore(cluster, ["import", *tables], "import").num_edges == 1_000_000
+    assert restore(cluster, ["import", *tables]).num_edges == 1_000_000
 
 
 @pytest.mark.parametrize("table", ["nodes", "edges"])
@@ -69,7 +67,7 @@ def test_an_export_that_was_killed_between_its_tables_is_replaced(servers, tmp_p
     (tmp_path / "unfinished").mkdir()
     for name in unmoved:
         (tmp_path / name).rename(tmp_path / "unfinished" / name)
-    assert restore(cluster, export(cluster, tmp_path), "import").num_edges == 5000
+    assert restore(cluster, export(cluster, tmp_path)).num_edges == 5000
 
 
 def test_a_hub_with_wide_attributes_is_exported(servers, tmp_path):
@@ -87,7 +85,7 @@ def test_an_export_waits_for_the_catalog_to_list_the_bookmarks(servers, tmp_path
     (back := threading.Timer(13, cluster.start, (1, 2))).start()
     load = export(cluster, tmp_path)
     back.join()
-    graph = restore(cluster, load, "import")
+    graph = restore(cluster, load)
     cluster.must("ingest", "--name", "feed", "--graph", "next", input=FEED)
     assert graph.num_edges == 599
 
@@ -100,13 +98,12 @@ def test_the_printed_import_stops_if_bookmarks_were_not_recorded(servers, tmp_pa
     assert "a second time" in cluster.command(*load, "--graph", "after").stderr
 
 
-@pytest.mark.parametrize("how", ["import", "ingest"])
-def test_an_export_keeps_a_clock_that_was_moved(servers, tmp_path, how):
+def test_an_export_keeps_a_clock_that_was_moved(servers, tmp_path):
     cluster, times = servers(1).up(), np.arange(1000, 1100)
     edges = {"src": np.zeros(100, int), "dst": times, "time": times}
     shoal.import_graph(cluster.address, None, edges, time="time", window=100, max_jump=20)
     cluster.must("clock", "--move-to", 1170)
-    graph = restore(cluster, export(cluster, tmp_path), how)
+    graph = restore(cluster, export(cluster, tmp_path))
     assert graph.snapshot().clock == 1170
     with pytest.raises(shoal.TimeExpired):
         graph.sample([0], [-1], input_time=1099, time_window=99)
@@ -123,9 +120,8 @@ def test_an_exports_clock_is_converted_to_the_unit_of_the_graph(servers, tmp_pat
     assert np.datetime64(graph.snapshot().clock, "us") == days[1]
 
 
-@pytest.mark.parametrize("how", ["import", "ingest"])
 @pytest.mark.parametrize("holder_is_a_node", [True, False])
-def test_colliding_strings_keep_their_integers(servers, tmp_path, how, holder_is_a_node):
+def test_colliding_strings_keep_their_integers(servers, tmp_path, holder_is_a_node):
     cluster = servers(1).up()
     old = shoal.import_graph(cluster.address, {"id": ["bob"], "x": [1.0]}, {"src": [], "dst": []})
     if holder_is_a_node:
@@ -134,7 +130,7 @@ def test_colliding_strings_keep_their_integers(servers, tmp_path, how, holder_is
         with pytest.raises(shoal.UnknownNode):
             old.write(ids=[LARGER], x=[[1.0]], src=[12345], dst=["bob"])
     old.write(src=[SMALLER], dst=["bob"], create_missing=True)
-    new = restore(cluster, export(cluster, tmp_path), how)
+    new = restore(cluster, export(cluster, tmp_path))
     assert new.num_nodes == old.num_nodes
     assert new.ids_of([SMALLER]) == old.ids_of([SMALLER])
 

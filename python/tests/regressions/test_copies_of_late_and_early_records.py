@@ -1,6 +1,5 @@
 """A copy of a graph has what the original has, or the command that would lose it refuses."""
 
-import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -22,21 +21,14 @@ class Renewal:
         nodes["x"] = np.zeros((len(created), 1), np.float32)
         edges = {"src": [1] * 11, "dst": [2] * 11, "t": list(range(0, 101, 10))}
         self.graph = shoal.import_graph(cluster.address, nodes, edges, time="t", window=60)
-        self.ingest = ["ingest", "--graph", "next", "--name", "export"]
-        self.ingest += ["--nodes", str(out / "nodes"), "--edges", str(out / "edges")]
 
     def command(self, *words: Any) -> list[Any]:
         return [BIN / "shoal", *words, "--cluster", self.cluster.address]
 
-    def copy(self, *more: str) -> Any:
+    def copy(self) -> Any:
         advice = run(*self.command("export", "--out", self.out)).split("ADDRS")[1].split()
-        run(*self.command("import", "--graph", "next", *advice, *more))
+        run(*self.command("import", "--graph", "next", *advice))
         return self.cluster.connect(graph="next")
-
-    def refusal(self, *words: str) -> str:
-        done = subprocess.run(self.command(*words), capture_output=True, text=True)
-        assert done.returncode != 0
-        return done.stderr
 
 
 @pytest.fixture
@@ -74,39 +66,21 @@ def test_a_feed_of_rows_goes_on_ahead_of_the_clock(renewal: Renewal) -> None:
 
 
 @pytest.mark.parametrize("record", [edge(2, 125), row(1, 1, 125)], ids=["edge", "row"])
-def test_an_ingest_does_not_run_past_a_held_clock(renewal: Renewal, record: Any) -> None:
+def test_a_copy_does_not_run_past_a_held_clock(renewal: Renewal, record: Any) -> None:
     renewal.graph.set_feeds(FEEDS, "1h")
     renewal.graph.write(**record, bookmark=("fast", "", "1"))
-    copy = renewal.copy("--empty")
-    run(*renewal.command(*renewal.ingest))
-    copy.bookmark("export")
+    copy = renewal.copy()
     assert (copy.clock, copy.num_edges) == (100, renewal.graph.num_edges)
     run(*renewal.command("swap", "default", "next"))
     assert copy.write(**edge(2, 110), bookmark=("slow", "", "1")).late == 0
     assert copy.clock == 110
 
 
-@pytest.mark.parametrize("record", [edge(2, 125), row(1, 1, 125)], ids=["edge", "row"])
-def test_an_ingest_is_refused_if_no_feed_would_hold_the_clock(
-    renewal: Renewal, record: Any
-) -> None:
-    renewal.graph.set_feeds(FEEDS, "1h")
-    renewal.graph.write(**record, bookmark=("fast", "", "1"))
-    renewal.copy("--empty").set_feeds([], "1h")
-    assert "ahead of its clock" in renewal.refusal(*renewal.ingest)
-    assert renewal.cluster.connect(graph="next").num_nodes == 0
-
-
-def test_an_ingest_says_how_to_pass_an_edge_before_its_node(
-    start_cluster: Any, tmp_path: Path
-) -> None:
+def test_a_copy_keeps_an_edge_from_before_its_node(start_cluster: Any, tmp_path: Path) -> None:
     renewal = Renewal(start_cluster(1), tmp_path / "export", created=(0, 0, 125))
     renewal.graph.write(**edge(3, 101))
     renewal.graph.write(**row(3, 1, 125), **edge(3, 125))
-    renewal.copy("--empty")
-    assert "before its node's first row" in renewal.refusal(*renewal.ingest)
-
-    run(*renewal.command(*renewal.ingest, "--create-missing"))
+    renewal.copy()
     for at in (110, 126):
         graphs = renewal.graph, renewal.cluster.connect(graph="next")
         old, new = (it.sample([1], [-1], input_time=at, time_window=20) for it in graphs)

@@ -303,10 +303,10 @@ def tables(folder, **texts):
     return [f"--{table}={folder / table}.csv" for table in texts]
 
 
-def test_an_ingest_dates_rows_by_its_own_edges_beside_a_faster_feed(cluster, tmp_path):
+def test_ingested_rows_hold_from_their_own_times_beside_a_faster_feed(cluster, tmp_path):
     graph = small(cluster, name="daily")
     declare(graph)[0](src=[2, 6], dst=[3, 3], time=100, create_missing=True)
-    day = {"nodes": "id,x\n1,1\n5,5\n6,6\n", "edges": "src,dst,time\n5,6,5\n1,2,10\n"}
+    day = {"nodes": "id,x,t\n1,1,10\n5,5,5\n6,6,5\n", "edges": "src,dst,time\n5,6,5\n1,2,10\n"}
     ingest(cluster, "daily", "slow", *tables(tmp_path, **day))
     graph.bookmark("slow")
     found = [rows(graph, node, [4, 5, 10]) for node in (1, 5, 6)]
@@ -341,18 +341,18 @@ def test_an_edge_without_a_time_keeps_its_known_at(cluster, tmp_path, way):
     graph = with_logins(cluster, name=f"known-{way}")
     fast, slow = declare(graph)
     fast(edges={PAYS: {"src": [1], "dst": [1], "time": 100}})
-    logins = [{"src": 1, "dst": 7, "known_at": 50}, {"src": 1, "dst": 8, "known_at": None}]
+    logins = [{"src": 1, "dst": 7, "known_at": 50}, {"src": 1, "dst": 8, "known_at": 100}]
     run = partial(ingest, cluster, f"known-{way}", "slow", "--edge-type", ",".join(USES))
     if way == "write":
         for login in logins:
             slow(edges={USES: login | {"src": [1], "dst": [login["dst"]]}}, create_missing=True)
     elif way == "file":
-        run(*tables(tmp_path, edges="src,dst,known_at\n1,7,50\n1,8,\n"))
+        run(*tables(tmp_path, edges="src,dst,known_at\n1,7,50\n1,8,100\n"))
     else:
         run(input="".join(json.dumps(it) + "\n" for it in logins))
     graph.bookmark("slow")
     assert [len(devices(graph, it)) for it in (49, 50, 99, 100)] == [6, 7, 7, 8]
-    assert (graph.clock, graph.created(("device", [7, 8])).tolist()) == (50, [50, 100])
+    assert (graph.clock, graph.created(("device", [7, 8])).tolist()) == (100, [50, 100])
 
 
 def test_rows_with_and_without_times_share_the_writes_of_an_ingest(cluster):

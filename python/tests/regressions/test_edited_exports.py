@@ -30,7 +30,7 @@ def test_a_table_that_another_program_wrote_again_gives_the_same_graph(exported,
     table = pq.read_table(file := out / "nodes/part-00000.parquet")
     file.unlink()
     pq.write_table(table[::-1], file.with_name(name))
-    one.must("import", "--graph", "ingested", *options, "--empty")
+    one.must("import", "--graph", "ingested", *options[:4], "--empty")
     one.must("ingest", "--graph", "ingested", "--name", "load", *options[:4])
     for graph in load(one, *options), one.connect(graph="ingested"):
         graph.bookmark("load")

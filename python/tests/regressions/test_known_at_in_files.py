@@ -64,13 +64,6 @@ def test_a_file_with_another_known_at_is_not_taken_for_a_deleted_one(one, tmp_pa
     assert len(feed.sources()) == 8
 
 
-def test_an_edge_without_known_at_follows_those_before_it_in_its_file(one, tmp_path):
-    feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
-    feed.put("logins.csv", "src,known_at", [(1, ""), (2, 50), (3, ""), (4, 60), (5, "")])
-    one.must(*feed.ingest)
-    assert [len(feed.sources(input_time=it)) for it in (10, 50, 59, 60)] == [1, 3, 3, 5]
-
-
 @pytest.mark.parametrize("first_id", [1, 101])
 def test_a_deleted_file_whose_times_are_corrected_is_known_by_its_ids(one, tmp_path, first_id):
     feed, head = Feed(one, tmp_path / "feed", PAYS), "src,e_id,time"
@@ -86,29 +79,62 @@ def test_a_deleted_file_whose_times_are_corrected_is_known_by_its_ids(one, tmp_p
     assert len(feed.sources()) == (40 if first_id == 1 else 80)
 
 
-def test_edges_with_and_without_known_at_share_their_writes(one, tmp_path):
-    feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
-    rows = [(1, "" if it % 2 else 10 + it) for it in range(600)]
-    feed.put("logins.csv", "src,known_at", rows)
-    assert one.command(*feed.ingest).stderr == ""
-    assert [len(feed.sources(input_time=it)) for it in (9, 10, 11, 300)] == [0, 2, 2, 292]
-    assert feed.graph.snapshot().epoch < 300
-
-
-def test_an_edge_without_known_at_at_the_head_of_a_file_follows_earlier_files(one, tmp_path):
-    feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
-    feed.put("a.csv", "src,known_at", [(1, 50), (2, 60)])
-    feed.put("b.csv", "src,known_at", [(3, ""), (4, 70)])
-    feed.put("c.csv", "src,known_at", [(5, "")])
-    one.must(*feed.ingest)
-    assert [feed.sources(input_time=it) for it in (10, 60, 70)] == [[], [1, 2, 3], [1, 2, 3, 4, 5]]
-
-
 def test_a_malformed_line_lets_no_edge_without_known_at_go_ahead(one, tmp_path):
     feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
     feed.put("a.csv", "src,known_at", [(1, 10), (2, "5O"), (3, 60)])
-    feed.put("b.csv", "src,known_at", [(4, ""), (5, 70)])
+    feed.put("b.csv", "src,known_at", [(4, "")])
+    feed.put("c.csv", "src,known_at", [(5, 70)])
     assert "a.csv" in refusal(one, *feed.ingest)
     feed.put("a.csv", "src,known_at", [(1, 10), (2, 50), (3, 60)])
     one.must(*feed.ingest)
     assert [feed.sources(input_time=it) for it in (10, 59, 70)] == [[1], [1, 2], [1, 2, 3, 4, 5]]
+
+
+@pytest.mark.parametrize("empty", [0, 2])
+@pytest.mark.parametrize("relation", [PAYS, USES])
+def test_known_at_is_given_for_all_of_a_file_or_for_none(one, tmp_path, relation, empty):
+    """The line at which a run stops can then be removed, since it has placed no other."""
+    feed, head = Feed(one, tmp_path / "feed", relation, has_ids=False), "src,time,known_at"
+    feed.put("a.csv", head, [(1, 6, 10), (2, 6, 20), (3, 6, 30)])
+    rows = [(4, 6, 24), (77, 6, 25), (5, 6, 40)]
+    feed.put("b.csv", head, [(*it[:2], "") if at == empty else it for at, it in enumerate(rows)])
+    said = refusal(one, *feed.ingest)
+    assert f"b.csv, line {max(empty, 1) + 2}" in said
+    assert "for every record, or for none" in said
+    assert feed.sources() == []
+    feed.put("b.csv", head, rows)
+    assert "node 77" in refusal(one, *feed.ingest)
+    feed.put("b.csv", head, rows[::2])
+    one.must(*feed.ingest)
+    assert [feed.sources(input_time=it) for it in (24, 40)] == [[1, 2, 4], [1, 2, 3, 4, 5]]
+
+
+def test_a_file_without_any_known_at_follows_the_others_unless_there_are_feeds(one, tmp_path):
+    feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
+    feed.put("a.csv", "src,known_at", [(5, "")] * 600)
+    feed.put("b.csv", "src,known_at", [(1, 50), (2, 60)])
+    feed.graph.set_feeds(["feed"], "1h")
+    assert "a.csv: a graph with feeds" in refusal(one, *feed.ingest)
+    assert feed.sources() == []
+    feed.graph.set_feeds([], "1h")
+    one.must(*feed.ingest)
+    assert [len(feed.sources(input_time=it)) for it in (49, 59, 60)] == [0, 1, 602]
+    assert feed.graph.snapshot().epoch < 300
+
+
+def test_files_that_were_begun_without_their_known_at_are_not_finished_without_it(one, tmp_path):
+    """The first run saves what a release of format 13 did, which ignored the column."""
+    feed = Feed(one, tmp_path / "feed", USES, has_ids=False)
+
+    def put(column):
+        feed.put("a.csv", f"src,{column}", [(1, 10), (77, 20)])
+        feed.put("b.csv", f"src,{column}", [(2, 70), (3, 80)])
+
+    put("ignored")
+    assert "node 77" in refusal(one, *feed.ingest)
+    put("known_at")
+    assert "the release that began them" in refusal(one, *feed.ingest, "--create-missing")
+    assert feed.sources() == [1]
+    put("ignored")
+    one.must(*feed.ingest, "--create-missing")
+    assert feed.sources() == [1, 2, 3, 77]

@@ -108,7 +108,7 @@ def test_other_data_replaces_an_exported_graph_when_forced(servers, tmp_path):
     cluster.must("drop", "next", "--force")
 
 
-def test_an_empty_graph_counts_as_a_copy_only_once_the_export_is_ingested(servers, tmp_path):
+def test_an_empty_graph_is_no_copy_even_once_the_export_is_ingested(servers, tmp_path):
     cluster = servers(1).up().load(100, 500)
     old = cluster.connect()
     old.write(src=[1], dst=[2])
@@ -117,7 +117,7 @@ def test_an_empty_graph_counts_as_a_copy_only_once_the_export_is_ingested(server
 
     old.write(src=[1], dst=[3])
     cluster.must("ingest", *export(cluster, tmp_path / "last"), "--name", "all", "--graph", "next")
-    assert not is_swap_refused(cluster)
+    assert is_swap_refused(cluster)
 
 
 def test_a_renewal_by_ingest_is_guarded(servers, tmp_path):
@@ -274,34 +274,6 @@ def test_no_writer_finds_an_imported_graph_without_its_bookmarks(servers, tmp_pa
     assert [new.bookmark(name) for name in names[-2:]] == [b"1", b"2"]
 
 
-def test_an_ingested_export_brings_its_bookmarks(servers, tmp_path):
-    cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
-    cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
-    # The old graph has had an ingest under the very name that will load the new one.
-    cluster.must("ingest", "--name", "load", input='{"src": 1, "dst": 3}\n')
-    printed = printed_import(cluster, out)
-    cluster.must(*printed, "--empty", "--scratch", tmp_path)
-    tables = ["--nodes", out / "nodes", "--edges", out / "edges"]
-    cluster.must("import", *tables, "--graph", "plain", "--empty", "--scratch", tmp_path)
-    assert not cluster.connect(graph="next").bookmark("feed")
-    early = cluster.command("ingest", "--graph", "next", "--name", "feed", input="")
-    assert "ingest that export first" in early.stderr
-    for graph, bookmark in [("next", b"1"), ("next", b"1"), ("plain", b"1")]:
-        assert "602 records" in cluster.must("ingest", "--graph", graph, "--name", "load", *tables)
-        assert cluster.connect(graph=graph).bookmark("feed") == bookmark
-
-
-def test_an_export_that_is_ingested_table_by_table_brings_its_bookmarks(servers, tmp_path):
-    cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
-    cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
-    cluster.must(*printed_import(cluster, out), "--empty", "--scratch", tmp_path)
-    early = ["--name", "edges", "--edges", out / "edges", "--create-missing"]
-    assert "cannot write record 1" in cluster.command("ingest", "--graph", "next", *early).stderr
-    cluster.must("ingest", "--graph", "next", "--name", "nodes", "--nodes", out / "nodes")
-    cluster.must("ingest", "--graph", "next", *early)
-    assert cluster.connect(graph="next").bookmark("feed") == b"1"
-
-
 def test_the_export_of_a_graph_whose_nodes_have_gone_keeps_its_clock(servers, tmp_path):
     cluster, edges = servers(1).up(), {"src": [1], "dst": [2], "time": [0]}
     shoal.import_graph(cluster.address, edges=edges, time="time", window=10, drop_idle=True)
@@ -341,17 +313,6 @@ def test_an_import_that_is_run_again_leaves_the_bookmarks_alone(servers, tmp_pat
     new.write(bookmark=("deleted", "1", ""))
     cluster.must(*printed)
     assert [new.bookmark(name) for name in ("moved", "deleted")] == [b"2", b""]
-
-
-def test_the_graph_of_one_export_does_not_pass_for_the_empty_graph_of_another(servers, tmp_path):
-    cluster = servers(1).up().load(100, 500)
-    monday = [*export(cluster, tmp_path / "monday"), "--graph", "next"]
-    cluster.must("import", *monday, "--empty")
-    cluster.must("ingest", *monday, "--name", "monday")
-    cluster.must("import", *monday, "--empty")
-    cluster.connect().write(src=[1], dst=[2])
-    tuesday = [*export(cluster, tmp_path / "tuesday"), "--graph", "next"]
-    assert cluster.command("import", *tuesday, "--empty").returncode != 0
 
 
 def test_the_export_of_a_directed_graph_does_not_lose_its_direction_in_silence(servers, tmp_path):
@@ -410,10 +371,10 @@ def test_an_edited_copy_of_an_exports_edges_gets_its_bookmarks_but_no_proof(serv
     cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
     cluster.connect().write(src=[1], dst=[2])
     cluster.connect().write(bookmark=("feed", "", "1"))
-    cluster.must(*printed_import(cluster, out), "--empty")
+    export(cluster, out)
     pq.write_table(pq.read_table(out / "edges").slice(1), out / "clean.parquet")
     tables = ["--nodes", out / "nodes", "--edges", out / "clean.parquet"]
-    cluster.must("ingest", "--graph", "next", "--name", "load", *tables)
+    cluster.must("import", "--graph", "next", *tables)
     assert cluster.connect(graph="next").bookmark("feed") == b"1"
     assert is_swap_refused(cluster)
 

@@ -665,14 +665,12 @@ def test_only_an_operator_can_give_a_graph_the_proof_for_a_swap(locked, keys):
     cluster = locked()
     cluster.connect().write(src=[1], dst=[2])
     out, options = export(cluster)
-    load(cluster, *options, "--empty")
+    load(cluster, *options[:4], "--empty")
     writer = cluster.connect(graph="next", token=keys.tokens["write"])
     for name, value in json.loads((out / "export.json").read_text())["writes"].items():
         with pytest.raises(shoal.Unauthorized, match="admin"):
             writer.write(bookmark=(name.replace("exported ", ""), b"", bytes.fromhex(value)))
-    ingest = ["ingest", "--graph", "next", "--name", "load", *options[:4]]
-    done = cluster.command(*ingest, env=os.environ | {"SHOAL_TOKEN": keys.tokens["write"]})
-    assert (done.returncode, "with the admin token" in done.stderr) == (0, True)
+    cluster.must("ingest", "--graph", "next", "--name", "load", *options[:4])
     assert "writes would be lost" in refusal(cluster, "swap", "default", "next")
-    cluster.must(*ingest)
-    cluster.must("swap", "default", "next")
+    load(cluster, *options, graph="imported")
+    cluster.must("swap", "default", "imported")

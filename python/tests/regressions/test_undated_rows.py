@@ -1,9 +1,11 @@
 """An ingest of files dates rows without times as one write of the same records would."""
 
+import subprocess
+
 import pytest
 
 from cluster import Cluster
-from feeds import declare, load, rows, small
+from feeds import declare, load, rows, small, writers
 from servers import command
 
 pytestmark = pytest.mark.filterwarnings("ignore::shoal.LateWarning")
@@ -29,13 +31,11 @@ def ingest(cluster, name, folder, new_rows, edges):
     return graph
 
 
-@pytest.mark.parametrize("has_feeds", [False, True])
-def test_a_node_that_pays_just_before_it_would_go_idle_is_kept(cluster, tmp_path, has_feeds):
-    graph = small(cluster, name=(name := f"fading-{has_feeds}"), window=100, drop_idle=True)
-    write = declare(graph)[1] if has_feeds else graph.write
+def test_a_node_that_pays_just_before_it_would_go_idle_is_kept(cluster, tmp_path):
+    graph = small(cluster, name="fading", window=100, drop_idle=True)
     for time in 40, 80:
-        write(src=[1], dst=[2], time=time)
-    graph = ingest(cluster, name, tmp_path, [(3, 8)], [(1, 2, 100), (3, 2, 101), (1, 2, 110)])
+        graph.write(src=[1], dst=[2], time=time)
+    graph = ingest(cluster, "fading", tmp_path, [(3, 8)], [(1, 2, 100), (3, 2, 101), (1, 2, 110)])
     assert rows(graph, 3, [50, 101, 109, 110]) == [0, 0, 0, 8]
 
 
@@ -44,43 +44,63 @@ def day():
     return [(6, 1), (3, 1)], [(6, 1, 12), (3, 1, 13), (1, 1, 43)]
 
 
-@pytest.mark.parametrize("is_dated", [False, True])
-@pytest.mark.parametrize("order", ["before", "after", "after the clock"])
-def test_a_new_nodes_row_does_not_replace_another_feeds_later_one(
-    cluster, tmp_path, order, is_dated
+@pytest.mark.parametrize("is_copy", [False, True])
+@pytest.mark.parametrize("value", [0, 1])
+def test_a_graph_with_feeds_takes_none_of_a_run_that_has_undated_rows(
+    cluster, tmp_path, value, is_copy
 ):
-    graph = small(cluster, name=(name := f"{order}-{is_dated}".replace(" ", "-")))
-    slow = declare(graph)[1]
-    later = {"ids": [6, 3], "x": [[2], [2]], "row_time": 26 if is_dated else None}
-    if order != "after":
-        slow(src=[1], dst=[2], time=26, **later)
-    if order == "after the clock":
-        slow(src=[1], dst=[2], time=50)
-    graph = ingest(cluster, name, tmp_path, *day())
-    if order == "after":
-        declare(graph)[1](src=[1], dst=[2], time=26, **later)
-    assert rows(graph, 6, [11, 12, 26, 43, None]) == [None, 1, 2, 2, 2]
-    assert rows(graph, 3, [13, 26, 43, None]) == [0, 2, 1, 1]
+    """Such a row could replace one that another feed gives its node before the last edge."""
+    graph = small(cluster, name=(name := f"fed-{value}-{is_copy}"))
+    declare(graph)[1](src=[1], dst=[1], time=20)
+    if is_copy:
+        graph, name = copy_of(cluster, name, tmp_path), f"{name}-copy"
+    with pytest.raises(subprocess.CalledProcessError) as refused:
+        ingest(cluster, name, tmp_path, [(6, value)], day()[1])
+    assert "nodes/0.csv: a graph with feeds" in refused.value.stderr
+    assert "row_time" in refused.value.stderr
+    assert (graph.bookmark("fast"), graph.num_edges) == (b"", 2)
+
+    (tmp_path / "nodes/0.csv").write_text(f"id,x,row_time\n6,{value},12\n")
+    tables = [f"--{it}={tmp_path / it}" for it in ("nodes", "edges")]
+    command(
+        "ingest",
+        "--cluster",
+        cluster.address,
+        "--graph",
+        name,
+        "--name",
+        "fast",
+        *tables,
+        check=True,
+    )
+    writers(graph)[1](ids=[6], x=[[2]], row_time=26)
+    assert rows(graph, 6, [11, 12, 26, 43, None]) == [None, value, 2, 2, 2]
 
 
-@pytest.mark.parametrize("is_first", [False, True])
-@pytest.mark.parametrize("created", [5, 12])
-def test_a_row_follows_the_last_edge_if_another_feed_creates_its_node(
-    cluster, tmp_path, created, is_first
-):
-    graph = small(cluster, name=(name := f"sooner-{created}-{is_first}"))
-    slow = declare(graph)[1]
-    if is_first:
-        slow(src=[6], dst=[2], time=created, create_missing=True)
-    ingest(cluster, name, tmp_path, *day())
-    if not is_first:
-        slow(src=[6], dst=[2], time=created, create_missing=True)
-    slow(src=[1], dst=[2], time=50)
-    at_its_edge = int(created == 12 and not is_first)
-    assert rows(graph, 6, [12, 42, 43, None]) == [at_its_edge, at_its_edge, 1, 1]
+def copy_of(cluster, name, folder):
+    where = ["--cluster", cluster.address, "--graph"]
+    printed = command("export", *where, name, "--out", folder / "export", check=True).stdout
+    command("import", *where, f"{name}-copy", *printed.split("ADDRS")[1].split(), check=True)
+    return cluster.connect(graph=f"{name}-copy")
 
 
-def test_only_the_row_that_created_a_node_is_left_out(cluster, tmp_path):
+@pytest.mark.parametrize("value", [0, 1])
+def test_a_row_holds_from_the_last_edge_and_a_new_node_begins_with_it(cluster, tmp_path, value):
+    graph = small(cluster, name=(name := f"plain-{value}"))
+    graph.write(ids=[3], x=[[2]], row_time=5)
+    copy = copy_of(cluster, name, tmp_path)
+    for graph_name, it in (name, graph), (f"{name}-copy", copy):
+        (folder := tmp_path / graph_name).mkdir()
+        ingest(cluster, graph_name, folder, [(6, value), (3, value)], day()[1])
+        it.bookmark("fast")
+        assert rows(it, 6, [11, 12, 42, 43]) == [None, value, value, value]
+        assert rows(it, 3, [13, 42, 43]) == [2, 2, value]
+        # A row for an earlier time fares alike, whether or not its node was new.
+        it.write(ids=[6, 3], x=[[9], [9]], row_time=26)
+        assert rows(it, 6, [None]) == rows(it, 3, [None])
+
+
+def test_the_last_of_a_new_nodes_rows_holds(cluster, tmp_path):
     small(cluster, name="thrice", row_step=100)
     new_rows = [(6, 1), (6, 2), (6, 1), (7, 1), (7, 2)]
     graph = ingest(cluster, "thrice", tmp_path, new_rows, [(6, 7, 12), (1, 1, 43)])
@@ -98,14 +118,12 @@ def test_a_new_node_that_goes_idle_before_the_last_edge_gets_its_row_again(clust
     assert graph.created([6, 7]).tolist() == [150, 140]
 
 
-def test_new_nodes_with_strings_and_groups_keep_the_later_rows(cluster, tmp_path):
+def test_new_nodes_with_strings_and_groups_begin_with_their_rows(cluster, tmp_path):
     pays = ("account", "pays", "account")
     nodes = {"account": {"id": ["a"], "t": [0], "x": [0.0], "n": [0]}}
     edges = {pays: {"src": ["a"], "dst": ["a"], "t": [0]}}
     options = {"features": {"x": "x", "codes": "n"}, "dtype": {"x": "float16", "codes": "int64"}}
     graph = load(cluster, nodes, edges, name="typed", **options)
-    later = {"ids": ["b"], "features": {"x": [[2]], "codes": [[2]]}, "row_time": 26}
-    declare(graph)[1](nodes={"account": later})
     (tmp_path / "nodes.csv").write_text("id,x,n\nb,1,7\n")
     (tmp_path / "edges.csv").write_text("src,dst,time\nb,a,12\na,a,43\n")
     options = ["--cluster", cluster.address, "--graph", "typed", "--name", "fast"]
@@ -115,32 +133,18 @@ def test_new_nodes_with_strings_and_groups_keep_the_later_rows(cluster, tmp_path
     command("ingest", *options, check=True)
     graph.bookmark("fast")
     found = graph.features(("account", ["b"] * 2), features=["x", "codes"], input_time=[12, 43])
-    assert [found.features[it].ravel().tolist() for it in ("x", "codes")] == [[1, 2], [7, 2]]
+    assert [found.features[it].ravel().tolist() for it in ("x", "codes")] == [[1, 1], [7, 7]]
 
 
-@pytest.mark.parametrize("creator", ["import", "other-feed"])
+@pytest.mark.parametrize("creator", ["import", "writer"])
 def test_a_row_that_sets_a_node_back_to_its_first_is_stored(cluster, tmp_path, creator):
-    first = int(creator != "other-feed")
+    first = int(creator != "writer")
     if creator == "import":
         nodes = {"id": [1, 6, 6], "t": [0, 12, 30], "x": [0.0, 1.0, 2.0]}
         load(cluster, nodes, {"src": [1], "dst": [1], "t": [10]}, name=creator)
     else:
-        slow = declare(small(cluster, name=creator))[1]
+        slow = small(cluster, name=creator).write
         slow(src=[6], dst=[1], time=12, ids=[6], x=[[first]])
         slow(ids=[6], x=[[2]], row_time=30)
     graph = ingest(cluster, creator, tmp_path, [(6, first)], [(6, 1, 12), (1, 1, 43)])
     assert graph.features([6]).x.item() == first
-
-
-class StoredAgain(AssertionError):
-    """The row that created a node has replaced a later one."""
-
-
-@pytest.mark.xfail(raises=StoredAgain, strict=True, reason="any writer may have given those zeros")
-def test_a_new_nodes_row_of_zeros_does_not_replace_another_feeds_later_one(cluster, tmp_path):
-    declare(small(cluster, name="zeros"))[1](ids=[6], x=[[2]], row_time=26)
-    graph = ingest(cluster, "zeros", tmp_path, [(6, 0)], day()[1])
-    assert rows(graph, 6, [11, 12, 26]) == [None, 0, 2]
-    if rows(graph, 6, [43]) == [0]:
-        raise StoredAgain
-    assert rows(graph, 6, [43]) == [2]

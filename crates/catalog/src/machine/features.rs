@@ -101,7 +101,7 @@ impl Catalog {
             }
             GroupChange::Add(columns, dtype)
             | GroupChange::Hide(columns, dtype)
-            | GroupChange::HideInOrder(columns, dtype) => {
+            | GroupChange::HideInOrder(columns, dtype, _) => {
                 if columns.dim() == 0 {
                     return invalid("a group needs at least one feature");
                 }
@@ -121,7 +121,9 @@ impl Catalog {
                 GroupChange::Add(..) => group.added = Some(epoch),
                 GroupChange::Hide(..) | GroupChange::HideInOrder(..) => {
                     (group.added, group.shown) = (Some(epoch), Some(Group::NOT_YET));
-                    group.is_filled_in_order = matches!(change, GroupChange::HideInOrder(..));
+                    if let GroupChange::HideInOrder(.., time_column) = change {
+                        (group.is_filled_in_order, group.time_column) = (true, time_column.clone());
+                    }
                 }
                 GroupChange::Show(_) => group.shown = Some(epoch),
                 GroupChange::Drop | GroupChange::Abandon(_) => group.dropped = Some(epoch),

@@ -19,13 +19,13 @@ pub struct Collisions(Mutex<BTreeMap<i64, String>>);
 
 impl Collisions {
     /// Looks through a page of a table, which is given both with integer ids and with string ids.
-    pub fn note(&self, page: &RecordBatch, named: &RecordBatch) {
+    pub fn note(&self, page: &RecordBatch, named: &RecordBatch, nameless_prefix: Option<&str>) {
         let Some((ids, names)) = page.column_by_name("id").zip(named.column_by_name("id")) else {
             return;
         };
         let (ids, names) = (ids.as_primitive::<Int64Type>(), names.as_string::<i32>());
         for (&id, name) in ids.values().iter().zip(names.iter().flatten()) {
-            if id != candidate(name, 0) {
+            if id != candidate(name, 0) && !nameless_prefix.is_some_and(|it| name.starts_with(it)) {
                 self.0.lock().insert(id, name.to_owned());
             }
         }

@@ -3,6 +3,7 @@
 mod collisions;
 mod folder;
 mod scan;
+mod strings;
 mod table;
 mod typed;
 
@@ -28,7 +29,7 @@ use self::collisions::Collisions;
 pub use self::folder::SCHEMA;
 use self::folder::{EDGES, Folder, NODES};
 use self::scan::Scan;
-pub use self::scan::contents;
+use self::strings::Strings;
 use self::table::Writer;
 use self::typed::Content;
 use crate::cluster::{Cluster, GraphName};
@@ -114,7 +115,6 @@ pub fn run(args: Args) -> Result<()> {
     let [nodes, edges] = written.inspect_err(|_| pin.release_if_new())?;
     pin.release();
 
-    let quoted = |name| shlex::try_quote(&args.out.join(name).to_string_lossy()).map(String::from);
     if !schema.directed() {
         println!("The graph is undirected, so an edge's src and dst may be the other way round.");
     }
@@ -125,20 +125,21 @@ pub fn run(args: Args) -> Result<()> {
     );
     // If the description or its bookmarks are missing, the import stops at this option.
     let is_needed = !matches!(bookmarks, Bookmarks::NoneAtAll);
-    let bookmarks = is_needed.then_some(format!(" --bookmarks {}", quoted(DESCRIPTION)?));
-    let tables = match typed::is_simple(&schema, snapshot.epoch()) {
-        true => {
-            let flags = tables::import_flags(&schema);
-            format!("--nodes {} --edges {}{flags}", quoted(NODES)?, quoted(EDGES)?)
-        }
-        false => format!("--schema {}", quoted(SCHEMA)?),
-    };
-    println!(
-        "shoal import --cluster ADDRS {tables}{}{}",
-        if nodes == 0 { " --empty" } else { "" },
-        bookmarks.unwrap_or_default(),
-    );
+    let flags = typed::is_simple(&schema, snapshot.epoch()).then(|| tables::import_flags(&schema));
+    let command = import_command(&args.out, flags.as_deref(), is_needed)?;
+    println!("{command}{}", if nodes == 0 { " --empty" } else { "" });
     Ok(())
+}
+
+/// The command that imports the export in `folder`. One without `graph.toml` has its options as `flags`.
+pub fn import_command(folder: &Path, flags: Option<&str>, has_bookmarks: bool) -> Result<String> {
+    let quoted = |name| shlex::try_quote(&folder.join(name).to_string_lossy()).map(String::from);
+    let tables = match flags {
+        Some(flags) => format!("--nodes {} --edges {}{flags}", quoted(NODES)?, quoted(EDGES)?),
+        None => format!("--schema {}", quoted(SCHEMA)?),
+    };
+    let bookmarks = has_bookmarks.then_some(format!(" --bookmarks {}", quoted(DESCRIPTION)?));
+    Ok(format!("shoal import --cluster ADDRS {tables}{}", bookmarks.unwrap_or_default()))
 }
 
 /// Takes a snapshot of the epoch that was asked for, or else of the newest. If a partition's replicas
@@ -266,7 +267,7 @@ fn write(
     let named = schema.node_types.iter().find(|it| it.names.is_some());
     let names =
         named.map(|it| snapshot.client().table(it.table)?.connect_to_names(&Call::default()));
-    let names = names.transpose()?;
+    let names = names.transpose()?.map(|it| Strings::new(it, snapshot));
     let clock = || Source::Snapshot(snapshot.clone()).clock(&Call::default());
     let clock = schema.timed.map(|_| clock()).transpose()?;
     let scans = Scan::all(snapshot, (schema, clock), &parts, last_writes)?;
@@ -316,9 +317,9 @@ fn write(
     let [nodes, edges]: [u64; 2] = [NODES, EDGES].map(count);
 
     if schema.timed.is_some_and(|rules| rules.drop_idle) {
-        names.iter().for_each(|names| collisions.note_dropped(names));
+        names.iter().for_each(|it| collisions.note_dropped(&it.names));
     }
-    let colliding = names.map(|names| collisions.in_order(&names)).transpose()?;
+    let colliding = names.as_ref().map(|it| collisions.in_order(&it.names)).transpose()?;
     let (all, feeds) = match bookmarks {
         Bookmarks::Exact(all, feeds) => (Some(all), feeds.as_ref()),
         _ => (None, None),
@@ -335,6 +336,13 @@ fn write(
              cannot be swapped in. {remedy}, and export again"
         );
     }
+    let is_exact = !scans.iter().any(Scan::has_met_doubtful_zeros);
+    if is_whole && !is_exact {
+        eprintln!(
+            "warning: some nodes were imported ahead of the clock with zeros for a group, and a copy might store rows \
+             that this graph leaves out. So it cannot be swapped in. Export again once the clock has passed them"
+        );
+    }
     let parted = all.map(|all| all.iter().partition::<BTreeMap<_, _>, _>(|it| is_proof(it.0)));
     let (writes, bookmarks) = parted.unzip();
     let mut about = serde_json::json!({
@@ -344,10 +352,16 @@ fn write(
         "feature_columns": schema.group().columns.named(), "edge_attr_columns": schema.relation().attributes.named(),
         "keeps_src_and_dst": schema.directed(), "name_bytes": schema.names().map(|it| it.width),
         "past_rules": clock.map(|it| schema.past_rules(it)), "feeds": feeds,
-        "contents": is_whole.then(|| Scan::contents(&scans, (schema, clock))),
+        "contents": (is_whole && is_exact).then(|| Scan::contents(&scans, (schema, clock))),
         "bookmarks": bookmarks, "writes": writes, "colliding_ids": colliding.unwrap_or_default(),
         "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });
+    if let Some(prefix) = names.as_ref().and_then(Strings::nameless_prefix) {
+        eprintln!(
+            "warning: some nodes have no string id. Each is exported as {prefix:?} and its integer"
+        );
+        about["nameless_prefix"] = prefix.into();
+    }
     let last_edge = last_edge.into_inner();
     if clock.is_some_and(|clock| clock < last_edge) {
         about["last_edge_ahead"] = last_edge.into();
@@ -361,6 +375,11 @@ fn write(
     });
     if written > clock {
         about["last_row_ahead"] = written.into();
+    }
+    let time_columns = parts.iter().filter_map(|it| Some((&it.path, it.time_column()?)));
+    let time_columns = BTreeMap::from_iter(time_columns);
+    if !time_columns.is_empty() {
+        about["time_columns"] = serde_json::json!(time_columns);
     }
     if !is_simple {
         let tables =

@@ -1,18 +1,13 @@
 //! Reads the tables of an epoch as an export has them, and adds up what they hold.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
-use rayon::prelude::*;
-use shoal_client::{
-    At, Call, Client, EdgePage, Error, LastWrites, NodePage, PartitionId, Schema, Snapshot, Source,
-    Time,
-};
+use shoal_client::{EdgePage, Error, LastWrites, NodePage, PartitionId, Schema, Snapshot, Time};
 use shoal_import::partition::Contents;
 use shoal_import::source::{EdgeData, EdgeRun, NodeRun, Place};
-use shoal_protocol::bookmarks::EXPORTED_ORIGIN;
 
-use super::typed::{self, Content, Part};
+use super::typed::{Content, Part};
 
 /// A scan of one table. Each partition must be read once.
 pub struct Scan<'a> {
@@ -22,12 +17,15 @@ pub struct Scan<'a> {
     /// The earliest time that an exported row may have. Older rows are exported with this time.
     ///
     /// It matters only in a graph that drops idle nodes, where it is the horizon. A node with an old row
-    /// may have been kept alive by edges that have since left the window, and so are not exported. If that
-    /// row were ingested with its true time, the node would be dropped as idle before its next edge
-    /// arrived. Changing the time affects no read, since reads from before the horizon are refused.
+    /// may have been kept alive by edges that have since left the window, and so are not exported.
+    /// Changing the time affects no read, since reads from before the horizon are refused.
     earliest: Time,
     last_writes: Option<&'a LastWrites>,
     digest: AtomicU64,
+    /// After this time, a first row of zeros without a `row_time` is *doubtful*. A copy takes it for no row, which is
+    /// right for a group that was added. In one that was imported from a table of its own, it may bar earlier rows.
+    doubtful_after: Time,
+    has_met_doubtful_zeros: AtomicBool,
 }
 
 impl<'a> Scan<'a> {
@@ -41,7 +39,11 @@ impl<'a> Scan<'a> {
         let earliest =
             clock.filter(|_| schema.drops_idle()).map_or(Time::MIN, |it| schema.next_horizon(it));
         let scan = |part: &'a Part<'a>| {
+            let is_imported_apart = matches!(part.content, Content::Nodes(nodes, Some(group))
+                if group.added.is_none() && nodes.groups[0].table != group.table);
             Ok(Self {
+                doubtful_after: clock.filter(|_| is_imported_apart).unwrap_or(Time::MAX),
+                has_met_doubtful_zeros: false.into(),
                 own: snapshot.table(part.table())?,
                 part,
                 earliest,
@@ -73,7 +75,15 @@ impl<'a> Scan<'a> {
                 waits,
                 ..NodeRun::new(self.place(), ids, x)
             };
-            self.digest.fetch_add(Contents::digest_rows(&run, x.len() / ids.len().max(1)), Relaxed);
+            let row_bytes = x.len() / ids.len().max(1);
+            self.digest.fetch_add(Contents::digest_rows(&run, row_bytes), Relaxed);
+            let is_doubtful = |at: usize| {
+                run.time_of(at) > self.doubtful_after
+                    && is_first[at]
+                    && (run.row_time_of(at), run.wait_of(at)) == (Time::MIN, None)
+                    && x[at * row_bytes..][..row_bytes].iter().all(|&it| it == 0)
+            };
+            self.has_met_doubtful_zeros.fetch_or((0..ids.len()).any(is_doubtful), Relaxed);
             Ok(page)
         })
     }
@@ -89,6 +99,11 @@ impl<'a> Scan<'a> {
                 Relaxed,
             );
         })
+    }
+
+    /// Whether a copy might take other rows than this graph does.
+    pub fn has_met_doubtful_zeros(&self) -> bool {
+        self.has_met_doubtful_zeros.load(Relaxed)
     }
 
     fn place(&self) -> Place<'_> {
@@ -111,24 +126,4 @@ impl<'a> Scan<'a> {
         }
         contents
     }
-}
-
-/// What an export of a graph would hold now. It reads the whole graph.
-pub fn contents(client: &Client, call: &Call) -> Result<Contents> {
-    let (epoch, bookmarks) = client.bookmarks(call)?;
-    let (snapshot, schema) =
-        (client.snapshot(At::Epoch(epoch), call)?, client.newest_schema(call)?.at(epoch));
-    let clock = schema.timed.map(|_| Source::Snapshot(snapshot.clone()).clock(call)).transpose()?;
-    // Only a cluster that uses format version 13 lists an origin.
-    let last_writes =
-        (clock.is_some() && bookmarks.contains_key(EXPORTED_ORIGIN)).then(|| LastWrites::new(None));
-    let parts = typed::parts(&schema, epoch);
-    let scans = Scan::all(&snapshot, (&schema, clock), &parts, last_writes.as_ref())?;
-    scans.par_iter().try_for_each(|scan| {
-        (0..schema.partitions).map(PartitionId).try_for_each(|partition| match scan.part.content {
-            Content::Nodes(..) => scan.nodes(partition).try_for_each(|page| page.map(drop)),
-            Content::Edges(_) => scan.edges(partition).try_for_each(|page| page.map(drop)),
-        })
-    })?;
-    Ok(Scan::contents(&scans, (&schema, clock)))
 }

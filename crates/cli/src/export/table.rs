@@ -11,9 +11,10 @@ use anyhow::{Context, Result};
 use arrow_array::RecordBatch;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use shoal_client::{EdgePage, Error, Names, NodePage, PartitionId, Schema, Time, Timed};
+use shoal_client::{EdgePage, Error, NodePage, PartitionId, Schema, Time, Timed};
 
 use super::collisions::Collisions;
+use super::strings::Strings;
 use crate::sort::{BUFFER_BYTES, Sorter};
 use crate::tables;
 
@@ -33,7 +34,7 @@ pub struct Writer<'a> {
     pub schema: Schema,
     /// The rules of the whole graph, if it has times.
     pub rules: Option<Timed>,
-    pub names: Option<&'a Names>,
+    pub names: Option<&'a Strings>,
     /// The columns that hold string ids.
     pub named: Vec<&'a str>,
     pub collisions: &'a Collisions,
@@ -91,8 +92,8 @@ impl Writer<'_> {
             let batch = page?.into_batch(&self.schema, self.rules)?;
             rows.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
             match self.names.filter(|_| !self.named.is_empty()) {
-                Some(names) => tables::with_names(&batch, &self.named, names)
-                    .inspect(|named| self.collisions.note(&batch, named)),
+                Some(names) => tables::with_names(&batch, &self.named, |ids| names.of(ids))
+                    .inspect(|named| self.collisions.note(&batch, named, names.nameless_prefix())),
                 None => Ok(batch),
             }
         });

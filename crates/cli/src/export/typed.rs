@@ -67,6 +67,16 @@ impl Part<'_> {
         }
     }
 
+    /// The column that its times were imported from.
+    pub fn time_column(&self) -> Option<&str> {
+        match self.content {
+            Content::Nodes(nodes, group) => {
+                group.and_then(|it| it.time_column.as_deref()).or(nodes.time_column.as_deref())
+            }
+            Content::Edges(relation) => relation.time_column.as_deref(),
+        }
+    }
+
     /// What `export.json` says of it.
     pub fn describe(&self, rows: u64) -> Value {
         let columns = match self.content {

@@ -51,6 +51,8 @@ struct Edges {
     src: Option<String>,
     dst: Option<String>,
     time: Option<String>,
+    #[serde(default)]
+    timeless: bool,
     edge_attr: Option<Value>,
     edge_id: Option<String>,
     window: Option<Value>,
@@ -58,6 +60,13 @@ struct Edges {
     repeats: Option<Repeats>,
     round: Option<bool>,
     fill_nulls: Option<f64>,
+}
+
+impl Edges {
+    /// Whether the command line may mean this relation, by its three names or by the middle one.
+    fn is_called(&self, name: &str) -> bool {
+        name == self.r#type.join(",") || name == self.r#type[1]
+    }
 }
 
 pub struct SchemaFile {
@@ -102,26 +111,6 @@ impl SchemaFile {
             .collect()
     }
 
-    /// Each type of node, with the path of each of its tables and the first group that it names.
-    pub fn tables_of_nodes(&self) -> impl Iterator<Item = (&str, Vec<(&str, Option<&str>)>)> {
-        self.contents.nodes.iter().map(|(name, first)| {
-            let tables =
-                [first.get_ref()].into_iter().chain(&first.get_ref().more).filter_map(|it| {
-                    let group = it.features.as_ref().and_then(|it| it.as_table()?.keys().next());
-                    Some((it.path.as_deref()?, group.map(String::as_str)))
-                });
-            (name.as_str(), tables.collect())
-        })
-    }
-
-    /// Each relation that has a table, with its path, and its window if that is a plain number.
-    pub fn tables_of_edges(&self) -> impl Iterator<Item = ([&str; 3], &str, Option<i64>)> {
-        self.contents.edges.iter().filter_map(|it| {
-            let window = it.window.as_ref().and_then(Value::as_integer);
-            Some((it.r#type.each_ref().map(String::as_str), it.path.as_deref()?, window))
-        })
-    }
-
     /// The options at the top of the file, as they would be typed.
     pub fn flags(&self) -> Vec<String> {
         let mut flags = Vec::new();
@@ -146,8 +135,21 @@ impl SchemaFile {
         flags
     }
 
-    /// Opens the tables. `shared` and `dtypes` are what was chosen for all of them.
-    pub fn open(&self, shared: &Columns, dtypes: &Dtypes, is_empty: bool) -> Result<TypedTables> {
+    /// Opens the tables. `shared` and `dtypes` are what was chosen for all of them, and `timeless` names the
+    /// relations that are to have no times.
+    pub fn open(
+        &self,
+        (shared, dtypes): (&Columns, &Dtypes),
+        timeless: &[String],
+        is_empty: bool,
+    ) -> Result<TypedTables> {
+        if let Some(name) =
+            timeless.iter().find(|name| !self.contents.edges.iter().any(|it| it.is_called(name)))
+        {
+            bail!(
+                "--timeless names {name}, which is no relation: write it as in account,uses,device"
+            );
+        }
         let mut declared = Vec::from_iter(&self.contents.nodes);
         declared.sort_by_key(|(_, nodes)| nodes.span().start);
         let mut types = Vec::from_iter(declared.into_iter().map(|(name, it)| (name, it.get_ref())));
@@ -168,7 +170,13 @@ impl SchemaFile {
             let window = own.window.as_ref().map(|it| text(it).parse()).transpose();
             let window = window.map_err(|it| anyhow!("the window of {}: {it}", own.r#type[1]))?;
             let options = RelationOptions { directed: own.directed, repeats: own.repeats, window };
-            Ok((own.r#type.clone(), self.edges(own, shared), options))
+            let is_timeless = own.timeless || timeless.iter().any(|it| own.is_called(it));
+            ensure!(
+                !is_timeless || own.time.as_ref().is_none_or(String::is_empty),
+                "the relation {} has both --time and --timeless: leave one out",
+                own.r#type[1]
+            );
+            Ok((own.r#type.clone(), self.edges(own, shared, is_timeless), options))
         });
         Ok(TypedTables::open(nodes, edges.collect::<Result<_>>()?, is_empty)?)
     }
@@ -210,12 +218,15 @@ impl SchemaFile {
         Ok(spec)
     }
 
-    fn edges(&self, own: &Edges, shared: &Columns) -> TableSpec {
+    fn edges(&self, own: &Edges, shared: &Columns, is_timeless: bool) -> TableSpec {
         let mut spec = self.spec(own.path.as_deref(), shared, own.round, own.fill_nulls);
         let TableSpec { columns, shared: inherited, .. } = &mut spec;
         columns.src = choose_key(&own.src, &shared.src, "src", inherited);
         columns.dst = choose_key(&own.dst, &shared.dst, "dst", inherited);
-        columns.time = choose(&own.time, &shared.time, inherited);
+        if !is_timeless {
+            columns.time = choose(&own.time, &shared.time, inherited);
+            columns.needs_time = own.time.is_none();
+        }
         columns.edge_id = choose(&own.edge_id, &shared.edge_id, inherited);
         columns.edge_attr = own.edge_attr.as_ref().map(texts).unwrap_or_else(|| {
             inherited.extend(shared.edge_attr.clone());
@@ -231,8 +242,12 @@ impl SchemaFile {
         round: Option<bool>,
         fill: Option<f64>,
     ) -> TableSpec {
-        let mut columns =
-            Columns { time_unit: shared.time_unit, casts: shared.casts, ..Columns::default() };
+        let mut columns = Columns {
+            time_unit: shared.time_unit,
+            casts: shared.casts,
+            description: shared.description.clone(),
+            ..Columns::default()
+        };
         columns.casts.round = round.unwrap_or(shared.casts.round);
         columns.casts.fill_nulls = fill.or(shared.casts.fill_nulls);
         let start = |path: &str| {

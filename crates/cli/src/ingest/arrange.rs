@@ -9,9 +9,8 @@ use std::ops::Range;
 use anyhow::{Result, anyhow, ensure};
 use shoal_import::source::Tables;
 
-use super::contents::Contents;
-use super::input::read_piece;
-use super::order::{File, Group, Order, Piece, PieceSource, Placed, Standing, Table};
+use super::input::{File, PieceSource, Standing, Table, read_piece};
+use super::order::{Group, Order, Piece, Placed};
 use super::progress::{Progress, differs};
 use super::target::Target;
 
@@ -61,7 +60,7 @@ impl Arranger<'_> {
         let (mut groups, mut records) = (Vec::new(), 0);
         for (group, saved) in order.groups.iter().enumerate() {
             let mut placed = Placed::new(Group { pieces: Vec::new(), ..*saved }, records);
-            let start = records;
+            let (start, mut is_unheeded) = (records, false);
             for (at, piece) in saved.pieces.iter().enumerate() {
                 // Sorting makes a group's first records depend on all of its files.
                 if (if has_times { start } else { records }) >= written {
@@ -95,6 +94,10 @@ impl Arranger<'_> {
                     None => {}
                 }
                 records += from.records();
+                // Earlier releases ignored the `known_at` of rows, and that of edges which they did not sort.
+                is_unheeded |= piece.arrivals.is_none()
+                    && from.contents.arrivals.is_some()
+                    && (from.is_of(Table::Nodes) || !saved.is_sorted);
                 let table = piece.sketch.as_ref().map(|it| usize::from(it.is_of_edges));
                 let is_unlisted = !piece.is_gone && table.is_some_and(|it| !self.is_given[it]);
                 placed.push(from, Piece { is_unlisted, ..piece.clone() });
@@ -104,6 +107,11 @@ impl Arranger<'_> {
                 !placed.lacks_a_file || records >= written,
                 "a file that was not wholly written is missing: {}",
                 differs(written)
+            );
+            ensure!(
+                !is_unheeded || records <= written,
+                "these files have been partly written without their column known_at, which earlier releases ignored. \
+                 Finish them with the release that began them, or take that column out of them"
             );
             groups.push(placed);
         }
@@ -223,8 +231,7 @@ impl Arranger<'_> {
 
     fn read(&self, file: &File, rows: Range<u64>, standing: Standing) -> Result<PieceSource> {
         let mut from = PieceSource::unread(file, rows, standing);
-        (from.contents, from.fault) = Contents::of(self.source, &from, self.schema)?;
-        Ok(from)
+        from.survey(self.source, self.schema).map(|()| from)
     }
 
     /// If a record cannot be read, cuts the input short just before it, and returns the error. What is cut off
@@ -256,7 +263,7 @@ impl Arranger<'_> {
                 from.ends_at_fault = true;
                 if kept < from.contents.records {
                     from.standing = from.standing.max(Standing::Changed);
-                    from.contents = Contents::of(self.source, &from, self.schema)?.0;
+                    from.survey(self.source, self.schema)?;
                 }
             }
             placed.push(from, piece);
@@ -273,7 +280,7 @@ impl Arranger<'_> {
             |from: &PieceSource| placed.group.rows_come_last && has_times && has_undated_rows(from);
         // Records are ordered by their time, and then by the number of their piece.
         let (mut faults, mut is_in_order) = (Vec::new(), placed.group.is_sorted);
-        let has_arrivals = placed.sources.iter().any(|it| it.contents.first_arrival.is_some());
+        let has_arrivals = placed.sources.iter().any(|it| it.contents.arrivals.is_some());
         for (number, from) in placed.sources.iter().enumerate() {
             let mut last = None;
             // The place of an edge without a time depends on the others, some of which cannot be read.
@@ -300,5 +307,5 @@ impl Arranger<'_> {
 }
 
 fn has_undated_rows(from: &PieceSource) -> bool {
-    from.is_of(Table::Nodes) && (from.contents.lacks_times || !from.contents.has_times)
+    from.is_of(Table::Nodes) && (from.contents.lacks_times || from.contents.records == 0)
 }

@@ -10,24 +10,18 @@
 //! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
 //! is put first in a new write, where it is judged as if it had come alone.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
-use shoal_client::{Error, Time, Timed, Write, WriteEdges, WriteNodes};
+use shoal_client::{Time, Timed, Write, WriteEdges, WriteNodes};
 use shoal_types::Group;
 use shoal_types::dating::known_at;
 
-use super::brought::Brought;
-use super::input::{NO_HINT, Record};
+use super::record::{NO_HINT, Record};
 use super::target::Target;
 
 /// No further record joins a write of this size.
 const WRITE_BYTES: usize = 1 << 20;
-/// Nor one that has so many [runs](Batch::runs).
-const MOST_RUNS: usize = 1024;
 
 /// What decides how many records one write can hold.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Rules {
     pub timed: Option<Timed>,
     pub create_missing: bool,
@@ -41,6 +35,7 @@ pub struct Rules {
 }
 
 /// Some consecutive records, as one write.
+#[derive(Default)]
 pub struct Batch {
     rules: Rules,
     src: Vec<i64>,
@@ -61,41 +56,11 @@ pub struct Batch {
     times: Vec<(Time, Time)>,
     /// How many of the rows came with an edge, only to create its node. Either all did, or none.
     first_rows: usize,
-    /// The place of each row that an earlier edge has brought along, and its `brought_at`.
-    brought: Vec<(usize, Time)>,
-    /// See [`Write::unless_created_at`].
-    unless_created_at: Vec<Time>,
-    /// Whether the rows that are records only create their nodes too.
-    only_creates: bool,
-    /// If the records name their own tables, the rows and the edges once more, in runs that have the same.
-    runs: [Vec<(Arc<Target>, Batch)>; 2],
 }
 
 impl Batch {
     pub fn new(rules: Rules) -> Self {
-        let (src, dst, ids, x, time, edge_attr, e_id, row_time) = Default::default();
-        let (edges_before, near, times) = Default::default();
-        Self {
-            first_rows: 0,
-            brought: Vec::new(),
-            unless_created_at: Vec::new(),
-            only_creates: false,
-            runs: Default::default(),
-            known_at: Vec::new(),
-            row_known_at: Vec::new(),
-            rules,
-            src,
-            dst,
-            ids,
-            x,
-            time,
-            edge_attr,
-            e_id,
-            row_time,
-            edges_before,
-            near,
-            times,
-        }
+        Self { rules, ..Self::default() }
     }
 
     pub fn records(&self) -> usize {
@@ -114,30 +79,21 @@ impl Batch {
             + self.edge_attr.len();
         let is_alike = match record {
             // Either all of a write's edges say when they became known, or none do.
+            // One that does not is given the latest time of this write. Alone it would get the graph's latest,
+            // and without feeds that is the clock, to which the commit raises it.
             Record::Edge { .. } if record.known_at().is_none() => {
-                self.times.is_empty() || self.dates_by_latest(record)
+                self.times.is_empty() || (self.rules.clock.is_some() && !self.rules.has_feeds)
             }
             Record::Edge { first_rows, .. } => {
                 first_rows.is_empty() || self.first_rows == self.ids.len()
             }
-            Record::Row { only_creates, .. } => {
-                self.first_rows == 0 && (self.ids.is_empty() || self.only_creates == *only_creates)
-            }
+            Record::Row { .. } => self.first_rows == 0,
         };
         self.records() == 0
             || (self.records() < self.rules.most_records
                 && bytes < WRITE_BYTES
-                && self.runs.iter().all(|it| it.len() < MOST_RUNS)
                 && is_alike
                 && record.known_at().is_none_or(|time| self.takes_time(time)))
-    }
-
-    /// Whether a record without any time can be given the latest of this write. Alone it would get the graph's
-    /// latest, and without feeds that is the clock, to which the commit raises it.
-    fn dates_by_latest(&self, record: &Record) -> bool {
-        matches!(record, Record::Edge { target: None, .. })
-            && self.rules.clock.is_some()
-            && !self.rules.has_feeds
     }
 
     fn takes_time(&self, time: Time) -> bool {
@@ -156,19 +112,6 @@ impl Batch {
     }
 
     pub fn push(&mut self, record: &Record) {
-        self.push_columns(record);
-        if let Record::Row { target: Some(target), .. }
-        | Record::Edge { target: Some(target), .. } = record
-        {
-            let runs = &mut self.runs[usize::from(matches!(record, Record::Edge { .. }))];
-            let same = runs.pop_if(|last| Arc::ptr_eq(&last.0, target));
-            let mut run = same.unwrap_or_else(|| (target.clone(), Self::new(self.rules)));
-            run.1.push_columns(record);
-            runs.push(run);
-        }
-    }
-
-    fn push_columns(&mut self, record: &Record) {
         let given = record.known_at().map(|it| known_at(it, self.latest().unwrap_or(Time::MIN)));
         self.times.extend(record.known_at().zip(given));
         match record {
@@ -185,11 +128,7 @@ impl Batch {
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
             }
-            Record::Row { id, x, near, time, only_creates, brought_at, .. } => {
-                self.only_creates = *only_creates;
-                self.brought.extend(brought_at.map(|it| (self.ids.len(), it)));
-                self.push_row(*id, x, *near, *time, given);
-            }
+            Record::Row { id, x, near, time, .. } => self.push_row(*id, x, *near, *time, given),
         }
     }
 
@@ -211,55 +150,22 @@ impl Batch {
         self.edges_before.push(self.src.len() as u32);
     }
 
-    /// Keeps the rows that have created their nodes from being stored again. For each row that may have,
-    /// `creations` says when it did.
-    pub fn mark_first_rows(
-        &mut self,
-        creations: impl FnOnce(&[Brought]) -> Result<Vec<Option<Time>>, Error>,
-    ) -> Result<(), Error> {
-        if self.brought.is_empty() || self.x.is_empty() {
-            return Ok(());
-        }
-        let width = self.x.len() / self.ids.len();
-        let row = |&(at, time): &(usize, Time)| Brought {
-            id: self.ids[at],
-            x: &self.x[at * width..][..width],
-            time,
-        };
-        let creations = creations(&Vec::from_iter(self.brought.iter().map(row)))?;
-        for (&(at, _), created) in self.brought.iter().zip(creations) {
-            if let Some(created) = created {
-                self.unless_created_at.resize(self.ids.len(), Time::MIN);
-                self.unless_created_at[at] = created;
-            }
-        }
-        Ok(())
-    }
-
     /// Calls `send` with the write of these records to the `target`'s tables.
     pub fn send<T>(&self, target: &Target, send: impl FnOnce(&Write) -> T) -> T {
         if self.records() == 0 {
             return send(&Write::default());
         }
-        let is_of_one_target = self.runs.iter().all(Vec::is_empty);
-        let [mut rows, mut edges] = self
-            .runs
-            .each_ref()
-            .map(|runs| Vec::from_iter(runs.iter().map(|(target, run)| (&**target, run))));
-        rows.extend((is_of_one_target && !self.ids.is_empty()).then_some((target, self)));
-        let is_plain = is_of_one_target && !target.is_typed();
-        edges.extend((is_of_one_target && !is_plain).then_some((target, self)));
-        let groups =
-            BTreeSet::from_iter(rows.iter().flat_map(|it| it.0.groups()).map(|it| it.table.0));
-        let whole = Write { encoded_for: &Vec::from_iter(groups), ..self.write() };
-        if is_plain && matches!(target.groups(), [only] if only.name == Group::DEFAULT) {
+        let has_rows = !self.ids.is_empty();
+        let mut groups =
+            Vec::from_iter(target.groups().iter().filter(|_| has_rows).map(|it| it.table.0));
+        groups.sort_unstable();
+        let whole = Write { encoded_for: &groups, ..self.write() };
+        if !target.is_typed() && matches!(target.groups(), [only] if only.name == Group::DEFAULT) {
             return send(&whole);
         }
-        let matrices = Vec::from_iter(rows.iter().map(|(target, run)| run.matrices(target)));
-        let nodes =
-            rows.iter().zip(&matrices).filter_map(|((target, run), it)| run.nodes(target, it));
-        let nodes = &Vec::from_iter(nodes);
-        if is_plain {
+        let matrices = self.matrices(target);
+        let nodes = &Vec::from_iter(self.nodes(target, &matrices).filter(|_| has_rows));
+        if !target.is_typed() {
             return send(&Write {
                 nodes,
                 ids: &[],
@@ -272,11 +178,11 @@ impl Batch {
         }
         let Write { edges_before, create_missing, keep_rows, ids_have_names, encoded_for, .. } =
             whole;
+        let edges = &Vec::from_iter(self.edges(target));
         send(&Write {
             nodes,
-            edges: &Vec::from_iter(edges.iter().filter_map(|(target, run)| run.edges(target))),
+            edges,
             edges_before,
-            unless_created_at: &self.unless_created_at,
             create_missing,
             keep_rows,
             ids_have_names,
@@ -335,7 +241,6 @@ impl Batch {
             e_id,
             row_time,
             edges_before: Some(&self.edges_before),
-            unless_created_at: &self.unless_created_at,
             known_at: if self.known_at == *time { &[] } else { &self.known_at },
             row_known_at: if self.row_known_at == *row_time && !row_time.contains(&Time::MIN) {
                 &[]
@@ -343,7 +248,7 @@ impl Batch {
                 &self.row_known_at
             },
             create_missing: rules.create_missing,
-            keep_rows: self.first_rows > 0 || self.only_creates,
+            keep_rows: self.first_rows > 0,
             ids_have_names: true,
             ..Write::default()
         };

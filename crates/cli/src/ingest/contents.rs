@@ -1,17 +1,13 @@
 //! What an ingest remembers of a file's records, so that it knows them again under any name.
 
-use anyhow::Result;
 use shoal_client::Time;
-use shoal_import::source::Tables;
 use shoal_types::mix;
 
-use super::input::{Record, is_unreadable, read_piece};
-use super::order::{FEW_RECORDS, PieceSource};
-use super::tally::Tally;
-use super::target::Target;
+use super::record::Record;
+use super::tally::{FEW_EDGES, Tally};
 
-/// So many edges without times or ids may well come again, in the same order, by chance.
-pub const FEW_EDGES: u64 = 4;
+/// A file with no more records than this is small.
+pub const FEW_RECORDS: u64 = 1000;
 
 /// A few of a piece's records, by which it is recognised among others and in any order.
 #[derive(Clone, Default)]
@@ -38,15 +34,13 @@ pub struct Contents {
     pub digest: u64,
     /// A digest of when they became known, if the input says so of any. `digest` has never covered that.
     pub arrivals: Option<u64>,
-    /// The first of those times.
-    pub first_arrival: Option<Time>,
     /// The sum of their hashes, which does not depend on their order.
     pub sum: u64,
     /// How many of them differ from the one before.
     pub changes: u64,
     /// Whether any of them has a time.
     pub has_times: bool,
-    /// Whether any has none.
+    /// Whether any has none, and does not say when it became known either.
     pub lacks_times: bool,
     /// The least of their times.
     pub earliest: Option<Time>,
@@ -60,29 +54,13 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Reads a piece up to any record that is at fault, and returns that fault too. A file that cannot be
-    /// fetched is an error, since nothing is then known of its contents.
-    pub fn of(
-        source: &Tables,
-        piece: &PieceSource,
-        schema: &Target,
-    ) -> Result<(Self, Option<anyhow::Error>)> {
-        let (mut contents, salt) = (Self::default(), schema.salt());
-        match read_piece(source, piece, schema, |record| contents.add(record.hash(), record, salt))
-        {
-            Err(error) if is_unreadable(&error) => Err(error),
-            read => Ok((contents, read.err())),
-        }
-    }
-
     pub fn add(&mut self, hash: u64, record: Record, salt: u64) {
         self.records += 1;
         self.has_times |= record.time().is_some();
-        self.lacks_times |= record.time().is_none();
+        self.lacks_times |= record.known_at().is_none();
         self.earliest = self.earliest.into_iter().chain(record.time()).min();
         self.digest = record.chain(self.digest ^ salt);
         if let Some(time) = record.arrival() {
-            self.first_arrival.get_or_insert(time);
             let before = self.arrivals.unwrap_or(0) ^ self.records;
             self.arrivals = Some(mix(mix(before) ^ time as u64));
         }

@@ -7,25 +7,27 @@ use shoal_client::Time;
 use shoal_import::source::{Columns, Source as _, Tables};
 use shoal_types::{Group, names};
 
-use super::activity::Reminders;
 use super::arrange::Arranger;
-use super::input::{Record, read_piece};
+use super::feed::Feed;
+use super::input::{self, Standing, is_unreadable, read_piece};
 use super::lookup::Lookup;
 use super::names::Registrar;
-use super::order::{self, Order, Placed, Standing};
+use super::order::{Order, Placed};
 use super::progress::{Check, Progress, Start};
-use super::repeats;
-use super::replay::{Replay, check_export_clock};
-use super::returns;
+use super::record::Record;
+use super::saved::Saved;
 use super::sorted::SortedGroup;
 use super::target::Target;
+use super::{dating, repeats, returns};
 use crate::columns;
 
+/// How often the files are listed again if they, or the progress, change while they are being checked.
+const MORE_LISTINGS: usize = 3;
+
 pub struct Files {
-    pub source: Tables,
+    source: Tables,
     locations: Vec<String>,
     schema: Target,
-    registrar: Option<Arc<Registrar>>,
     groups: Vec<Placed>,
     /// How many of the groups are not read, since they are wholly written.
     skipped: usize,
@@ -33,26 +35,61 @@ pub struct Files {
     check: Check,
     /// In a graph with times, the records of each of the other groups.
     sorted: Vec<SortedGroup>,
-    reminders: Option<Reminders>,
     /// Why the groups stop short of the input's end, if they do.
     fault: Option<anyhow::Error>,
 }
 
 impl Files {
+    /// Opens, checks and sorts the files. Meanwhile a finished one may be deleted, or another copy of the command may
+    /// write the new ones. It then begins again, with the `progress` and the order that are `saved` by then.
+    pub fn open(
+        feed: &Feed,
+        tables: [Option<&str>; 2],
+        (columns, schema): (&Columns, &Target),
+        registrar: Option<&Arc<Registrar>>,
+        (progress, saved): (&mut Progress, &mut Saved),
+    ) -> Result<Self> {
+        let mut listings = 0..MORE_LISTINGS;
+        let mut files = loop {
+            let orders = [&saved.order()?, &feed.parents_order(progress.records)?];
+            let error =
+                match Self::list(feed, tables, (columns, schema), registrar, (*progress, orders)) {
+                    Ok(files) => break files,
+                    Err(error) => error,
+                };
+            let may_pass = is_unreadable(&error) || feed.progress()? != *progress;
+            if !may_pass || listings.next().is_none() {
+                return Err(error);
+            }
+            (*progress, *saved) = feed.load()?;
+        };
+        if schema.sorts(&files.source) {
+            let (clock, registrar) = (feed.clock()?, registrar.map(Arc::as_ref));
+            for group in &mut files.groups[files.skipped..] {
+                files.sorted.push(SortedGroup::new(
+                    &files.source,
+                    schema,
+                    group,
+                    clock,
+                    registrar,
+                )?);
+            }
+        }
+        Ok(files)
+    }
+
     /// Opens the tables, and checks that what is `written` of them, in the `saved` order, has not changed.
     /// A copy of a graph reads the rest in its `parents` order, as far as that goes.
-    /// `has_a_past` says whether the graph has been given any time.
-    pub fn open(
+    fn list(
+        feed: &Feed,
         [nodes, edges]: [Option<&str>; 2],
-        columns: Columns,
-        schema: Target,
+        (columns, schema): (&Columns, &Target),
+        registrar: Option<&Arc<Registrar>>,
         (written, [saved, parents]): (Progress, [&Order; 2]),
-        registrar: Option<Arc<Registrar>>,
-        lookup: &Lookup,
-        has_a_past: bool,
     ) -> Result<Self> {
+        let has_a_past = schema.timed.is_some() && feed.clock()? > Time::MIN;
         let locations = Vec::from_iter(nodes.into_iter().chain(edges).map(str::to_owned));
-        let mut source = Tables::open_feed(nodes, edges, columns, |at| saved.has_read(at))?;
+        let mut source = Tables::open_feed(nodes, edges, columns.clone(), |at| saved.has_read(at))?;
         ensure!(
             source.has_files() || written.records > 0,
             "{}: there are no files here. Name a Parquet or CSV file, or a folder of them.",
@@ -60,7 +97,10 @@ impl Files {
         );
         columns::report_left_out(&source, None);
         schema.check_unread(source.unread_node_columns())?;
-        check_widths(&source, &schema)?;
+        check_widths(&source, schema)?;
+        if let Some(nodes) = nodes {
+            dating::check_undated_rows(feed, &source, columns, nodes, edges.is_some())?;
+        }
 
         // A file's digest must not depend on which of its strings the graph knows.
         if registrar.is_some() {
@@ -70,71 +110,34 @@ impl Files {
                 Box::new(move |names| Ok(names.iter().map(hash).collect())),
             );
         }
-        let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
+        let files = input::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
         let rows_may_come_last = has_a_past && !source.is_timed_export();
         let arranger = Arranger {
             source: &source,
-            schema: &schema,
+            schema,
             written,
             is_given: [nodes.is_some(), edges.is_some()],
         };
         let mut groups = arranger.arrange([saved, parents], &files, rows_may_come_last)?;
         let fault = arranger.stop_at_fault(&mut groups)?;
-        repeats::check(&source, &schema, &groups)?;
-        lookup.check(&source, &schema, &groups, written.records)?;
-        returns::check(&source, &schema, &groups)?;
-        if let Some(registrar) = registrar.clone() {
+        repeats::check(&source, schema, &groups)?;
+        Lookup { client: &feed.client, patience: feed.patience }.check(
+            &source,
+            schema,
+            &groups,
+            written.records,
+        )?;
+        returns::check(&source, schema, &groups)?;
+        dating::check_groups(feed, &source, &groups, written.records)?;
+        if let Some(registrar) = registrar.cloned() {
             source.look_up_with(
                 schema.strings,
                 Box::new(move |names| registrar.ids(names).map_err(|error| error.to_string())),
             );
         }
         let (skipped, check) = first_to_read(&groups, written.records);
-        Ok(Self {
-            source,
-            locations,
-            schema,
-            registrar,
-            groups,
-            skipped,
-            check,
-            sorted: Vec::new(),
-            reminders: None,
-            fault,
-        })
-    }
-
-    /// In a graph with times, sorts the groups that are to be read. `clock` is the graph's.
-    pub fn sort(&mut self, clock: Time, replay: Option<&Replay>) -> Result<()> {
-        if let (Some(replay), [export]) = (replay, &self.groups[..])
-            && self.schema.drops_idle()
-            && self.fault.is_none()
-            && export.files().count() == export.sources.len()
-        {
-            let (registrar, due) = (self.registrar.as_deref(), [clock, replay.latest]);
-            self.reminders =
-                Some(Reminders::of(&self.source, &self.schema, export, registrar, due)?);
-            // Some may follow the last record, so even a finished export is read again.
-            (self.skipped, self.check) = (0, Check::Digest(0));
-        }
-        let mut before = self.groups[..self.skipped].iter().filter_map(|it| it.group.latest).max();
-        for group in &mut self.groups[self.skipped..] {
-            self.sorted.push(SortedGroup::new(
-                &self.source,
-                &self.schema,
-                group,
-                (clock, before),
-                self.registrar.as_deref(),
-            )?);
-            before = before.max(group.group.latest);
-        }
-        let latest = self.groups[self.skipped..].iter().filter_map(|it| it.group.latest).max();
-        check_export_clock(
-            &self.source,
-            &self.schema,
-            latest,
-            replay.map_or(clock, |it| it.latest.max(clock)),
-        )
+        let (schema, sorted) = (schema.clone(), Vec::new());
+        Ok(Self { source, locations, schema, groups, skipped, check, sorted, fault })
     }
 
     /// The order of the files, as it is saved.
@@ -152,20 +155,13 @@ impl Files {
             check: self.check,
             sum: gone().fold(0, |sum, it| it.sum.wrapping_add(sum)),
             group_ends: read.iter().map(Placed::end).collect(),
-            latest: skipped.iter().filter_map(|it| it.group.latest).max(),
         }
     }
 
     /// Passes on the records, group after group.
     pub fn read(self, mut each: impl FnMut(Record)) -> Result<()> {
         if self.schema.sorts(&self.source) {
-            let read = |each: &mut dyn FnMut(Record)| {
-                self.sorted.iter().try_for_each(|group| group.read(&self.schema, &mut *each))
-            };
-            match &self.reminders {
-                Some(reminders) => reminders.merge(read, each)?,
-                None => read(&mut each)?,
-            }
+            self.sorted.iter().try_for_each(|group| group.read(&self.schema, &mut each))?;
         } else {
             let mut pieces = self.groups[self.skipped..].iter().flat_map(|it| &it.sources);
             pieces

@@ -1,139 +1,123 @@
-//! An input as a sequence of records, the same every time that it is read.
+//! The files of an input, and their records, which are the same every time that they are read.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::time::SystemTime;
 
 use anyhow::Result;
 use shoal_client::Time;
 use shoal_import::source::{Source, Tables};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::order::{PieceSource, Table};
+use super::contents::Contents;
+use super::record::{NO_HINT, Record};
 use super::target::Target;
 
-/// The value that stands for no placement hint.
-pub const NO_HINT: i64 = -1;
+/// A hash of a file's table and of its path within that table's folder. It is never zero.
+pub type Tag = u64;
 
-/// An edge or a row. For each node that the record names, `near` may give a placement hint: an existing
-/// node beside which to store that node, if it is new.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Table {
+    Nodes,
+    Edges,
+}
+
+/// One file of the input.
 #[derive(Clone)]
-pub enum Record {
-    Edge {
-        src: i64,
-        dst: i64,
-        time: Option<Time>,
-        /// When it became known, if the input says so.
-        known_at: Option<Time>,
-        attr: Box<[u8]>,
-        e_id: Option<i64>,
-        near: [i64; 2],
-        /// Rows with which to create its ends, if those do not exist. 0 stands for `src`, and 1 for `dst`.
-        first_rows: Vec<(usize, Box<[u8]>)>,
-        /// Its relation, if the input has several.
-        target: Option<Arc<Target>>,
-    },
-    Row {
-        id: i64,
-        x: Box<[u8]>,
-        time: Option<Time>,
-        /// When it became known, if an export says so.
-        known_at: Option<Time>,
-        near: i64,
-        /// Whether an export marks it as its node's first.
-        is_first: bool,
-        /// Whether an export says that it is left out if a slower feed creates its node sooner.
-        only_creates: bool,
-        /// When its node was last active, if an export says so.
-        last_active: Option<Time>,
-        /// Whether it is a [reminder](super::activity), and so is not counted.
-        is_reminder: bool,
-        /// If an edge has [brought it along](super::brought) already, the time at which that may have created its
-        /// node.
-        brought_at: Option<Time>,
-        /// Its type and its groups, if the input has several.
-        target: Option<Arc<Target>>,
-    },
+pub struct File {
+    pub name: String,
+    pub table: Table,
+    pub modified: Option<u32>,
+    pub chunks: Range<usize>,
+    pub records: u64,
+    pub tag: Tag,
 }
 
-impl Record {
-    /// Extends `before`, the digest of all earlier records, with this record. Hints are left out,
-    /// since they change nothing that a read returns.
-    pub fn chain(&self, before: u64) -> u64 {
-        let (numbers, bytes) = match self {
-            Self::Edge { src, dst, time, attr, e_id, .. } => {
-                ([Some(*src), Some(*dst), *time, *e_id], attr)
-            }
-            Self::Row { id, x, time, .. } => ([Some(*id), *time, None, None], x),
-        };
-        digest(before, &numbers, bytes)
+/// Where a run finds some consecutive records of one file.
+#[derive(Default)]
+pub struct PieceSource {
+    /// `None` if it has been deleted.
+    pub file: Option<File>,
+    /// Which of the file's records the piece has.
+    pub rows: Range<u64>,
+    pub standing: Standing,
+    /// Its records, up to any that is at `fault`.
+    pub contents: Contents,
+    pub fault: Option<anyhow::Error>,
+    /// Whether a record that cannot be read may follow the piece.
+    pub ends_at_fault: bool,
+}
+
+/// How a piece compares with the saved order.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    #[default]
+    Same,
+    /// It was not wholly written, and has other records now.
+    Changed,
+    New,
+}
+
+impl PieceSource {
+    pub fn gone(records: u64) -> Self {
+        Self { rows: 0..records, ..Self::default() }
     }
 
-    /// A hash of this record alone.
-    pub fn hash(&self) -> u64 {
-        self.chain(0)
+    pub fn unread(file: &File, rows: Range<u64>, standing: Standing) -> Self {
+        Self { file: Some(file.clone()), rows, standing, ..Self::default() }
     }
 
-    /// A hash of what tells an edge from others between its ends: its id and its time, or without those all of it.
-    pub fn mark(&self) -> u64 {
-        match [self.e_id(), self.time()] {
-            [None, None] => self.hash(),
-            numbers => digest(0, &numbers, &[]),
+    pub fn records(&self) -> u64 {
+        self.rows.end - self.rows.start
+    }
+
+    /// Whether its file is there, and belongs to this table.
+    pub fn is_of(&self, table: Table) -> bool {
+        self.file.as_ref().is_some_and(|it| it.table == table)
+    }
+
+    /// Reads it up to any record that is at fault, and notes its contents and that fault. A file that cannot be
+    /// fetched is an error, since nothing is then known of its contents.
+    pub fn survey(&mut self, source: &Tables, schema: &Target) -> Result<()> {
+        let (mut contents, salt) = (Contents::default(), schema.salt());
+        match read_piece(source, self, schema, |record| contents.add(record.hash(), record, salt)) {
+            Err(error) if is_unreadable(&error) => return Err(error),
+            read => (self.contents, self.fault) = (contents, read.err()),
         }
-    }
-
-    /// A hash of the nodes that it names.
-    pub fn ends(&self) -> u64 {
-        match *self {
-            Self::Edge { src, dst, .. } => digest(0, &[Some(src), Some(dst)], &[]),
-            Self::Row { id, .. } => digest(0, &[Some(id)], &[]),
-        }
-    }
-
-    /// A hash of an edge's id and its ends, which a correction of its time leaves as they are.
-    pub fn id_and_ends(&self) -> Option<u64> {
-        Some(digest(self.ends(), &[Some(self.e_id()?)], &[]))
-    }
-
-    /// When it became known, if the input says so beside its time.
-    pub fn arrival(&self) -> Option<Time> {
-        match *self {
-            Self::Edge { known_at, .. } => known_at,
-            Self::Row { time, known_at, .. } => known_at.filter(|_| known_at != time),
-        }
-    }
-
-    pub fn e_id(&self) -> Option<i64> {
-        if let Self::Edge { e_id, .. } = self { *e_id } else { None }
-    }
-
-    /// Every node and hint that the record names by a string. See [`Target::strings`].
-    pub fn strings(
-        &mut self,
-        [of_rows, of_src, of_dst]: [bool; 3],
-    ) -> impl Iterator<Item = &mut i64> {
-        let nodes = match self {
-            Self::Edge { src, dst, near: [src_near, dst_near], .. } => {
-                [of_src.then_some([src, src_near]), of_dst.then_some([dst, dst_near])]
-            }
-            Self::Row { id, near, .. } => [of_rows.then_some([id, near]), None],
-        };
-        nodes.into_iter().flatten().flatten()
-    }
-
-    pub fn time(&self) -> Option<Time> {
-        let (Self::Edge { time, .. } | Self::Row { time, .. }) = self;
-        *time
-    }
-
-    /// When it became known, as far as the input says.
-    pub fn known_at(&self) -> Option<Time> {
-        let (Self::Edge { time, known_at, .. } | Self::Row { time, known_at, .. }) = self;
-        known_at.or(*time)
+        Ok(())
     }
 }
 
-fn digest(before: u64, numbers: &[Option<i64>], bytes: &[u8]) -> u64 {
-    let add = |digest, number: &i64| xxh3_64_with_seed(&number.to_le_bytes(), digest);
-    xxh3_64_with_seed(bytes, numbers.iter().flatten().fold(before, add))
+/// The files of nodes and then the files of edges, each in the order of their names.
+pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
+    let mut files = Vec::new();
+    let tables: [(_, _, Vec<_>); 2] = [
+        (Table::Nodes, nodes_at, source.node_chunks().collect()),
+        (Table::Edges, edges_at, source.edge_chunks().collect()),
+    ];
+    for (table, folder, chunks) in tables {
+        let mut start = 0;
+        for group in chunks.chunk_by(|a, b| a.0 == b.0) {
+            let path = group[0].0.strip_prefix(folder).unwrap_or(group[0].0);
+            let hash = xxh3_64_with_seed(path.trim_start_matches('/').as_bytes(), table as u64);
+            let records = group.iter().map(|&(_, rows)| rows).sum();
+            let about = std::fs::metadata(group[0].0).ok();
+            files.push(File {
+                name: group[0].0.into(),
+                table,
+                modified: about.and_then(|it| it.modified().ok()).map(hash_of_time),
+                chunks: start..start + group.len(),
+                records,
+                tag: hash.max(1),
+            });
+            start += group.len();
+        }
+    }
+    files
+}
+
+fn hash_of_time(time: SystemTime) -> u32 {
+    let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    xxh3_64_with_seed(&time.as_nanos().to_le_bytes(), 0) as u32
 }
 
 /// Whether a file could not be listed or fetched, as when it is deleted meanwhile.
@@ -173,11 +157,6 @@ pub fn read_piece(
                     known_at,
                     near: hint(run.near, at),
                     is_first,
-                    only_creates: run.only_creates(at),
-                    last_active: run.last_active.get(at).copied(),
-                    is_reminder: false,
-                    brought_at: None,
-                    target: None,
                 });
             }
             Ok(())
@@ -198,7 +177,6 @@ pub fn read_piece(
                     e_id,
                     near,
                     first_rows: Vec::new(),
-                    target: None,
                 });
             }
             Ok(())

@@ -10,14 +10,13 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use shoal_client::{Dtype, Time};
-use shoal_import::source::{Casts, Columns, KNOWN_AT, Role};
+use shoal_import::source::{Casts, Columns, KNOWN_AT, Role, TIME, whole_number};
 use shoal_types::dating;
 use shoal_types::{ColumnMatch, ColumnSet, Given, Group, Unfit, is_same_name};
 
-use super::input::{NO_HINT, Record};
+use super::record::{NO_HINT, Record};
 use super::target::Target;
 use crate::clock::parse_time;
-use crate::tables;
 
 const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"#;
 
@@ -68,6 +67,17 @@ impl Fields<'_> {
                 .with_context(|| format!("cannot read the field {name:?}")),
             ColumnMatch::Several(_) => bail!("several fields are called {name:?}"),
         }
+    }
+
+    /// A field as an integer, unless it is missing or null. As in CSV, `"17"` and `17.0` are 17.
+    fn integer(&self, name: &str) -> Result<Option<i64>> {
+        let Some((value, at)) = self.value(name)?.zip(self.find(name).first()) else {
+            return Ok(None);
+        };
+        let text = self.0[at].1.get();
+        let whole =
+            value.as_i64().or_else(|| whole_number(value.as_str().unwrap_or(text).as_bytes()));
+        whole.map(Some).with_context(|| format!("the {name} {text} is not an integer"))
     }
 
     /// The value of a field, unless it is missing or null.
@@ -151,10 +161,6 @@ fn number(value: &Value) -> Option<Given<'_>> {
     }
 }
 
-fn integer(name: &str, value: &Value) -> Result<i64> {
-    value.as_i64().with_context(|| format!("the {name} {value} is not an integer"))
-}
-
 /// Makes records of lines.
 pub struct Parser<'a> {
     schema: &'a Target,
@@ -202,98 +208,84 @@ impl<'a> Parser<'a> {
             && !self.attributes.iter().any(is_attribute);
         match (line.value(src)?, line.value(dst)?) {
             // An edge may have an `id` too, which is ignored. A row beside it would be lost.
-            (Some(src), Some(dst)) if !(expects_row && has_row()) => self.edge(&line, [&src, &dst]),
+            (Some(_), Some(_)) if !(expects_row && has_row()) => self.edge(&line),
             (None, None) if line.has(id) => self.row(&line),
             _ => bail!("it is neither an edge nor a row: {FORMS}"),
         }
     }
 
-    fn edge(&mut self, line: &Fields, [src, dst]: [&Value; 2]) -> Result<Record> {
+    fn edge(&mut self, line: &Fields) -> Result<Record> {
         let Self { schema, columns, .. } = *self;
         ensure!(schema.edge_type.is_some(), "it is an edge: say its type with --edge-type");
         let missing = |name: &str| format!("the edge has no {name:?}");
-        let (mut time, mut known_at, mut e_id) = (None, None, None);
-        if let Some(name) = &columns.time {
-            time = Some(self.time(line, name)?.with_context(|| missing(name))?);
-        }
-        let is_edge_data =
-            columns.edge_attr.iter().chain(&columns.edge_id).any(|it| it == KNOWN_AT);
-        if time.is_some() || (columns.graph_has_times && !is_edge_data) {
-            let arrived = self.time(line, KNOWN_AT)?;
-            known_at = arrived.map(|it| dating::known_at(time.unwrap_or(Time::MIN), it));
-        }
-        if let Some(name) = &columns.edge_id {
-            e_id = Some(integer(name, &line.value(name)?.with_context(|| missing(name))?)?);
-        }
+        let name =
+            columns.times_of_edges().find(|it| line.has(it)).or(columns.times_of_edges().next());
+        let time =
+            name.map(|name| self.time(line, name)?.with_context(|| missing(name))).transpose()?;
+        let heeds_known_at = columns.heeds_known_at_of_edges(name.map(String::as_str));
+        let known_at = if heeds_known_at { self.known_at(line, time)? } else { None };
+        let e_id = columns
+            .edge_id
+            .as_ref()
+            .map(|it| line.integer(it)?.with_context(|| missing(it)))
+            .transpose()?;
         let attr = self.attributes.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
         let [_, of_src, of_dst] = schema.strings;
-        let (src, dst) = (self.node("src", src, of_src)?, self.node("dst", dst, of_dst)?);
+        let (src, dst) =
+            (self.node(line, &columns.src, of_src)?, self.node(line, &columns.dst, of_dst)?);
         let near = [self.hint(line, "src_near", of_src)?, self.hint(line, "dst_near", of_dst)?];
-        Ok(Record::Edge {
-            src,
-            dst,
-            time,
-            known_at,
-            attr: attr.unwrap_or_default(),
-            e_id,
-            near,
-            first_rows: Vec::new(),
-            target: None,
-        })
+        let (attr, first_rows) = (attr.unwrap_or_default(), Vec::new());
+        Ok(Record::Edge { src, dst, time, known_at, attr, e_id, near, first_rows })
     }
 
     fn row(&mut self, line: &Fields) -> Result<Record> {
         let Self { schema, columns, .. } = *self;
         ensure!(schema.node_type.is_some(), "it is a node: say its type with --node-type");
-        let read = [Some(&columns.id[..]), columns.time.as_deref(), Some("near")];
+        let name = columns.times_of_rows().find(|it| line.has(it)).map(String::as_str);
+        let heeds_known_at = columns.heeds_known_at_of_rows(name);
+        let read = [Some(&columns.id[..]), name, heeds_known_at.then_some(KNOWN_AT), Some("near")];
         let is_unread = |name: &&str| !read.iter().flatten().any(|it| is_same_name(it, name));
         schema.check_unread(line.0.iter().map(|(name, _)| &*name.0).filter(is_unread))?;
         let x = self.features.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
-        let mut time = None;
-        if let Some(name) = &columns.time {
-            // A row needs no time, so nothing else would show that the name is wrong.
-            ensure!(
-                name == tables::TIME || line.has(name),
-                "it has no {name:?}: give a row null to use the graph's latest time"
-            );
-            time = self.time(line, name)?;
+        // A row needs no time, so nothing else would show that the name is wrong.
+        if let Some(named) = columns.time.as_ref().filter(|it| name.is_none() && *it != TIME) {
+            bail!("it has no {named:?}: give a row null to use the graph's latest time");
         }
-        let id = self.node("id", &line.get(&columns.id)?.unwrap_or_default(), schema.strings[0])?;
+        let time = name.map(|name| self.time(line, name)).transpose()?.flatten();
+        let known_at = if heeds_known_at { self.known_at(line, time)? } else { None };
+        let id = self.node(line, &columns.id, schema.strings[0])?;
         let near = self.hint(line, "near", schema.strings[0])?;
-        Ok(Record::Row {
-            id,
-            x: x.unwrap_or_default(),
-            time,
-            known_at: None,
-            near,
-            is_first: false,
-            only_creates: false,
-            last_active: None,
-            is_reminder: false,
-            brought_at: None,
-            target: None,
-        })
+        Ok(Record::Row { id, x: x.unwrap_or_default(), time, known_at, near, is_first: false })
     }
 
     fn time(&self, line: &Fields, name: &str) -> Result<Option<Time>> {
         let unit = self.schema.graph_times.and_then(|timed| timed.unit);
-        let time = line.value(name)?.map(|value| match &value {
-            Value::String(text) => parse_time(text, unit, self.columns.casts.round),
-            number => integer(name, number),
-        });
-        time.transpose()
+        line.integer(name).or_else(|error| match line.value(name)? {
+            Some(Value::String(text)) => {
+                parse_time(&text, unit, self.columns.casts.round).map(Some)
+            }
+            _ => Err(error),
+        })
     }
 
-    fn hint(&mut self, line: &Fields, name: &str, is_string: bool) -> Result<i64> {
-        line.value(name)?.map_or(Ok(NO_HINT), |value| self.node(name, &value, is_string))
+    /// When a record of this `time` became known, if the line says so.
+    fn known_at(&self, line: &Fields, time: Option<Time>) -> Result<Option<Time>> {
+        Ok(self.time(line, KNOWN_AT)?.map(|it| dating::known_at(time.unwrap_or(Time::MIN), it)))
     }
 
-    fn node(&mut self, field: &str, value: &Value, is_string: bool) -> Result<i64> {
+    fn hint(&mut self, line: &Fields, field: &str, is_string: bool) -> Result<i64> {
+        line.value(field)?.map_or(Ok(NO_HINT), |_| self.node(line, field, is_string))
+    }
+
+    fn node(&mut self, line: &Fields, field: &str, is_string: bool) -> Result<i64> {
         let Some(table) = self.schema.names().filter(|_| is_string) else {
-            return integer(field, value);
+            return line
+                .integer(field)?
+                .with_context(|| format!("the {field} null is not an integer"));
         };
-        let Value::String(name) = value else {
-            bail!("the {field} {value} is not a string, as this graph's ids are");
+        let name = match line.get(field)?.unwrap_or_default() {
+            Value::String(name) => name,
+            value => bail!("the {field} {value} is not a string, as this graph's ids are"),
         };
         let width = table.width as usize;
         ensure!(
@@ -301,7 +293,7 @@ impl<'a> Parser<'a> {
             "the {field} {name:?} is longer than the {width} bytes that this graph was imported with: \
              shorten it"
         );
-        self.strings.push(name.clone());
+        self.strings.push(name);
         Ok(self.strings.len() as i64 - 1)
     }
 }

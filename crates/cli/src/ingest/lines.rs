@@ -5,9 +5,9 @@ use std::io::{BufRead, BufReader, Read};
 use anyhow::{Context, Result};
 use shoal_import::source::Columns;
 
-use super::input::{NO_HINT, Record};
 use super::line::Parser;
 use super::names::Registrar;
+use super::record::{NO_HINT, Record};
 use super::target::Target;
 
 const MAX_LINE_BYTES: u64 = 16 << 20;

@@ -11,10 +11,11 @@ use anyhow::Result;
 use shoal_client::{Call, Client, Error, Source, Subgraphs, Time, TimeRules, TypedSample};
 use shoal_import::source::Tables;
 
-use super::contents::FEW_EDGES;
-use super::input::{NO_HINT, Record, read_piece};
-use super::order::{PieceSource, Placed, Standing};
+use super::input::{PieceSource, Standing, read_piece};
+use super::order::Placed;
+use super::record::{NO_HINT, Record};
 use super::repeats::{Latest, latest, repeated};
+use super::tally::FEW_EDGES;
 use super::target::Target;
 use crate::patience::patiently;
 
@@ -125,7 +126,6 @@ impl Lookup<'_> {
             e_id: values.e_id.as_ref().map(|it| it[at]),
             near: [NO_HINT; 2],
             first_rows: Vec::new(),
-            target: None,
         });
         Ok(edges.map(|it| it.hash()).collect())
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_client::{Call, Client, Error, Found, Names};
 
-use super::input::{NO_HINT, Record};
+use super::record::{NO_HINT, Record};
 use crate::patience::{may_pass, patiently};
 
 /// Gives every string an integer id.
@@ -127,11 +127,6 @@ impl Registrar {
             ids => ids?,
         };
         Ok(self.stand_ins.lock().fill_in(ids, names)?)
-    }
-
-    /// The id of each string. It waits for the cluster, and gives no stand-ins.
-    pub fn register(&self, names: &[&str]) -> Result<Vec<i64>, Error> {
-        patiently(self.patience, || self.names.register(names, &Call::default()))
     }
 
     /// Says that the records which are in the graph have been passed over.

@@ -7,9 +7,10 @@ use anyhow::Result;
 use shoal_import::source::Tables;
 use zerocopy::IntoBytes;
 
-use super::input::{Record, read_piece};
+use super::input::{Table, read_piece};
 use super::names::Registrar;
-use super::order::{Placed, Table};
+use super::order::Placed;
+use super::record::Record;
 use super::scratch::{Items, Scratch};
 use super::target::Target;
 

@@ -9,17 +9,11 @@
 //! together, so later runs add nothing to it. A group that is wholly written is not read in order again: those
 //! of its files that are still there are only compared with their digests.
 
-use std::ops::Range;
-use std::time::SystemTime;
-
 use shoal_client::Time;
-use shoal_import::source::Tables;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::contents::{Contents, Sketch};
-
-/// A hash of a file's table and of its path within that table's folder. It is never zero.
-type Tag = u64;
+use super::contents::{Contents, FEW_RECORDS, Sketch};
+use super::input::{File, PieceSource, Standing, Table, Tag};
 
 /// The order names at least this many of the files that were deleted. Older ones are only counted, as a piece
 /// with the tag [`FORGOTTEN`], so that a feed can go on for ever.
@@ -32,26 +26,6 @@ const TALLIED_FILES: usize = 128;
 
 /// What a saved order begins with. That of an earlier release is a bare list of tags.
 const HEAD: [u8; 8] = [0; 8];
-
-/// A file with no more records than this is small.
-pub const FEW_RECORDS: u64 = 1000;
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Table {
-    Nodes,
-    Edges,
-}
-
-/// One file of the input.
-#[derive(Clone)]
-pub struct File {
-    pub name: String,
-    pub table: Table,
-    modified: Option<u32>,
-    pub chunks: Range<usize>,
-    pub records: u64,
-    tag: Tag,
-}
 
 /// A file's share of a group. That is the whole file, unless it has grown since it was first read.
 #[derive(Clone, Default)]
@@ -261,49 +235,6 @@ pub struct Placed {
     pub lacks_a_file: bool,
 }
 
-#[derive(Default)]
-pub struct PieceSource {
-    /// `None` if it has been deleted.
-    pub file: Option<File>,
-    /// Which of the file's records the piece has.
-    pub rows: Range<u64>,
-    pub standing: Standing,
-    /// Its records, up to any that is at `fault`.
-    pub contents: Contents,
-    pub fault: Option<anyhow::Error>,
-    /// Whether a record that cannot be read may follow the piece.
-    pub ends_at_fault: bool,
-}
-
-/// How a piece compares with the saved order.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
-    #[default]
-    Same,
-    /// It was not wholly written, and has other records now.
-    Changed,
-    New,
-}
-
-impl PieceSource {
-    pub fn gone(records: u64) -> Self {
-        Self { rows: 0..records, ..Self::default() }
-    }
-
-    pub fn unread(file: &File, rows: Range<u64>, standing: Standing) -> Self {
-        Self { file: Some(file.clone()), rows, standing, ..Self::default() }
-    }
-
-    pub fn records(&self) -> u64 {
-        self.rows.end - self.rows.start
-    }
-
-    /// Whether its file is there, and belongs to this table.
-    pub fn is_of(&self, table: Table) -> bool {
-        self.file.as_ref().is_some_and(|it| it.table == table)
-    }
-}
-
 impl Placed {
     pub fn new(group: Group, start: u64) -> Self {
         Self { group, start, sources: Vec::new(), lacks_a_file: false }
@@ -354,37 +285,4 @@ impl Placed {
         });
         self.sources.push(from);
     }
-}
-
-/// The files of nodes and then the files of edges, each in the order of their names.
-pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
-    let mut files = Vec::new();
-    let tables: [(_, _, Vec<_>); 2] = [
-        (Table::Nodes, nodes_at, source.node_chunks().collect()),
-        (Table::Edges, edges_at, source.edge_chunks().collect()),
-    ];
-    for (table, folder, chunks) in tables {
-        let mut start = 0;
-        for group in chunks.chunk_by(|a, b| a.0 == b.0) {
-            let path = group[0].0.strip_prefix(folder).unwrap_or(group[0].0);
-            let hash = xxh3_64_with_seed(path.trim_start_matches('/').as_bytes(), table as u64);
-            let records = group.iter().map(|&(_, rows)| rows).sum();
-            let about = std::fs::metadata(group[0].0).ok();
-            files.push(File {
-                name: group[0].0.into(),
-                table,
-                modified: about.and_then(|it| it.modified().ok()).map(hash_of_time),
-                chunks: start..start + group.len(),
-                records,
-                tag: hash.max(1),
-            });
-            start += group.len();
-        }
-    }
-    files
-}
-
-fn hash_of_time(time: SystemTime) -> u32 {
-    let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    xxh3_64_with_seed(&time.as_nanos().to_le_bytes(), 0) as u32
 }

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, ensure};
-use shoal_client::Time;
 
 use super::batch::{Batch, Rules};
-use super::input::Record;
 use super::names::Registrar;
 use super::passing::Passing;
+use super::record::Record;
 
 const VERSION: u8 = 2;
 /// The version of a progress that has `rounds_once`.
@@ -62,9 +61,7 @@ impl Progress {
     }
 
     fn add(&mut self, record: &Record, salt: u64, group_ends: &[u64]) {
-        if matches!(record, Record::Row { is_reminder: true, .. }) {
-            return;
-        } else if !group_ends.is_empty() {
+        if !group_ends.is_empty() {
             let before = if group_ends.contains(&self.records) { 0 } else { self.sum };
             self.sum = before.wrapping_add(record.hash());
         }
@@ -78,8 +75,6 @@ pub struct Start {
     pub check: Check,
     /// Their share of [`Progress::sum`].
     pub sum: u64,
-    /// Their latest time, if it is known.
-    pub latest: Option<Time>,
     /// The number of records at the end of each group of files that follows.
     pub group_ends: Vec<u64>,
 }
@@ -88,7 +83,7 @@ impl Start {
     /// For lines, of which so many are missing.
     pub fn after(records: u64) -> Self {
         let check = if records == 0 { Check::Digest(0) } else { Check::Nothing };
-        Self { records, check, sum: 0, latest: None, group_ends: Vec::new() }
+        Self { records, check, sum: 0, group_ends: Vec::new() }
     }
 }
 
@@ -125,10 +120,6 @@ pub struct Backlog {
     /// What in `passed` can be compared with the bookmark. Its digest can, once the bookmark's has been adopted.
     check: Check,
     group_ends: Vec<u64>,
-    /// How many of the first records the last write has had. The progress does not count reminders.
-    pub acknowledged: usize,
-    /// The latest time among the records that `passed` counts.
-    pub latest: Option<Time>,
     /// It is told of the records that are passed, if the graph is a copy of another in the cluster.
     pub passing: Option<Arc<Passing>>,
 }
@@ -136,7 +127,7 @@ pub struct Backlog {
 impl Backlog {
     pub fn new(
         arrivals: Receiver<Record>,
-        Start { records, check, sum, latest, group_ends }: Start,
+        Start { records, check, sum, group_ends }: Start,
         registrar: Option<Arc<Registrar>>,
         salt: u64,
     ) -> Self {
@@ -150,8 +141,6 @@ impl Backlog {
             passed,
             check,
             group_ends,
-            latest,
-            acknowledged: 0,
             passing: None,
         }
     }
@@ -187,15 +176,13 @@ impl Backlog {
             .as_ref()
             .filter(|_| matches!(self.check, Check::Digest(_)))
             .map(|it| it.trail());
-        while self.passed.records < count || self.acknowledged > 0 {
-            self.acknowledged = self.acknowledged.saturating_sub(1);
+        while self.passed.records < count {
             trail.iter_mut().for_each(|it| it.push(self.passed.records, self.passed.digest));
             self.wait_for_next(count - self.passed.records, true)?;
             let short =
                 || format!("the input ends before the {count} records that are in the graph");
             let record = self.held.pop_front().with_context(short)?;
             self.passed.add(&record, self.salt, &self.group_ends);
-            self.latest = self.latest.max(record.known_at());
         }
         let are_the_same = match self.check {
             Check::Digest(_) => self.passed.digest == written.digest,

@@ -15,9 +15,11 @@ use anyhow::{Result, anyhow};
 use shoal_client::Time;
 use shoal_import::source::Tables;
 
-use super::contents::{Contents, FEW_EDGES, Sketch};
-use super::input::{Record, read_piece};
-use super::order::{File, Piece, PieceSource, Placed, Standing};
+use super::contents::{Contents, Sketch};
+use super::input::{File, PieceSource, Standing, read_piece};
+use super::order::{Piece, Placed};
+use super::record::Record;
+use super::tally::FEW_EDGES;
 use super::target::Target;
 
 /// The error for a file that repeats written records.

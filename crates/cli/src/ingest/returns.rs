@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use shoal_import::source::Tables;
 
 use super::contents::Sketch;
-use super::input::read_piece;
-use super::order::{File, Piece, PieceSource, Placed, Standing};
+use super::input::{File, PieceSource, Standing, read_piece};
+use super::order::{Piece, Placed};
 use super::repeats::{latest, repeated};
 use super::tally::Recount;
 use super::target::Target;

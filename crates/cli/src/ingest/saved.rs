@@ -18,7 +18,7 @@ use shoal_protocol::bookmarks::{FILES_PREFIX, PARENT, Parent};
 use shoal_types::GraphId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Ingest;
+use super::feed::Feed;
 use super::order::Order;
 use super::progress::Progress;
 use crate::patience::{is_passing, patiently};
@@ -55,14 +55,14 @@ impl Saved {
     }
 }
 
-impl Ingest {
+impl Feed {
     /// The progress, and the order that it names.
-    pub(super) fn load(&self) -> Result<(Progress, Saved)> {
+    pub fn load(&self) -> Result<(Progress, Saved)> {
         self.load_of(None)
     }
 
     /// The order of this input in the graph that this one is a copy of, if more than so many `records` are written there.
-    pub(super) fn parents_order(&self, records: u64) -> Result<Order> {
+    pub fn parents_order(&self, records: u64) -> Result<Order> {
         let Some(Parent(parent, _)) = Parent::decode(&self.bookmark(PARENT)?) else {
             return Ok(Order::default());
         };
@@ -75,15 +75,6 @@ impl Ingest {
             Some(Error::InvalidArgument(_)) => Ok(Order::default()),
             _ => Err(error),
         })
-    }
-
-    pub(super) fn progress_of(&self, graph: Option<GraphId>) -> Result<Progress> {
-        let foreign = || format!("another program uses the name {:?}", self.name);
-        Progress::decode(&self.bookmark_of(graph, &self.name)?).with_context(foreign)
-    }
-
-    pub(super) fn bookmark_of(&self, graph: Option<GraphId>, name: &str) -> Result<Vec<u8>, Error> {
-        patiently(self.patience, || self.client.bookmark_of(graph, name, &Call::default()))
     }
 
     fn load_of(&self, graph: Option<GraphId>) -> Result<(Progress, Saved)> {
@@ -115,7 +106,7 @@ impl Ingest {
     }
 
     /// Stores an order without switching to it. It shares the first pages of `present` that it can.
-    pub(super) fn store(&self, order: &[u8], present: &Saved) -> Result<Saved> {
+    pub fn store(&self, order: &[u8], present: &Saved) -> Result<Saved> {
         let mut pieces = order.chunks(PAGE_BYTES).peekable();
         let shared = present.pages.iter().take_while(|it| pieces.next_if_eq(&&it.1[..]).is_some());
         let mut new = Saved { pages: shared.cloned().collect(), ..Saved::default() };
@@ -135,7 +126,7 @@ impl Ingest {
     }
 
     /// Deletes the pages of `other` that the `present` order does not use.
-    pub(super) fn discard(&self, other: &Saved, present: &Saved) -> Result<()> {
+    pub fn discard(&self, other: &Saved, present: &Saved) -> Result<()> {
         self.pages_beyond(other, present).iter().try_for_each(|name| self.set(name, &[]))
     }
 
@@ -147,14 +138,14 @@ impl Ingest {
     }
 
     /// The names of all the pages of this input that are in the catalog, in use or not.
-    pub(super) fn list_pages(&self) -> Result<Vec<String>> {
+    pub fn list_pages(&self) -> Result<Vec<String>> {
         let (_, all) = patiently(self.patience, || self.client.bookmarks(&Call::default()))?;
         let prefix = self.prefix();
         Ok(all.into_keys().filter(|name| name.starts_with(&prefix)).collect())
     }
 
     /// Deletes the pages that were `listed` before the progress switched to `present`, unless it uses them.
-    pub(super) fn sweep(&self, listed: &[String], present: &Saved) -> Result<()> {
+    pub fn sweep(&self, listed: &[String], present: &Saved) -> Result<()> {
         let used: HashSet<_> = present.pages.iter().map(|page| self.page_name(page.0)).collect();
         listed.iter().filter(|&name| !used.contains(name)).try_for_each(|name| self.set(name, &[]))
     }
@@ -182,7 +173,7 @@ impl Ingest {
         format!("{}page {page}", self.prefix())
     }
 
-    pub(super) fn prefix(&self) -> String {
+    fn prefix(&self) -> String {
         format!("{FILES_PREFIX}{:016x}, ", xxh3_64(self.name.as_bytes()))
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! Rows without times are dated as in one write with the edges. They come after the last edge, and
 //! the first edge of each node brings that node's row along, in case the node is new.
-//! [Only one of the two](super::brought) is stored. But such a row is the [oldest](OldestRows) of a node that has dated rows too.
+//! But such a row is the [oldest](OldestRows) of a node that has dated rows too.
 
 use std::time::SystemTime;
 
@@ -17,10 +17,11 @@ use shoal_types::dating::Undated;
 use shoal_types::{format_span, format_time};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::input::{NO_HINT, Record, read_piece};
+use super::input::{PieceSource, Table, read_piece};
 use super::names::Registrar;
 use super::oldest::OldestRows;
-use super::order::{PieceSource, Placed, Table};
+use super::order::Placed;
+use super::record::{NO_HINT, Record};
 use super::scratch::{Cursor, Items, Scratch};
 use super::target::Target;
 
@@ -37,37 +38,20 @@ struct Head {
     row: u64,
     nodes: [i64; 2],
     near: [i64; 2],
-    /// For a row, this says whether it only creates its node.
     e_id: i64,
 }
 
 pub struct SortedGroup {
     /// The rows and the edges.
     tables: [Items; 2],
-    first_rows: Option<FirstRows>,
-    /// The graph's clock before the first of these records, if that is known. Late edges are known from then.
-    begun_at: Time,
-    /// The import or an earlier group may have created nodes up to this time.
-    created_before: Option<Time>,
+    /// The rows that edges bring along, each after its [slot] and its placement hint.
+    first_rows: Option<Items>,
     /// What dates the rows that come last.
     undated: Undated,
 }
 
-/// The rows that edges bring along.
-struct FirstRows {
-    /// Each row, after its [slot] and its placement hint.
-    by_edge: Items,
-    /// The [place] of each, and when its edge became known.
-    by_place: Items,
-}
-
-/// Where the row begins in an item of [`FirstRows::by_edge`].
+/// Where the row begins in an item of [`SortedGroup::first_rows`].
 const ROW_AT: usize = 2 * size_of::<i64>();
-
-/// A number for one record of a piece. It rises in the order of the files.
-fn place(piece: u64, row: u64) -> i64 {
-    (piece << 40 | row) as i64
-}
 
 /// A number for one end of the edge that has this place among the sorted edges.
 fn slot(edge: i64, end: usize) -> i64 {
@@ -79,13 +63,12 @@ fn width(table: Table, schema: &Target) -> usize {
 }
 
 impl SortedGroup {
-    /// Sorts a group, and notes in it where each piece ends. `clock` is the graph's, and `before` is the
-    /// latest time of the groups before it.
+    /// Sorts a group, and notes in it where each piece ends. `clock` is the graph's.
     pub fn new(
         source: &Tables,
         schema: &Target,
         group: &mut Placed,
-        (clock, before): (Time, Option<Time>),
+        clock: Time,
         registrar: Option<&Registrar>,
     ) -> Result<Self> {
         let oldest =
@@ -96,11 +79,7 @@ impl SortedGroup {
         let first_rows = (group.group.rows_come_last && group.ends_with_edges())
             .then(|| first_rows(source, schema, group, &tables[1], registrar));
         let undated = Undated::ByLatest(Time::MIN);
-        // A group that has been sorted before may have been begun at an earlier clock.
-        let begun_at = if group.group.latest.is_some() { Time::MIN } else { clock };
-        let created_before = before.max(schema.graph_times.and_then(|it| it.last_time));
-        let mut sorted =
-            Self { first_rows: first_rows.transpose()?, begun_at, created_before, tables, undated };
+        let mut sorted = Self { first_rows: first_rows.transpose()?, tables, undated };
         let rules = schema.graph_times.unwrap_or_default();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Placed { group, sources, .. } = group;
@@ -158,19 +137,10 @@ impl SortedGroup {
 
     /// Passes on the records in order.
     pub fn read(&self, schema: &Target, mut each: impl FnMut(Record)) -> Result<()> {
-        let (first_rows, mut edges) = (self.first_rows.as_ref(), 0);
-        let mut brought = first_rows.map(|it| it.by_edge.cursor()).transpose()?;
-        let mut places = first_rows.map(|it| it.by_place.cursor()).transpose()?;
-        let mut brought_at = |place| {
-            let Some(places) = &mut places else { return anyhow::Ok(None) };
-            while places.integer(0).is_some_and(|it| it < place) {
-                places.advance()?;
-            }
-            let time = places.integer(1).filter(|_| places.integer(0) == Some(place));
-            Ok(time.map(|it| it.max(self.begun_at)).filter(|&it| Some(it) > self.created_before))
-        };
+        let (mut brought, mut edges) =
+            (self.first_rows.as_ref().map(Items::cursor).transpose()?, 0);
         self.merge(|table, head, rest| {
-            let Head { key, known_at, time, piece, row, nodes: [src, dst], mut near, e_id } = head;
+            let Head { key, known_at, time, nodes: [src, dst], mut near, e_id, .. } = head;
             let known_at = match self.undated {
                 Undated::ByEdges(last) if key == Time::MAX => last,
                 _ => known_at,
@@ -184,15 +154,6 @@ impl SortedGroup {
                     known_at,
                     near: near[0],
                     is_first: false,
-                    only_creates: e_id != 0,
-                    last_active: None,
-                    is_reminder: false,
-                    brought_at: if key == Time::MAX {
-                        brought_at(place(piece, row))?
-                    } else {
-                        None
-                    },
-                    target: None,
                 },
                 Table::Edges => {
                     let e_id = schema.edge_ids().then_some(e_id);
@@ -214,7 +175,6 @@ impl SortedGroup {
                         e_id,
                         near,
                         first_rows,
-                        target: None,
                     }
                 }
             });
@@ -249,7 +209,7 @@ fn sort(
     let mut marked = Ok(());
     let mut scratch = Scratch::new(width(table, schema))?;
     for (piece, from) in (0..).zip(&placed.sources).filter(|it| it.1.is_of(table)) {
-        let (mut rows, mut so_far) = (from.rows.clone(), None);
+        let mut rows = from.rows.clone();
         read_piece(source, from, schema, |record| {
             let [time, known_at] =
                 [record.time(), record.known_at()].map(|it| it.unwrap_or(Time::MIN));
@@ -257,25 +217,18 @@ fn sort(
                 if placed.group.is_sorted { (known_at, known_at) } else { (0, time) };
             let is_oldest = are_oldest.as_mut().and_then(Iterator::next).unwrap_or(Ok(false));
             let is_oldest = is_oldest.map_err(|error| marked = Err(error)) == Ok(true);
-            let comes_last = placed.group.rows_come_last && known_at == Time::MIN && !is_oldest;
-            so_far = so_far.max(record.known_at());
-            let key = match table {
-                Table::Nodes if comes_last => Time::MAX,
-                // An edge without any time may reflect those before it, as in a sequence. Only its own file says
-                // which those are, since another may be deleted.
-                Table::Edges if known_at == Time::MIN && placed.group.is_sorted => {
-                    so_far.or(from.contents.first_arrival).unwrap_or(Time::MAX)
-                }
-                _ => key,
+            // A record without any time may reflect all the others.
+            let comes_last = match table {
+                Table::Nodes => placed.group.rows_come_last && !is_oldest,
+                Table::Edges => placed.group.is_sorted,
             };
+            let key = if comes_last && known_at == Time::MIN { Time::MAX } else { key };
             let row = rows.next().unwrap_or(0);
             let head = Head { key, known_at, time, piece, row, ..Head::default() };
             let (head, rest, leads) = match record {
-                Record::Row { id, x, near, is_first, only_creates, .. } => (
-                    Head { nodes: [id; 2], near: [near; 2], e_id: only_creates.into(), ..head },
-                    x,
-                    is_first,
-                ),
+                Record::Row { id, x, near, is_first, .. } => {
+                    (Head { nodes: [id; 2], near: [near; 2], ..head }, x, is_first)
+                }
                 Record::Edge { src, dst, attr, e_id, near, .. } => {
                     (Head { nodes: [src, dst], near, e_id: e_id.unwrap_or(0), ..head }, attr, false)
                 }
@@ -294,38 +247,35 @@ fn first_rows(
     placed: &Placed,
     edges: &Items,
     registrar: Option<&Registrar>,
-) -> Result<FirstRows> {
+) -> Result<Items> {
     const NUMBER: usize = size_of::<i64>();
     let node_of = |id| registrar.map_or(Ok(id), |it| it.likely_id(id));
-    let (mut rows, mut named) = (Scratch::new(NUMBER + ROW_AT + schema.row_bytes())?, Ok(()));
-    for (piece, from) in (0..).zip(&placed.sources) {
+    let (mut rows, mut named) = (Scratch::new(ROW_AT + schema.row_bytes())?, Ok(()));
+    for from in &placed.sources {
         let Some(file) = from.file.as_ref().filter(|it| it.table == Table::Nodes) else { continue };
         // A fault among the edges has cut all rows off, and the edges before it still need theirs.
         let end = if from.rows.is_empty() { file.records } else { from.rows.end };
         let from = PieceSource::unread(file, from.rows.start..end, from.standing);
-        let mut places = from.rows.clone().map(|row| place(piece, row));
         read_piece(source, &from, schema, |record| {
-            let place = places.next().unwrap_or(0);
             let Record::Row { id, x, near, known_at: None, .. } = record else { return };
             match node_of(id) {
-                Ok(node) => rows.add(&[[node, place, near].as_bytes(), &x], false),
+                Ok(node) => rows.add(&[[node, near].as_bytes(), &x], false),
                 Err(error) => named = Err(error),
             }
         })?;
     }
     named?;
-    let (rows, mut ends) = (rows.finish()?, Scratch::new(3 * NUMBER)?);
+    let (rows, mut ends) = (rows.finish()?, Scratch::new(2 * NUMBER)?);
     let (mut edges, mut edge) = (edges.cursor()?, 0);
     while let Some((head, _)) = edges.item().and_then(|it| Head::read_from_prefix(it).ok()) {
         for (end, id) in head.nodes.into_iter().enumerate().filter(|it| schema.ends_have_rows[it.0])
         {
-            ends.add(&[[node_of(id)?, slot(edge, end), head.known_at].as_bytes()], false);
+            ends.add(&[[node_of(id)?, slot(edge, end)].as_bytes()], false);
         }
         edge += 1;
         edges.advance()?;
     }
     let (ends, mut by_edge) = (ends.finish()?, Scratch::new(ROW_AT + schema.row_bytes())?);
-    let mut by_place = Scratch::new(2 * NUMBER)?;
     let (mut rows, mut ends, mut previous) = (rows.cursor()?, ends.cursor()?, None);
     while let Some((node, row)) = rows.integer(0).zip(rows.item()) {
         while ends.integer(0).is_some_and(|end| end < node) {
@@ -333,12 +283,9 @@ fn first_rows(
         }
         let is_first = previous.replace(node) != Some(node);
         if let Some(end) = ends.item().filter(|_| is_first && ends.integer(0) == Some(node)) {
-            let (slot, time) = end[NUMBER..].split_at(NUMBER);
-            let (place, row) = row[NUMBER..].split_at(NUMBER);
-            by_edge.add(&[slot, row], false);
-            by_place.add(&[place, time], false);
+            by_edge.add(&[&end[NUMBER..], &row[NUMBER..]], false);
         }
         rows.advance()?;
     }
-    Ok(FirstRows { by_edge: by_edge.finish()?, by_place: by_place.finish()? })
+    by_edge.finish()
 }

@@ -6,8 +6,8 @@
 
 use std::collections::HashMap;
 
-use super::contents::FEW_EDGES;
-
+/// So many edges without times or ids may well come again, in the same order, by chance.
+pub const FEW_EDGES: u64 = 4;
 /// A tally has this many values at most: those with the least keys.
 const VALUES: usize = 16;
 /// So many equal counts show that edges have returned, even if many files are compared.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use shoal_client::{Schema, Timed};
 use shoal_import::source::{Columns, Source as _, Tables};
-use shoal_types::{Group, NodeType, Relation};
+use shoal_types::{Group, NodeType, Relation, is_same_name};
 
 use crate::tables;
 
@@ -38,6 +38,8 @@ pub struct Target {
     pub graph_times: Option<Timed>,
     /// See [`Columns::of_any_group`].
     of_any_group: Vec<String>,
+    /// See [`Columns::usual_times`].
+    usual_times: [Vec<String>; 2],
     /// Whether the nodes' type has a group of features, or has had one.
     has_had_groups: bool,
 }
@@ -80,15 +82,6 @@ impl Target {
         Ok(Self::of(graph, nodes, groups, relation))
     }
 
-    /// Some groups of a type. Without any, its rows only name their nodes.
-    pub fn of_groups(graph: &Schema, nodes: &NodeType, groups: Vec<Group>) -> Self {
-        Self::of(graph, Some(nodes), groups, None)
-    }
-
-    pub fn of_relation(graph: &Schema, relation: &Relation) -> Self {
-        Self::of(graph, None, Vec::new(), Some(relation))
-    }
-
     fn of(
         graph: &Schema,
         nodes: Option<&NodeType>,
@@ -106,10 +99,15 @@ impl Target {
             ends[1].and_then(|it| graph.type_of(it)),
         ];
         let names = types.iter().flatten().find_map(|it| it.names);
+        let usual_times = [
+            nodes.map_or_else(Vec::new, |it| times_of_rows(graph, it, &groups)),
+            relation.map_or_else(Vec::new, times_of_edges),
+        ];
         schema.node_types = Arc::new(vec![NodeType { groups, names, ..own.clone() }]);
         let all_groups = nodes.iter().flat_map(|it| it.live_groups());
         Self {
             of_any_group: all_groups.flat_map(|it| it.columns.names()).map(str::to_owned).collect(),
+            usual_times,
             has_had_groups: nodes.is_some_and(|it| !it.groups.is_empty()),
             schema,
             graph_times: graph.timed,
@@ -154,8 +152,8 @@ impl Target {
             "this {} was imported without --time, so it cannot keep times",
             if self.is_typed() { "relation" } else { "graph" }
         );
-        if self.timed.is_some() {
-            columns.time.get_or_insert_with(|| tables::TIME.into());
+        if self.timed.is_some() && columns.time.is_none() {
+            columns.usual_times = self.usual_times.clone();
         }
         if let Some(timed) = self.graph_times {
             (columns.time_unit, columns.graph_has_times) = (timed.unit, true);
@@ -203,4 +201,25 @@ fn groups(nodes: &NodeType, columns: &Columns) -> Result<Vec<Group>> {
     let names = wants_x.then_some(Group::DEFAULT).into_iter();
     let names = names.chain(columns.groups.iter().map(|it| it.name.as_str()));
     names.map(|name| nodes.group_named(name).cloned().map_err(|why| anyhow!(why))).collect()
+}
+
+/// The names that the times of a relation's edges may have: the one from the import, or that of an export.
+fn times_of_edges(relation: &Relation) -> Vec<String> {
+    relation.time_column.iter().cloned().chain([tables::TIME.into()]).collect()
+}
+
+/// The same for rows of some `groups`. If those were imported without times, the name of any other table's will do.
+fn times_of_rows(graph: &Schema, nodes: &NodeType, groups: &[Group]) -> Vec<String> {
+    let own = groups.iter().flat_map(|it| &it.time_column).chain(&nodes.time_column);
+    let mut names = Vec::from_iter(own.map(String::as_str));
+    let (has_own, is_feature) = (!names.is_empty(), |name: &str| {
+        nodes.live_groups().flat_map(|it| it.columns.names()).any(|it| is_same_name(it, name))
+    });
+    let of_others = graph.relations.iter().flat_map(|it| &it.time_column);
+    let of_others = of_others.chain(graph.node_types.iter().flat_map(|it| &it.time_column));
+    let others = [tables::TIME, "row_time"]
+        .into_iter()
+        .chain(of_others.filter(|_| !has_own).map(String::as_str));
+    names.extend(others.filter(|it| !is_feature(it)));
+    names.into_iter().map(str::to_owned).collect()
 }

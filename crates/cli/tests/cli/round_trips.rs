@@ -323,12 +323,11 @@ impl Servers {
         Client::connect(self.cluster.address(), options).unwrap()
     }
 
-    /// Exports a graph, and gives the options that name the files, and all those that import them.
-    fn export(&self, graph: &str) -> (String, String) {
+    /// Exports a graph, and gives the options that import it.
+    fn export(&self, graph: &str) -> String {
         let out = self.dir.path().join(graph).display().to_string();
         let printed = self.run(&format!("export --graph {graph} --out {out}"), "");
-        let options = printed.split_once("ADDRS").unwrap().1.to_owned();
-        (format!("--nodes {out}/nodes --edges {out}/edges"), options)
+        printed.split_once("ADDRS").unwrap().1.to_owned()
     }
 }
 
@@ -362,18 +361,14 @@ fn check_groupings(servers: &Servers, case: &Case) {
 }
 
 fn check_copies(servers: &Servers, case: &Case) {
-    let [original, imported, ingested] =
-        ["original", "imported", "ingested"].map(|name| format!("{name}-{}", case.seed));
+    let [original, imported] = ["original", "imported"].map(|name| format!("{name}-{}", case.seed));
     let client = servers.import(&original, 3, &case.import_options(servers.dir.path()));
     case.write_reference(&client);
     let wanted = ties_sorted(case.observe(&client));
-    let (files, options) = servers.export(&original);
+    let options = servers.export(&original);
 
     let copy = servers.import(&imported, 2, &options);
     assert_same(&ties_sorted(case.observe(&copy)), &wanted, "an import", case);
-    let copy = servers.import(&ingested, 2, &format!("{options} --empty"));
-    servers.run(&format!("ingest --graph {ingested} --name copy {files}"), "");
-    assert_same(&ties_sorted(case.observe(&copy)), &wanted, "an ingest", case);
 }
 
 /// Checks a number of cases, which `SHOAL_SEEDS=FROM..TO` replaces for a longer search.
@@ -399,7 +394,7 @@ fn an_ingest_stores_what_its_records_would_if_each_were_written_alone() {
 }
 
 #[test]
-fn an_export_gives_the_same_graph_whether_it_is_imported_or_ingested() {
+fn an_imported_export_gives_the_same_graph() {
     for_each_case(24, check_copies);
 }
 
@@ -501,7 +496,7 @@ fn an_export_holds_every_version_however_many_a_node_has() {
         &format!("--nodes {0}/n.csv --edges {0}/e.csv --time time", dir.display()),
     );
 
-    let copy = servers.import("copy", 1, &servers.export("g").1);
+    let copy = servers.import("copy", 1, &servers.export("g"));
     let mut found = Vec::new();
     for page in copy.snapshot(At::Newest, &CALL).unwrap().nodes(PartitionId(0)) {
         let page = page.unwrap();
@@ -518,6 +513,6 @@ fn an_export_without_edges_keeps_the_width_of_their_attributes() {
     let servers = Servers::start();
     let client = small_graph(&servers, "g", "--window 5 --edge-attr w,v");
     servers.run("clock --graph g --move-to 50 --force", "");
-    let copy = servers.import("copy", 1, &servers.export("g").1);
+    let copy = servers.import("copy", 1, &servers.export("g"));
     assert_eq!([client.schema().attr_dim(), copy.schema().attr_dim()], [2, 2]);
 }

@@ -244,7 +244,13 @@ fn an_imported_group_appears_in_one_epoch_with_its_true_times() {
             .unwrap()
     };
     let ordered = client
-        .import_features_in_order("", "ordered", ColumnSet::unnamed(1), Dtype::Float32, &CALL)
+        .import_features_in_order(
+            "",
+            "ordered",
+            (ColumnSet::unnamed(1), Dtype::Float32),
+            None,
+            &CALL,
+        )
         .unwrap();
     ordered.write(&[1, 1], &[0; 8], &[20, 10], &CALL).unwrap();
     for earlier in [&[19][..], &[]] {

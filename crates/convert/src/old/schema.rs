@@ -94,6 +94,7 @@ impl From<Timed> for shoal_types::Timed {
             first_time: last_time,
             last_time,
             last_edge_ahead: None,
+            has_zone: false,
         }
     }
 }

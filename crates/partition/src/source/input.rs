@@ -1,6 +1,8 @@
 //! A whole graph to import: a source for the nodes of each type, and one for the edges of each relation.
 
-use shoal_types::{Repeats, Time, TimeUnit, mix};
+use std::sync::Arc;
+
+use shoal_types::{Repeats, Schema, Time, TimeUnit, mix};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Names, Source, Span};
@@ -125,19 +127,35 @@ impl<'a> Input<'a> {
         self.sources().try_fold(names, |digest, source| Some(mix(digest) ^ source.identity()?))
     }
 
-    /// See [`Source::awaited_export`].
-    pub(crate) fn awaited_export(&self) -> Option<u64> {
-        self.sources().find_map(Source::awaited_export)
+    /// Makes its `schema` remember which columns its times came from, and whether they had a zone.
+    pub(crate) fn name_times(&self, schema: &mut Schema) {
+        let Some(timed) = &mut schema.timed else { return };
+        timed.has_zone = timed.unit.is_some() && self.sources().any(Source::has_zone);
+        let column = |source: &dyn Source, at: usize| source.time_columns()[at].map(str::to_owned);
+        for (own, input) in Arc::make_mut(&mut schema.node_types).iter_mut().zip(&self.node_types) {
+            own.time_column = column(input.nodes, 0);
+            for &more in &input.more {
+                let groups = more.groups();
+                let is_its =
+                    |name: &str| groups.iter().any(|it| it.name == name && it.row_bytes() > 0);
+                for group in own.groups.iter_mut().filter(|it| is_its(&it.name)) {
+                    group.time_column = column(more, 0);
+                }
+            }
+        }
+        let mut inputs = self.relations.iter();
+        let mut last = None;
+        for own in Arc::make_mut(&mut schema.relations) {
+            if own.reverse_of.is_none() {
+                last = inputs.next().and_then(|it| column(it.edges, 1));
+            }
+            own.time_column.clone_from(&last);
+        }
     }
 
     /// See [`Source::last_row_ahead`].
     pub(crate) fn last_row_ahead(&self) -> Option<Time> {
         self.sources().filter_map(Source::last_row_ahead).max()
-    }
-
-    /// See [`Source::last_edge_ahead`].
-    pub(crate) fn last_edge_ahead(&self) -> Option<Time> {
-        self.sources().filter_map(Source::last_edge_ahead).max()
     }
 
     /// See [`Source::clock`].

@@ -12,6 +12,8 @@ mod place;
 mod span;
 mod tables;
 
+use std::ops::Range;
+
 pub use shoal_graph::EdgeData;
 use shoal_types::{ColumnSet, Dtype, Group, Time, TimeUnit};
 
@@ -26,8 +28,8 @@ pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
     Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, ROW_TIME,
-    Role, TIME_IF_OLDER, TableSpec, Tables, TypedTables, WAITS, checksum, checksums_of_files,
-    folder_value, parse_timestamp, read_small_file, seal_description,
+    Role, TIME, TIME_IF_OLDER, TableSpec, Tables, TypedTables, WAITS, checksum, checksums_of_files,
+    folder_value, parse_timestamp, read_small_file, seal_description, whole_number,
 };
 
 /// Nodes and edges to import.
@@ -50,21 +52,22 @@ pub trait Source: Sync {
     /// A fingerprint that changes whenever the data does, if one is cheap to compute. Without it, a
     /// killed import reads everything again.
     fn identity(&self) -> Option<u64>;
-    /// If this is an empty graph that has the columns of an export, a digest of which export that is.
-    fn awaited_export(&self) -> Option<u64> {
-        None
+    /// The names of the columns that the times of its rows, and those of its edges, first came from.
+    fn time_columns(&self) -> [Option<&str>; 2] {
+        [None; 2]
+    }
+
+    /// Whether those times came with a time zone.
+    fn has_zone(&self) -> bool {
+        false
     }
 
     /// Whether it is of an export, and its type's group `x` had been dropped.
     fn has_dropped_x(&self) -> bool {
         false
     }
-    /// If this is an export with edges that were ahead of the clock, when the last of them became known.
-    fn last_edge_ahead(&self) -> Option<Time> {
-        None
-    }
 
-    /// The same for rows that were written ahead of the clock.
+    /// If this is an export with rows that were written ahead of the clock, when the last of them became known.
     fn last_row_ahead(&self) -> Option<Time> {
         None
     }
@@ -170,7 +173,8 @@ pub struct NodeRun<'a> {
     /// Placement hints: for each node, the id of a node in whose partition it should be created, or -1
     /// for none. Empty if the input has no hints.
     pub near: &'a [i64],
-    /// The column [`ROW_TIME`], with `Time::MIN` for a null. Empty if the input lacks it.
+    /// The column [`ROW_TIME`] or, if rows have [`KNOWN_AT`], their own times. A null is `Time::MIN`. Empty if the
+    /// input has neither.
     pub row_time: &'a [Time],
     /// The same for [`LAST_ACTIVE`].
     pub last_active: &'a [Time],
@@ -191,6 +195,25 @@ impl<'a> NodeRun<'a> {
             row_time: &[],
             last_active: &[],
             waits: &[],
+        }
+    }
+
+    /// Some of its rows.
+    fn part(self, rows: Range<usize>) -> Self {
+        fn of<'a, T>(column: &'a [T], rows: &Range<usize>) -> &'a [T] {
+            column.get(rows.clone()).unwrap_or_default()
+        }
+        let row_bytes = self.x.len() / self.ids.len();
+        Self {
+            place: self.place.after(rows.start),
+            ids: of(self.ids, &rows),
+            x: &self.x[rows.start * row_bytes..rows.end * row_bytes],
+            time: of(self.time, &rows),
+            is_first: of(self.is_first, &rows),
+            near: of(self.near, &rows),
+            row_time: of(self.row_time, &rows),
+            last_active: of(self.last_active, &rows),
+            waits: of(self.waits, &rows),
         }
     }
 
@@ -217,11 +240,6 @@ impl<'a> NodeRun<'a> {
     /// Orders a node's rows that have the same time: 0 for a row that is marked as the first, else 1.
     pub(crate) fn tie_break(&self, at: usize) -> u8 {
         (self.is_first.get(at) != Some(&true)).into()
-    }
-
-    /// Whether a row is its node's first, and is left out if a slower feed creates that node sooner.
-    pub fn only_creates(&self, at: usize) -> bool {
-        self.is_first.get(at) == Some(&true) && self.wait_of(at) == Some(Time::MIN)
     }
 }
 

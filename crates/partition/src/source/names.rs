@@ -23,6 +23,9 @@ pub struct Names {
     entries: Vec<(i64, Box<str>)>,
     /// Where in `entries` each id is.
     places: HashMap<i64, u32>,
+    /// An export writes a node that has no name as this and its id. Those `nameless` ids are not in the table.
+    nameless_prefix: Option<String>,
+    nameless: HashSet<i64>,
 }
 
 impl Names {
@@ -32,7 +35,12 @@ impl Names {
         mut names: Vec<Box<str>>,
         first: &[String],
         width: Option<u32>,
+        nameless_prefix: Option<String>,
     ) -> Result<Self> {
+        let mut nameless = HashSet::default();
+        if let Some(prefix) = &nameless_prefix {
+            names.retain(|name| nameless_id(name, prefix).map(|id| nameless.insert(id)).is_none());
+        }
         let longest = names.par_iter().map(|name| name.len()).max().unwrap_or(0);
         let longest = first.iter().map(String::len).fold(longest, usize::max);
         let width = width.unwrap_or(
@@ -77,8 +85,16 @@ impl Names {
 
         let digest =
             entries.iter().fold(0, |digest, (_, name)| xxh3_64_with_seed(name.as_bytes(), digest));
-        let places = entries.iter().zip(0..=u32::MAX).map(|(entry, at)| (entry.0, at)).collect();
-        Ok(Self { table: NameTable { digest, width: width.next_multiple_of(4) }, entries, places })
+        let places =
+            HashMap::from_iter(entries.iter().zip(0..=u32::MAX).map(|(entry, at)| (entry.0, at)));
+        nameless.retain(|id| !places.contains_key(id));
+        Ok(Self {
+            table: NameTable { digest, width: width.next_multiple_of(4) },
+            entries,
+            places,
+            nameless_prefix,
+            nameless,
+        })
     }
 
     /// What a graph's schema says of these names.
@@ -86,9 +102,9 @@ impl Names {
         self.table
     }
 
-    /// Every id, ascending.
+    /// Every id, in no order.
     pub(super) fn ids(&self) -> impl Iterator<Item = i64> {
-        self.entries.iter().map(|entry| entry.0)
+        self.entries.iter().map(|entry| entry.0).chain(self.nameless.iter().copied())
     }
 
     pub(super) fn name_of(&self, id: i64) -> Option<&str> {
@@ -101,7 +117,14 @@ impl Names {
             .map(|&at| &self.entries[at as usize])
             .find(|entry| *entry.1 == *name)
             .map(|entry| entry.0)
+            .or_else(|| nameless_id(name, self.nameless_prefix.as_ref()?))
+            // A node may have been given its name while it was being exported.
+            .or_else(|| self.nameless.get(&candidate(name, 0)).copied())
     }
+}
+
+fn nameless_id(name: &str, prefix: &str) -> Option<i64> {
+    name.strip_prefix(prefix)?.parse().ok()
 }
 
 impl Source for Names {

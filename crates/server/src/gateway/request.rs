@@ -73,7 +73,11 @@ impl Write {
     pub fn check(mut request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
         let has_known = !request.row_known_at.is_empty()
             || request.nodes.iter().any(|it| !it.row_known_at.is_empty());
-        if schema.timed.is_some() && request.sequence.is_none() && has_known {
+        if schema.timed.is_some()
+            && request.sequence.is_none()
+            && request.backfill.is_none()
+            && has_known
+        {
             return invalid("only a sequence can have row_known_at".into());
         }
         let mut runs = Runs::take(&mut request, schema)?;

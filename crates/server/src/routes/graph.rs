@@ -221,10 +221,18 @@ impl Graph for Server {
             hidden,
             known_version,
             in_order,
+            time_column,
         } = request.into_inner();
         let (columns, dtype) = features::shape(dim, &dtype, columns)?;
         let change = match hidden {
-            true if in_order => GroupChange::HideInOrder(columns, dtype),
+            true if in_order => {
+                let state = self.proposer.for_graph(graph).newest_state(deadline).await?;
+                GroupChange::HideInOrder(
+                    columns,
+                    dtype,
+                    time_column.filter(|_| state.layout.uses(15)),
+                )
+            }
             true => GroupChange::Hide(columns, dtype),
             false => GroupChange::Add(columns, dtype),
         };

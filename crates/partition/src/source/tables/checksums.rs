@@ -14,6 +14,8 @@ use crate::{Error, Result};
 
 /// The field of a description that has the checksums of the others.
 const CHECKSUMS: &str = "checksums";
+/// Where among those the checksum of the field `tables` is, without the counts of their rows.
+const UNCOUNTED: &str = "tables without rows";
 const REMEDY: &str =
     "Copy the export again. If you changed it on purpose, remove \"checksums\" from export.json";
 const READ_BYTES: usize = 256 << 10;
@@ -102,7 +104,9 @@ pub(super) fn check_files(
 /// Gives a description the checksums of its fields.
 pub fn seal_description(description: &mut Value) {
     let fields = description.as_object().into_iter().flatten();
-    description[CHECKSUMS] = fields.map(|(key, value)| (key.clone(), of_field(value))).collect();
+    let uncounted = description.get("tables").map(|it| (UNCOUNTED.into(), of_uncounted(it)));
+    description[CHECKSUMS] =
+        fields.map(|(key, value)| (key.clone(), of_field(value))).chain(uncounted).collect();
 }
 
 /// Fails if a field of the description at `place` is damaged. One without checksums has been edited, and so
@@ -113,9 +117,13 @@ pub(super) fn check_fields(place: &str, description: &mut Value) -> Result<()> {
         fields.retain(|key, _| key != "files" && key != "contents");
         return Ok(());
     };
-    // Whoever edits the two tables must correct their counts, which are checked against the tables themselves.
-    let is_count = |key: &str| matches!(key, "nodes" | "edges") && !fields.contains_key("tables");
-    match fields.iter().find(|(key, value)| checksums[key] != of_field(value) && !is_count(key)) {
+    // Whoever edits the tables must correct their counts, which are checked against the tables themselves.
+    let is_sound = |key: &str, value| match key {
+        "nodes" | "edges" => true,
+        "tables" if checksums[UNCOUNTED] == of_uncounted(value) => true,
+        _ => checksums[key] == of_field(value),
+    };
+    match fields.iter().find(|(key, value)| !is_sound(key, value)) {
         Some((key, _)) => Err(Error::input(place, format!("its field {key:?} is damaged"), REMEDY)),
         None => Ok(()),
     }
@@ -125,4 +133,11 @@ fn of_field(value: &Value) -> String {
     let mut value = value.clone();
     value.sort_all_objects();
     checksum(value.to_string().as_bytes())
+}
+
+fn of_uncounted(tables: &Value) -> String {
+    let mut tables = tables.clone();
+    let each = tables.as_object_mut().into_iter().flat_map(|it| it.values_mut());
+    each.filter_map(Value::as_object_mut).for_each(|it| drop(it.remove("rows")));
+    of_field(&tables)
 }

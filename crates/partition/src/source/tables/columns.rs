@@ -2,6 +2,9 @@
 
 use shoal_types::{Casts, ColumnSet, Dtype, Group, TimeUnit, is_same_name};
 
+/// The name of the column that an export writes times to.
+pub const TIME: &str = "time";
+
 /// The name of a column of booleans that marks each node's first row. An export writes it because a
 /// node's second row may have the same time as its first. An import ignores the order of its input, so
 /// it could not otherwise tell which came first.
@@ -21,8 +24,8 @@ pub const WAITS: &str = "shoal_waits";
 /// The same for the time of such a row if a slower feed creates its node sooner. If it is null, the row is then left out.
 pub const TIME_IF_OLDER: &str = "shoal_time_if_older";
 
-/// The name of the column that says when each edge became known. An export writes it, and any table of
-/// edges may have it if the graph has times.
+/// The name of the column that says when each edge or row became known. An export writes it for edges, and any
+/// table may have it if the graph has times.
 pub const KNOWN_AT: &str = "known_at";
 
 /// The columns to read, and how.
@@ -50,8 +53,13 @@ pub struct Columns {
     /// The edges' times. If the nodes have this column too, it gives the time from which each row is
     /// valid.
     pub time: Option<String>,
-    /// Whether any table of the graph has times, so that edges without them may have [`KNOWN_AT`].
+    /// If the records are for an existing graph and `time` is not given, the names that the times of its rows may
+    /// have, and those of its edges. The first one that a table has is read.
+    pub usual_times: [Vec<String>; 2],
+    /// Whether any table of the graph has times, so that records without them may have [`KNOWN_AT`].
     pub graph_has_times: bool,
+    /// Whether a table without times is refused if it has timestamps.
+    pub needs_time: bool,
     /// The unit in which the graph stores timestamps. By default, the finest that a file of edges has.
     pub time_unit: Option<TimeUnit>,
     /// The columns of the edges' attributes. A name may end in `*`, as in `features`.
@@ -107,7 +115,9 @@ impl Default for Columns {
             src: "src".into(),
             dst: "dst".into(),
             time: None,
+            usual_times: Default::default(),
             graph_has_times: false,
+            needs_time: false,
             time_unit: None,
             edge_attr: Vec::new(),
             edge_id: None,
@@ -122,6 +132,34 @@ impl Default for Columns {
 }
 
 impl Columns {
+    /// The names that the times of rows may have, best first.
+    pub fn times_of_rows(&self) -> impl Iterator<Item = &String> {
+        self.time.iter().chain(&self.usual_times[0])
+    }
+
+    /// The same for edges. There are none if they have no times.
+    pub fn times_of_edges(&self) -> impl Iterator<Item = &String> {
+        self.time.iter().chain(&self.usual_times[1])
+    }
+
+    /// Whether a column called [`KNOWN_AT`] says when rows became known, given the column of their `time`. It does not
+    /// if it is that column, or a feature.
+    pub fn heeds_known_at_of_rows(&self, time: Option<&str>) -> bool {
+        let features = self.features.iter().chain(self.groups.iter().flat_map(|it| &it.columns));
+        let mut taken = features.chain(&self.of_any_group).map(String::as_str).chain(time);
+        (self.graph_has_times || self.time.is_some()) && !taken.any(|it| is_same_name(it, KNOWN_AT))
+    }
+
+    /// The same for edges.
+    pub fn heeds_known_at_of_edges(&self, time: Option<&str>) -> bool {
+        let attributes = self.of_graph.iter().flat_map(|it| it[1].names());
+        let named = self.edge_attr.iter().chain(&self.edge_id).map(String::as_str);
+        match time {
+            Some(time) => !is_same_name(time, KNOWN_AT),
+            None => self.graph_has_times && !named.chain(attributes).any(|it| it == KNOWN_AT),
+        }
+    }
+
     /// Whether a column that has the name of a group may hold its whole rows.
     pub fn may_be_whole(&self, name: &str) -> bool {
         !self.of_any_group.iter().any(|it| is_same_name(it, name))

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Value;
 use shoal_types::{Column, Dtype, Epoch, Group, PastRules, Repeats, Time, TimeUnit, Timed};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::columns::TIME;
 use super::table::Table;
 use super::{checksums, files};
 use crate::{Contents, Error, Result};
@@ -23,14 +23,17 @@ pub(super) struct Description {
     pub dim: Option<u32>,
     /// The graph's clock. If it was moved over a gap, it is later than any time in the tables.
     pub clock: Option<Time>,
-    /// When the last edge became known, if feeds held the clock before that.
-    pub last_edge_ahead: Option<Time>,
-    /// The same for the last row that was written.
+    /// When the last row that was written became known, if feeds held the clock before that.
     pub last_row_ahead: Option<Time>,
     time: Option<TimeSettings>,
+    /// The column that each table's times were once imported from, by the table's path.
+    #[serde(default)]
+    time_columns: BTreeMap<String, String>,
     /// The string ids whose hashes collide, in an order that gives each the integer id that it had.
     #[serde(default)]
     pub colliding_ids: Vec<String>,
+    /// What stands before the integer id of a node that has no string, in place of one.
+    pub nameless_prefix: Option<String>,
     /// The columns that the values of `x` came from, and those of `edge_attr`, if the graph knew them.
     #[serde(default)]
     pub feature_columns: Vec<Column>,
@@ -59,6 +62,8 @@ struct TableDescription {
 #[derive(Deserialize)]
 struct TimeSettings {
     unit: Option<TimeUnit>,
+    #[serde(default)]
+    has_zone: bool,
 }
 
 impl Description {
@@ -71,6 +76,24 @@ impl Description {
     /// although Parquet has no seconds and other programs write timestamps as they please.
     pub fn unit_for(&self, unit: Option<TimeUnit>) -> Option<TimeUnit> {
         unit.map(|unit| self.time.as_ref().and_then(|time| time.unit).unwrap_or(unit))
+    }
+
+    /// Whether the exported graph's times came with a zone, if it had any. The export's own are always in UTC.
+    pub fn has_zone(&self) -> Option<bool> {
+        self.time.as_ref().map(|it| it.has_zone)
+    }
+
+    /// The name that the times of the `table` "nodes" or "edges" first had, if they are now `read` from this column.
+    /// An export has that column even for a table that was imported without times.
+    pub fn first_name_of<'a>(&'a self, table: &str, read: &'a str) -> Option<&'a str> {
+        let is_exported = read == TIME && self.time.is_some();
+        if is_exported { self.time_columns.get(table).map(String::as_str) } else { Some(read) }
+    }
+
+    /// Only what it says of the graph as a whole.
+    pub fn without_tables(self) -> Self {
+        let Self { clock, last_row_ahead, time, colliding_ids, nameless_prefix, .. } = self;
+        Self { clock, last_row_ahead, time, colliding_ids, nameless_prefix, ..Self::default() }
     }
 
     /// One of its times in the unit of the graph that the export is loaded into, which may be another unit.
@@ -91,6 +114,9 @@ impl Description {
         let rows = match description.tables.remove(&path) {
             Some(mut own) => {
                 description.has_dropped_x = own.has_dropped_x;
+                let (kind, time) =
+                    (&path[..path.find('/').unwrap_or(0)], description.time_columns.remove(&path));
+                description.time_columns = time.into_iter().map(|it| (kind.into(), it)).collect();
                 // The export's own `dim` is that of the first table of a graph without types.
                 let of_first = description.dim.filter(|_| path == "nodes/all");
                 description.dim = own.columns.is_empty().then_some(0).or(of_first);
@@ -103,7 +129,8 @@ impl Description {
             }
             None if !description.tables.is_empty() => {
                 let problem = "it holds a table for each type or group of an export";
-                let remedy = "Import the export's graph.toml with --schema, ingest its nodes and edges together, or name one of the tables";
+                let remedy =
+                    "Import the export's graph.toml with --schema, or name one of the tables";
                 return Err(Error::input(location, problem, remedy));
             }
             None if path == "nodes" => description.nodes,
@@ -296,11 +323,6 @@ impl Origin {
     /// Whether both describe the same epoch of the same history.
     pub fn is_same(&self, other: &Self) -> bool {
         (&self.history, self.epoch) == (&other.history, other.epoch)
-    }
-
-    /// A digest of the history and the epoch, if the export names its history.
-    pub fn digest(&self) -> Option<u64> {
-        Some(xxh3_64_with_seed(self.history.as_ref()?.as_bytes(), self.epoch.0))
     }
 
     /// Reads the description beside a table, or else beside the one that it is a link to.

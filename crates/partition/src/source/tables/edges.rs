@@ -2,16 +2,16 @@
 
 use arrow_schema::DataType;
 use shoal_graph::EdgeData;
-use shoal_types::dating::known_at;
 use shoal_types::{Dtype, Time};
 
 use super::columns::{Columns, KNOWN_AT};
+use super::dates::known_times;
 use super::ids;
 use super::matching::Role;
 use super::naming::Naming;
 use super::numbers::Numbers;
 use super::table::{RUN_BYTES, Table};
-use super::times::{optional_times, times, unit_for};
+use super::times::times;
 use crate::source::{EdgeRun, EdgeSink};
 use crate::{Error, Result};
 
@@ -19,6 +19,8 @@ pub(super) struct EdgeTable {
     /// Its columns are read in this order: both ends, the time, [`KNOWN_AT`] if it is there, the id, the
     /// hints, and the attributes.
     pub table: Table,
+    /// The column of the edges' times.
+    pub time: Option<String>,
     pub has_known_at: bool,
     pub attributes: Numbers,
     /// For the ids of `src`, and for those of `dst`.
@@ -32,17 +34,13 @@ impl EdgeTable {
             table.require(end, "Name the columns of the edges' ends with --src and --dst")?;
         }
 
-        if let Some(time) = &columns.time {
+        let names = || columns.times_of_edges();
+        let time = names().find(|it| table.has(it)).or(names().next()).cloned();
+        if let Some(time) = &time {
             table.require(time, "Check the name given to --time")?;
             table.expect(time, DataType::Int64);
         }
-        let is_edge_data =
-            || columns.edge_attr.iter().chain(&columns.edge_id).any(|it| it == KNOWN_AT);
-        let has_known_at = table.has(KNOWN_AT)
-            && match &columns.time {
-                Some(time) => time != KNOWN_AT,
-                None => columns.graph_has_times && !is_edge_data(),
-            };
+        let has_known_at = table.has(KNOWN_AT) && columns.heeds_known_at_of_edges(time.as_deref());
         if has_known_at {
             table.require(KNOWN_AT, "Give all of the edges' files that column, or none")?;
             table.expect(KNOWN_AT, DataType::Int64);
@@ -53,6 +51,9 @@ impl EdgeTable {
         for near in columns.ends_near.iter().flatten() {
             table.require(near, "Check the names given to --src-near and --dst-near")?;
         }
+        if columns.needs_time && time.is_none() && !has_known_at && !table.is_exported {
+            table.refuse_unused_timestamps()?;
+        }
         let available = Vec::from_iter(table.unread().map(str::to_owned));
         let available = Vec::from_iter(available.iter().map(String::as_str));
         let mut names = columns.edge_attr.clone();
@@ -61,7 +62,7 @@ impl EdgeTable {
         }
         let (dtype, remedy) = (Some(Dtype::Float32), "Check the names given to --edge-attr");
         let attributes = Numbers::of(&mut table, &names, &available, dtype, columns.casts, remedy)?;
-        Ok(Self { table, has_known_at, attributes, namings: Default::default() })
+        Ok(Self { table, time, has_known_at, attributes, namings: Default::default() })
     }
 
     pub fn read(&self, chunk: usize, columns: &Columns, each: EdgeSink<'_>) -> Result<()> {
@@ -72,7 +73,7 @@ impl EdgeTable {
             let src = of_src.ids(&read[0], &columns.src, place)?;
             let dst = of_dst.ids(&read[1], &columns.dst, place)?;
             let (mut data, mut rest) = (EdgeData::default(), read[2..].iter());
-            for (name, time) in columns.time.iter().zip(&mut rest) {
+            for (name, time) in self.time.iter().zip(&mut rest) {
                 data.times = times(time, name)?;
                 if let Some(at) = data.times.iter().position(|&time| time == Time::MIN) {
                     let remedy = "Give every edge a time, or drop the edge";
@@ -82,31 +83,8 @@ impl EdgeTable {
             if self.has_known_at
                 && let Some(column) = rest.next()
             {
-                // A null is the least time, so such an edge became known at its own, or has always been.
-                data.known_at = optional_times(
-                    column,
-                    KNOWN_AT,
-                    columns.time_unit,
-                    columns.casts.round,
-                    place,
-                )?;
-                let is_early = |(&known, &time): (&Time, &Time)| Time::MIN < known && known < time;
-                if let Some(at) = data.known_at.iter().zip(&data.times).position(is_early)
-                    && unit_for(read[2].data_type()).is_some()
-                    && unit_for(column.data_type()).is_none()
-                {
-                    let problem =
-                        format!("{KNOWN_AT} is a number, and is before the edge's timestamp");
-                    return Err(Error::input(
-                        place.after(at),
-                        problem,
-                        "Write both in the same way",
-                    ));
-                }
-                data.known_at
-                    .iter_mut()
-                    .zip(&data.times)
-                    .for_each(|(known, &time)| *known = known_at(time, *known));
+                let times = self.time.as_ref().map(|_| (&data.times[..], read[2].data_type()));
+                data.known_at = known_times(column, times, columns, place)?;
             }
             for (name, edge_ids) in columns.edge_id.iter().zip(&mut rest) {
                 data.ids = ids::integers(edge_ids, name, place)?.into_owned();

@@ -135,7 +135,7 @@ pub(super) fn plain_integer(field: &[u8]) -> Option<i64> {
 
 /// Like [`plain_integer`], but also takes `2.0`, which pandas writes once a column has held a null. A
 /// number that is so large that the float may have rounded it is not taken.
-pub(super) fn whole_number(field: &[u8]) -> Option<i64> {
+pub fn whole_number(field: &[u8]) -> Option<i64> {
     plain_integer(field).or_else(|| {
         let (whole, fraction) = str::from_utf8(field).ok()?.split_once('.')?;
         let number = plain_integer(whole.as_bytes())?;

@@ -3,12 +3,14 @@
 //! `files` finds and fetches the files, `lakes` refuses some, `parquet` and `csv` decode one each, and
 //! `table` reads a set of them as one table. `columns` says which columns mean what, and `nodes` and `edges`
 //! read those. `ids`, `numbers` and `times` take values out of the many forms in which writers leave them.
+//! `dates` sees that no time is overlooked, and `overtaken` finds the rows that became known too late to hold.
 //! `typed` opens a table for each type, `whole` settles what all tables share, and `description` reads what
 //! an export has left beside them.
 
 mod checksums;
 mod columns;
 mod csv;
+mod dates;
 mod description;
 mod edges;
 mod files;
@@ -19,12 +21,14 @@ mod matching;
 mod naming;
 mod nodes;
 mod numbers;
+mod overtaken;
 mod parquet;
 mod table;
 mod times;
 mod typed;
 mod whole;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_types::{ColumnSet, Time, mix};
@@ -34,16 +38,18 @@ use self::description::Description;
 use self::edges::EdgeTable;
 use self::naming::{LookUp, Naming};
 use self::nodes::NodeTable;
+use self::overtaken::Overtaken;
 use self::whole::Whole;
 use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
 pub use checksums::{checksum, checksums_of_files, seal_description};
 pub use columns::{
-    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS,
+    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME, TIME_IF_OLDER, WAITS,
 };
 pub use description::{DESCRIPTION, Origin};
 pub use files::read_if_there as read_small_file;
+pub use ids::whole_number;
 pub use matching::Role;
 pub use shoal_types::Casts;
 pub(crate) use table::Table;
@@ -58,8 +64,8 @@ pub struct Tables {
     columns: Columns,
     /// It is empty unless the tables are those of an export.
     description: Description,
-    /// See [`Source::awaited_export`].
-    awaited_export: Option<u64>,
+    /// See [`Source::has_zone`]. It is known only of a whole graph.
+    has_zone: bool,
 }
 
 impl Tables {
@@ -137,16 +143,17 @@ impl Tables {
     }
 
     fn new(
-        [mut nodes, edges]: [Table; 2],
+        [mut nodes, mut edges]: [Table; 2],
         nodes_at: Option<&str>,
         columns: Columns,
         description: Description,
     ) -> Result<Self> {
-        nodes.is_exported = description.is_of_export();
+        (nodes.is_exported, edges.is_exported) =
+            (description.is_of_export(), description.is_of_export());
         nodes.has_empty_rows = description.dim == Some(0);
         let nodes = NodeTable::new(nodes, nodes_at, &columns)?;
         let edges = EdgeTable::new(edges, &columns)?;
-        Ok(Self { nodes, edges, columns, description, awaited_export: None })
+        Ok(Self { nodes, edges, columns, description, has_zone: false })
     }
 
     /// Opens the tables of a whole graph. Without a table of nodes, its nodes are the ends of its
@@ -179,12 +186,36 @@ impl Tables {
         let (node_types, relations) = (vec![(0, String::new())], vec![(0, [0, 0])]);
         Whole { tables: std::slice::from_mut(&mut tables), node_types, relations, is_empty }
             .settle()?;
+        tables.leave_out_overtaken_rows()?;
         Ok(tables)
     }
 
-    /// Says that this empty graph is to be loaded with an export.
-    pub fn await_export(&mut self, export: &Origin) {
-        self.awaited_export = export.digest();
+    /// Leaves out the rows that became known only after a later row of their node, as the servers do with a write.
+    pub fn leave_out_overtaken_rows(&mut self) -> Result<()> {
+        if self.nodes.has_known_at && self.nodes.time.is_some() {
+            self.nodes.overtaken = Overtaken::find(self)?;
+        }
+        Ok(())
+    }
+
+    /// How many rows that has left out.
+    pub fn overtaken_rows(&self) -> u64 {
+        self.nodes.overtaken.count()
+    }
+
+    /// Fails if the file that has these `chunks` of edges, or else of nodes, gives [`KNOWN_AT`] for only some of them.
+    pub fn require_known_at_throughout(
+        &self,
+        is_of_edges: bool,
+        chunks: Range<usize>,
+    ) -> Result<()> {
+        match is_of_edges {
+            true if self.edges.has_known_at => self.edges.table.require_known_at_throughout(chunks),
+            false if self.nodes.has_known_at => {
+                self.nodes.table.require_known_at_throughout(chunks)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Treats the input's ids as string ids of an existing graph, which `look_up` turns into integers.
@@ -201,9 +232,14 @@ impl Tables {
         self.nodes.table.is_given() || self.edges.table.is_given()
     }
 
-    /// Whether the table of nodes has the column of times.
+    /// Whether the table of nodes has a column of times, or says when its rows became known.
     pub fn rows_have_times(&self) -> bool {
-        self.nodes.has_times
+        self.nodes.has_times()
+    }
+
+    /// The column that the rows' own times are read from.
+    pub fn time_of_rows(&self) -> Option<&str> {
+        self.nodes.time.as_deref()
     }
 
     /// Fails if some of its times are timestamps and others integers.
@@ -253,7 +289,7 @@ impl Source for Tables {
             dim: x.dim(),
             dtype: x.dtype,
             edge_data: EdgeColumns {
-                time: self.columns.time.is_some(),
+                time: self.edges.time.is_some(),
                 known_at: self.edges.has_known_at,
                 time_unit: self.columns.time_unit,
                 attr_dim: self.edges.attributes.dim(),
@@ -283,8 +319,13 @@ impl Source for Tables {
         Some(colliding.fold(tables ^ columns, |digest, name| mix(digest) ^ name))
     }
 
-    fn awaited_export(&self) -> Option<u64> {
-        self.awaited_export
+    fn time_columns(&self) -> [Option<&str>; 2] {
+        [("nodes", &self.nodes.time), ("edges", &self.edges.time)]
+            .map(|(table, read)| self.description.first_name_of(table, read.as_ref()?))
+    }
+
+    fn has_zone(&self) -> bool {
+        self.has_zone
     }
 
     fn has_dropped_x(&self) -> bool {
@@ -293,10 +334,6 @@ impl Source for Tables {
 
     fn clock(&self) -> Option<Time> {
         self.description.in_unit(self.description.clock?, self.columns.time_unit)
-    }
-
-    fn last_edge_ahead(&self) -> Option<Time> {
-        self.description.in_unit(self.description.last_edge_ahead?, self.columns.time_unit)
     }
 
     fn last_row_ahead(&self) -> Option<Time> {

@@ -5,11 +5,13 @@ use arrow_schema::DataType;
 use shoal_types::{ColumnSet, Group, Time, is_same_name};
 
 use super::columns::{
-    Columns, FIRST_ROW, GroupColumns, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS,
+    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS,
 };
+use super::dates::known_times;
 use super::matching::{self, Role};
 use super::naming::Naming;
 use super::numbers::{Numbers, side_by_side};
+use super::overtaken::Overtaken;
 use super::table::{RUN_BYTES, Table, folder_value};
 use super::times::{optional_times, times};
 use crate::Result;
@@ -20,10 +22,14 @@ use crate::source::{NodeRun, NodeSink, Place};
 const IMPLIED_CHUNK_NODES: usize = 1 << 16;
 
 pub(super) struct NodeTable {
-    /// Its columns are read in this order: the id, the time if rows have one, its `marks` and its
+    /// Its columns are read in this order: the id, the time and [`KNOWN_AT`] if rows have them, its `marks` and its
     /// `last_writes`, the hints, and the features of each group.
     pub table: Table,
-    pub has_times: bool,
+    /// The column of the rows' times.
+    pub time: Option<String>,
+    pub has_known_at: bool,
+    /// The rows that are left out.
+    pub overtaken: Overtaken,
     /// Those of [`FIRST_ROW`] and [`WAITS`] that it has.
     marks: [Option<&'static str>; 2],
     /// Those of [`ROW_TIME`], [`LAST_ACTIVE`] and [`TIME_IF_OLDER`] that it has.
@@ -42,18 +48,21 @@ impl NodeTable {
     pub fn new(mut table: Table, location: Option<&str>, columns: &Columns) -> Result<Self> {
         const ALL_OR_NONE: &str = "Give all of the nodes' files that column, or none";
         table.require(&columns.id, "Name the column of ids with --id")?;
-        let mut has_times = false;
-        if let Some(time) = &columns.time {
-            has_times = table.has(time);
-            // An ingest knows the graph's clock, and so judges for itself the one folder that it is given.
-            let is_in_folders = |at| {
-                table.has_folder_of(at, time)
-                    || (columns.of_graph.is_none() && folder_value(at, time).is_some())
-            };
-            if has_times || location.is_some_and(is_in_folders) {
-                table.require(time, ALL_OR_NONE)?;
-            }
-            table.expect(time, DataType::Int64);
+        // An ingest knows the graph's clock, and so judges for itself the one folder that it is given.
+        let is_in_folders = |name: &&String| {
+            let is_in_own = |at| columns.of_graph.is_none() && folder_value(at, name).is_some();
+            location.is_some_and(|at| table.has_folder_of(at, name) || is_in_own(at))
+        };
+        let time = columns.times_of_rows().find(|it| table.has(it));
+        let time = time.or_else(|| columns.times_of_rows().find(is_in_folders)).cloned();
+        let has_known_at = table.has(KNOWN_AT) && columns.heeds_known_at_of_rows(time.as_deref());
+        for name in time.as_deref().into_iter().chain(has_known_at.then_some(KNOWN_AT)) {
+            table.require(name, ALL_OR_NONE)?;
+            table.expect(name, DataType::Int64);
+        }
+        let has_times = time.is_some();
+        if columns.needs_time && !has_times && !has_known_at && !table.is_exported {
+            table.refuse_unused_timestamps()?;
         }
         let is_mark =
             |name: &&str| has_times && table.types_of(name).any(|kind| *kind == DataType::Boolean);
@@ -105,8 +114,24 @@ impl NodeTable {
             graph.map_or(Ok(()), |graph| role.check(&read, graph))?;
             groups.push((name.clone(), numbers));
         }
-        let (naming, implied, implied_times) = Default::default();
-        Ok(Self { table, has_times, marks, last_writes, groups, naming, implied, implied_times })
+        let (overtaken, naming, implied, implied_times) = Default::default();
+        Ok(Self {
+            table,
+            time,
+            has_known_at,
+            overtaken,
+            marks,
+            last_writes,
+            groups,
+            naming,
+            implied,
+            implied_times,
+        })
+    }
+
+    /// Whether a node may have several rows, each for its own time.
+    pub fn has_times(&self) -> bool {
+        self.time.is_some() || self.has_known_at
     }
 
     pub fn marks_first_rows(&self) -> bool {
@@ -114,7 +139,7 @@ impl NodeTable {
     }
 
     pub fn rows(&self) -> u64 {
-        self.table.rows() + self.implied.len() as u64
+        self.table.rows() - self.overtaken.count() + self.implied.len() as u64
     }
 
     pub fn chunks(&self) -> usize {
@@ -131,11 +156,19 @@ impl NodeTable {
         self.table.read(chunk, RUN_BYTES.div_ceil(row_bytes + 8), |place, read| {
             let ids = self.naming.ids(&read[0], &columns.id, place)?;
             let times = if self.table.is_exported { optional_times } else { times };
-            let time = match columns.time.as_ref().filter(|_| self.has_times) {
-                Some(name) => times(&read[1], name, columns.time_unit, columns.casts.round, place)?,
-                None => Vec::new(),
-            };
-            let mut rest = read[1 + usize::from(self.has_times)..].iter();
+            let mut rest = read[1..].iter();
+            let mut time = Vec::new();
+            for (name, column) in self.time.iter().zip(&mut rest) {
+                time = times(column, name, columns.time_unit, columns.casts.round, place)?;
+            }
+            // A row holds from when it became known, and is compared with others by its own time.
+            let mut own_time = Vec::new();
+            for column in rest.by_ref().take(self.has_known_at.into()) {
+                let times = self.time.as_ref().map(|_| (&time[..], read[1].data_type()));
+                let known = known_times(column, times, columns, place)?;
+                own_time = std::mem::replace(&mut time, known);
+                own_time.resize(ids.len(), Time::MIN);
+            }
             let [is_first, waits] = self.marks.map(|name| {
                 let marks = name.and_then(|_| rest.next()?.as_boolean_opt()).into_iter().flatten();
                 Vec::from_iter(marks.map(|mark| mark == Some(true)))
@@ -149,6 +182,7 @@ impl NodeTable {
                 }
             });
             let (row_time, last_active) = (&row_time?, &last_active?);
+            let row_time = if row_time.is_empty() { &own_time } else { row_time };
             let if_older = if_older?.into_iter().chain(std::iter::repeat(Time::MIN));
             let waits = &Vec::from_iter(
                 waits.into_iter().zip(if_older).map(|(waits, time)| waits.then_some(time)),
@@ -156,7 +190,7 @@ impl NodeTable {
             let near = &self.naming.hints(columns.near.as_ref(), &mut rest, place)?;
             let groups = self.groups.iter().map(|(_, numbers)| numbers.read(&mut rest, place));
             let x = side_by_side(groups.collect::<Result<_>>()?, ids.len());
-            each(NodeRun {
+            let run = NodeRun {
                 place,
                 ids: &ids,
                 x: &x,
@@ -166,7 +200,8 @@ impl NodeTable {
                 row_time,
                 last_active,
                 waits,
-            })
+            };
+            self.overtaken.kept(chunk, run).try_for_each(&mut *each)
         })
     }
 }

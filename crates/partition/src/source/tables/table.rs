@@ -273,6 +273,36 @@ impl Table {
         Ok(())
     }
 
+    /// Hands over one column of a chunk, which need not be among those that are read, until `each` breaks off with
+    /// a value. The column ends at a row that cannot be decoded, since reading the table reports that row.
+    pub fn find_in_column<'a, T>(
+        &'a self,
+        chunk: usize,
+        name: &str,
+        mut each: impl FnMut(Place<'a>, &ArrayRef) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let Chunk { file, number, first_row, .. } = self.chunks[chunk];
+        let own @ TableFile { file, format, .. } = &self.files[file];
+        let Some(at) = own.find(name).first() else { return Ok(None) };
+        let (reader, mut place) = (file.open(), self.place(chunk, first_row));
+        let damaged = |cause: &str| format.damaged(&file.name, cause);
+        let mut search = || {
+            let open = || format.batches(reader.clone(), number, vec![at], RUN_BYTES / 1024);
+            let mut batches = reader.decode(damaged, open)?;
+            while let Some(batch) = reader.decode(damaged, || batches.next().transpose())? {
+                if let Some(found) = each(place, batch.column(0)) {
+                    return Ok(Some(found));
+                }
+                place = place.after(batch.num_rows());
+            }
+            Ok(None)
+        };
+        search().or_else(|error| match error {
+            Error::Unreadable { .. } => Err(error),
+            _ => Ok(None),
+        })
+    }
+
     /// Reads a chunk of a table that has two columns of integers, and perhaps a third of text. `each` gets some
     /// rows at a time, which have the same text.
     pub fn read_integers(

@@ -47,9 +47,19 @@ pub fn parse_timestamp(text: &str, unit: TimeUnit, may_round: bool) -> Result<Ti
     time.ok_or_else(|| format!("{text:?} is too far from 1970 for a graph that counts in {unit}"))
 }
 
+/// `None` unless the text is a timestamp, and then whether it has a zone.
+pub(super) fn is_zoned_timestamp(text: &str) -> Option<bool> {
+    Some(parse_nanos(text).ok()? == parse_nanos_in(text, "+01:00").ok()?)
+}
+
 fn parse_nanos(text: &str) -> Result<i128, String> {
-    let utc: Tz = "+00:00".parse().expect("this is an offset");
-    let parse = |text: &str| string_to_datetime(&utc, text).ok();
+    parse_nanos_in(text, "+00:00")
+}
+
+/// `offset` is that of a timestamp without one of its own.
+fn parse_nanos_in(text: &str, offset: &str) -> Result<i128, String> {
+    let zone: Tz = offset.parse().expect("this is an offset");
+    let parse = |text: &str| string_to_datetime(&zone, text).ok();
     let moment = parse(text).or_else(|| parse(&respelled(text)?)).ok_or_else(|| {
         format!("{text:?} is not a time such as 2025-03-01T12:00:00Z or 2025-03-01 21:00:00+09:00")
     })?;
@@ -69,7 +79,8 @@ fn respelled(text: &str) -> Option<String> {
     let zone = zone.trim();
     let offset = ["UTC", "GMT", "Z"].iter().find_map(|it| zone.strip_suffix(it)).unwrap_or(zone);
     let is_offset = offset.is_empty() || offset.starts_with(['+', '-']);
-    is_offset.then(|| format!("{date}T{time}{}", offset.trim()))
+    let offset = if offset.is_empty() && !zone.is_empty() { "Z" } else { offset.trim() };
+    is_offset.then(|| format!("{date}T{time}{offset}"))
 }
 
 /// A column of times in the graph's unit, with [`Time::MIN`] for each null. A timestamp that falls between

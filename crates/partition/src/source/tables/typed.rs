@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use shoal_types::is_same_name;
 
 use super::columns::{Columns, expand};
-use super::description::{Description, Origin};
+use super::description::Description;
 use super::table::{Table, folder_value};
 use super::whole::Whole;
 use super::{Tables, files};
@@ -58,6 +58,7 @@ impl TypedTables {
         let (mut tables, mut shared, mut found) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (title, mut spec, is_of_nodes) in nodes.chain(edges) {
             spec.columns.graph_has_times = has_times;
+            spec.columns.needs_time &= has_times;
             shared.extend(spec.shared.clone());
             let opened = spec.open(is_of_nodes, &mut found);
             tables.push(opened.map_err(|error| error.within(&title))?);
@@ -82,13 +83,9 @@ impl TypedTables {
         Whole { tables: &mut opened.tables, node_types, relations, is_empty }.settle()?;
         for (at, first) in firsts.into_iter().enumerate() {
             opened.tables[at].nodes.naming = opened.tables[first].nodes.naming.clone();
+            opened.tables[at].leave_out_overtaken_rows()?;
         }
         Ok(opened)
-    }
-
-    /// See [`Tables::await_export`].
-    pub fn await_export(&mut self, export: &Origin) {
-        self.tables.iter_mut().for_each(|it| it.await_export(export));
     }
 
     /// The graph that they hold.
@@ -142,12 +139,15 @@ impl TableSpec {
         if is_of_nodes && location.is_none() && has_features {
             return Err(Error::input("--features", "there is no table of nodes", "Give one"));
         }
-        let description = Description::check(location.as_deref(), &table)?.unwrap_or_default();
+        let description = match Description::check(location.as_deref(), &table)? {
+            Some(own) => own,
+            None => Description::named(columns.description.as_deref())?.without_tables(),
+        };
         let [nodes, edges] =
             if is_of_nodes { [table, Table::default()] } else { [Table::default(), table] };
         let tables = Tables::new([nodes, edges], location.as_deref(), columns, description)?;
         match &tables.columns.time {
-            Some(time) if is_of_nodes && !tables.nodes.has_times => {
+            Some(time) if is_of_nodes && tables.nodes.time.is_none() => {
                 let place = location.unwrap_or_else(|| "--time".into());
                 Err(Error::input(place, format!("there is no column {time}"), "Check its name"))
             }

@@ -29,10 +29,12 @@ pub(super) struct Whole<'a> {
 /// Fails if some times are timestamps and others integers, since nothing says what those integers count.
 pub(super) fn check_kinds_of_time(tables: &[Tables]) -> Result<()> {
     let mut all = Vec::new();
-    for Tables { nodes, edges, columns, .. } in tables {
-        let (time, known_at) = (columns.time.as_deref(), edges.has_known_at.then_some(KNOWN_AT));
-        for (table, name) in [(&edges.table, time), (&nodes.table, time), (&edges.table, known_at)]
-        {
+    for Tables { nodes, edges, .. } in tables {
+        let [rows_known, edges_known] =
+            [nodes.has_known_at, edges.has_known_at].map(|it| it.then_some(KNOWN_AT));
+        let of_edges = [edges.time.as_deref(), edges_known].map(|it| (&edges.table, it));
+        let of_rows = [nodes.time.as_deref(), rows_known].map(|it| (&nodes.table, it));
+        for (table, name) in [of_edges[0], of_rows[0], of_edges[1], of_rows[1]] {
             let Some(name) = name else { continue };
             all.extend(
                 table.value_types_of(name).into_iter().map(|(file, kind)| (name, file, kind)),
@@ -50,7 +52,10 @@ pub(super) fn check_kinds_of_time(tables: &[Tables]) -> Result<()> {
 impl Whole<'_> {
     pub fn settle(mut self) -> Result<()> {
         let unit = self.time_unit()?;
-        self.tables.iter_mut().for_each(|it| it.columns.time_unit = unit);
+        let has_zone = unit.is_some() && self.has_zone()?;
+        self.tables
+            .iter_mut()
+            .for_each(|it| (it.columns.time_unit, it.has_zone) = (unit, has_zone));
         self.settle_ids()?;
         for (nodes, title) in &self.node_types {
             let times = self.times_of_first_edges(*nodes).map_err(|error| error.within(title))?;
@@ -61,13 +66,28 @@ impl Whole<'_> {
         for tables in self.tables.iter_mut().filter(|_| self.is_empty) {
             tables.nodes.table.clear();
             tables.edges.table.clear();
-            // The clock is left to the ingest of the export's records, if it has any.
+            // The clock belongs with the export's records, if it has any.
             let about = &mut tables.description;
-            for time in [&mut about.clock, &mut about.last_edge_ahead, &mut about.last_row_ahead] {
+            for time in [&mut about.clock, &mut about.last_row_ahead] {
                 time.take_if(|_| !has_no_rows);
             }
         }
         Ok(())
+    }
+
+    /// Whether any column of times has a zone, or an export says that its graph's had.
+    fn has_zone(&self) -> Result<bool> {
+        if let Some(exported) = self.tables.iter().find_map(|it| it.description.has_zone()) {
+            return Ok(exported);
+        }
+        for Tables { nodes, edges, .. } in &*self.tables {
+            for (table, time) in [(&edges.table, &edges.time), (&nodes.table, &nodes.time)] {
+                if time.as_ref().map(|it| table.zone_of(it)).transpose()? == Some(Some(true)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// The finest unit that the times have in any file of edges, or `None` if they are plain integers.
@@ -153,10 +173,11 @@ impl Whole<'_> {
             }
         };
         let colliding = &self.tables[0].description.colliding_ids;
+        let prefix = self.tables.iter().find_map(|it| it.description.nameless_prefix.clone());
         // A colliding string keeps its id even if no edge names it, but does not become a node.
         let is_unnamed = |string: &&String| !all.iter().any(|name| **name == **string);
         let unnamed = Vec::from_iter(colliding.iter().filter(is_unnamed));
-        let names = Arc::new(Names::new(all, colliding, width)?);
+        let names = Arc::new(Names::new(all, colliding, width, prefix)?);
         let unnamed = Vec::from_iter(unnamed.iter().filter_map(|name| names.id_of(name)));
         for (at, own) in &strings {
             let nodes = &mut self.tables[*at].nodes;

@@ -48,6 +48,7 @@ impl Dice {
             first_time: None,
             last_time: None,
             last_edge_ahead: None,
+            has_zone: false,
         };
         let timed = self.chance(80).then_some(timed);
         let (partitions, communities) = (self.pick(&[1, 2, 3, 5]), self.pick(&[1, 4]));

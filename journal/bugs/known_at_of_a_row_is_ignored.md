@@ -1,0 +1,15 @@
+# The `known_at` of a row was ignored
+
+**Status:** fixed
+
+**Found by.** An independent review.
+
+**How it showed.** A count of chargebacks was seen before the chargeback itself.
+
+**Cause.** Only the readers of edges looked for the column.
+
+**Fix.** Rows heed it in ingests, imports and `import_features`. An import leaves out a row that became known only after a later one, as a write does.
+
+**Test.** `regressions/test_times_of_input.py::test_a_row_holds_from_its_known_at_however_it_comes`.
+
+**Cost.** An import of such a table reads it once more for every 16 million rows. That was not measured.
