@@ -89,7 +89,7 @@ impl Files {
     ) -> Result<Self> {
         let has_a_past = schema.timed.is_some() && feed.clock()? > Time::MIN;
         let locations = Vec::from_iter(nodes.into_iter().chain(edges).map(str::to_owned));
-        let mut source = Tables::open_feed(nodes, edges, columns.clone(), |at| saved.has_read(at))?;
+        let mut source = Tables::open_feed(nodes, edges, columns.clone(), saved)?;
         ensure!(
             source.has_files() || written.records > 0,
             "{}: there are no files here. Name a Parquet or CSV file, or a folder of them.",

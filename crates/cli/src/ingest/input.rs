@@ -98,7 +98,6 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
         let mut start = 0;
         for group in chunks.chunk_by(|a, b| a.0 == b.0) {
             let path = group[0].0.strip_prefix(folder).unwrap_or(group[0].0);
-            let hash = xxh3_64_with_seed(path.trim_start_matches('/').as_bytes(), table as u64);
             let records = group.iter().map(|&(_, rows)| rows).sum();
             let about = std::fs::metadata(group[0].0).ok();
             files.push(File {
@@ -107,12 +106,16 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
                 modified: about.and_then(|it| it.modified().ok()).map(hash_of_time),
                 chunks: start..start + group.len(),
                 records,
-                tag: hash.max(1),
+                tag: tag_of(table, path),
             });
             start += group.len();
         }
     }
     files
+}
+
+pub fn tag_of(table: Table, path: &str) -> Tag {
+    xxh3_64_with_seed(path.trim_start_matches('/').as_bytes(), table as u64).max(1)
 }
 
 fn hash_of_time(time: SystemTime) -> u32 {

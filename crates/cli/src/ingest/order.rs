@@ -10,10 +10,11 @@
 //! of its files that are still there are only compared with their digests.
 
 use shoal_client::Time;
+use shoal_import::source::Past;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::contents::{Contents, FEW_RECORDS, Sketch};
-use super::input::{File, PieceSource, Standing, Table, Tag};
+use super::input::{File, PieceSource, Standing, Table, Tag, tag_of};
 
 /// The order names at least this many of the files that were deleted. Older ones are only counted, as a piece
 /// with the tag [`FORGOTTEN`], so that a feed can go on for ever.
@@ -180,9 +181,16 @@ impl Order {
     pub fn tag_of(&self, file: &File) -> Tag {
         if self.has_short_tags { (file.tag as u32).max(1).into() } else { file.tag }
     }
+}
 
-    /// Whether an earlier run was given this path, which is therefore not mistyped. Earlier releases saved none.
-    pub fn has_read(&self, location: &str) -> bool {
+impl Past for Order {
+    fn has_found(&self, path: &str) -> bool {
+        let tags = [Table::Nodes, Table::Edges].map(|table| tag_of(table, path));
+        self.groups.iter().flat_map(|it| &it.pieces).any(|it| tags.contains(&it.tag))
+    }
+
+    /// Earlier releases saved no locations.
+    fn has_read(&self, location: &str) -> bool {
         self.locations.contains(&hash_of_location(location))
             || (self.locations.is_empty() && self.groups.iter().any(|it| !it.pieces.is_empty()))
     }
