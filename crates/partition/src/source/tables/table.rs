@@ -10,10 +10,10 @@ use shoal_types::{ColumnMatch, is_same_name};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::csv::{Compression, Csv};
-use super::files::{self, InputFile};
+use super::files::InputFile;
 use super::format::Format;
 use super::parquet::Parquet;
-use super::{ids, lakes};
+use super::{finding, ids};
 use crate::source::Place;
 use crate::{Error, Result};
 
@@ -56,14 +56,14 @@ impl Table {
     /// Opens the files at `location`, which must have the column `key`. No column is read until it is
     /// [required](Self::require).
     pub fn open(location: &str, key: &str) -> Result<Self> {
-        Self::open_files(location, files::find(location)?, key)
+        Self::open_files(location, finding::find(location)?, key)
     }
 
     /// As [`open`](Self::open), for files that have been found already.
     pub(super) fn open_files(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
-        let table = Self::open_despite_bad_lines(location, files, key)?;
+        let table = Self::open_despite_bad_lines(files, key)?;
         if !table.is_given() {
-            return Err(files::none_at(location));
+            return Err(finding::none_at(location));
         }
         for TableFile { file, format, .. } in &table.files {
             if let Some(cause) = format.bad_line() {
@@ -76,16 +76,15 @@ impl Table {
     /// As [`open`](Self::open), but a line that cannot be parsed is an error only once it is read. Every
     /// row before an error is handed over first, so whatever takes the rows must not fail.
     pub(super) fn open_up_to_errors(
-        location: &str,
+        _location: &str,
         files: Vec<InputFile>,
         key: &str,
     ) -> Result<Self> {
-        let table = Self::open_despite_bad_lines(location, files, key)?;
+        let table = Self::open_despite_bad_lines(files, key)?;
         Ok(Self { keeps_rows_before_an_error: true, ..table })
     }
 
-    fn open_despite_bad_lines(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
-        let files = lakes::current(location, files)?;
+    fn open_despite_bad_lines(files: Vec<InputFile>, key: &str) -> Result<Self> {
         let files: Vec<_> = files.into_par_iter().map(|file| TableFile::open(file, key)).collect();
         let files = files.into_iter().collect::<Result<Vec<_>>>()?;
         let mut chunks = Vec::new();
@@ -271,6 +270,36 @@ impl Table {
             ));
         }
         Ok(())
+    }
+
+    /// Hands over one column of a chunk, which need not be among those that are read, until `each` breaks off with
+    /// a value. The column ends at a row that cannot be decoded, since reading the table reports that row.
+    pub fn find_in_column<'a, T>(
+        &'a self,
+        chunk: usize,
+        name: &str,
+        mut each: impl FnMut(Place<'a>, &ArrayRef) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let Chunk { file, number, first_row, .. } = self.chunks[chunk];
+        let own @ TableFile { file, format, .. } = &self.files[file];
+        let Some(at) = own.find(name).first() else { return Ok(None) };
+        let (reader, mut place) = (file.open(), self.place(chunk, first_row));
+        let damaged = |cause: &str| format.damaged(&file.name, cause);
+        let mut search = || {
+            let open = || format.batches(reader.clone(), number, vec![at], RUN_BYTES / 1024);
+            let mut batches = reader.decode(damaged, open)?;
+            while let Some(batch) = reader.decode(damaged, || batches.next().transpose())? {
+                if let Some(found) = each(place, batch.column(0)) {
+                    return Ok(Some(found));
+                }
+                place = place.after(batch.num_rows());
+            }
+            Ok(None)
+        };
+        search().or_else(|error| match error {
+            Error::Unreadable { .. } => Err(error),
+            _ => Ok(None),
+        })
     }
 
     /// Reads a chunk of a table that has two columns of integers, and perhaps a third of text. `each` gets some
