@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use super::Replica;
 use super::checkpoint::take_small;
 use super::pending::Pending;
-use super::recalled::{Cache, Recalled};
+use super::recalled::{Cache, Lingering, Recalled};
 use super::saver::{Pacer, Saver};
 use super::work::Work;
 use crate::disk::folder::Kind;
@@ -44,8 +44,12 @@ impl Replica {
 
     /// Whether [`Replica::view`] would have to read the disk for this epoch.
     pub fn must_recall(&self, epoch: Epoch) -> bool {
-        lacks_what_waited(&self.state.load(), epoch)
-            && self.recalls.cache.lock().get(epoch).is_none()
+        let state = self.state.load();
+        lacks_what_waited(&state, epoch) && self.recalled(&state, epoch).is_none()
+    }
+
+    fn recalled(&self, state: &State, epoch: Epoch) -> Option<Arc<Recalled>> {
+        self.recalls.cache.lock().get(epoch, state.timeline().at(epoch).clock)
     }
 
     /// Gives a state what waited at one of its readable epochs.
@@ -53,7 +57,7 @@ impl Replica {
         if !lacks_what_waited(&state, epoch) {
             return Ok(state);
         }
-        let cached = || self.recalls.cache.lock().get(epoch).map(Ok);
+        let cached = || self.recalled(&state, epoch).map(Ok);
         let recalled = cached().unwrap_or_else(|| {
             let _turn = self.recalls.turn.lock();
             cached().unwrap_or_else(|| {
@@ -145,6 +149,9 @@ impl Replica {
     /// Gives a state the files of a manifest that has been committed. It forgets what those have, and what none of
     /// its epochs needs.
     pub(super) fn adopt_waited(&self, state: &mut State, files: Files) {
+        if state.waited.clock < files.clock && state.times.iter().any(TimeTables::has_had_to_wait) {
+            self.recalls.cache.lock().linger(Lingering::of(state));
+        }
         let before = std::mem::replace(&mut state.waited, files.into());
         let mut kept = state.waited.all.iter().peekable();
         for (file, _) in before.all.iter().filter(|it| kept.next_if_eq(it).is_none()) {

@@ -140,3 +140,22 @@ fn long_lists_that_wait_for_many_epochs_are_right_at_each_of_them() {
         pair.replica.scrub_memory(&mut |_| ()).unwrap();
     }
 }
+
+#[test]
+fn a_checkpoint_sends_no_batch_that_is_under_way_to_the_disk_if_there_is_room() {
+    let mut pair = moving(2);
+    pair.replica.save_alone(Some(Work::Waited), &mut |_| ()).unwrap();
+    for limit in [u64::MAX, 1, u64::MAX] {
+        let first = pair.replica.applied().next();
+        (0..12).for_each(|_| drop(pair.write(1, 5, 60)));
+        pair.replica.limit_recalled_memory(limit);
+        pair.replica.save_alone(None, &mut |_| ()).unwrap();
+        pair.write(1, 5, 60);
+        assert_eq!(pair.replica.must_recall(Epoch(first.0 + 6)), limit == 1);
+        pair.check_all();
+        pair.replica.evict(first);
+        assert_eq!(pair.replica.must_recall(Epoch(first.0 + 6)), limit == 1);
+        (0..=10).for_each(|_| pair.replica.evict(pair.replica.applied()));
+        assert!(pair.replica.must_recall(Epoch(first.0 + 6)));
+    }
+}
