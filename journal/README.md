@@ -92,6 +92,7 @@ in the history, at the commit that its entry names.
 | [gaps](gaps.md) | Letting an idle node begin again in its slot lost rows, and was undone. |
 | [dating](dating.md) | Writes, imports and ingests share the rules that date a record. |
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
+| [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |
 | [ingest-by-rule](ingest-by-rule.md) | An ingest refuses what it would have to guess, and only an import makes a graph of an export. |
 | [sorted-ingest](sorted-ingest.md) | An ingest sorts each run's new files, and remembers each file by its digest so that it may be deleted. |

@@ -19,7 +19,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [failed_import_of_features_keeps_idle_nodes_alive](failed_import_of_features_keeps_idle_nodes_alive.md) | A failed `import_features` keeps idle nodes alive (fixed in part) | no |
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
-| [lost_partition_keeps_every_move_of_the_clock](lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
 | [moved_cluster_waits_for_the_full_disk_with_the_longest_log](moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
 | [sealing_after_an_upgrade_doubles_the_disk_in_use](sealing_after_an_upgrade_doubles_the_disk_in_use.md) | Sealing after an upgrade from format 11 can double the disk in use for a while | no |
@@ -61,6 +60,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [resumed_ingest_of_format_13_ignores_known_at](resumed_ingest_of_format_13_ignores_known_at.md) | An ingest that an earlier release began goes on without `known_at`, in silence | no |
 | [ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds](ranks_that_use_shared_loaders_in_another_order_each_take_all_seeds.md) | Ranks that made and used the same loaders in different orders each took all seeds | no |
 | [data_that_is_not_the_graph](data_that_is_not_the_graph.md) | A loader took a `Data` with other edges or other times than the graph's | no |
+| [lagging_feed_stalls_the_trainers](lagging_feed_stalls_the_trainers.md) | A feed that lagged stalled the trainers, and one that stopped got servers killed | no |
 | [lightning_repeats_the_batches_of_a_short_loader](lightning_repeats_the_batches_of_a_short_loader.md) | Lightning repeated the batches of a short loader | no |
 | [values_that_changed_in_silence](values_that_changed_in_silence.md) | A gap in pandas became NaN, PySpark's rows swapped columns, and float16 gave infinity | no |
 | [governed_folders](../governed-folders.md) | A Spark stream lost a day, failed jobs doubled edges, a key was read as a URL, and `NULL` became a hub | no |
@@ -555,6 +555,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [look_within_a_pass_spoils_the_state](look_within_a_pass_spoils_the_state.md) | After a look at a batch within a pass, a resumed run skipped seeds | yes |
 | [lost_founders_found_a_second_cluster](lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
+| [lost_partition_keeps_every_move_of_the_clock](lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [lost_replica_of_a_hub_is_never_rebuilt](lost_replica_of_a_hub_is_never_rebuilt.md) | A lost replica with a very long list was never rebuilt | yes |
 | [maker_of_a_restore_in_doubt_rejects_the_next_one](maker_of_a_restore_in_doubt_rejects_the_next_one.md) | A server that died as it made a restore sometimes rejected the next one | yes |
 | [malformed_csv_line_stops_an_ingest_early](malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |

@@ -33,4 +33,4 @@ each partition, and each thinning reads the records that are stuck. Those are th
 **Review.** An independent review read every user of the log for a reliance on there being no gaps, and found none. It added a simulation in which partitions lose and regain their majorities in turn, with losses of power,
 an empty disk, pins and compaction. After every step, each epoch that the replicas will answer for is compared with the model, even if it has expired. A longer form of it passed 700 seeds. Five real servers with a window, `--drop-idle` and string ids took
 over 53,000 writes with two of them dead, and the log was thinned. The two returned after a restart of all, and in another run on empty disks. The clock and the times of all edges were right at two pins and at the newest
-epoch, also with each of the other three down. It did not repeat the runs with 3343da7 or with a restore. The changed tests are as strict as before. With a retention time of hours, the moves of a graph's clock can still fill memory.
+epoch, also with each of the other three down. It did not repeat the runs with 3343da7 or with a restore. The changed tests are as strict as before. With a retention time of hours, the moves of a graph's clock [could still fill memory](lost_partition_keeps_every_move_of_the_clock.md).

@@ -284,6 +284,12 @@ pub enum Command {
         /// The last epoch to remove.
         through: Epoch,
     },
+    /// Expires epochs before their time, unless they are pinned, so that the log need not keep their clocks for a partition
+    /// without a majority. It expires none that the log still holds whole. From format version 15 on.
+    Expire {
+        /// The first epoch to keep.
+        before: Epoch,
+    },
     /// Gives bookmarks these values in a graph whose import is not committed yet, so that they appear
     /// together with the graph.
     ImportBookmarks(Vec<(String, Vec<u8>)>),
@@ -356,6 +362,7 @@ shoal_wire::oneof! {
         23: List { 1: write, 2: piece, 3: nodes }, 24: Claim { 1: key, 2: homes, 3: looked },
         25: ListBookmarks, 26: Withdraw { 1: key, 2: call },
         27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
+        230: Expire { 1: before },
         30: ImportBookmarks(1: it), 31: ImportClock(1: it),
         50: SetFeeds { 1: names, 2: idle_after, 3: nonce, 4: known_version }, 51: Retry { 1: bookmark, 2: latest },
         52: ReadClock, 53: PauseFeeds, 54: Stalled { 1: bookmark, 2: at },

@@ -51,7 +51,7 @@ impl Ages {
         while let Some(&(_, epoch)) =
             self.marks.front().filter(|(at, _)| now.since(*at) >= retention)
         {
-            state.horizon = epoch;
+            state.horizon = state.horizon.max(epoch);
             self.marks.pop_front();
         }
     }

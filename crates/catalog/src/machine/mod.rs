@@ -214,6 +214,10 @@ impl Catalog {
                 self.checkpoints.thin(&mut self.state, *through);
                 Ok(Outcome::Done)
             }
+            Command::Expire { before } => {
+                self.state.horizon = self.state.horizon.max(self.state.log.thinned().min(*before));
+                Ok(Outcome::Done)
+            }
             Command::BeginMove { partition, from, to } => self.begin_move(*partition, *from, *to),
             Command::SetReaders { server, partitions } => self.set_readers(*server, partitions),
             Command::Offer { by, places, ready } => self.offer(*by, *places, ready),

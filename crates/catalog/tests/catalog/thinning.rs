@@ -71,9 +71,7 @@ fn moves_of_the_clock_stay_only_while_their_epochs_can_be_read() {
     assert!(log.epochs() as u64 <= RETENTION.as_secs() + 5, "it holds {} epochs", log.epochs());
 }
 
-/// An open bug: see journal/bugs/lost_partition_keeps_every_move_of_the_clock.md.
 #[test]
-#[should_panic(expected = "the log is not bounded")]
 fn moves_of_the_clock_go_for_room_although_their_epochs_are_retained() {
     let mut rig = timed();
     for number in 0..1000 {
@@ -83,7 +81,13 @@ fn moves_of_the_clock_go_for_room_although_their_epochs_are_retained() {
     let through = rig.state().newest();
     rig.checkpoint(1, &[2, 4], through);
     rig.wait(100);
+    rig.must(Command::Expire { before: through });
+    assert_eq!(rig.state().horizon, Epoch::IMPORT, "only what has been thinned expires early");
+    rig.must(Command::CutLog { through: Epoch(990) });
+    assert!(rig.state().log.epochs() >= 1000 && !rig.state().is_expired(Epoch::IMPORT));
+    rig.must(Command::Expire { before: Epoch(950) });
     rig.must(Command::CutLog { through });
+    assert!(rig.state().is_expired(Epoch(949)) && !rig.state().is_expired(Epoch(950)));
     let log = &rig.state().log;
     assert_eq!(log.after(Epoch(0)).map(|record| record.writes.len()).sum::<usize>(), 2);
     assert!(log.epochs() < 100, "the log is not bounded");

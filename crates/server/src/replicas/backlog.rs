@@ -6,6 +6,7 @@
 //! graphs take. If that is too much, it asks the catalog to remove the oldest records as soon as a
 //! majority has saved them. The replica that is away will then [copy](super::repair::copy) a peer's checkpoint.
 //! A partition without a majority keeps its own last writes in the log, and the later ones go all the same.
+//! It also needs the clock of every epoch that can be read. If those take half of the share, the oldest epochs expire early.
 //!
 //! A server that returns loads the whole log before it can ask for anything. So the roster says how
 //! much memory each has, and the others keep the log within that too.
@@ -90,6 +91,20 @@ impl Backlog<'_> {
         });
         last.or(self.epochs.back()).map(|it| it.epoch)
     }
+
+    /// The epoch before which all must expire, if the records that have been `thinned` to a move of the clock are to
+    /// take no more than this graph's part of `allowed`.
+    fn first_affordable(&self, allowed: u64, thinned: Epoch) -> Option<Epoch> {
+        let all = self.all_graphs.load(Relaxed).max(1);
+        let most = u128::from(allowed) * u128::from(self.bytes) / u128::from(all);
+        let moves = self.epochs.iter().rev().filter(|it| it.epoch <= thinned && it.writes == 0);
+        let mut bytes = 0;
+        let mut excess = moves.skip_while(|it| {
+            bytes += u128::from(it.bytes);
+            bytes <= most
+        });
+        excess.next().map(|it| it.epoch)
+    }
 }
 
 impl Drop for Backlog<'_> {
@@ -138,6 +153,14 @@ impl Replicas {
             let share = self.ports.disk.memory().total_bytes.min(least) / SHARE;
             let allowed = share.min(self.headroom.spare_memory() / 2).max(LEAST_BYTES);
             if let Some(through) = backlog.excess(allowed, state.log.thinned()) {
+                let before =
+                    backlog.first_affordable(share.max(LEAST_BYTES) / 2, state.log.thinned());
+                if let Some(before) =
+                    before.filter(|&it| it > state.horizon && state.layout.uses(15))
+                {
+                    let expire = Command::Expire { before };
+                    let _ = self.ports.catalog.propose(expire, Instant::now() + CUT_TIMEOUT).await;
+                }
                 let cut = Command::CutLog { through };
                 let _ = self.ports.catalog.propose(cut, Instant::now() + CUT_TIMEOUT).await;
             }

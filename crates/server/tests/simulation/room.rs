@@ -142,6 +142,37 @@ fn a_partition_without_a_majority_does_not_keep_the_writes_to_others_in_the_log(
 }
 
 #[test]
+fn a_partition_without_a_majority_keeps_no_more_moves_of_the_clock_than_fit() {
+    let timed = Some(shoal_types::Timed { first_clock: 0, ..Default::default() });
+    simulate(0, 5, shoal_types::Schema { timed, ..schema(5) }, async |world| {
+        *world.consensus.retention.lock() = Some(36_000 * SECOND);
+        world.import(None).await;
+        world.ids().for_each(|id| world.set_memory(id, 64 << 20, 1 << 30));
+        let lost = world.replicas_of(ONLY).into_iter().filter(|&id| id != A).take(2);
+        lost.for_each(|id| world.kill(id));
+        let mut node = 0;
+        while world.write(A, &world.compose(&[(node, node)], &[])).await.is_err() {
+            node += 1;
+            assert!(node < 40, "no partition has a majority");
+        }
+        // The share of the log has room for 32,768 epochs. It is thinned only up to a write, so it may have a round more.
+        for round in 1..=40 {
+            for time in 1000 * round..1000 * (round + 1) {
+                world.decide(shoal_catalog::Command::MoveClock(time)).await.unwrap();
+            }
+            world.write(A, &world.compose(&[(node, node)], &[])).await.unwrap();
+            sleep(20 * SECOND).await;
+        }
+        let state = world.state();
+        assert!(state.log.epochs() <= 32_768 + 1000, "the log holds {} epochs", state.log.epochs());
+        assert!(state.horizon.0 > 1000, "the log was cut, so no partition was lost");
+        assert!(state.horizon.0 + 16_000 < state.newest().0, "too many epochs have expired");
+        world.heal().await;
+        world.settle().await;
+    });
+}
+
+#[test]
 fn a_partition_without_a_majority_keeps_the_parts_of_others_for_no_more_than_twenty_minutes() {
     simulate(0, 5, schema(5), async |world| {
         world.import(None).await;

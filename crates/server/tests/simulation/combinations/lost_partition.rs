@@ -16,6 +16,15 @@ use crate::world::simulate;
 
 #[test]
 fn replicas_that_return_to_a_thinned_log_are_as_the_model_has_them() {
+    return_to_a_thinned_log(false);
+}
+
+#[test]
+fn so_are_they_if_epochs_have_expired_early() {
+    return_to_a_thinned_log(true);
+}
+
+fn return_to_a_thinned_log(expires: bool) {
     let thinned = AtomicUsize::new(0);
     for_each_seed(|seed| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
@@ -48,6 +57,9 @@ fn replicas_that_return_to_a_thinned_log_are_as_the_model_has_them() {
                     _ => drop(
                         world.decide(Command::CutLog { through: world.state().newest() }).await,
                     ),
+                }
+                if expires {
+                    drop(world.decide(Command::Expire { before: world.state().newest() }).await);
                 }
             }
             let log = world.state().log;
