@@ -49,3 +49,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="ShoalClusterDown"}', value: 1 }
           - { labels: '{alertname="ShoalServerDown"}', value: 1 }
+
+  - name: a backup that follows stops, and a daily one is missed
+    interval: 1m
+    input_series:
+      - { series: 'shoal_backup_age_seconds{job="shoal", graph="live", follow="true"}', values: 3x10 60+60x30 }
+      - { series: 'shoal_backup_age_seconds{job="shoal", graph="daily", follow="false"}', values: 92400+60x41 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="ShoalBackupBehind"}', eval_time: 10m, exp_samples: [] }
+      - expr: count by (graph) (ALERTS{alertname="ShoalBackupBehind", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{graph="live"}', value: 1 }]
+      - expr: count(ALERTS{alertname="ShoalBackupBehind", alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{ labels: "{}", value: 2 }]

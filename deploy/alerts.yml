@@ -116,6 +116,16 @@ groups:
           summary: "{{ $labels.instance }} is refusing reads for overload"
           action: Run fewer trainers, give them larger caches, or add servers.
 
+      - alert: ShoalBackupBehind
+        expr: >
+          min by (graph) (shoal_backup_age_seconds{job="shoal", follow="true"}) > 60
+          or min by (graph) (shoal_backup_age_seconds{job="shoal"}) > 26 * 3600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The newest backup of {{ $labels.graph }} is {{ $value | humanizeDuration }} old"
+          action: Read the output of `shoal backup`, and check its store.
+
       - alert: ShoalDamage
         expr: increase(shoal_damaged_replicas_total{job="shoal"}[1h]) > 0
         labels: { severity: warning }

@@ -21,6 +21,17 @@ impl Register {
         Self { rows: (0..types).flat_map(of_type).collect() }
     }
 
+    /// The inverse of [`Register::counts`].
+    pub fn of_counts(counts: impl Iterator<Item = u64>) -> Self {
+        Self { rows: counts.collect() }
+    }
+
+    /// Every count, with its place.
+    pub fn counts(&self) -> impl Iterator<Item = (u32, u64)> {
+        let Self { rows } = self;
+        (0..).zip(rows.iter().copied())
+    }
+
     /// Checks that each partition has enough row numbers left for its new nodes of a type.
     pub fn check_room(
         &self,

@@ -40,7 +40,18 @@ shoal_wire::message! { BookmarkMove { 1: name, 2: from, 3: to } }
 pub(crate) struct Bookmarks(BTreeMap<String, Vec<u8>>);
 shoal_wire::newtype! { Bookmarks(BTreeMap<String, Vec<u8>>) }
 
+impl FromIterator<(String, Vec<u8>)> for Bookmarks {
+    fn from_iter<I: IntoIterator<Item = (String, Vec<u8>)>>(entries: I) -> Self {
+        Self(entries.into_iter().collect())
+    }
+}
+
 impl Bookmarks {
+    /// All that it holds, ascending.
+    pub fn entries(&self) -> impl Iterator<Item = (&String, &Vec<u8>)> {
+        self.0.iter()
+    }
+
     pub fn get(&self, name: &str) -> &[u8] {
         self.0.get(name).map_or(&[], Vec::as_slice)
     }

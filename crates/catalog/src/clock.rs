@@ -11,12 +11,15 @@
 //! These times are the user's own. Only idleness is measured in [catalog time](crate::Time), which stands still
 //! while there is no leader.
 
+mod noted;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_protocol::status::{ClockStatus, FeedState, FeedStatus};
 use shoal_types::{Time, Timed, format_span, format_time};
 
+pub(crate) use self::noted::ClockNote;
 use crate::Refusal;
 
 /// How many edges may be ahead: so many for each partition, and at least the second number.
@@ -51,7 +54,7 @@ pub struct WriteTimes {
 }
 shoal_wire::message! { WriteTimes { 1: earliest, 2: latest, 3: first_row_after_edge } }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 struct Feed {
     /// The latest time that it has written.
     reached: Option<Time>,
@@ -70,7 +73,7 @@ impl Feed {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Clock {
     now: Time,
     /// The latest time that has been written, or that the clock was moved to.

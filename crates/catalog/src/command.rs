@@ -13,6 +13,7 @@ use shoal_protocol::status::ClockStatus;
 use shoal_protocol::version::Versions;
 use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, PartitionId, Position, Schema, TableId};
 
+use crate::backups::{Key, Page, PageRequest, Resume};
 use crate::{
     BookmarkMove, ClusterId, Digest, Graph, Homes, Incarnation, Listing, Move, PartitionSet,
     Receipt, Refusal, Standing, Unsettled, WriteId, WriteTimes,
@@ -337,6 +338,12 @@ pub enum Command {
     },
     /// Says that a hidden group is about to get rows up to this time. Those do not move the clock.
     NoteBackfill(shoal_types::Time),
+    /// Reads the log for a backup. This and the next two need format 15.
+    ReadPage(PageRequest),
+    /// Reads some of the keys of the writes up to this one, ending with its own.
+    ReadKeys(Position),
+    /// Makes an unfinished import go on from the epoch of a backup.
+    Resume(Resume),
 }
 shoal_wire::oneof! {
     Command {
@@ -361,6 +368,7 @@ shoal_wire::oneof! {
         52: ReadClock, 53: PauseFeeds, 54: Stalled { 1: bookmark, 2: at },
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce, 5: known_version },
         71: ChangeRules { 1: change, 2: nonce, 3: known_version }, 72: NoteBackfill(1: it),
+        250: ReadPage(1: it), 251: ReadKeys(1: it), 252: Resume(1: it),
     }
 }
 
@@ -506,11 +514,16 @@ pub enum Outcome {
     Group(TableId, Epoch),
     /// An epoch that has the rules that were asked for.
     Rules(Epoch),
+    /// What a backup has asked for.
+    Page(Box<Page>),
+    /// The keys of some writes, oldest first.
+    Keys(Vec<Key>),
 }
 shoal_wire::oneof! {
     Outcome {
         1: Done, 2: Added(1: it), 3: Started { 1: incarnation, 2: epoch }, 4: Placed(1: it),
         5: Committed(1: it), 6: Clock(1: it), 7: Bookmark(1: it), 8: Homes(1: it),
         9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it), 30: Group(1: a, 2: b), 31: Rules(1: it),
+        250: Page(1: it), 251: Keys(1: it),
     }
 }

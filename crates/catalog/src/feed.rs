@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use shoal_types::{Epoch, PartitionId};
 
+use crate::backups::Saved;
 use crate::histories::Point;
 use crate::{EpochRecord, Layout, Placement, SaveRecord, State, Time};
 
@@ -56,11 +57,13 @@ pub struct Update {
     records: Vec<Arc<EpochRecord>>,
     newest: Epoch,
     saves: (u64, Vec<Arc<SaveRecord>>),
+    backup: Option<Saved>,
 }
 shoal_wire::message! {
     Update {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: base,
-        9: last_cut, 10: records, 11: newest, 12: moved, 15: saves, 16: last_change, 80: epochs_digest
+        9: last_cut, 10: records, 11: newest, 12: moved, 15: saves, 16: last_change, 80: epochs_digest,
+        250: backup
     }
 }
 
@@ -144,6 +147,7 @@ impl State {
             records: self.log.after(cursor.newest).take_while(fits).cloned().collect(),
             saves: self.saves.update_for(cursor.revision),
             newest: self.newest(),
+            backup: self.backup,
         })
     }
 
@@ -169,11 +173,12 @@ impl State {
             records,
             newest,
             saves,
+            backup,
         } = update;
         self.saves.absorb(saves);
         (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
         (self.nodes, self.edges, self.last_change) = (nodes, edges, last_change);
-        self.epochs_digest = epochs_digest;
+        (self.epochs_digest, self.backup) = (epochs_digest, backup);
         if let Some(mut layout) = layout {
             moved
                 .into_iter()

@@ -21,7 +21,7 @@ use shoal_types::{Epoch, Position};
 use crate::{Digest, Refusal, Time};
 
 /// How long a key is kept: the hour that writers are promised, and five minutes more.
-const LIFETIME: Duration = Duration::from_secs(65 * 60);
+pub const LIFETIME: Duration = Duration::from_secs(65 * 60);
 /// A key that is younger than this still has its hour, so it need not be prolonged.
 const YOUNG: Duration = Duration::from_secs(5 * 60);
 const MAX_PROLONGED: usize = 16_384;
@@ -49,8 +49,35 @@ pub(crate) struct Remembered {
 }
 shoal_wire::message! { Remembered { 1: epoch, 2: position, 3: clock } }
 
+/// A committed write's key, as a backup holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Key {
+    /// The shortened digests of the key and of the write's contents.
+    digests: [u8; KEY_BYTES + CONTENTS_BYTES],
+    write: Remembered,
+    /// When the write was committed.
+    pub at: Time,
+}
+shoal_wire::message! { Key { 1: digests, 2: write, 3: at } }
+
+impl Key {
+    /// The epoch of its write.
+    pub fn epoch(&self) -> Epoch {
+        self.write.epoch
+    }
+
+    /// The place of its write in the order of all.
+    pub fn position(&self) -> Position {
+        self.write.position
+    }
+
+    pub(crate) fn is_timed(&self) -> bool {
+        self.write.clock.is_some()
+    }
+}
+
 /// What the table holds for one key.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Known {
     /// The shortened digest of the write's contents.
     contents: [u8; CONTENTS_BYTES],
@@ -140,6 +167,38 @@ impl Keys {
         }
     }
 
+    /// The keys that the table has of the writes from `first` to `last`, in order.
+    pub fn between(&self, first: Position, last: Position) -> Vec<Key> {
+        let sealed = self.sealed.iter().flat_map(|it| it.between(first, last));
+        sealed.chain(self.open.between(first, last)).collect()
+    }
+
+    /// Adds a key from a backup, whose position must be after that of the last one. Its time starts again.
+    pub fn restore(&mut self, key: &Key, now: Time) {
+        if self.open.first.0 + self.open.len() as u64 != key.position().0 {
+            self.seal();
+        }
+        let mut contents = key.digests;
+        contents.rotate_left(KEY_BYTES);
+        self.remember(Digest(key.digests), Digest(contents), key.write, now);
+    }
+
+    /// Ends that, and adds the keys that were [prolonged](Self::prolonged_at).
+    pub fn finish_restoring(
+        &mut self,
+        prolonged: impl Iterator<Item = ([u8; 16], Known)>,
+        now: Time,
+    ) {
+        self.seal();
+        self.prolonged = prolonged.map(|(key, it)| (key, Known { since: now, ..it })).collect();
+    }
+
+    /// The prolonged keys that have not expired, ascending. A backup gets all others from [`Keys::between`].
+    pub fn prolonged_at(&self, now: Time) -> impl Iterator<Item = (&[u8; 16], &Known)> {
+        let Self { sealed: _, open: _, prolonged } = self;
+        prolonged.iter().filter(move |(_, it)| now.since(it.since) <= LIFETIME)
+    }
+
     pub fn expire(&mut self, now: Time) {
         while self.sealed.front().is_some_and(|oldest| now.since(oldest.last_time()) > LIFETIME) {
             self.sealed.pop_front();
@@ -219,6 +278,19 @@ impl<B: AsRef<[u8]>> Segment<B> {
                 self.record(number).is_some_and(|it| it[..KEY_BYTES] == key.0[..KEY_BYTES])
             })
             .max()?;
+        self.known(number)
+    }
+
+    fn between(&self, first: Position, last: Position) -> impl Iterator<Item = Key> {
+        let [start, end] =
+            [first.0, last.0.saturating_add(1)].map(|it| it.saturating_sub(self.first.0) as usize);
+        (start..end.min(self.len())).filter_map(|number| {
+            let Known { write, since, .. } = self.known(number)?;
+            Some(Key { digests: *self.record(number)?.first_chunk()?, write, at: since })
+        })
+    }
+
+    fn known(&self, number: usize) -> Option<Known> {
         let (contents, clock) = self.record(number)?[KEY_BYTES..].split_first_chunk()?;
         let later = self.epochs().partition_point(|it| u64::from_le_bytes(it[0]) <= number as u64);
         let [_, epoch, at] = self.epochs()[later.checked_sub(1)?].map(u64::from_le_bytes);

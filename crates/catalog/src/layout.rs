@@ -42,11 +42,13 @@ pub struct Layout {
     pub graph: Option<Graph>,
     /// The epochs that are kept by name.
     pub pins: BTreeMap<String, Epoch>,
+    /// If the graph comes from a backup, the epoch that its imported files are at.
+    pub restored_epoch: Option<Epoch>,
 }
 shoal_wire::message! {
     Layout {
         1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
-        8: servers, 9: graph, 10: pins, 15: overruled, 80: dated_from
+        8: servers, 9: graph, 10: pins, 15: overruled, 80: dated_from, 1250: restored_epoch
     }
 }
 

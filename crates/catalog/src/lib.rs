@@ -12,6 +12,7 @@
 //! which replicas should move next; it only suggests commands, and the state machine checks them like
 //! any other.
 
+pub mod backups;
 mod births;
 mod bookmarks;
 mod clock;

@@ -74,8 +74,9 @@ impl Checkpoints {
     }
 
     /// Removes the oldest log records, if no replica needs them or only a minority that is far behind does.
-    /// The log does not wait for a minority that lacks an epoch up to `unwanted`.
-    pub(crate) fn cut(&self, state: &mut State, unwanted: Epoch) {
+    /// The log does not wait for a minority that lacks an epoch up to `unwanted`. Nor does it wait for a backup
+    /// that lacks one, which it otherwise does for a while after the epoch that backups have `stored`.
+    pub(crate) fn cut(&self, state: &mut State, unwanted: Epoch, stored: Option<Epoch>) {
         let partitions = state.layout.placements().len() as u32;
         for _ in 0..MAX_CUT {
             let Some(record) = state.log.records.front() else { return };
@@ -87,7 +88,9 @@ impl Checkpoints {
                 let placement = &state.layout.placements()[partition.index()];
                 placement.keepers().all(holds) || (overdue && placement.is_durable(holds))
             });
-            if !needless {
+            let awaits_backup = stored.is_some_and(|it| record.epoch > it.max(unwanted))
+                && state.now.since(record.at) <= crate::backups::PATIENCE;
+            if !needless || awaits_backup {
                 return;
             }
             state.log.cut(partitions);

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use shoal_protocol::history::Mark;
+use shoal_protocol::status::BackupStatus;
 use shoal_types::{Epoch, PartitionId, Schema, mix};
 
+use crate::backups::Saved;
 use crate::histories::{Point, Side, Trail};
 use crate::{Layout, Log, Placement, Saves, Time};
 
@@ -38,11 +40,13 @@ pub struct State {
     pub log: Log,
     /// The saves that the replicas have been ordered to make between those epochs.
     pub saves: Saves,
+    /// The newest backup.
+    pub backup: Option<Saved>,
 }
 shoal_wire::message! {
     State {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: log, 15: saves,
-        16: last_change, 80: epochs_digest
+        16: last_change, 80: epochs_digest, 250: backup
     }
 }
 
@@ -141,6 +145,12 @@ impl State {
     /// Whether an epoch is older than the retention time allows, and is not pinned.
     pub fn is_expired(&self, epoch: Epoch) -> bool {
         epoch < self.horizon && !self.layout.pins.values().any(|&pinned| pinned == epoch)
+    }
+
+    /// What the status says of the newest backup.
+    pub fn backup_status(&self) -> Option<BackupStatus> {
+        let Saved { epoch, at, follows } = self.backup?;
+        Some(BackupStatus { epoch, age: self.now.since(at).as_secs_f64(), follows })
     }
 
     /// The pinned epochs, ascending and each once.

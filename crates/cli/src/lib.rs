@@ -8,6 +8,7 @@
 #[macro_use]
 extern crate anstream;
 
+mod backup;
 mod bookmarks;
 mod clock;
 mod cluster;
@@ -66,7 +67,9 @@ enum Command {
     ImportFeatures(import_features::Args),
     /// Stream files or standard input into a live graph, each record exactly once.
     Ingest(ingest::Args),
-    /// Write one epoch as Parquet: a backup, or the input of another import.
+    /// Copy a running graph to a folder or an object store.
+    Backup(backup::Args),
+    /// Write one epoch as Parquet, for other programs or for another import.
     Export(export::Args),
     /// Show a graph's clock, or move it on after a gap in the writes.
     Clock(clock::Args),
@@ -93,7 +96,7 @@ enum Command {
     Status(status::Args),
     /// Add, drain, replace or remove a server.
     Server(server::Args),
-    /// Start a new history after most of the catalog's disks were lost or rolled back.
+    /// Make a graph of a backup, or go on after most of the catalog's disks were lost.
     Restore(restore::Args),
     /// Begin to use the formats of a new release, once every server runs it.
     Upgrade(upgrade::Args),
@@ -110,6 +113,7 @@ impl Command {
             Self::Import(args) => import::run(args),
             Self::ImportFeatures(args) => import_features::run(args),
             Self::Ingest(args) => ingest::run(args),
+            Self::Backup(args) => backup::run(args),
             Self::Export(args) => export::run(args),
             Self::Clock(args) => clock::run(args),
             Self::Window(args) => window::run(args),

@@ -1,4 +1,4 @@
-//! `shoal restore`: starts a new history from what is left of the catalog.
+//! `shoal restore`: starts a new history from what is left of the catalog. With `--from`, it restores a [backup].
 
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use shoal_client::admin::{
 use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
 
+use crate::backup;
 use crate::cluster::Cluster;
 
 /// How long the command waits for the restored cluster to become healthy.
@@ -29,9 +30,15 @@ pub struct Args {
     /// If the cluster has two histories, the host:port of a server in the one that is to go on.
     #[arg(long, value_name = "ADDRESS")]
     keep: Option<String>,
+    #[command(flatten)]
+    backup: backup::RestoreArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if let Some(from) = &args.backup.from {
+        return backup::restore(&args.cluster, from, &args.backup);
+    }
+    anyhow::ensure!(args.backup.graph.given.is_none(), "--graph needs --from");
     let dialer = Dialer::new(None, None)?;
     let addresses = Vec::from_iter(args.keep.iter().chain([&args.cluster.addresses]).cloned());
     let admin = Admin::new(&addresses.join(","), &dialer)?;

@@ -75,6 +75,12 @@ fn describe(status: &ClusterStatus) -> String {
         };
         text += &labelled("readers", &format!("{readers}, shown after a + below{waiting}"));
     }
+    if let Some(backup) = status.backup {
+        let age = humantime::format_duration(std::time::Duration::from_secs(backup.age as u64));
+        let is_stuck = backup.follows && backup.age > 60.0;
+        let advice = if is_stuck { ": see the output of `shoal backup --follow`" } else { "" };
+        text += &labelled("backup", &format!("epoch {}, {age} old{advice}", backup.epoch));
+    }
     if let Some(clock) = &status.clock {
         let unit = status.schema.as_ref().and_then(|schema| schema.timed?.unit);
         text.extend(clock.time.map(|time| labelled("clock", &format_time(time, unit))));

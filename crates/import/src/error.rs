@@ -16,6 +16,9 @@ pub enum Error {
     /// The cluster will not take this import.
     #[error("{0}")]
     Refused(String),
+    /// The [partitions](crate::Partitions) could not be built, for a reason that trying again would not change.
+    #[error("{0}")]
+    Failed(String),
     /// A server lacks the disk or the memory for its share of the graph.
     #[error("{0}")]
     Full(String),

@@ -43,6 +43,9 @@ pub struct ClusterStatus {
     pub edge_types: Vec<RelationStatus>,
     /// The graph's clock and feeds, if it has times and the catalog answers.
     pub clock: Option<ClockStatus>,
+    /// The graph's newest backup, if it has had one.
+    #[serde(default)]
+    pub backup: Option<BackupStatus>,
     /// The version of the formats that the cluster uses, if the server that was asked knows it.
     pub format_version: Option<u8>,
     /// The catalog's members.
@@ -138,6 +141,17 @@ pub struct GraphStatus {
     pub dim: u32,
     /// Whether all its replicas are up and keeping up, and the catalog is too.
     pub healthy: bool,
+}
+
+/// A graph's newest backup.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The last epoch that it can restore.
+    pub epoch: Epoch,
+    /// It has every write that was acknowledged more than this many seconds ago.
+    pub age: f64,
+    /// Whether it was made with `--follow`, and so should be only seconds old.
+    pub follows: bool,
 }
 
 /// The clock of a graph with times. Times and their differences are in the graph's unit.

@@ -234,6 +234,7 @@ impl Catalogs {
                 self.root.note_change();
             }
         }
+        self.graphs.values_mut().for_each(Catalog::tend_backups);
         verdicts
     }
 

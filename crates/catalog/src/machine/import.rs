@@ -5,7 +5,6 @@ use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
 use crate::births::Register;
-use crate::bookmarks::Bookmarks;
 use crate::clock::Clock;
 use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
@@ -27,9 +26,10 @@ impl Catalog {
         if servers.is_empty() {
             return invalid("no server is serving; start or add one first");
         }
-        // Any bookmarks are those of the unfinished import that this one replaces.
-        (self.bookmarks, self.imported_clock) = (Bookmarks::default(), None);
+        // These are of the unfinished import or restore that this one replaces.
+        (self.bookmarks, self.imported_clock, self.keys, self.resumption) = Default::default();
         let layout = self.edit();
+        layout.restored_epoch = None;
         layout.servers.values_mut().for_each(|server| server.places = Some(width));
         let placements = first_placement::place(layout, schema.partitions, width, &servers);
         let graph = Graph { schema, fingerprint, placements, manifests: None };
@@ -100,6 +100,7 @@ impl Catalog {
         if !weak.is_empty() {
             return Err(Refusal::NotDurable(weak));
         }
+        let restored = self.note_to_resume()?;
 
         if let Some(graph) = &mut self.edit().graph {
             graph.manifests = Some(manifests);
@@ -117,6 +118,7 @@ impl Catalog {
         }
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;
+        restored.into_iter().for_each(|note| self.resume(note));
         Ok(Outcome::Done)
     }
 

@@ -6,6 +6,7 @@
 //! form the next epoch. An entry makes no epoch unless it commits a write, moves the graph's clock or
 //! changes its groups of features.
 
+mod backups;
 mod clock;
 mod commits;
 mod features;
@@ -31,6 +32,7 @@ use shoal_protocol::status::ClockStatus;
 use shoal_types::{Epoch, Position, Schema};
 
 use self::late_changes::{LastChanges, Subject};
+use crate::backups::{Followers, Resumption};
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
 use crate::clock::Clock;
@@ -78,12 +80,16 @@ pub struct Catalog {
     imported_clock: Option<ClockStatus>,
     /// They share the memory for what is ahead of their clocks. It is counted anew before each entry.
     other_graphs_with_feeds: u64,
+    followers: Followers,
+    /// Set while the graph is being restored from a backup.
+    resumption: Option<Resumption>,
 }
 shoal_wire::message! {
     Catalog {
         1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
         8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals, 30: replaced, 60: last_changes,
-        20: begun, 21: is_swapped_out, 45: imported_clock; other_graphs_with_feeds
+        20: begun, 21: is_swapped_out, 45: imported_clock, 1260: followers, 1261: resumption;
+        other_graphs_with_feeds
     }
 }
 
@@ -165,7 +171,7 @@ impl Catalog {
             }
             self.state.log.records.push_back(Arc::new(record));
         }
-        self.checkpoints.cut(&mut self.state, Epoch(0));
+        self.checkpoints.cut(&mut self.state, Epoch(0), self.followers.stored());
         self.state.saves.expire(self.state.now, self.state.log.base);
         self.checkpoints.thin_if_due(&mut self.state, before);
         verdicts
@@ -210,7 +216,7 @@ impl Catalog {
             Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
             Command::Save { by, saves } => self.order_saves(*by, saves),
             Command::CutLog { through } => {
-                self.checkpoints.cut(&mut self.state, *through);
+                self.checkpoints.cut(&mut self.state, *through, self.followers.stored());
                 self.checkpoints.thin(&mut self.state, *through);
                 Ok(Outcome::Done)
             }
@@ -241,6 +247,9 @@ impl Catalog {
             ),
             Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
             Command::NoteBackfill(latest) => self.note_backfill(*latest),
+            Command::ReadPage(request) => self.read_page(request),
+            Command::ReadKeys(last) => self.read_keys(*last),
+            Command::Resume(step) => self.take_resume_step(step),
             Command::ReadClock => self.read_clock(),
             Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),

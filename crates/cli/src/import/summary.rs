@@ -27,6 +27,7 @@ pub fn json(imported: &Imported, timing: &Timing) -> serde_json::Result<Value> {
 pub fn json_of_error(error: &Error) -> Value {
     let kind = match error {
         Error::Unavailable(_) | Error::Full(_) => "unavailable",
+        Error::Failed(_) => "failed",
         Error::Unauthorized(_) => "unauthorized",
         Error::Build(_) | Error::Refused(_) => "invalid",
     };

@@ -44,7 +44,7 @@ fn documented_right(method: &str) -> Right {
         ("Graph", "Resolve" | "Describe") | ("Admin", "Status") => Right::Read,
         ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules") => Right::Admin,
         ("Graph", _) => Right::Write,
-        ("Admin" | "Import", _) => Right::Admin,
+        ("Admin" | "Backup" | "Import", _) => Right::Admin,
         _ => Right::Server,
     }
 }

@@ -131,6 +131,11 @@ impl Manifest {
         self.files.iter().map(|file| file.bytes).sum()
     }
 
+    /// The files answer for the epochs from the first of these on, and for the others.
+    pub fn kept_epochs(&self) -> (Epoch, &[Epoch]) {
+        (self.layout.kept.horizon(), self.layout.kept.pins())
+    }
+
     /// Whether its sealed files take as much as 512 stripes, which is 16 GiB.
     pub fn has_long_history(&self) -> bool {
         let sealed = self.files.iter().filter(|file| file.is_sealed()).map(|file| file.bytes);

@@ -206,6 +206,7 @@ impl Survey {
             node_types,
             edge_types,
             clock: None,
+            backup: state.backup_status(),
             format_version: state.layout.format,
             catalog: CatalogStatus {
                 leader: self.leader.as_deref().and_then(|leader| self.server_at(leader)),

@@ -33,6 +33,7 @@ impl Server {
             page.register(name, help, ConstGauge::new(value));
         }
         self.register_replicas(&state, &report.replicas, &mut page);
+        self.register_backups(&mut page);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &page)
             .expect("a string takes any text");
@@ -90,6 +91,17 @@ impl Server {
             ("resident_bytes", resident as f64, "In memory"),
             ("private_bytes", private as f64, "Memory that cannot be reclaimed"),
         ]
+    }
+
+    fn register_backups(&self, page: &mut Registry) {
+        let ages = Family::<Vec<(&str, String)>, Gauge<f64, AtomicU64>>::default();
+        for (name, _, graph) in self.mirror.graphs() {
+            if let Some(backup) = graph.state().backup_status() {
+                let labels = vec![("graph", name), ("follow", backup.follows.to_string())];
+                ages.get_or_create(&labels).set(backup.age);
+            }
+        }
+        page.register("backup_age_seconds", "The age of the newest backup", ages);
     }
 
     /// Adds the metrics of each replica, leaving out readers, and those that are still being moved to this server.

@@ -76,6 +76,11 @@ impl SealedPart {
         &self.bytes
     }
 
+    /// Its bytes and their checksum.
+    pub(crate) fn into_pieces(self) -> (Bytes, u64) {
+        (self.bytes, self.checksum)
+    }
+
     pub(crate) fn is_intact(&self) -> bool {
         xxh3_64(&self.bytes) == self.checksum
     }

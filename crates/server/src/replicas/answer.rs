@@ -53,6 +53,15 @@ impl Replicas {
         self.read_answer::<Q>(to, answer)
     }
 
+    /// Has this server answer a question, for a caller that is not a server.
+    pub(crate) async fn ask_itself<Q: Question>(
+        &self,
+        graph: GraphId,
+        question: Q,
+    ) -> Result<Q::Answer, Problem> {
+        self.ask(graph, self.ports.me.server, question).await
+    }
+
     /// Decodes what a server has answered to a question of this kind.
     pub(crate) fn read_answer<Q: Question>(
         &self,

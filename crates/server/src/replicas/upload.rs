@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal};
+use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal, State};
 use shoal_graph::{Manifest, StoreError};
 use shoal_protocol::proto::{
     BeginImportReply, ImportTargets, OfferReply, OfferRequest, UploadChunk,
@@ -153,7 +153,12 @@ impl Replicas {
         if graph.manifests.is_some() {
             return Ok(None);
         }
-        if manifest.schema != graph.schema || manifest.epoch != Epoch::IMPORT {
+        // This server may not have heard yet that the import is a restore.
+        let is_its_epoch =
+            |it: &State| it.layout.restored_epoch.unwrap_or(Epoch::IMPORT) == manifest.epoch;
+        if manifest.schema != graph.schema
+            || timeout(HEARING, self.ports.state_where(is_its_epoch)).await.is_err()
+        {
             return Err(invalid("the manifest is not of the import that was begun".to_owned()));
         }
         if !self.ports.state().layout.held_by(self.ports.me.server).any(|held| held == partition) {

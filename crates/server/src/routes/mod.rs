@@ -4,6 +4,7 @@
 //! start. So are `shoal status` and the monitoring pages, which an operator needs when a server fails
 //! to start. The calls that touch replicas answer "unavailable" until the server has started.
 
+mod backup;
 mod catalog;
 mod features;
 mod graph;
@@ -27,6 +28,7 @@ use axum::routing::get;
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::admin_server::AdminServer;
+use shoal_protocol::proto::backup_server::BackupServer;
 use shoal_protocol::proto::catalog_server::CatalogServer;
 use shoal_protocol::proto::graph_server::GraphServer;
 use shoal_protocol::proto::import_server::ImportServer;
@@ -60,6 +62,7 @@ pub(crate) fn of(server: &Arc<Server>, keys: Keys, bound: SocketAddr) -> axum::R
             GraphServer::from_arc(server.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
         .add_service(ImportServer::from_arc(server.clone()))
+        .add_service(BackupServer::from_arc(server.clone()))
         .add_service(AdminServer::from_arc(server.clone()));
     let guard = Arc::new(guard::Guard::new(keys, &server.address, bound));
     let routes = routes.into_axum_router().layer(from_fn_with_state(server.clone(), writes::admit));

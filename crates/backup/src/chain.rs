@@ -1,0 +1,119 @@
+//! Works out which epochs a backup can restore, from the names of its objects alone.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::Result;
+use shoal_graph::Epoch;
+
+use crate::objects::{BASES, LOG, Stretch};
+use crate::store::{Listed, Store};
+
+/// A base, or a piece of the log.
+pub struct Named {
+    pub object: Listed,
+    pub stretch: Stretch,
+}
+
+/// A base, and the pieces of the log that follow it without a gap, until the next base can take over.
+pub struct Chain {
+    pub base: Arc<Named>,
+    pub log: Vec<Arc<Named>>,
+    /// The epoch that each graph reaches.
+    pub ends: Vec<Epoch>,
+    /// The first piece that lies beyond a gap, and that no later base accounts for.
+    pub stranded: Option<Arc<Named>>,
+}
+
+async fn list(store: &Store, folder: &str, after: &str) -> Result<Vec<Arc<Named>>> {
+    let named =
+        |object: Listed| Some(Arc::new(Named { stretch: Stretch::parse(&object.name)?, object }));
+    Ok(store.list(folder, after).await?.into_iter().filter_map(named).collect())
+}
+
+impl Chain {
+    /// All of a store's chains, oldest first.
+    pub async fn all(store: &Store) -> Result<Vec<Self>> {
+        let (bases, log) = (list(store, BASES, "").await?, list(store, LOG, "").await?);
+        Ok((0..bases.len()).map(|at| Self::new(&bases[at], bases.get(at + 1), &log)).collect())
+    }
+
+    pub async fn newest(store: &Store) -> Result<Option<Self>> {
+        let Some(base) = list(store, BASES, "").await?.pop() else { return Ok(None) };
+        Ok(Some(Self::new(
+            &base,
+            None,
+            &list(store, LOG, &Stretch::prefix(base.stretch.revision)).await?,
+        )))
+    }
+
+    fn new(base: &Arc<Named>, next: Option<&Arc<Named>>, log: &[Arc<Named>]) -> Self {
+        let mut chain = Self {
+            base: base.clone(),
+            log: Vec::new(),
+            ends: base.stretch.starts(),
+            stranded: None,
+        };
+        for piece in &log[log.partition_point(|it| it.stretch.revision < base.stretch.revision)..] {
+            let next = next.filter(|it| it.stretch.revision <= piece.stretch.revision);
+            if next
+                .is_some_and(|it| it.stretch.is_reached_by(&chain.ends) && chain.epochs().is_some())
+            {
+                break;
+            }
+            if advance(&mut chain.ends, &piece.stretch) {
+                chain.log.push(piece.clone());
+            } else if next.is_none() {
+                chain.stranded.get_or_insert_with(|| piece.clone());
+            }
+            chain.stranded.take_if(|it| it.stretch.is_reached_by(&chain.ends));
+        }
+        chain
+    }
+
+    /// The epochs that it can restore. It has none if a piece of the log that its base needs is missing.
+    pub fn epochs(&self) -> Option<RangeInclusive<Epoch>> {
+        let base = &self.base.stretch;
+        base.is_reached_by(&self.ends).then(|| base.epochs[0].1..=self.ends[0])
+    }
+
+    /// The pieces that a restore of an epoch reads, and the epoch that each graph reaches with them.
+    pub fn until(&self, epoch: Epoch) -> (&[Arc<Named>], Vec<Epoch>) {
+        let mut ends = self.base.stretch.starts();
+        let needed = self.log.iter().take_while(|piece| {
+            let is_enough = ends[0] >= epoch && self.base.stretch.is_reached_by(&ends);
+            // A piece that begins at the epoch may have what changed after it was made, such as a pin.
+            (!is_enough || piece.stretch.epochs[0].0 <= epoch) && advance(&mut ends, &piece.stretch)
+        });
+        (&self.log[..needed.count()], ends)
+    }
+}
+
+/// Moves `ends` past a piece of the log, unless there is a gap before it.
+fn advance(ends: &mut [Epoch], piece: &Stretch) -> bool {
+    let follows = piece.epochs.iter().zip(&*ends).all(|(own, &end)| own.0 <= end);
+    if follows {
+        ends.iter_mut().zip(&piece.epochs).for_each(|(end, own)| *end = own.1.max(*end));
+    }
+    follows
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn named(name: &str) -> Arc<Named> {
+        let object = Listed { name: format!("any/{name}"), bytes: 0, age: Default::default() };
+        Arc::new(Named { stretch: Stretch::parse(&object.name).unwrap(), object })
+    }
+
+    #[test]
+    fn a_chain_passes_over_overlaps_and_ends_at_a_gap_in_either_graph() {
+        let log = ["1_1-4_1-1", "6_4-7_1-2", "7_5-9_2-2", "8_9-9_2-3", "9_9-12_4-5"].map(named);
+        let chain = Chain::new(&named("5_5-8_2-3"), None, &log);
+        assert_eq!(chain.epochs(), Some(Epoch(8)..=Epoch(9)));
+        assert_eq!(chain.until(Epoch(8)).1, [Epoch(9), Epoch(3)]);
+        assert_eq!(chain.stranded.unwrap().stretch.revision, 9);
+        assert_eq!(Chain::new(&named("5_5-8_2-3"), None, &log[..3]).epochs(), None);
+    }
+}

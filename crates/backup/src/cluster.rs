@@ -1,0 +1,199 @@
+//! The calls to the servers. Each asks another server if one is slow or fails.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shoal_catalog::{Command, Outcome, WriteId};
+use shoal_graph::{FileEntry, GraphId, Pages, PartitionId, Span};
+use shoal_protocol::hedging::Hedged;
+use shoal_protocol::history::Mark;
+use shoal_protocol::limits::MAX_PARTS_MESSAGE_BYTES;
+use shoal_protocol::proto::backup_client::BackupClient;
+use shoal_protocol::proto::{AskBackupRequest, LendRequest, ReadPartsRequest, ReadSpanRequest};
+use shoal_protocol::{Channel, ClusterMap, Dialer};
+use shoal_wire::{decode, encode};
+use tonic::{Code, Status};
+use xxhash_rust::xxh3::xxh3_64;
+
+const HEDGE: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY: Duration = Duration::from_millis(200);
+
+/// An answer that would be the same next time.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(pub String);
+
+/// A partition of a graph.
+pub type Place = (GraphId, PartitionId);
+
+pub struct Cluster {
+    given: Vec<String>,
+    dialer: Dialer,
+    patience: Duration,
+    maps: Mutex<HashMap<GraphId, Arc<ClusterMap>>>,
+    channels: Mutex<HashMap<String, Channel>>,
+    /// When each server last left a call to another. It is asked last for a while.
+    passed_over: Mutex<HashMap<String, Instant>>,
+}
+
+impl Cluster {
+    pub fn new(addresses: &str, dialer: Dialer, patience: Duration) -> Self {
+        let given = addresses.split(',').map(|it| it.trim().to_owned()).collect();
+        let (maps, channels, passed_over) = Default::default();
+        Self { given, dialer, patience, maps, channels, passed_over }
+    }
+
+    /// Gives a command to the catalog of the graph with this id, or else with this name.
+    pub async fn ask(
+        &self,
+        graph: Option<GraphId>,
+        name: &str,
+        command: &Command,
+    ) -> Result<Outcome> {
+        let request = &AskBackupRequest {
+            graph: graph.map(|it| it.0),
+            name: name.into(),
+            command: encode(command).into(),
+        };
+        let mut servers = self.given.clone();
+        let map = graph.and_then(|it| self.maps.lock().get(&it).cloned()).unwrap_or_default();
+        servers.extend(map.servers.values().filter(|it| !self.given.contains(it)).cloned());
+        let call = |mut client: BackupClient<_>| async move {
+            Ok(client.ask(request.clone()).await?.into_inner())
+        };
+        let reply = self.call_any(|| servers.clone(), self.patience, call).await?;
+        let map: ClusterMap = decode(&reply.map)?;
+        if let Some(graph) = map.schema.as_ref().map(|it| it.graph) {
+            self.maps.lock().insert(graph, map.into());
+        }
+        Ok(decode(&reply.outcome)?)
+    }
+
+    /// Borrows a checkpoint that has all of a partition's writes up to a mark. Returns its manifest and its own mark.
+    pub async fn lend(&self, place: Place, through: Mark) -> Result<(Bytes, Mark)> {
+        let request =
+            &LendRequest { graph: place.0.0, partition: place.1.0, through: through.to_string() };
+        let call = |mut client: BackupClient<_>| async move {
+            Ok(client.lend(request.clone()).await?.into_inner())
+        };
+        let reply =
+            self.call_any(|| self.replicas(place), self.patience.max(CALL_TIMEOUT), call).await?;
+        Ok((reply.manifest, reply.mark.parse()?))
+    }
+
+    /// The span of a file that begins at `offset`, from a replica in which all its pages match their checksums.
+    pub async fn read_span(&self, place: Place, file: &FileEntry, offset: u64) -> Result<Vec<u8>> {
+        let (graph, partition, span) = (place.0.0, place.1.0, offset / Span::BYTES);
+        let request = &ReadSpanRequest { graph, partition, file: encode(file).into(), span };
+        let call = |mut client: BackupClient<_>| async move {
+            let (reply, mut span) =
+                (client.read_span(request.clone()).await?.into_inner(), Span::at(file, offset));
+            span.add(0, Pages { bytes: reply.bytes.into(), checksums: reply.checksums.into() });
+            let proven = span.lacking().is_none().then(|| span.finish().ok()).flatten();
+            proven.ok_or_else(|| {
+                Status::unavailable(format!("its file {} is gone or damaged", file.name))
+            })
+        };
+        self.call_any(|| self.replicas(place), HEDGE, call).await
+    }
+
+    /// A partition's parts of these writes.
+    pub async fn read_parts(&self, place: Place, writes: &[WriteId]) -> Result<Vec<Bytes>> {
+        let mut parts = Vec::new();
+        while parts.len() < writes.len() {
+            let writes = encode(&writes[parts.len()..].to_vec()).into();
+            let request = &ReadPartsRequest { graph: place.0.0, partition: place.1.0, writes };
+            let call = |mut client: BackupClient<_>| async move {
+                let reply = client.read_parts(request.clone()).await?.into_inner();
+                let are_intact = reply.parts.iter().map(|it| xxh3_64(it)).eq(reply.checksums);
+                are_intact
+                    .then_some(reply.parts)
+                    .ok_or_else(|| Status::unavailable("a write is damaged"))
+            };
+            parts.extend(self.call_any(|| self.replicas(place), CALL_TIMEOUT, call).await?);
+        }
+        Ok(parts)
+    }
+
+    fn replicas(&self, (graph, partition): Place) -> Vec<String> {
+        let map = self.maps.lock().get(&graph).cloned().unwrap_or_default();
+        let mut all = Vec::from_iter(
+            map.replicas(partition).iter().filter_map(|it| map.servers.get(it).cloned()),
+        );
+        let first = partition.index() % all.len().max(1);
+        all.rotate_left(first);
+        all
+    }
+
+    async fn call_any<T, F: Future<Output = Result<T, Status>>>(
+        &self,
+        servers: impl Fn() -> Vec<String>,
+        patience: Duration,
+        call: impl Fn(BackupClient<Channel>) -> F,
+    ) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            let (mut servers, mut calls, mut problem) =
+                (servers(), Vec::new(), anyhow!("no server answers"));
+            let lately = |address: &String| {
+                self.passed_over
+                    .lock()
+                    .get(address)
+                    .copied()
+                    .filter(|at| at.elapsed() < CALL_TIMEOUT)
+            };
+            servers.sort_by_cached_key(lately);
+            for (at, address) in servers.iter().enumerate() {
+                let call = call(self.client(address)?);
+                calls.push(async move { (at, tokio::time::timeout(CALL_TIMEOUT, call).await) });
+            }
+            let (mut answers, mut denials) = (Hedged::new(calls, HEDGE, CALL_TIMEOUT), 0);
+            while let Some((at, answer)) = answers.next().await {
+                let status = match answer.unwrap_or_else(|_| Err(Status::unavailable("no answer")))
+                {
+                    Ok(answer) => {
+                        self.passed_over
+                            .lock()
+                            .extend(servers.drain(..at).map(|it| (it, Instant::now())));
+                        return Ok(answer);
+                    }
+                    Err(status) => status,
+                };
+                // One server's list of tokens may be out of date.
+                denials += usize::from(matches!(
+                    status.code(),
+                    Code::Unauthenticated | Code::PermissionDenied
+                ));
+                match status.code() {
+                    Code::Unimplemented => {
+                        Err(Refused("backups need a later release on the servers".into()))?
+                    }
+                    code if code == Code::InvalidArgument || denials > servers.len() / 2 => {
+                        Err(Refused(status.message().into()))?
+                    }
+                    _ => problem = anyhow!("{}: {}", servers[at], status.message()),
+                }
+            }
+            if began.elapsed() >= patience {
+                return Err(problem);
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    fn client(&self, address: &str) -> Result<BackupClient<Channel>> {
+        let mut channels = self.channels.lock();
+        if !channels.contains_key(address) {
+            let channel =
+                self.dialer.bulk_channel(address).map_err(|it| Refused(it.to_string()))?;
+            channels.insert(address.into(), channel);
+        }
+        Ok(BackupClient::new(channels[address].clone())
+            .max_decoding_message_size(MAX_PARTS_MESSAGE_BYTES))
+    }
+}

@@ -1,0 +1,37 @@
+//! Backups of a running graph, in a folder or an object store.
+//!
+//! A backup is made of *bases* and a *log*. A base lists a checkpoint of each partition, whose immutable files are
+//! stored once however many bases have them. The log has every committed write since. A restore applies the log to
+//! a base's checkpoints, and imports the result as a new graph.
+//!
+//! The servers never wait for the store. All that is large is copied, and restored, for each partition by itself.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `store` | reads and writes objects, each with a checksum |
+//! | `objects` | what the objects hold, and what they are called |
+//! | `chain` | finds the epochs that a store can restore |
+//! | `cluster` | the calls to the servers |
+//! | `session`, `base`, `follow` | make a backup: its bases, and its log |
+//! | `checkpoints`, `parts` | copy a partition's files, and its parts of the writes |
+//! | `upkeep` | verifies a backup, and deletes what has expired |
+//! | `restore`, `plan`, `replay` | make a graph of one: what to read, and how to rebuild each partition |
+
+mod base;
+mod chain;
+mod checkpoints;
+mod cluster;
+mod follow;
+mod objects;
+mod parts;
+mod plan;
+mod replay;
+mod restore;
+mod session;
+mod store;
+mod upkeep;
+
+pub use restore::{RestoreOptions, restore};
+pub use session::{BackupOptions, Event, back_up};
+pub use store::Store;
+pub use upkeep::{Verified, verify};

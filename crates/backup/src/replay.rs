@@ -1,0 +1,154 @@
+//! Rebuilds one partition in a scratch folder. It downloads a checkpoint, and applies the log as a server did.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use shoal_graph::{Epoch, Manifest, Order, Replica, RowPolicy, SaveMark, Schema, Work};
+use shoal_server::replicas::apply_epoch;
+use tokio::runtime::Handle;
+
+use crate::objects::{Checkpoint, Extent, Folder, Step, unpack};
+use crate::store::{Store, unreadable};
+
+const PIECES_AT_ONCE: usize = 4;
+const EXTENTS_AT_ONCE: usize = 16;
+/// A partition is saved and compacted whenever it has this much that is only in memory.
+const UNSAVED_BYTES: u64 = 128 << 20;
+
+/// What one partition is made of.
+#[derive(Clone)]
+pub struct Recipe {
+    pub folder: Folder,
+    pub checkpoint: Checkpoint,
+    /// Its writes since, in order, each with the name of its bundle. They may repeat some epochs.
+    pub extents: Vec<(Arc<String>, Extent)>,
+}
+
+/// What all partitions of a restored graph are to be.
+#[derive(Clone)]
+pub struct Goal {
+    /// The schema at the epoch, with the new graph's id.
+    pub schema: Schema,
+    pub epoch: Epoch,
+    /// The epochs from this one on must stay readable, and so must these.
+    pub horizon: Epoch,
+    pub pins: Vec<Epoch>,
+    /// Whether these are the string ids of a graph that drops idle nodes.
+    pub archives_names: bool,
+}
+
+impl Recipe {
+    /// Puts the partition's files in the empty folder `dir`, and returns their manifest. Blocks.
+    pub fn rebuild(
+        &self,
+        goal: &Goal,
+        store: &Store,
+        dir: &Path,
+        runtime: &Handle,
+    ) -> Result<Manifest> {
+        let mut manifest = runtime.block_on(self.download(store, dir))?;
+        if manifest.epoch < goal.epoch {
+            manifest.install_trusting(dir, &manifest.files)?;
+            let replica = goal.open(dir, &manifest)?;
+            self.replay(&replica, goal, store, runtime)?;
+            manifest = replica.checkpoint().manifest().clone();
+        }
+        // The new graph's catalog numbers its orders from the start.
+        (manifest.schema, manifest.save) = (goal.schema.clone(), SaveMark::default());
+        manifest.uploaded_as = None;
+        Ok(manifest)
+    }
+
+    async fn download(&self, store: &Store, dir: &Path) -> Result<Manifest> {
+        let manifest = store.manifest(self.folder, &self.checkpoint).await?;
+        let files = manifest.files.iter();
+        let all =
+            files.flat_map(|file| self.folder.pieces(file).map(|it| (dir.join(&file.name), it)));
+        let downloads = stream::iter(all).map(|(path, (name, range))| {
+            let store = store.clone();
+            tokio::spawn(async move {
+                let bytes = store.get(&name).await?;
+                let open = File::options().write(true).create(true).truncate(false).open(path);
+                open.and_then(|file| file.write_all_at(&bytes, range.start))
+                    .context("cannot write to --scratch")
+            })
+        });
+        downloads.buffer_unordered(PIECES_AT_ONCE).map(|done| done?).try_collect::<()>().await?;
+        Ok(manifest)
+    }
+
+    fn replay(
+        &self,
+        replica: &Replica,
+        goal: &Goal,
+        store: &Store,
+        runtime: &Handle,
+    ) -> Result<()> {
+        let reads = stream::iter(self.extents.iter().cloned()).map(|(bundle, extent)| {
+            let store = store.clone();
+            runtime.spawn(async move {
+                let packed = store.get_range(&bundle, extent.range, extent.checksum).await?;
+                unpack::<Vec<Step>>(&packed).with_context(|| unreadable(&bundle))
+            })
+        });
+        let mut reads = reads.buffered(EXTENTS_AT_ONCE);
+        while let Some(steps) = runtime.block_on(reads.try_next())? {
+            for Step { record, parts } in steps? {
+                if (replica.applied().next()..=goal.epoch).contains(&record.epoch) {
+                    apply_epoch(replica, &goal.schema, &record, parts)?;
+                }
+                if replica.unsaved_bytes() >= UNSAVED_BYTES {
+                    goal.compact(replica)?;
+                }
+            }
+        }
+        if replica.applied() < goal.epoch {
+            replica.apply(goal.epoch, [])?;
+        }
+        goal.compact(replica)
+    }
+}
+
+impl Goal {
+    fn open(&self, dir: &Path, manifest: &Manifest) -> Result<Replica> {
+        let replica = Replica::open(dir)?;
+        replica.retain(self.horizon, &self.pins);
+        replica.limit_row_memory(UNSAVED_BYTES);
+        replica.seal_lists();
+        replica.learn(&Schema { graph: manifest.schema.graph, ..self.schema.clone() })?;
+        if self.archives_names {
+            replica.archive_names();
+        }
+        Ok(replica)
+    }
+
+    /// Saves a replica, and does as much other work as a server must before it applies more.
+    fn compact(&self, replica: &Replica) -> Result<()> {
+        self.save(replica, replica.due_move_of_waited())?;
+        while replica.is_merge_overdue()
+            && let Some(work) = replica.due_merge(false)
+        {
+            self.save(replica, Some(work))?;
+        }
+        let policy = RowPolicy { has_spans: true, has_groups: true, ..RowPolicy::default() };
+        while replica.row_memory().index_bytes > UNSAVED_BYTES
+            && let Some(work) = replica.due_rewrite(policy)
+        {
+            self.save(replica, Some(work))?;
+        }
+        Ok(())
+    }
+
+    /// Gives a replica the order that a catalog would, and carries it out.
+    fn save(&self, replica: &Replica, work: Option<Work>) -> Result<()> {
+        let (number, horizon, pins) = (replica.last_order() + 1, self.horizon, self.pins.clone());
+        replica.order(Order { number, horizon, pins, work, saves_former: true });
+        while replica.take_step(&mut |_| ())? {}
+        replica.evict(replica.checkpointed());
+        Ok(replica.tidy(&mut |_| ())?)
+    }
+}

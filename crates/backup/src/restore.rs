@@ -1,0 +1,166 @@
+//! Makes a new graph of a backup. To the cluster this is an import, whose files happen to be at a later epoch.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use shoal_catalog::Command;
+use shoal_catalog::backups::Resume;
+use shoal_graph::{Epoch, GraphId, PartitionId, Schema};
+use shoal_import::partition::{Built, Progress, Step};
+use shoal_import::{Error, Partitions};
+use shoal_protocol::Dialer;
+use shoal_protocol::limits::COMPANION_PREFIX;
+use shoal_protocol::version::Versions;
+use tokio::runtime::Runtime;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::Cluster;
+use crate::plan::{self, Plan};
+use crate::replay::Goal;
+use crate::store::Store;
+
+/// How to restore.
+pub struct RestoreOptions {
+    /// The name of the new graph.
+    pub graph: String,
+    /// The epoch to restore, if not the backup's last.
+    pub epoch: Option<Epoch>,
+    /// How many partitions to work on at once.
+    pub jobs: usize,
+    /// Where those are kept meanwhile.
+    pub scratch: PathBuf,
+    /// How long to wait for servers that do not answer.
+    pub patience: Duration,
+    /// Makes the connections.
+    pub dialer: Dialer,
+}
+
+/// Restores a backup to the cluster at `addresses`, and returns the new graph's newest epoch. Blocks.
+pub fn restore(
+    addresses: &str,
+    store: &Store,
+    options: &RestoreOptions,
+    progress: &dyn Progress,
+) -> Result<Epoch> {
+    let import = |graph| shoal_import::Options {
+        graph: COMPANION_PREFIX.repeat(graph) + &options.graph,
+        patience: options.patience,
+        dialer: options.dialer.clone(),
+        ..Default::default()
+    };
+    let survey = shoal_import::survey(addresses, &import(0), progress)?;
+    ensure!(
+        !survey.committed,
+        "the cluster already has a graph named {:?}: give another name with --graph",
+        options.graph
+    );
+    let scratch = tempfile::Builder::new().prefix("shoal-restore-").tempdir_in(&options.scratch);
+    let scratch = scratch.with_context(|| format!("cannot use {}", options.scratch.display()))?;
+    let tools = Tools {
+        store,
+        cluster: Cluster::new(addresses, options.dialer.clone(), options.patience),
+        runtime: Runtime::new()?,
+        pool: rayon::ThreadPoolBuilder::new().num_threads(options.jobs).build()?,
+        scratch: scratch.path(),
+    };
+    let mut plans = tools.runtime.block_on(plan::read(store, options.epoch))?;
+    let format = plans.iter().map(|it| it.note.format()).max().unwrap_or_default();
+    ensure!(
+        Versions::own().newest >= format && survey.format >= format.into(),
+        "the backup needs format version {format}: upgrade Shoal here and on the servers, and run `shoal upgrade`"
+    );
+    for plan in &mut plans {
+        plan.keys.make_contiguous();
+    }
+    // The string ids must be there before the graph appears.
+    for (at, plan) in plans.iter().enumerate().rev() {
+        let archives_names = at > 0 && plans[0].schema().drops_idle();
+        let graph = Graph { tools: &tools, plan, archives_names };
+        shoal_import::install(addresses, &graph, &import(at), progress)?;
+    }
+    Ok(plans[0].note.epoch)
+}
+
+struct Tools<'a> {
+    store: &'a Store,
+    cluster: Cluster,
+    runtime: Runtime,
+    pool: rayon::ThreadPool,
+    scratch: &'a Path,
+}
+
+/// One graph of a backup, as an import.
+struct Graph<'a> {
+    tools: &'a Tools<'a>,
+    plan: &'a Plan,
+    archives_names: bool,
+}
+
+impl Graph<'_> {
+    fn tell(&self, graph: GraphId, steps: impl Iterator<Item = Resume>) -> Result<(), Error> {
+        let Tools { runtime, cluster, .. } = self.tools;
+        for step in steps {
+            runtime
+                .block_on(cluster.ask(Some(graph), "", &Command::Resume(step)))
+                .map_err(failure)?;
+        }
+        Ok(())
+    }
+}
+
+fn failure(error: anyhow::Error) -> Error {
+    error
+        .downcast()
+        .unwrap_or_else(|error| Error::Failed(format!("nothing was restored: {error:#}")))
+}
+
+impl Partitions for Graph<'_> {
+    fn schema(&self) -> Schema {
+        Schema { graph: GraphId::default(), ..self.plan.schema().clone() }
+    }
+
+    fn fingerprint(&self) -> u64 {
+        let manifests = Vec::from_iter(self.plan.recipes.iter().map(|it| it.checkpoint.digest));
+        xxh3_64(&shoal_wire::encode(&(manifests, self.plan.note.clone())))
+    }
+
+    fn bytes(&self, partition: PartitionId) -> u64 {
+        self.plan.recipes[partition.index()].checkpoint.bytes
+    }
+
+    fn build(
+        &self,
+        graph: GraphId,
+        partitions: &[PartitionId],
+        progress: &dyn Progress,
+        deliver: &(dyn Fn(Built<'_>) -> Result<(), Error> + Sync),
+    ) -> Result<(), Error> {
+        let (Plan { note, keys, recipes, .. }, tools) = (self.plan, self.tools);
+        let steps = || Resume::steps(note, keys.as_slices().0);
+        // The servers must know the epoch of the files. The keys come last, since they expire.
+        self.tell(graph, steps().take(1))?;
+        progress.begin(Step::Build, partitions.iter().map(|&it| self.bytes(it)).sum());
+        let goal = Goal {
+            schema: Schema { graph, ..self.schema() },
+            epoch: note.epoch,
+            horizon: note.horizon(),
+            pins: note.pinned(),
+            archives_names: self.archives_names,
+        };
+        let send = |&partition: &PartitionId| {
+            let dir = tempfile::tempdir_in(tools.scratch).context("cannot write to --scratch")?;
+            let (recipe, runtime) = (&recipes[partition.index()], tools.runtime.handle());
+            let manifest = recipe.rebuild(&goal, tools.store, dir.path(), runtime)?;
+            deliver(Built { dir: dir.path(), manifest: &manifest })?;
+            progress.advance(self.bytes(partition));
+            Ok(())
+        };
+        tools
+            .pool
+            .install(|| partitions.par_iter().with_max_len(1).try_for_each(send))
+            .map_err(failure)?;
+        self.tell(graph, steps())
+    }
+}

@@ -1,0 +1,221 @@
+//! The commands of [backups and restores](crate::backups).
+
+use std::time::Duration;
+
+use shoal_types::Position;
+
+use super::{Catalog, invalid};
+use crate::backups::{Counters, Note, Page, PageRequest, Resume};
+use crate::births::Register;
+use crate::{Graph, Layout, Outcome, Refusal, State, Verdict};
+
+/// No further epoch joins a page of this many bytes, or one that spans this long. That bounds the size of their parts too.
+const PAGE_BYTES: usize = 2 << 20;
+const PAGE_TIME: Duration = Duration::from_secs(4);
+const PAGE_KEYS: u64 = 1 << 14;
+
+impl Catalog {
+    /// What has changed since the whole note `sum`, of all that a restored graph must have.
+    ///
+    /// A new field stops this from compiling. If it can change an answer or the fate of a later write, add it to
+    /// [`Note`], and [`Self::resume`] will then ask for it too.
+    fn changes_since(&self, sum: &Note) -> Note {
+        let Self {
+            state,
+            position,
+            clock,
+            keys,
+            register,
+            bookmarks,
+            // These are about this cluster's servers, or about calls that are on their way to it.
+            checkpoints: _,
+            replaced: _,
+            decided: _,
+            last_changes: _,
+            arbiter: _,
+            withdrawals: _,
+            other_graphs_with_feeds: _,
+            followers: _,
+            // A restored graph is a new one in service, and its retention time starts again.
+            begun: _,
+            is_swapped_out: _,
+            ages: _,
+            // Only an unfinished import has these.
+            imported_clock: _,
+            resumption: _,
+        } = self;
+        let &State {
+            horizon,
+            nodes,
+            edges,
+            ref layout,
+            // These are about this cluster, and its history.
+            revision: _,
+            last_change: _,
+            now,
+            fence: _,
+            epochs_digest: _,
+            log: _,
+            saves: _,
+            backup: _,
+        } = state;
+        let &Layout {
+            format,
+            dated_from,
+            ref graph,
+            ref pins,
+            // So are these.
+            version: _,
+            cluster: _,
+            predecessors: _,
+            overruled: _,
+            leaders: _,
+            lineage: _,
+            names: _,
+            servers: _,
+            restored_epoch: _,
+        } = &**layout;
+        let schema = graph
+            .as_ref()
+            .map(|Graph { schema, fingerprint: _, placements: _, manifests: _ }| schema);
+        let (format, position) = (format.unwrap_or_default(), *position);
+        let no_clock = Default::default();
+        Note {
+            serial: sum.serial,
+            epoch: state.newest(),
+            is_whole: false,
+            counters: Counters { format, position, horizon, nodes, edges, dated_from },
+            schema: schema.filter(|&it| Some(it) != sum.schema()).cloned(),
+            clock: clock.as_ref().map(|it| sum.clock.as_ref().unwrap_or(&no_clock).until(it)),
+            pins: sum.pins.until(pins),
+            bookmarks: sum.bookmarks.until(bookmarks.entries()),
+            rows: sum.rows.until(register.counts()),
+            prolonged_keys: sum.prolonged_keys.until(keys.prolonged_at(now)),
+        }
+    }
+
+    /// Takes an import that has just been committed to the epoch of a whole note.
+    pub(super) fn resume(&mut self, note: Note) {
+        let Note {
+            serial: _,
+            epoch,
+            is_whole: _,
+            counters: Counters { format: _, position, horizon, nodes, edges, dated_from },
+            // The import was begun with it.
+            schema: _,
+            clock,
+            pins,
+            bookmarks,
+            rows,
+            prolonged_keys,
+        } = note;
+        self.resumption = None;
+        let layout = self.edit();
+        (layout.pins, layout.dated_from) = (pins.into_entries().collect(), dated_from);
+        let state = &mut self.state;
+        (state.log.base, state.horizon, state.nodes, state.edges) = (epoch, horizon, nodes, edges);
+        (self.position, self.clock) = (position, clock.map(|it| it.into_clock()));
+        self.bookmarks = bookmarks.into_entries().collect();
+        self.register = Register::of_counts(rows.into_entries().map(|(_, count)| count));
+        self.keys.finish_restoring(prolonged_keys.into_entries(), state.now);
+    }
+
+    /// Brings the notes up to date. Call it after every entry.
+    pub(super) fn tend_backups(&mut self) {
+        self.note_for_backups();
+        self.followers.expire(self.state.now, self.state.log.base);
+    }
+
+    /// Notes what has changed since this was last called, if a backup is running.
+    fn note_for_backups(&mut self) {
+        if self.followers.stored().is_some() {
+            let changes = self.changes_since(self.followers.sum());
+            self.followers.note(changes);
+        }
+    }
+
+    /// Answers [`Outcome::Done`] if the epochs that are asked for are no longer all here.
+    pub(super) fn read_page(&mut self, request: &PageRequest) -> Verdict {
+        self.require_graph()?;
+        if !request.seen.iter().all(|&mark| self.state.holds(mark)) {
+            return invalid(
+                "the backup is of another graph, or of a history that this one has left: back up to \
+                 a new folder, and keep the old one for as long as you need it",
+            );
+        }
+        let (newest, now) = (self.state.newest(), self.state.now);
+        let after = request.after.unwrap_or(newest).min(newest);
+        self.followers.hear(request.follower, request.stored, newest, now);
+        self.note_for_backups();
+        if request.saved.map(|it| it.at) > self.state.backup.map(|it| it.at) {
+            self.state.backup = request.saved;
+        }
+        let state = &self.state;
+        let notes = self.followers.notes_from(after).filter(|_| state.log.thinned() <= after);
+        let Some(mut later) = notes else { return Ok(Outcome::Done) };
+        let first = if request.after.is_some() { later.next() } else { Some(self.followers.sum()) };
+        let (mut records, mut notes) = (Vec::new(), Vec::from_iter(first.cloned()));
+        let (mut bytes, mut began, mut at) = (0, None, now);
+        for (record, note) in state.log.after(after).zip(later) {
+            if bytes >= PAGE_BYTES || record.at.since(*began.get_or_insert(record.at)) > PAGE_TIME {
+                at = record.at;
+                break;
+            }
+            bytes += shoal_wire::encode(record).len() + shoal_wire::encode(note).len();
+            records.push(record.clone());
+            notes.push(note.clone());
+        }
+        let through = records.last().map_or(after, |it| it.epoch);
+        let positions = records.iter().flat_map(|it| &it.writes).map(|it| it.position);
+        let positions = positions.clone().min().zip(positions.max());
+        Ok(Outcome::Page(Box::new(Page {
+            revision: state.revision,
+            through: state.layout.lineage.mark(through),
+            at,
+            is_newest: through == newest,
+            is_swapped_out: self.is_swapped_out,
+            keys: positions.map_or(Vec::new(), |(first, last)| self.keys.between(first, last)),
+            records,
+            notes,
+        })))
+    }
+
+    pub(super) fn read_keys(&self, last: Position) -> Verdict {
+        Ok(Outcome::Keys(self.keys.between(Position(last.0.saturating_sub(PAGE_KEYS - 1)), last)))
+    }
+
+    /// Takes a step of making an unfinished import a restore.
+    pub(super) fn take_resume_step(&mut self, step: &Resume) -> Verdict {
+        let is_timed = self.state.schema().ok_or(Refusal::NoGraph)?.timed.is_some();
+        if self.require_graph().is_ok() {
+            return Err(Refusal::AlreadyImported);
+        }
+        if let &Resume::Begin { epoch, .. } = step {
+            self.edit().restored_epoch = Some(epoch);
+        }
+        self.resumption.get_or_insert_default().take(
+            step,
+            &mut self.keys,
+            is_timed,
+            self.state.now,
+        );
+        Ok(Outcome::Done)
+    }
+
+    /// The note to [resume](Self::resume) from, if the unfinished import is a restore.
+    pub(super) fn note_to_resume(&self) -> Result<Option<Note>, Refusal> {
+        let Some(resumption) = &self.resumption else { return Ok(None) };
+        let (note, own) = (resumption.finish()?, self.state.schema().ok_or(Refusal::NoGraph)?);
+        let fits = note
+            .schema()
+            .is_some_and(|it| shoal_types::Schema { graph: own.graph, ..it.clone() } == *own)
+            && note.clock.is_some() == own.timed.is_some()
+            && note.rows.clone().into_entries().count()
+                == own.node_types.len() * own.partitions as usize
+            && self.state.layout.uses(note.format());
+        match fits {
+            true => Ok(Some(note)),
+            false => invalid("the backup does not fit the graph that is being restored"),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! `shoal backup`, and `shoal restore --from`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use shoal_backup::{BackupOptions, Event, RestoreOptions, Store};
+use shoal_protocol::Dialer;
+use shoal_types::Epoch;
+
+use crate::cluster::{Cluster, GraphName};
+use crate::import::{bars::Bars, settle};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Any of the cluster's servers, as host:port, separated by commas.
+    #[arg(long, value_name = "ADDRS", env = "SHOAL_CLUSTER", required_unless_present = "verify")]
+    cluster: Option<String>,
+    #[command(flatten)]
+    graph: GraphName,
+    /// A folder, or a URL such as s3://bucket/path. It holds the backups of one graph.
+    #[arg(long, value_name = "URL")]
+    to: String,
+    // This cuts what a lost cluster loses to a few seconds. It is off because the command then never ends. Turn it
+    // on for a graph that takes writes. See journal/backups.md.
+    /// Go on copying each write, a few seconds after it was acknowledged.
+    #[arg(long)]
+    follow: bool,
+    // This finds damage before a restore does, and gains no speed. It is off because it reads the whole backup. Run
+    // it now and then. See journal/backups.md.
+    /// Copy nothing. Read the whole backup, name any missing or damaged object, and list the epochs that it covers.
+    #[arg(long, conflicts_with_all = ["follow", "keep"])]
+    verify: bool,
+    /// Delete what only a restore to longer ago than this would need [default: delete nothing].
+    #[arg(long, value_name = "TIME")]
+    keep: Option<humantime::Duration>,
+    /// With --follow, copy the changed files at least this often. A restore applies the writes since.
+    #[arg(long, value_name = "TIME", default_value = "24h", requires = "follow")]
+    base_every: humantime::Duration,
+    /// How many partitions to copy at once.
+    #[arg(long, value_name = "N", default_value = "4")]
+    jobs: NonZeroUsize,
+    /// How long to wait for a cluster or a store that does not answer. With --follow it then warns, and tries again.
+    #[arg(long, value_name = "TIME", default_value = "60s")]
+    patience: humantime::Duration,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "From a backup")]
+pub struct RestoreArgs {
+    /// Make a new graph of the backup in this folder, or at this URL.
+    #[arg(long, value_name = "URL", conflicts_with_all = ["keep"])]
+    pub from: Option<String>,
+    #[command(flatten)]
+    pub graph: GraphName,
+    /// An epoch that the backup covers [default: its last].
+    #[arg(long, value_name = "N", requires = "from")]
+    epoch: Option<u64>,
+    /// How many partitions to work on at once.
+    #[arg(long, value_name = "N", default_value = "8", requires = "from")]
+    jobs: NonZeroUsize,
+    /// A folder with room for those [default: TMPDIR].
+    #[arg(long, value_name = "DIR", requires = "from")]
+    scratch: Option<PathBuf>,
+    /// How long to wait for a cluster or a store that does not answer.
+    #[arg(long, value_name = "TIME", default_value = "60s", requires = "from")]
+    patience: humantime::Duration,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let store = Store::open(&args.to, *args.patience)?;
+    if args.verify {
+        return verify(&store)
+            .with_context(|| format!("the backup at {} cannot be trusted", args.to));
+    }
+    let options = BackupOptions {
+        graph: args.graph.name(),
+        follow: args.follow,
+        keep: args.keep.map(Into::into),
+        base_every: *args.base_every,
+        jobs: args.jobs.get(),
+        patience: *args.patience,
+        dialer: Dialer::from_environment()?,
+    };
+    shoal_backup::back_up(&args.cluster.unwrap_or_default(), &store, &options, &|event| match event
+    {
+        Event::Saved(epoch) => {
+            println!("Backed up epoch {epoch}, after copying {}.", ByteSize(store.moved_bytes()))
+        }
+        Event::Deleted(count) => println!("Deleted {count} expired objects."),
+        Event::Retrying(error) => eprintln!("warning: {error:#}. Trying again"),
+    })
+}
+
+fn verify(store: &Store) -> Result<()> {
+    let verified = shoal_backup::verify(store)?;
+    println!("Read {}.", ByteSize(store.moved_bytes()));
+    verified
+        .epochs
+        .iter()
+        .for_each(|it| println!("Epochs {} to {} can be restored.", it.start(), it.end()));
+    verified.problems.iter().for_each(|problem| eprintln!("{problem}"));
+    ensure!(
+        verified.problems.is_empty(),
+        "delete the damaged objects, and run `shoal backup` without --follow"
+    );
+    Ok(())
+}
+
+pub fn restore(cluster: &Cluster, from: &str, args: &RestoreArgs) -> Result<()> {
+    let options = RestoreOptions {
+        graph: args.graph.name(),
+        epoch: args.epoch.map(Epoch),
+        jobs: args.jobs.get(),
+        scratch: args.scratch.clone().unwrap_or_else(std::env::temp_dir),
+        patience: *args.patience,
+        dialer: Dialer::from_environment()?,
+    };
+    let (store, bars) = (Store::open(from, *args.patience)?, Bars::new());
+    let restored = shoal_backup::restore(&cluster.addresses, &store, &options, &bars);
+    bars.finish();
+    let epoch = restored?;
+    settle::wait(&cluster.addresses, &options.graph)?;
+    println!("Restored at epoch {epoch}: graph {:?}. Send later writes again.", options.graph);
+    Ok(())
+}
