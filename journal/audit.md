@@ -112,7 +112,7 @@ It followed format 11, feeds, the new rules for histories, relays, readers, fast
 
 | runs | what failed | whose fault | what was done |
 | --- | --- | --- | --- |
-| `shoal check --servers 12 --faults 8 --seed 1` | The cluster did not heal after images were put back | The checker's. It left one server with later writes, and expected it to give them up by itself, which [the rules](../docs/restoring.md#two-histories) forbid | It now demands the stop, runs `shoal restore --keep`, and demands all the rest and a new history |
+| `shoal check --servers 12 --faults 8 --seed 1` | The cluster did not heal after images were put back | The checker's. It left one server with later writes, and expected it to give them up by itself, which [the rules](../docs/histories.md#two-histories) forbid | It now demands the stop, runs `shoal restore --keep`, and demands all the rest and a new history |
 | the same with that checker, and seeds 8211 and 8212 | Stopped servers said that they were ready | **Shoal's** | [Fixed](bugs/stopped_server_says_it_is_ready.md). All three seeds then passed |
 | `shoal check`, seed 8242 | A healthy cluster had unevenly spread voters after `disk-limit` | The checker's. Readers are given up for five minutes, and voters stay three to a server | It now demands at most three there. The seed then passed |
 | `shoal check --servers 36`, seed 8231 | `crowd` could not open 21,600 sockets | The machine's limit is 20,000 | Not judged. Seed 8232 played twelve other faults |

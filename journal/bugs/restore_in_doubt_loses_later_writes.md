@@ -14,7 +14,7 @@ later follows the restore although its own log has grown since.
 **Fix.** A seal is saved in `catalog/seal` before it is confirmed, and a server starts with it. The chosen server saves the restore's terms: where its log ended, the epochs that it saw, and
 whether the command reported it. A server that hears of a restore from a greeting asks all the others where they stand (`restore/succession.rs`). It rejects the restore, durably, if that ended
 in doubt and an unsealed log is longer, or if the old catalog works and has writes that the restore did not see. A rejected restore that has taken no write is given up, and its servers return to
-the old cluster with their files set aside. If both sides have taken writes, both are kept, and [the operator chooses](../../docs/restoring.md#two-histories).
+the old cluster with their files set aside. If both sides have taken writes, both are kept, and [the operator chooses](../../docs/histories.md#two-histories).
 
 Two cases were fixed later: [a reported restore that is heard of without a majority](reported_restore_loses_later_writes.md), and [a second restore](second_restore_loses_a_history.md).
 

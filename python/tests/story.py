@@ -8,6 +8,7 @@ taken again. Beside the story, `Counter`s write to a relation of their own, whic
 import hashlib
 import itertools
 import random
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -40,26 +41,45 @@ def insist(call: Callable[[], Any]) -> Any:
 
 
 class Story:
-    def __init__(self, seed: int, length: int, *, is_large: bool = False) -> None:
-        """A graph that `is_large` begins with enough edges to have sealed some."""
+    def __init__(
+        self, seed: int, length: int, *, is_large: bool = False, is_copy: bool = False
+    ) -> None:
+        """A graph that `is_large` begins with enough edges to have sealed some.
+
+        One that `is_copy` is imported from an export of the first steps, in which much still waits.
+        """
+        self.first = 7 if is_copy else 0
         self.seed, self.is_large = seed, is_large
         self.random, self.numbers = random.Random(seed), np.random.default_rng(seed)
-        self.dim = 256 if is_large else 2
+        self.dim = 1024 if is_large else 2
         self.reached = dict.fromkeys(FEEDS, START)
         self.active = {f"a{it}": START - 5 for it in range(6)}
         self.last_step = dict.fromkeys(FEEDS, "")
         self.has_group, self.pins = False, {}
         changes = [self.add_group, self.import_group, self.drop_group, self.add_group]
         others = [self.lengthen_window, self.change_row_step, self.move_clock]
-        places = self.random.sample(range(4, length), len(changes) + len(others) + 5)
+        places = self.random.sample(range(self.first + 4, length), len(changes) + len(others) + 5)
         plan = dict(zip(sorted(places[:4]), changes, strict=True))
         plan |= dict(zip(places[4:], [*others, *[self.pin] * 5], strict=True))
-        plan |= {0: self.declare_feeds, 3: self.pin}
+        plan |= {0: self.declare_feeds, self.first + 3: self.pin}
         self.steps: list[Step] = [plan.get(at, self.write)(at) for at in range(length)]
 
     def load(self, address: str, name: str) -> shoal.Graph:
+        """Makes the graph as it is before the step `first`."""
+        if not self.first:
+            return self.import_tables(address, name)
+        source = self.import_tables(address, f"{name}-source")
+        for at in range(self.first):
+            self.take(at, source, address, f"{name}-source")
+        with tempfile.TemporaryDirectory() as out:
+            place = "--cluster", address, "--graph"
+            run(BIN / "shoal", "export", *place, f"{name}-source", "--out", f"{out}/export")
+            run(BIN / "shoal", "import", *place, name, "--schema", f"{out}/export/graph.toml")
+        return shoal.connect(address, graph=name, timeout=PATIENCE)
+
+    def import_tables(self, address: str, name: str) -> shoal.Graph:
         numbers, count = np.random.default_rng(self.seed), 400_000 if self.is_large else 20
-        names = [f"a{it}" for it in range(6)] + [f"old{it}" for it in range(300 * self.is_large)]
+        names = [f"a{it}" for it in range(6)] + [f"old{it}" for it in range(500 * self.is_large)]
         times = np.repeat([0, 10, 25], len(names))
         x = numbers.random((len(times), self.dim), np.float32)
         old = np.array(names[6:] or names)[numbers.integers(len(names[6:] or names), size=count)]
@@ -85,10 +105,12 @@ class Story:
             address, graph=name, timeout=PATIENCE, min_epoch=graph.snapshot().epoch
         )
 
-    def take(self, at: int, graph: shoal.Graph, address: str, name: str) -> Any:
-        """Takes a step, perhaps for the second time. Returns its acknowledgement, if it is a write."""
+    def take(
+        self, at: int, graph: shoal.Graph, address: str, name: str, before: Any = lambda: None
+    ) -> Any:
+        """Takes a step, perhaps again. `before` precedes each attempt. A write returns its ack."""
         try:
-            return insist(lambda: self.steps[at](graph, address, name))
+            return insist(lambda: before() or self.steps[at](graph, address, name))
         except shoal.InvalidArgument as error:
             if any(it in str(error) for it in ("already", "no features named")):
                 return None
@@ -167,8 +189,8 @@ class Story:
 
     def pin(self, at: int) -> Step:
         self.pins[f"pin{at}"] = at
-        return lambda graph, address, name: insist(
-            lambda: shoal.connect(address, graph=name).snapshot().pin(f"pin{at}") and None
+        return lambda _, cluster, name: (
+            shoal.connect(cluster, graph=name, timeout=5).snapshot().pin(f"pin{at}") and None
         )
 
 

@@ -44,24 +44,23 @@ class Life:
         self.acks: dict[int, Any] = {}
         self.may_take = threading.Semaphore(0)
         self.is_over = False
+        self.forgets_soon = False
         self.uploader: subprocess.Popen[bytes] | None = None
 
     def tell_story(self) -> None:
-        for at in range(STEPS):
+        for at in range(self.story.first, STEPS):
             self.may_take.acquire()
-            if not self.is_over:
-                self.acks[at] = self.story.take(at, self, self.cluster.address, "default")
+            address = self.cluster.address
+            self.acks[at] = self.story.take(at, self.graph, address, "default", self.stop_if_over)
+
+    def stop_if_over(self) -> None:
+        if self.is_over:
+            raise InterruptedError
 
     def count(self, counter: Counter) -> None:
         while not self.is_over:
             with suppress(shoal.Unavailable, shoal.WriteInDoubt):
                 counter.write(self.graph, len(counter.acks) + 1)
-
-    def __getattr__(self, name: str) -> Any:
-        """The story's steps take this for the graph, so that they end with the cluster."""
-        if self.is_over:
-            raise InterruptedError
-        return getattr(self.graph, name)
 
     def start_uploader(self) -> None:
         every = self.random.choice(["1s", "4s", "24h"])
@@ -127,7 +126,7 @@ class Life:
             self.harm(victim)
 
         try:
-            take(self.random.randint(5, 35), 1)
+            take(self.random.randint(5, 30), 1)
             self.start_uploader()
             self.random.shuffle(victims)
             for victim in victims:
@@ -146,8 +145,8 @@ class Life:
 
 def live_twin(story: Story, cluster: Cluster) -> list[dict[str, Any]]:
     """What the graph holds after each step."""
-    twin, seen = story.load(cluster.address, "twin"), []
-    for at in range(STEPS):
+    twin, seen = story.load(cluster.address, "twin"), [{}] * story.first
+    for at in range(story.first, STEPS):
         story.take(at, twin, cluster.address, "twin")
         seen.append(observe(newest(cluster, "twin")))
     return seen
@@ -194,6 +193,13 @@ def go_on(life: Life, cluster: Cluster, name: str, seen: list[Any], steps: int) 
         resumed.check(graph)
 
 
+def exports(cluster: Cluster, name: str, pin: str, folder: Path) -> list[Any]:
+    """An export is the whole graph, with all that waits for the clock."""
+    epoch = cluster.connect(graph=name).pins[pin]
+    at_pin = exported(cluster.address, name, folder / f"{name}-{pin}", "--epoch", epoch)
+    return [exported(cluster.address, name, folder / name), at_pin]
+
+
 @pytest.fixture
 def pool() -> Iterator[ThreadPoolExecutor]:
     with ThreadPoolExecutor(8) as pool:
@@ -206,7 +212,12 @@ def test_a_destroyed_cluster_is_restored_and_goes_on(
     seed: int, has_faults: bool, start_cluster: Any, pool: ThreadPoolExecutor, tmp_path: Path
 ) -> None:
     chance = random.Random(f"{seed} {has_faults}")
-    story = Story(2 * seed + has_faults, STEPS, is_large=not has_faults and seed % 2 == 1)
+    story = Story(
+        2 * seed + has_faults,
+        STEPS,
+        is_large=not has_faults and seed % 2 == 1,
+        is_copy=seed % 3 == has_faults,
+    )
     sizes = chance.choice([(3, 1), (3, 4), (4, 2)] if has_faults else [(1, 3), (3, 2), (2, 1)])
     # With a short retention, compaction drops nodes and moves what has waited while the story runs.
     forgets_soon = chance.random() < 0.5
@@ -228,8 +239,6 @@ def test_a_destroyed_cluster_is_restored_and_goes_on(
     seen = twin.result()
     go_on(life, new, "earlier", seen, 10)
     go_on(life, new, "default", seen, STEPS)
-    pin = max(story.pins, key=lambda it: -story.pins[it] if story.pins[it] > 25 else -999)
-    for at, more in enumerate([lambda _: [], lambda name: ["--epoch", pins[name][pin]]]):
-        pins = {name: new.connect(graph=name).pins for name in ("default", "twin")}
-        own, twins = (exported(new.address, it, tmp_path / f"{it}{at}", *more(it)) for it in pins)
-        assert own == twins
+    pin = list(story.pins)[seed % len(story.pins)]
+    own, twins = (exports(new, name, pin, tmp_path) for name in ("default", "twin"))
+    assert own == twins

@@ -1,7 +1,6 @@
-"""`shoal backup` and `shoal restore --from`: docs/backups.md. `test_backup_stories` has the rest."""
+"""`shoal backup` and `shoal restore --from`: docs/backups.md. See also `test_backup_stories`."""
 
 import json
-import os
 import re
 import signal
 import subprocess
@@ -52,7 +51,7 @@ def test_an_ingest_resumes_and_the_new_graph_survives(start_cluster: Any, tmp_pa
     assert new.connect().sample([0], [-1]).n_id.tolist() == list(range(41))
     assert "another graph" in failure(back_up, new, tmp_path / "one")
     assert "already has a graph" in failure(restore, new, tmp_path / "one", "default")
-    eventually(lambda: new.status()["health"] == "healthy")
+    eventually(lambda: new.status()["healthy"])
 
     new.kill(0, 1, 2)
     new.restart_the_dead()
@@ -155,7 +154,7 @@ def test_writes_go_on_while_the_store_takes_nothing(start_cluster: Any, tmp_path
             ack = graph.write(src=[1], dst=[3])
             time.sleep(2)
         assert "see the output of" in run(BIN / "shoal", "status", "--cluster", cluster.address)
-        os.remove(store / "unfinished")
+        (store / "unfinished").unlink()
         process.send_signal(signal.SIGCONT)
         wait_for_backup(cluster, ack.epoch)
     assert verify(store)[-1] == (ack.epoch, ack.epoch)

@@ -99,6 +99,13 @@ def test_export_and_ingest(own_cluster, start_cluster, tmp_path):
     assert rows[0] == rows[1]
 
 
+def test_backups(own_cluster, tmp_path):
+    ((_, script),) = code_blocks("docs/backups.md")
+    env = os.environ | {"ADDRS": own_cluster.address, "NEW_ADDRS": own_cluster.address}
+    env["PATH"] = f"{BIN}{os.pathsep}{env['PATH']}"
+    assert "Restored at epoch 1" in run("bash", "-euc", script, cwd=tmp_path, env=env)
+
+
 def test_writing_from_any_language(own_cluster, tmp_path):
     (_, generate), (_, program) = code_blocks("docs/writing.md")
     generate = generate.replace("python", sys.executable, 1).replace("-I", f"-I{ROOT}/")

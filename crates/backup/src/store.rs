@@ -62,7 +62,15 @@ impl Store {
                 Box::new(LocalFileSystem::new()),
                 object_store::path::Path::from_absolute_path(folder)?,
             ),
-            None => return Err(anyhow!("TEMP")),
+            None => (
+                Box::new(
+                    object_store::aws::AmazonS3Builder::from_env()
+                        .with_bucket_name("bucket")
+                        .build()
+                        .map_err(|_| anyhow!("TEMP"))?,
+                ),
+                object_store::path::Path::parse(&location[12..])?,
+            ),
         };
         Ok(Self {
             objects: Arc::new(PrefixStore::new(objects, path)),

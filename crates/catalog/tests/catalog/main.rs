@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
 
+mod backups;
 mod births;
 mod clock;
 mod commits;

@@ -114,7 +114,8 @@ fn metrics_count_what_clients_did_and_are_all_documented() {
     fs::write(&edges, "src,dst,t\n1,2,3\n").unwrap();
     let timed = ["--cluster", service.cluster.address(), "--graph", "timed"];
     let import = ["import", "--edges", edges.to_str().unwrap(), "--time", "t"];
-    for command in [&import[..], &["clock", "--set-feeds", "payments"]] {
+    let backup = ["backup", "--to", dir.path().to_str().unwrap()];
+    for command in [&import[..], &["clock", "--set-feeds", "payments"], &backup] {
         assert!(shoal(&[command, &timed].concat()).status.success());
     }
     let page = String::from_iter((0..3).map(|server| metrics(&service, server)));
@@ -176,10 +177,13 @@ fn the_operators_guide_runs_as_written() {
     }
     let output = fs::read_to_string(session.dir.path().join("output")).unwrap();
     assert!(session.shell.try_wait().unwrap().is_some_and(|end| end.success()), "{output}");
-    let whole = |partitions| {
-        format!("10,000 nodes, 100,000 edges, rows of 8 float32, {partitions} partitions")
-    };
-    assert!(output.contains(&whole(5)) && output.contains(&whole(3)), "{output}");
+    let whole = "10,000 nodes, 100,000 edges, rows of 8 float32, 5 partitions";
+    assert!(
+        output
+            .split_once("Restored at epoch")
+            .is_some_and(|it| it.0.contains(whole) && it.1.contains(whole)),
+        "{output}"
+    );
 }
 
 /// A real Prometheus, on the configuration and the rules that are shipped.

@@ -196,7 +196,7 @@ impl Server {
         Some(format!(
             "{own} and {other} are in two histories of this cluster, as after a start on old disks, so \
              {own} has stopped. {finding}. Start every server. If this lasts, run `shoal restore --keep \
-             ADDRESS` with the one whose history you want: see docs/restoring.md"
+             ADDRESS` with the one whose history you want: see docs/histories.md"
         ))
     }
 }
