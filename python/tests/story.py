@@ -189,9 +189,12 @@ class Story:
 
     def pin(self, at: int) -> Step:
         self.pins[f"pin{at}"] = at
-        return lambda _, cluster, name: (
-            shoal.connect(cluster, graph=name, timeout=5).snapshot().pin(f"pin{at}") and None
-        )
+        return lambda graph, *_: newest(graph).pin(f"pin{at}") and None
+
+
+def newest(graph: shoal.Graph) -> shoal.Snapshot:
+    """Reads may be a little stale, but not after a bookmark has been read."""
+    return insist(lambda: (graph.bookmark("any"), graph.snapshot())[1])
 
 
 def observe(snapshot: Any) -> dict[str, Any]:

@@ -23,7 +23,7 @@ import shoal
 from backups import follow, restore, verify
 from cluster import BIN, Cluster, eventually
 from s3_server import S3Server, running_s3
-from story import FEEDS, Counter, Story, exported, insist, observe
+from story import FEEDS, Counter, Story, exported, newest, observe
 
 FIRST, _, LAST = os.environ.get("SHOAL_BACKUP_SEEDS", "1").partition("-")
 SEEDS = range(int(FIRST), int(LAST or FIRST) + 1)
@@ -132,6 +132,8 @@ class Life:
             for victim in victims:
                 take(36 // len(victims), 2.5, lambda: harm_soon(victim))  # noqa: B023
             take(8, 3, self.wait_for_backup)
+            # After an outage of the store, the first wait is for what was written before it ended.
+            self.wait_for_backup()
             take(self.random.randint(5, 15), self.random.uniform(1, 3))
             self.may_take.release(5)
             time.sleep(self.random.uniform(0, 0.05))
@@ -148,12 +150,8 @@ def live_twin(story: Story, cluster: Cluster) -> list[dict[str, Any]]:
     twin, seen = story.load(cluster.address, "twin"), [{}] * story.first
     for at in range(story.first, STEPS):
         story.take(at, twin, cluster.address, "twin")
-        seen.append(observe(newest(cluster, "twin")))
+        seen.append(observe(newest(twin)))
     return seen
-
-
-def newest(cluster: Cluster, name: str) -> shoal.Snapshot:
-    return insist(lambda: cluster.connect(graph=name).snapshot())
 
 
 def go_on(life: Life, cluster: Cluster, name: str, seen: list[Any], steps: int) -> None:
@@ -186,7 +184,7 @@ def go_on(life: Life, cluster: Cluster, name: str, seen: list[Any], steps: int) 
     for at in range(last + 1, min(STEPS, last + 1 + steps)):
         # The graph may have some of the other steps that came before the next write.
         if story.take(at, graph, cluster.address, name) or at == STEPS - 1:
-            assert observe(newest(cluster, name)) == seen[at], at
+            assert observe(newest(graph)) == seen[at], at
     for counter in life.counters:
         resumed = Counter(life.counters.index(counter) + 1)
         resumed.write(graph, resumed.count(graph) + 1)

@@ -15,7 +15,7 @@ import pytest
 import shoal
 from backups import back_up, following, restore, verify, wait_for_backup
 from cluster import BIN, eventually, run
-from story import observe
+from story import newest, observe
 
 FROZEN = Path(__file__).with_name("old_backups")
 
@@ -48,7 +48,7 @@ def test_an_ingest_resumes_and_the_new_graph_survives(start_cluster: Any, tmp_pa
     assert restore(new, tmp_path / "one", "default").degree([0]).item() == 20
     new.restart_the_dead()
     ingest(new, 40)
-    assert new.connect().sample([0], [-1]).n_id.tolist() == list(range(41))
+    assert newest(new.connect()).sample([0], [-1]).n_id.tolist() == list(range(41))
     assert "another graph" in failure(back_up, new, tmp_path / "one")
     assert "already has a graph" in failure(restore, new, tmp_path / "one", "default")
     eventually(lambda: new.status()["healthy"])
@@ -58,14 +58,14 @@ def test_an_ingest_resumes_and_the_new_graph_survives(start_cluster: Any, tmp_pa
     back_up(new, tmp_path / "two")
     restore(old, tmp_path / "two", "again")
     ingest(old, 45, "again")
-    assert old.connect(graph="again").degree([0]).item() == 45
+    assert newest(old.connect(graph="again")).degree([0]).item() == 45
 
 
 def test_an_older_pin_is_a_pin_of_the_new_graph(start_cluster: Any, tmp_path: Path) -> None:
     cluster = start_cluster(1, "--retention", "1s")
     graph = small_graph(cluster)
     ingest(cluster, 6)
-    pin = cluster.connect().snapshot().pin("good")
+    pin = newest(graph).pin("good")
     ingest(cluster, 10)
     time.sleep(2)
     back_up(cluster, tmp_path)

@@ -11,7 +11,7 @@ use tracing_subscriber::fmt::format::{Writer, debug_fn};
 use crate::text::printable;
 
 /// Logs Shoal's own messages but not the Raft library's, which reports every missed heartbeat.
-const DEFAULT_FILTER: &str = "info,openraft=off";
+const DEFAULT_FILTER: &str = "info,openraft=off,object_store=warn";
 
 /// How a line of the log is laid out.
 #[derive(Clone, Copy, clap::ValueEnum)]

@@ -17,7 +17,7 @@ sys.path.insert(0, str(HERE.parent))
 
 from backups import following, verify, wait_for_backup  # noqa: E402
 from cluster import Cluster  # noqa: E402
-from story import FEEDS, Story, observe  # noqa: E402
+from story import FEEDS, Story, newest, observe  # noqa: E402
 
 BASE, END = 60, 90
 
@@ -35,7 +35,7 @@ def record(folder: Path) -> None:
             for at in range(BASE, END):
                 story.take(at, graph, cluster.address, "default")
                 time.sleep(0.15)
-            pins, last = graph.pins, cluster.connect().snapshot().epoch
+            pins, last = graph.pins, newest(graph).epoch
             time.sleep(2)
             wait_for_backup(cluster, last)
         expected = {
