@@ -117,6 +117,7 @@ in the history, at the commit that its entry names.
 | [history](history.md) | A restore begins a new history, and clients, caches and replicas all check which one they are in. |
 | [write-keys](write-keys.md) | The keys of an hour's writes, in segments that are saved once. |
 | [named-graphs](named-graphs.md) | Each graph has a whole catalog of its own. |
+| [backups](backups.md) | A backup is a checkpoint now and then and the writes between, and a restore is an import. |
 | [upgrades](upgrades.md) | One version for all formats, raised only by an operator. |
 | [security](security.md) | One certificate, random tokens, and what was fuzzed. |
 | [monitoring](monitoring.md) | What is worth waking someone for. |

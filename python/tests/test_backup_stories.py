@@ -180,6 +180,7 @@ def go_on(life: Life, cluster: Cluster, name: str, seen: list[Any], steps: int) 
                 ack.position,
                 ack.clock,
             )
+            assert again.superseded in (ack.superseded, None) or ack.superseded is None
 
     for at in range(last + 1, min(STEPS, last + 1 + steps)):
         # The graph may have some of the other steps that came before the next write.

@@ -85,8 +85,10 @@ impl Session<'_> {
                 bytes += self.store.put_message(&stretch.name_in(LOG), piece).await?;
             }
             stored_serials = serials;
-            self.stored
-                .send_modify(|it| (it.marks, it.at, it.bytes) = (marks, at, it.bytes + bytes));
+            self.stored.send_modify(|it| {
+                (it.marks, it.revision, it.at) = (marks, stretch.revision, at);
+                it.bytes += bytes;
+            });
             if is_swapped_out && is_newest && self.options.follow && self.stored.borrow().has_base {
                 bail!(Refused(
                     "the graph has been swapped out, and its backup is complete: back up the one that now has its \

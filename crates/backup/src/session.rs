@@ -64,6 +64,8 @@ pub(crate) struct Gap;
 pub(crate) struct Stored {
     /// For each graph.
     pub marks: Vec<Mark>,
+    /// The latest revision of the catalog that the store is known to have.
+    pub revision: u64,
     /// See [`Page::at`].
     pub at: Time,
     /// The size of the log since the last base.
@@ -140,6 +142,7 @@ impl Session<'_> {
             None => {
                 *stored = Stored {
                     marks: pages.iter().map(|it| it.through).collect(),
+                    revision: pages[0].revision,
                     at: pages[0].at,
                     ..Stored::default()
                 }
@@ -159,7 +162,8 @@ impl Session<'_> {
             let mut sections = self.store.get_message::<LogPiece>(&last.name).await?.sections;
             sections.dedup_by_key(|it| it.graph);
             let marks = sections.iter().map(|it| it.page.through).collect();
-            return Ok(Some((Stored { marks, ..Stored::default() }, None)));
+            let revision = sections[0].page.revision;
+            return Ok(Some((Stored { marks, revision, ..Stored::default() }, None)));
         };
         let base: Base = match self.store.get_message(&chain.base.object.name).await {
             Err(error) if error.is::<Broken>() => {
@@ -171,6 +175,7 @@ impl Session<'_> {
         let bundles = self.store.list(PARTS, &Stretch::prefix(chain.base.stretch.revision)).await?;
         let log = chain.log.iter().map(|it| &it.object).chain(&bundles);
         let mut stored = Stored { marks, bytes: log.map(|it| it.bytes).sum(), ..Stored::default() };
+        stored.revision = chain.log.last().unwrap_or(&chain.base).stretch.revision;
         // With two writers, the last piece may end before the one before it.
         for piece in chain.log.iter().rev().take(4) {
             let sections = match self.store.get_message::<LogPiece>(&piece.object.name).await {
@@ -240,7 +245,7 @@ impl Session<'_> {
 
     /// The epochs of a graph that come `after` one. See [`PageRequest`].
     pub async fn page(&self, graph: usize, after: Option<Epoch>, seen: Vec<Mark>) -> Result<Page> {
-        let Stored { marks, at, has_base, .. } = self.stored.borrow().clone();
+        let Stored { marks, revision, at, has_base, .. } = self.stored.borrow().clone();
         let stored = marks.get(graph).map(|it| it.epoch);
         let saved = stored.filter(|_| has_base && graph == 0).map(|epoch| Saved {
             epoch,
@@ -251,6 +256,12 @@ impl Session<'_> {
             Command::ReadPage(PageRequest { follower: self.follower, seen, after, stored, saved });
         let name = COMPANION_PREFIX.repeat(graph) + &self.options.graph;
         match self.copier.cluster.ask(self.graphs.get(graph).copied(), &name, &command).await? {
+            // Objects are in the order of their revisions, so a restore would pass over what came next.
+            Outcome::Page(page) if page.revision < revision => bail!(Refused(
+                "the cluster has gone back to before this backup's end: see docs/restoring.md, and back up to a \
+                 new folder"
+                    .into()
+            )),
             Outcome::Page(page)
                 if page.notes.iter().all(|it| Versions::own().contains(it.format())) =>
             {

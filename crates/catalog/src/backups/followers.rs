@@ -8,6 +8,7 @@ use super::{Note, PATIENCE};
 use crate::Time;
 
 const MOST_FOLLOWERS: usize = 64;
+const SERIALS_PER_ENTRY: u64 = 256;
 
 #[derive(Clone, Default)]
 pub(crate) struct Followers {
@@ -38,12 +39,14 @@ impl Followers {
         &self.sum
     }
 
-    /// Takes what has changed since the [sum](Self::sum).
-    pub fn note(&mut self, mut changes: Note) {
+    /// Takes what has changed since the [sum](Self::sum), in the entry `revision`.
+    pub fn note(&mut self, mut changes: Note, revision: u64) {
         if changes.is_nothing_after(&self.sum) {
             return;
         }
-        (changes.serial, changes.is_whole) = (self.sum.serial + 1, self.notes.is_empty());
+        // A mere count would go back for good if the members were put back from images.
+        changes.serial = (self.sum.serial + 1).max(revision * SERIALS_PER_ENTRY);
+        changes.is_whole = self.notes.is_empty();
         self.sum.add(changes.clone());
         match self.notes.back_mut().filter(|last| last.epoch == changes.epoch) {
             Some(last) => last.add(changes),

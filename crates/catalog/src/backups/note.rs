@@ -15,7 +15,7 @@ use crate::keys::Known;
 /// since an empty catalog. Backups store these, so a tag must keep its meaning for ever.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Note {
-    /// It counts the graph's changes. Of two notes, the one with the larger number is the later.
+    /// Of two notes, the one with the larger number is the later.
     pub serial: u64,
     /// The epoch.
     pub epoch: Epoch,

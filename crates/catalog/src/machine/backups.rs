@@ -130,7 +130,7 @@ impl Catalog {
     fn note_for_backups(&mut self) {
         if self.followers.stored().is_some() {
             let changes = self.changes_since(self.followers.sum());
-            self.followers.note(changes);
+            self.followers.note(changes, self.state.revision);
         }
     }
 

@@ -161,7 +161,9 @@ fn a_restore_is_committed_only_with_all_its_bookmarks_and_keys() {
         some.iter().for_each(|&at| drop(new.send(Command::Resume(steps[at].clone())).unwrap()));
         assert!(new.commit_import().is_err(), "{some:?}");
     }
-    [0, 1, 1, 2, 2].map(|at| new.send(Command::Resume(steps[at].clone())).unwrap());
+    for at in [0, 1, 1, 2, 2] {
+        new.send(Command::Resume(steps[at].clone())).unwrap();
+    }
     new.commit_import().unwrap();
     assert_eq!(new.send(Command::Resume(steps[0].clone())), Err(Refusal::AlreadyImported));
 

@@ -1,0 +1,94 @@
+# Backups
+
+**The problem.** The only backup of a running cluster was an export. It reads every edge and row each time, and its copy has other epochs and other samples. So operators used disk images, which caused about fifty of [our bugs](bugs/README.md).
+
+The options below were weighed by reasoning, and only the chosen ones were built. A first version (76a730e9) was never released, and this one is a port of it.
+
+## What is stored
+
+| option | why, or why not |
+| --- | --- |
+| Every checkpoint's new files | Checkpoints are twelve seconds apart, and compaction rewrites an unsealed entry about fifteen times. |
+| The import and all writes since | A restore would take longer every day, and nothing could expire. |
+| **A checkpoint now and then, and the writes between** | A sealed file is stored once. A write is stored twice, in the log and in a later file. |
+
+A base is due when the log is twice the unsealed files, so copying those again adds at most half of the log.
+
+## Who uploads
+
+| option | why, or why not |
+| --- | --- |
+| Each partition's replica | It scales with the cluster, and was the first plan. But every server needs credentials and a spool, a folder must be shared by all, and the catalog must choose uploaders and replace them. |
+| **One process outside** | It borrows files and fetches parts as a repairing peer does, so servers gain four small calls and cannot be held up. Its link limits the first backup and a restore, which is **the design's weak point** for tens of terabytes. |
+
+## The catalog's share
+
+The log that mirrors get has no keys or bookmarks, and adding them would send them to every server. Replaying Raft entries would tie a backup to one release's rules.
+So the members keep a small note for each epoch, and only while a backup is reading. Keys already lie in order of position, and are read from their table.
+
+The catalog cuts its log as soon as all replicas have saved, which can be a moment after a commit. So it waits for a backup, but for a minute at most, and not when a server asks to cut.
+
+Checkpoints may be older than the moment at which a backup begins, and those epochs have no notes. We first meant to store them without. But such a piece of the log could join an earlier one that had notes, and hide a gap in the bookmarks.
+Instead a base waits until each checkpoint has that moment. Lending makes a replica save within two seconds.
+
+## No locks
+
+Each object is named by its contents or by the catalog's revision, and states facts about one history. A base is written last. So a killed process leaves only unused objects, and two may run at once without conditional writes, which not every store has.
+For the same reason one URL takes one history: with two, `--epoch` would be a guess, and `--keep` on an empty new graph would delete the only copy of the old one.
+
+Pieces of the log are stored in order, and say whether a base led up to them. That tells a piece that was lost from a gap that a slow store caused.
+
+`object_store` does not sync the files of a folder, so we write those ourselves. Page checksums alone would not notice a file that changes under its name, so its last piece is stored only if the whole matches.
+
+## Restoring
+
+The command applies the log and sends the result as an import. The servers could apply it, but would then need a log and stored parts for a graph that does not exist yet. The price is a copy through a scratch folder.
+
+The first version applied each part by a function of its own. Replicas then gained `latest`, `has_feeds` and `reached`, and a merge would have restored other times without a conflict or an error.
+Now both call `apply_epoch`. The restore also saves by the same orders as a replica, since a save without one leaves out the former times that an export of a pin needs.
+
+**An older pin as `--epoch`.** No file can be taken back, so the first version wrote each partition afresh from a view of the pin. An independent review found that wrong in three ways:
+the graph had no bookmarks, so a feed doubled its edges; nodes kept the activity of later writes; and replays changed after an erasure. It is refused now. The pin is a pin of the restored graph, where it is exact.
+
+## The catalog's state, whole
+
+The first version listed what each epoch's commands had changed: the bookmarks that they moved, the feeds of those names, two times. By the time of the port, the catalog had gained nine
+fields and three bookmarks that it sets by itself, and that list knew none of them. It also dropped the count of what is ahead of the clock, and took pins and feeds from up to two seconds later.
+
+| option | why, or why not |
+| --- | --- |
+| Extend the list | It would fall behind again, and in silence. |
+| The whole state with each epoch | With 4,096 feeds or 65,536 writes ahead of the clock, that is up to a megabyte an epoch. |
+| The whole state with each page | Only the last epoch of a page could be restored. |
+| **Compare the state with its last copy after each entry** | No command can be missed. `Catalog`, `State` and `Layout` are taken apart without `..`, and `Clock` and `Schema` are copied whole, so no field can. |
+
+The comparison walks the bookmarks, the feeds and what is ahead of the clock in every entry, while a backup runs. That is reasoned to be about a millisecond at the limits, and has not been measured. Persistent maps would make it proportional to the change.
+
+Pins and feeds change without an epoch. So an epoch's note goes on growing until the next epoch, and each page repeats the note of the epoch before it. A backup that returns after the notes have been dropped gets a whole one.
+The catalog times in a clock mean nothing in another cluster. A restored graph's feeds are paused until its first write, as those of a copy are.
+
+## The layout
+
+Sharing the work among servers must not change what is stored. So a partition's files and manifest have a folder of their own, and a base only names the manifests.
+
+| the log's parts | why, or why not |
+| --- | --- |
+| In one object with the catalog's notes, as at first | One process must hold them all. A restore had to split them into a file for each partition. |
+| An object for each partition | With 512 partitions that is 22 million requests a day. |
+| **Bundles, with a checksummed extent for each partition** | Each process that copies writes one bundle at a time. A restore of one partition reads only its extents, and needs no spool. |
+
+Every message begins with the number of the backup's format. `python/tests/old_backups` has a frozen backup of it.
+
+## The test
+
+A seeded story is told twice: to a cluster that is backed up and destroyed under writes, and to a twin. The restored graph must match the twin at its earlier epochs and pins, after each further step, and in its export.
+Its first failure was the test's own: it took a new connection's snapshot for the newest epoch, which may be a little stale.
+
+## A wrong guess: sealed files are stored once
+
+These figures are the first version's. `git show 76a730e9:benchmarks/backups/README.md` has its last run on H, which has not been repeated: a day's upload was 2.2 times the growth,
+trainers kept 98% of their rate, a backup ran at 593 MB/s and a restore at 231.
+
+On a tenth of H, on a busy machine, a day's log took 13 MB while one copy of the graph grew by 5 MB. The base after it took 207 MB more, of which 192 MB were sealed files: a third of the graph.
+So sealed files were replaced in the minutes after the import. We have not found out which, or whether that recurs. The log alone is 2.6 times the growth, so the target of three is in doubt either way.
+The restore ran at 79 MB/s and `--verify` at 537 MB/s. The restore writes each byte four times to the same disk, but it has not been profiled.
