@@ -62,15 +62,8 @@ impl Store {
                 Box::new(LocalFileSystem::new()),
                 object_store::path::Path::from_absolute_path(folder)?,
             ),
-            None => (
-                Box::new(
-                    object_store::aws::AmazonS3Builder::from_env()
-                        .with_bucket_name("bucket")
-                        .build()
-                        .map_err(|_| anyhow!("TEMP"))?,
-                ),
-                object_store::path::Path::parse(&location[12..])?,
-            ),
+            None => shoal_import::source::object_store_at(location)
+                .map_err(|cause| anyhow!("cannot open {location}: {cause}"))?,
         };
         Ok(Self {
             objects: Arc::new(PrefixStore::new(objects, path)),
