@@ -43,7 +43,9 @@ class Entries(NamedTuple):
 def are_in(snapshot: Snapshot, relation: Relation, ids: Ids, degrees: Ids, own: Entries) -> bool:
     """Whether the nodes `ids` have these neighbors or, with a window, some of them."""
     if own.time is not None and own.time.dtype.kind == "M":
-        times = _times.times("time_attr", own.time, len(own.time), snapshot.time_unit)
+        times = _times.times(
+            "time_attr", own.time, len(own.time), snapshot.time_unit, has_zone=False
+        )
         own = own._replace(time=times)
     hashes, is_hub = own.hashes(), degrees > MAX_DEGREE
     if is_hub.any():

@@ -74,6 +74,7 @@ impl Catalog {
             names: _,
             servers: _,
             restored_epoch: _,
+            swapped_out_at: _,
         } = &**layout;
         let schema = graph
             .as_ref()
