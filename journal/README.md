@@ -121,6 +121,7 @@ in the history, at the commit that its entry names.
 | [named-graphs](named-graphs.md) | Each graph has a whole catalog of its own. |
 | [backups](backups.md) | A backup is a checkpoint now and then and the writes between, and a restore is an import. |
 | [upgrades](upgrades.md) | One version for all formats, raised only by an operator. |
+| [last-release-only](last-release-only.md) | Programs need format 14, an older cluster is raised to it, and frozen folders stand in for old releases. |
 | [security](security.md) | One certificate, random tokens, and what was fuzzed. |
 | [monitoring](monitoring.md) | What is worth waking someone for. |
 | [less-code](less-code.md) | The source has almost no repeated or unused code, and did not shrink. |

@@ -120,6 +120,9 @@ class Story:
         fast, slow = self.reached.values()
         is_free = 3 < fast - slow < LAG
         feed = self.random.choice(FEEDS) if is_free else FEEDS[fast - slow >= LAG]
+        # The fast feed creates a node just before the export, and the slow one has it exist sooner.
+        is_at_export = self.first and at in (self.first - 1, self.first)
+        feed = FEEDS[at == self.first] if is_at_export else feed
         begin, end = self.reached[feed], self.reached[feed] + self.random.randint(1, 3)
         self.reached[feed] = end
         # A write would wait for the slower feed if it were in doubt whether a node has gone idle.
@@ -130,6 +133,7 @@ class Story:
 
         near = [f"a{it}" for it in range(at // 3, at // 3 + 8)] + [f"a{self.random.randrange(9)}"]
         payers = self.random.choices([it for it in near if is_sure(it)], k=6)
+        payers[-1] = "early" if is_at_export else payers[-1]
         owners, times = sorted(set(payers[:4])), np.sort(self.numbers.integers(begin, end + 1, 6))
         times[-1] = end
         self.active |= {it: max(begin, self.active.get(it, begin)) for it in payers}
