@@ -42,14 +42,20 @@ def insist(call: Callable[[], Any]) -> Any:
 
 class Story:
     def __init__(
-        self, seed: int, length: int, *, is_large: bool = False, is_copy: bool = False
+        self,
+        seed: int,
+        length: int,
+        *,
+        is_large: bool = False,
+        is_copy: bool = False,
+        drops_idle: bool = True,
     ) -> None:
         """A graph that `is_large` begins with enough edges to have sealed some.
 
         One that `is_copy` is imported from an export of the first steps, in which much still waits.
         """
         self.first = 7 if is_copy else 0
-        self.seed, self.is_large = seed, is_large
+        self.seed, self.is_large, self.drops_idle = seed, is_large, drops_idle
         self.random, self.numbers = random.Random(seed), np.random.default_rng(seed)
         self.dim = 1024 if is_large else 2
         self.reached = dict.fromkeys(FEEDS, START)
@@ -62,6 +68,7 @@ class Story:
         plan = dict(zip(sorted(places[:4]), changes, strict=True))
         plan |= dict(zip(places[4:], [*others, *[self.pin] * 5], strict=True))
         plan |= {0: self.declare_feeds, self.first + 3: self.pin}
+        plan |= {} if drops_idle else {self.first + 2: self.flood}
         self.steps: list[Step] = [plan.get(at, self.write)(at) for at in range(length)]
 
     def load(self, address: str, name: str) -> shoal.Graph:
@@ -96,7 +103,7 @@ class Story:
             time="t",
             edge_attr={PAYS: ["sum"]},
             window={PAYS: WINDOW},
-            drop_idle=True,
+            drop_idle=self.drops_idle,
             row_step=5,
             partitions=2 if self.is_large else 1 + self.seed % 5,
             graph=name,
@@ -154,6 +161,15 @@ class Story:
         }
         self.last_step[feed] = str(at)
         return lambda graph, *_: graph.write(**options, create_missing=True, key=f"step {at}")
+
+    def flood(self, at: int) -> Step:
+        """Unless nodes go idle, only this many writes make the servers save their nodes."""
+        edges = {
+            TICKS: {"src": np.zeros(600_000, int), "dst": np.zeros(600_000, int), "known_at": 0}
+        }
+        return lambda graph, *_: (
+            graph.write(edges=edges, key=f"step {at}", timeout=PATIENCE) and None
+        )
 
     def declare_feeds(self, _: int) -> Step:
         return lambda graph, *_: graph.set_feeds(FEEDS, idle_after="1h")

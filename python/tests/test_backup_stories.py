@@ -216,6 +216,7 @@ def test_a_destroyed_cluster_is_restored_and_goes_on(
         STEPS,
         is_large=not has_faults and seed % 2 == 1,
         is_copy=seed % 3 == has_faults,
+        drops_idle=seed % 4 != 2,
     )
     sizes = chance.choice([(3, 1), (3, 4), (4, 2)] if has_faults else [(1, 3), (3, 2), (2, 1)])
     # With a short retention, compaction drops nodes and moves what has waited while the story runs.

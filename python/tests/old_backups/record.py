@@ -23,7 +23,7 @@ BASE, END = 60, 90
 
 
 def record(folder: Path) -> None:
-    story = Story(15, END, is_copy=True)
+    story = Story(2, END, is_copy=True)
     # With a short retention, compaction soon writes every kind of file.
     with Cluster(folder / "cluster", 1, "--retention", "2s") as cluster:
         graph = story.load(cluster.address, "default")
