@@ -300,13 +300,15 @@ pub enum Command {
         /// As in [`Command::Unpin`].
         known_version: Option<u64>,
     },
-    /// Says that a writer which has been held up is trying again. It gets the [`Refusal::Ahead`] that
-    /// its commit would get.
+    /// Says that a writer which has been held up is trying again. It is refused if its commit
+    /// would have to wait.
     Retry {
         /// The name of the write's bookmark.
         bookmark: Option<String>,
         /// As [`WriteTimes::latest`].
         latest: shoal_types::Time,
+        /// As [`Commit::active_since`], but for all of the write's nodes, if they have been looked up.
+        active_since: Option<shoal_types::Time>,
     },
     /// Changes nothing. Gives [`Outcome::ClockStatus`].
     ReadClock,
@@ -357,7 +359,7 @@ shoal_wire::oneof! {
         25: ListBookmarks, 26: Withdraw { 1: key, 2: call },
         27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
         30: ImportBookmarks(1: it), 31: ImportClock(1: it),
-        50: SetFeeds { 1: names, 2: idle_after, 3: nonce, 4: known_version }, 51: Retry { 1: bookmark, 2: latest },
+        50: SetFeeds { 1: names, 2: idle_after, 3: nonce, 4: known_version }, 51: Retry { 1: bookmark, 2: latest, 200: active_since },
         52: ReadClock, 53: PauseFeeds, 54: Stalled { 1: bookmark, 2: at },
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce, 5: known_version },
         71: ChangeRules { 1: change, 2: nonce, 3: known_version }, 72: NoteBackfill(1: it),
@@ -428,6 +430,10 @@ pub struct Commit {
     pub bookmark: Option<BookmarkMove>,
     /// Its times, if the writer gave any.
     pub times: Option<WriteTimes>,
+    /// Whether it has a row, and an edge, for which the writer gave no time of any kind. A backfill has neither.
+    pub has_undated_rows: bool,
+    /// See `has_undated_rows`.
+    pub has_undated_edges: bool,
     /// The groups of features that it writes, each with whether it is being [backfilled](shoal_types::Group::shown).
     /// The write is refused if that has changed, or the group has been dropped.
     pub groups: Vec<(TableId, bool)>,
@@ -437,7 +443,8 @@ pub struct Commit {
 shoal_wire::message! {
     Commit {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
-        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups, 25: backfilled
+        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups, 25: backfilled,
+        200: has_undated_rows, 201: has_undated_edges
     }
 }
 

@@ -145,6 +145,8 @@ pub(crate) struct Ruling {
     pub types: BTreeMap<TableId, Births>,
     /// Whether a node that the gateway found missing exists.
     pub was_overtaken: bool,
+    /// Each listed node has had a row or an edge at this time or later. For a missing one that is the clock.
+    pub active_since: shoal_types::Time,
     /// The listed nodes that get a row or an edge from it, each with its handle in the write's parts.
     active: Vec<(Node, Handle)>,
 }
@@ -227,17 +229,17 @@ impl Arbiter {
         }
     }
 
-    /// Decides which of a write's nodes exist in a window that begins at `horizon`. `None` means that
+    /// Decides which of a write's nodes exist in the window from `horizon` to `clock`. `None` means that
     /// the gateway must look them up again.
     pub fn rule(
         &self,
         write: WriteId,
         nodes: &[Unsettled],
         looked: Epoch,
-        horizon: shoal_types::Time,
+        (horizon, clock): (shoal_types::Time, shoal_types::Time),
         owners: Owners,
     ) -> Option<Ruling> {
-        let mut ruling = Ruling::default();
+        let mut ruling = Ruling { active_since: shoal_types::Time::MAX, ..Ruling::default() };
         if self.refused.contains(&write) {
             return None;
         } else if nodes.is_empty() {
@@ -248,7 +250,11 @@ impl Arbiter {
         let unlisted_since = self.since(looked).map(|it| it.active_since).min();
         let (mut births, mut counts) = (Homes::new(), BTreeMap::new());
         for (node, listed) in nodes.iter().zip(self.last_listed(nodes, Unsettled::node, looked)) {
-            let handle = match (fate(node, listed, unlisted_since, horizon)?, node.unborn) {
+            let fate = fate(node, listed, unlisted_since, horizon)?;
+            let seen = listed.into_iter().chain(node.found).map(|it| it.1).max();
+            let active = seen.filter(|_| matches!(fate, Fate::Exists(_))).unwrap_or(clock);
+            ruling.active_since = ruling.active_since.min(active);
+            let handle = match (fate, node.unborn) {
                 (Fate::Exists(handle), None) if node.found?.0 == handle => {
                     node.is_refreshed.then_some(handle)
                 }

@@ -67,6 +67,18 @@ pub enum Refusal {
          up or is idle: send it again, and see `shoal clock`"
     )]
     Ahead(String),
+    /// The same, while no feed moves the clock.
+    #[error(
+        "nothing was written: too much is ahead of the graph's clock, which stands while every feed is idle: \
+         send it again once a feed is back, or call set_feeds([]) if they are gone for good"
+    )]
+    FeedsAreIdle,
+    /// Whether one of the write's nodes goes idle before it depends on what this slower feed has yet to write.
+    #[error(
+        "nothing was written: this write is ahead of the feed {0:?}, and one of its nodes may go idle in between, \
+         so it must wait until that feed catches up or is idle: send it again, and see `shoal clock`"
+    )]
+    MayBeIdle(String),
     /// The write has rows for a group of features that has been dropped or shown since its gateway checked it.
     #[error(
         "nothing was written: the features named {0:?} have just been changed: send the write again"
@@ -78,6 +90,6 @@ shoal_wire::oneof! {
         1: NotDurable(1: it), 2: Fenced, 3: NodesChanged, 4: NoMoreRows(1: it), 5: KeyReused,
         6: Bookmark(1: it), 7: Time(1: it), 8: NoGraph, 9: AlreadyImported, 10: Expired(1: it),
         11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 25: SwappedOut, 20: Ahead(1: it),
-        30: GroupChanged(1: it),
+        30: GroupChanged(1: it), 200: FeedsAreIdle, 201: MayBeIdle(1: it),
     }
 }

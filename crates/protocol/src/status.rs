@@ -173,11 +173,14 @@ pub struct FeedStatus {
     pub reached: Option<Time>,
     /// Whether the clock waits for it.
     pub state: FeedState,
-    /// Whether its rows no longer keep it active, because the room ahead of the clock ran out before it gave a time.
+    /// Whether another feed's return has given it a new `idle_after` since it last wrote.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_grace: bool,
+    /// In format 14, whether its rows no longer kept it active, because the room ahead of the clock ran out before it gave a time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_given_up: bool,
 }
-shoal_wire::message! { FeedStatus { 1: name, 2: reached, 3: state, 60: is_given_up } }
+shoal_wire::message! { FeedStatus { 1: name, 2: reached, 3: state, 60: is_given_up, 200: had_grace } }
 
 /// What a feed is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,13 +5,21 @@ use std::time::Duration;
 use shoal_types::Time;
 
 use super::{Catalog, invalid};
-use crate::clock::Clock;
+use crate::clock::{Clock, Moment};
 use crate::{Outcome, Refusal, Verdict};
 
 impl Catalog {
     /// Where the clock is, if the graph has one.
     pub(super) fn clock_time(&self) -> Option<Time> {
         self.clock.as_ref().map(Clock::now)
+    }
+
+    pub(super) fn has_feeds(&self) -> bool {
+        self.clock.as_ref().is_some_and(Clock::has_feeds)
+    }
+
+    pub(super) fn moment(&self) -> Moment {
+        Moment { at: self.state.now, uses_15: self.state.layout.uses(15) }
     }
 
     pub(super) fn move_clock(&mut self, to: Time) -> Verdict {
@@ -21,7 +29,7 @@ impl Catalog {
     }
 
     pub(super) fn stalled(&mut self, bookmark: Option<&str>, at: Time) -> Verdict {
-        let now = self.state.now;
+        let now = self.moment();
         let clock = self.require_clock()?;
         clock.note_stall(bookmark, at, now);
         Ok(Outcome::Clock(clock.now()))
@@ -33,11 +41,19 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
-    pub(super) fn retry(&mut self, bookmark: Option<&str>, latest: Time) -> Verdict {
-        let (now, partitions) = (self.state.now, self.state.layout.placements().len() as u32);
+    pub(super) fn retry(
+        &mut self,
+        name: Option<&str>,
+        latest: Time,
+        active: Option<Time>,
+    ) -> Verdict {
+        let (now, layout) = (self.moment(), self.state.layout.clone());
         let clock = self.require_clock()?;
-        clock.note_waiting(bookmark, now);
-        clock.admit(bookmark, latest, partitions, now).map(|()| Outcome::Done)
+        let schema = &layout.graph.as_ref().ok_or(Refusal::NoGraph)?.schema;
+        clock.note_waiting(name, now);
+        clock.note_use(name, latest, now.at);
+        clock.admit(name, latest, clock.has_room_for_edges(schema.partitions), now)?;
+        clock.admit_nodes(name, active.unwrap_or(Time::MAX), schema, now).map(|()| Outcome::Done)
     }
 
     /// Counts every feed's idleness from this catalog time.
@@ -52,7 +68,8 @@ impl Catalog {
     }
 
     pub(super) fn note_backfill(&mut self, latest: Time) -> Verdict {
-        self.require_clock()?.note_backfill(latest);
+        let clock = self.require_clock()?;
+        clock.backfilled = clock.backfilled.max(Some(latest));
         Ok(Outcome::Done)
     }
 

@@ -201,8 +201,7 @@ impl Catalogs {
                 order => naming.push((at, order)),
             }
         }
-        let has_feeds =
-            |it: &Catalog| u64::from(it.clock.as_ref().is_some_and(|it| it.has_feeds()));
+        let has_feeds = |it: &Catalog| u64::from(it.has_feeds());
         let with_feeds: u64 = self.graphs.values().map(has_feeds).sum();
         for (id, graph) in &mut self.graphs {
             graph.other_graphs_with_feeds = with_feeds - has_feeds(graph);

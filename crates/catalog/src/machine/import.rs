@@ -60,7 +60,10 @@ impl Catalog {
     pub(super) fn import_clock(&mut self, clock: &ClockStatus) -> Verdict {
         if self.require_graph().is_err() {
             let mut clock = clock.clone();
-            clock.feeds.iter_mut().for_each(|it| it.is_given_up &= self.state.layout.uses(14));
+            for feed in &mut clock.feeds {
+                feed.is_given_up &= self.state.layout.uses(14);
+                feed.had_grace &= self.state.layout.uses(15);
+            }
             self.imported_clock = Some(clock);
         }
         Ok(Outcome::Done)

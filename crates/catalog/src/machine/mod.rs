@@ -21,6 +21,7 @@ mod readers;
 mod roster;
 mod rules;
 mod saves;
+mod write_times;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -140,7 +141,8 @@ impl Catalog {
                 _ => {}
             }
         }
-        self.clock.iter_mut().for_each(|clock| clock.tick(self.state.now));
+        let now = self.moment();
+        self.clock.iter_mut().for_each(|clock| clock.tick(now));
         record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
         for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
             if let Command::ChangeRules { change, nonce, known_version } = command {
@@ -239,7 +241,9 @@ impl Catalog {
                 *known_version,
                 |this| this.set_feeds(names, *idle_after),
             ),
-            Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
+            Command::Retry { bookmark, latest, active_since } => {
+                self.retry(bookmark.as_deref(), *latest, *active_since)
+            }
             Command::NoteBackfill(latest) => self.note_backfill(*latest),
             Command::ReadClock => self.read_clock(),
             Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
@@ -275,7 +279,7 @@ impl Catalog {
     }
 
     fn acknowledge(&self, Remembered { epoch, position, clock }: Remembered) -> Ack {
-        let has_feeds = self.clock.as_ref().is_some_and(Clock::has_had_feeds);
+        let has_feeds = self.clock.as_ref().is_some_and(|it| it.has_had_feeds);
         Ack { epoch, position, clock, has_feeds, mark: self.state.layout.lineage.mark(epoch) }
     }
 

@@ -4,21 +4,25 @@ use std::time::Duration;
 
 use shoal_catalog::*;
 use shoal_protocol::status::ClockStatus;
+use shoal_protocol::version::Versions;
 use shoal_types::{Epoch, PartitionId, Schema, TableId, Timed};
 
 use crate::rig::{Rig, schema};
 
 /// Two partitions, with the clock at 100.
 pub fn timed(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
-    let mut rig = begun(max_late, max_jump);
+    imported(begun(15, Timed { max_late, max_jump, ..Timed::default() }))
+}
+
+fn imported(mut rig: Rig) -> Rig {
     rig.must(rig.import(1, &[0, 1, 2]));
     rig
 }
 
-/// The same, before the import is committed.
-fn begun(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
-    let mut rig = Rig::founded(3);
-    let timed = Some(Timed { first_clock: 100, max_late, max_jump, ..Timed::default() });
+/// A graph in a `format`, before its import is committed.
+fn begun(format: u8, rules: Timed) -> Rig {
+    let mut rig = Rig::founded_by(3, Versions { oldest: 14, newest: format });
+    let timed = Some(Timed { first_clock: 100, ..rules });
     rig.must(Command::BeginImport {
         schema: Schema { timed, ..schema(1, 2) },
         fingerprint: 1,
@@ -91,9 +95,17 @@ const TOO_MANY_EDGES: u64 = 1 << 20;
 const TOO_MANY_ROWS: u64 = 1 << 21;
 
 fn with_feeds() -> Rig {
-    let mut rig = timed(None, Some(100));
+    with_feeds_in(15)
+}
+
+fn with_feeds_in(format: u8) -> Rig {
+    let mut rig = imported(begun(format, Timed { max_jump: Some(100), ..Timed::default() }));
     set_feeds(&mut rig, &["a", "b"]);
     rig
+}
+
+fn pass(rig: &mut Rig, time: Duration) {
+    (0..time.as_secs()).for_each(|_| drop(rig.entry(Duration::from_secs(1), Vec::new())));
 }
 
 fn set_feeds(rig: &mut Rig, names: &[&str]) {
@@ -133,8 +145,9 @@ fn the_clock_is_the_least_time_that_all_feeds_have_reached() {
 #[test]
 fn a_feed_that_goes_idle_lets_the_clock_move_in_an_epoch_of_its_own() {
     let mut rig = with_feeds();
+    pass(&mut rig, Duration::from_secs(1));
     let epoch = feed(&mut rig, "a", [110, 150], 1).unwrap().epoch;
-    for _ in 0..IDLE_AFTER.as_secs() {
+    for _ in 1..IDLE_AFTER.as_secs() {
         assert_eq!(rig.state().newest(), epoch);
         rig.entry(Duration::from_secs(1), Vec::new());
     }
@@ -153,7 +166,7 @@ fn a_feed_that_is_far_ahead_waits_and_is_not_idle_and_the_slowest_never_waits() 
     for time in 101..121 {
         rig.entry(Duration::from_secs(1), Vec::new());
         feed(&mut rig, "b", [time, time], 1).unwrap();
-        let retry = Command::Retry { bookmark: Some("a".into()), latest: 160 };
+        let retry = Command::Retry { bookmark: Some("a".into()), latest: 160, active_since: None };
         assert_eq!(rig.send(retry), Err(held_up.clone()));
     }
     feed(&mut rig, "b", [121, 200], TOO_MANY_EDGES).unwrap();
@@ -166,19 +179,108 @@ fn paused_feeds_make_no_epoch_until_a_restore_has_given_them_their_time_again() 
     let mut rig = with_feeds();
     let epoch = feed(&mut rig, "a", [110, 150], 1).unwrap().epoch;
     let restore = Command::Restore { cluster: ClusterId(77), overruled: Default::default() };
-    for command in [Command::PauseFeeds, restore] {
-        rig.must(command);
-        for _ in 0..IDLE_AFTER.as_secs() {
-            assert_eq!(rig.state().newest(), epoch);
-            rig.entry(Duration::from_secs(1), Vec::new());
-        }
+    rig.must(Command::PauseFeeds);
+    pass(&mut rig, IDLE_AFTER);
+    assert_eq!(rig.state().newest(), epoch);
+    rig.must(restore);
+    for _ in 0..IDLE_AFTER.as_secs() {
+        assert_eq!(rig.state().newest(), epoch);
+        rig.must(Command::Retry { bookmark: Some("a".into()), latest: 0, active_since: None });
+        pass(&mut rig, Duration::from_secs(1));
     }
     assert_eq!(status(&mut rig).time, Some(150));
 }
 
 #[test]
-fn a_feed_is_not_idle_while_it_writes_records_without_times() {
+fn a_graph_with_feeds_takes_no_record_without_a_time() {
     let mut rig = with_feeds();
+    for (has_undated_rows, needed) in [(true, "row_time"), (false, "known_at")] {
+        let (has_undated_edges, dated) = (!has_undated_rows, write(&mut rig, 110, 110));
+        let commit = Commit { has_undated_rows, has_undated_edges, ..dated };
+        set_feeds(&mut rig, &["a"]);
+        assert!(matches!(rig.commit(&commit), Err(Refusal::Time(it)) if it.contains(needed)));
+        set_feeds(&mut rig, &[]);
+        let ack = rig.commit(&commit).unwrap();
+        set_feeds(&mut rig, &["a"]);
+        assert_eq!(rig.commit(&commit), Ok(ack), "it is acknowledged again");
+    }
+}
+
+#[test]
+fn the_clock_stands_while_every_feed_is_idle_and_what_is_ahead_stays_limited() {
+    let mut rig = with_feeds();
+    pass(&mut rig, IDLE_AFTER);
+    feed(&mut rig, "other", [150, 150], TOO_MANY_EDGES).unwrap();
+    assert_eq!(feed(&mut rig, "other", [160, 160], 1), Err(Refusal::FeedsAreIdle));
+    rig.must(Command::Stalled { bookmark: None, at: 160 });
+    pass(&mut rig, IDLE_AFTER);
+    assert_eq!(status(&mut rig).time, Some(100));
+    assert_eq!(rig.must(Command::MoveClock(120)), Outcome::Clock(120));
+    set_feeds(&mut rig, &[]);
+    assert_eq!(feed(&mut rig, "other", [160, 160], 1).unwrap().clock, Some(160));
+}
+
+#[test]
+fn the_first_feed_to_return_gives_each_other_one_grace_until_that_has_written() {
+    let mut rig = with_feeds();
+    let mut return_at = |name, time| {
+        pass(&mut rig, IDLE_AFTER);
+        feed(&mut rig, name, [time, time], 1).unwrap();
+        status(&mut rig).time.unwrap()
+    };
+    assert_eq!(return_at("a", 150), 100);
+    assert_eq!(return_at("a", 160), 160, "b has had its grace");
+    assert_eq!(return_at("b", 170), 160, "a has not");
+    assert_eq!(return_at("a", 180), 170, "b has written since");
+}
+
+#[test]
+fn a_feed_that_returns_to_no_room_waits_only_for_one_that_has_a_grace() {
+    let mut rig = with_feeds();
+    feed(&mut rig, "a", [110, 150], 1).unwrap();
+    feed(&mut rig, "other", [190, 190], TOO_MANY_EDGES).unwrap();
+    pass(&mut rig, IDLE_AFTER);
+    assert_eq!(feed(&mut rig, "a", [160, 160], 1), Err(Refusal::Ahead("b".into())));
+    pass(&mut rig, IDLE_AFTER);
+    assert!(feed(&mut rig, "a", [160, 160], 1).is_ok());
+}
+
+#[test]
+fn a_write_waits_while_a_node_is_idle_by_its_feed_and_alive_by_the_clock() {
+    for (format, waits) in [(14, false), (15, true)] {
+        let rules = Timed { window: Some(100), drop_idle: true, ..Timed::default() };
+        let mut rig = imported(begun(format, rules));
+        set_feeds(&mut rig, &["a", "b"]);
+        let mut send = |name: &str, time, active_since| {
+            let bookmark = Some(BookmarkMove { name: name.into(), from: vec![], to: vec![] });
+            let commit = Commit { bookmark, active_since, ..write(&mut rig, time, time) };
+            rig.commit(&commit).err()
+        };
+        assert_eq!(send("a", 150, 0), None, "it had reached only the clock");
+        assert_eq!(send("a", 150, 50), None);
+        assert_eq!(send("a", 150, 49), waits.then(|| Refusal::MayBeIdle("b".into())));
+        assert_eq!(send("other", 150, 0), None);
+        assert_eq!(send("b", 149, 0), None, "the slowest feed never waits");
+        assert_eq!(send("b", 150, 49), None);
+        assert_eq!(send("a", 150, 49), Some(Refusal::NodesChanged), "the node has gone");
+    }
+}
+
+// The logs of format 14 are replayed by its rules, under which a graph with feeds took records without times.
+
+#[test]
+fn in_format_14_the_clock_follows_every_write_while_all_feeds_are_idle() {
+    let mut rig = with_feeds_in(14);
+    feed(&mut rig, "other", [150, 150], 1).unwrap();
+    pass(&mut rig, IDLE_AFTER);
+    assert_eq!(status(&mut rig).time, Some(150));
+    feed(&mut rig, "a", [160, 160], 1).unwrap();
+    assert_eq!(status(&mut rig).time, Some(160), "and there is no grace");
+}
+
+#[test]
+fn a_feed_is_not_idle_while_it_writes_records_without_times() {
+    let mut rig = with_feeds_in(14);
     feed(&mut rig, "a", [110, 110], 1).unwrap();
     for (edges, clock) in [(1, 110), (0, 150)] {
         for _ in 0..2 * IDLE_AFTER.as_secs() {
@@ -194,7 +296,7 @@ fn a_feed_is_not_idle_while_it_writes_records_without_times() {
 
 #[test]
 fn a_feed_that_has_never_given_a_time_goes_idle_although_it_writes_edges() {
-    let mut rig = with_feeds();
+    let mut rig = with_feeds_in(14);
     for _ in 0..2 * IDLE_AFTER.as_secs() {
         feed(&mut rig, "b", [150, 150], 1).unwrap();
         let bookmark = Some(BookmarkMove { name: "a".into(), from: vec![], to: vec![] });
@@ -224,7 +326,7 @@ fn load_beside(rig: &mut Rig, time: i64) {
 
 #[test]
 fn a_feed_that_begins_with_rows_without_times_is_not_passed() {
-    let mut rig = with_feeds();
+    let mut rig = with_feeds_in(14);
     load_beside(&mut rig, 150);
     assert_eq!(feed(&mut rig, "a", [110, 110], 1).unwrap().clock, Some(100));
     assert_eq!(status(&mut rig).time, Some(110));
@@ -233,7 +335,7 @@ fn a_feed_that_begins_with_rows_without_times_is_not_passed() {
 #[test]
 fn a_feed_that_only_writes_rows_without_times_stops_no_other_and_fills_no_memory() {
     for is_its_own in [false, true] {
-        let mut rig = with_feeds();
+        let mut rig = with_feeds_in(14);
         load_beside(&mut rig, 150);
         if is_its_own {
             undated(&mut rig, "a", TOO_MANY_ROWS).unwrap();
@@ -250,9 +352,9 @@ fn a_feed_that_only_writes_rows_without_times_stops_no_other_and_fills_no_memory
 
 #[test]
 fn a_write_without_times_does_not_wait_for_good_in_a_copy() {
-    let mut original = with_feeds();
+    let mut original = with_feeds_in(14);
     feed(&mut original, "b", [150, 150], 1).unwrap();
-    let mut rig = begun(None, None);
+    let mut rig = begun(14, Timed::default());
     rig.must(Command::ImportClock(status(&mut original)));
     rig.must(rig.import(1, &[0, 1, 2]));
     let wait = |rig: &mut Rig| {
@@ -267,11 +369,11 @@ fn a_write_without_times_does_not_wait_for_good_in_a_copy() {
 
 #[test]
 fn a_copy_knows_that_a_feeds_rows_no_longer_count() {
-    let mut original = with_feeds();
+    let mut original = with_feeds_in(14);
     load_beside(&mut original, 150);
     undated(&mut original, "a", TOO_MANY_ROWS).unwrap();
     undated(&mut original, "a", 1).unwrap();
-    let mut rig = begun(None, None);
+    let mut rig = begun(14, Timed::default());
     rig.must(Command::ImportClock(status(&mut original)));
     rig.must(rig.import(1, &[0, 1, 2]));
     load_beside(&mut rig, 160);

@@ -187,6 +187,8 @@ impl StoreThenCommit {
             rows: 0,
             groups: Vec::new(),
             backfilled: None,
+            has_undated_rows: false,
+            has_undated_edges: false,
             urgent: false,
             bookmark: None,
             times: None,

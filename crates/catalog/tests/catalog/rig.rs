@@ -120,6 +120,8 @@ impl Rig {
             times: None,
             groups: Vec::new(),
             backfilled: None,
+            has_undated_rows: false,
+            has_undated_edges: false,
         }
     }
 

@@ -178,6 +178,8 @@ mod tests {
             times: None,
             groups: Vec::new(),
             backfilled: None,
+            has_undated_rows: false,
+            has_undated_edges: false,
         }))
     }
 

@@ -110,11 +110,15 @@ impl Proposer {
         let mut doubt = false;
         match self.ask_leader::<Verdict>(&Request::Propose(order), deadline, &mut doubt).await {
             // The write's bookmark (its writer's position in its input) had the wrong value, or its
-            // times did not fit the graph's clock. But both can change, so an earlier copy of the commit
-            // that is still on its way might be accepted.
-            Ok(Err(refusal @ (Refusal::Bookmark(_) | Refusal::Time(_)))) if doubt => {
-                Err(ProposeError::InDoubt(refusal.to_string()))
-            }
+            // times did not fit the graph's clock, or it had to wait. But all that can change, so an earlier
+            // copy of the commit that is still on its way might be accepted.
+            Ok(Err(
+                refusal @ (Refusal::Bookmark(_)
+                | Refusal::Time(_)
+                | Refusal::Ahead(_)
+                | Refusal::FeedsAreIdle
+                | Refusal::MayBeIdle(_)),
+            )) if doubt => Err(ProposeError::InDoubt(refusal.to_string())),
             Ok(verdict) => verdict.map_err(ProposeError::Refused),
             Err(cause) if doubt => Err(ProposeError::InDoubt(cause)),
             Err(cause) => Err(ProposeError::Unavailable(cause)),

@@ -49,6 +49,8 @@ impl Gateway {
             urgent: self.traffic.is_urgent(),
             bookmark: name.bookmark.clone(),
             times: name.times,
+            has_undated_rows: split.has_undated_rows,
+            has_undated_edges: split.has_undated_edges,
             groups: split.row_tables.clone(),
             backfilled: name.backfilled,
         };
@@ -84,7 +86,8 @@ impl Gateway {
             | Refusal::NoMoreRows(_) => {
                 return Err(Error::InvalidArgument(refusal.to_string()));
             }
-            Refusal::NodesChanged => return Ok(Verdict::LostRace),
+            // A node may only have seemed to be in doubt, to a replica that was behind.
+            Refusal::NodesChanged | Refusal::MayBeIdle(_) => return Ok(Verdict::LostRace),
             // The call that was withdrawn may be another one, so ask to have a new attempt admitted.
             Refusal::Withdrawn => {
                 job.key_was_withdrawn = true;

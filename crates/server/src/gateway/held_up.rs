@@ -1,6 +1,6 @@
 //! Remembers the writers whose last write with times was held up, by the names of their bookmarks.
 //!
-//! A feed that is far ahead of the others is refused for a while, and its client sends the write again. It does
+//! A feed that must wait for a slower one is refused for a while, and its client sends the write again. It does
 //! not wait at the gateway, where it would keep memory from the very feed that it waits for. The gateway asks the
 //! catalog before it does any work for such a writer. That also tells the catalog that the feed is not idle,
 //! whatever has held it up. So does a write that is taking long.
@@ -9,23 +9,22 @@ use std::collections::HashSet;
 use std::convert::Infallible;
 
 use parking_lot::Mutex;
-use shoal_catalog::Command;
+use shoal_catalog::{Command, Refusal};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{FEED_PULSE, MAX_FEEDS};
 use shoal_types::Time;
 use tokio::time::{Instant, sleep};
 
-use super::Gateway;
 use super::request::Name;
+use super::{Gateway, Job};
+use crate::catalog::ProposeError;
 
 #[derive(Default)]
 pub(super) struct HeldUp(Mutex<HashSet<Option<String>>>);
 
 impl HeldUp {
-    /// What to ask the catalog before this write, if anything.
-    pub fn question(&self, name: &Name) -> Option<Command> {
-        let (bookmark, latest) = (writer(name), name.times?.latest);
-        self.0.lock().contains(&bookmark).then_some(Command::Retry { bookmark, latest })
+    pub fn has(&self, name: &Name) -> bool {
+        name.times.is_some() && self.0.lock().contains(&writer(name))
     }
 
     pub fn note(&self, name: &Name, is_held_up: bool) {
@@ -42,6 +41,20 @@ impl HeldUp {
 }
 
 impl Gateway {
+    /// Fails if the write's commit would have to wait. `active_since` is as in [`Command::Retry`].
+    pub(super) async fn refuse_if_ahead(
+        &self,
+        Job { name, call, .. }: &Job,
+        active_since: Option<Time>,
+    ) -> Result<(), Error> {
+        let Some(times) = name.times else { return Ok(()) };
+        let retry = Command::Retry { bookmark: writer(name), latest: times.latest, active_since };
+        match self.ports().catalog.propose(retry, call.deadline).await {
+            Ok(_) | Err(ProposeError::Refused(Refusal::NodesChanged)) => Ok(()),
+            Err(refusal) => Err(Error::unavailable(refusal.to_string())),
+        }
+    }
+
     /// Tells the catalog that the writer with this bookmark is trying to write, if the graph has times.
     pub(crate) async fn note_waiting(
         &self,
@@ -50,7 +63,7 @@ impl Gateway {
     ) -> Result<(), Error> {
         if bookmark.is_some() && self.ports().state().schema().is_some_and(|it| it.timed.is_some())
         {
-            let retry = Command::Retry { bookmark, latest: Time::MIN };
+            let retry = Command::Retry { bookmark, latest: Time::MIN, active_since: None };
             self.ports().catalog.propose(retry, deadline).await?;
         }
         Ok(())

@@ -319,12 +319,11 @@ impl Gateway {
     }
 
     /// Refuses a write that is from the future, or whose feed must still wait for a slower one.
-    async fn check_times(&self, Job { schema, name, call, .. }: &Job) -> Result<(), Error> {
+    async fn check_times(&self, job @ Job { schema, name, .. }: &Job) -> Result<(), Error> {
         let Some(times) = name.times else { return Ok(()) };
         refuse_future(&self.replicas, schema, times.latest).await?;
-        if let Some(retry) = self.held_up.question(name) {
-            let answer = self.ports().catalog.propose(retry, call.deadline).await;
-            answer.map_err(|refusal| Error::unavailable(refusal.to_string()))?;
+        if self.held_up.has(name) {
+            self.refuse_if_ahead(job, None).await?;
         }
         Ok(())
     }

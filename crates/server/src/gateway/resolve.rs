@@ -37,7 +37,7 @@ impl Gateway {
         write: &Write,
         bytes: usize,
     ) -> Result<Resolved, Error> {
-        let is_retry = !job.losses.is_empty();
+        let is_retry = !job.losses.is_empty() || (may_wait(job) && self.held_up.has(&job.name));
         let resolving = async {
             match self.look_up(job, write, bytes, is_retry).await {
                 // To a replica that is behind, nodes seem new or close to idle that are not. So look again
@@ -98,6 +98,9 @@ impl Gateway {
         }
 
         let active = |answer: &Answer| answer.map_or_else(|it| it.clock, |node| node.active);
+        if is_retry && may_wait(job) {
+            self.refuse_if_ahead(job, answers.iter().map(active).min()).await?;
+        }
         write.check_none_goes_idle(schema, answers.iter().map(active))?;
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
         // The catalog takes a listed node to be active either as before or at the clock. A backfill may make it
@@ -226,6 +229,11 @@ impl Gateway {
         let of_type = ids.iter().take_while(|node| node.table == ids[0].table);
         Error::unknown(of_type.map(|node| node.id.0).collect()).of_type(&job.schema, ids[0].table)
     }
+}
+
+/// Whether a write may have to wait because the idleness of one of its nodes is in doubt.
+fn may_wait(job: &Job) -> bool {
+    job.schema.drops_idle() && job.name.bookmark.is_some()
 }
 
 /// `fading` has the nodes that exist now, but may be dropped as idle before the commit. This chooses

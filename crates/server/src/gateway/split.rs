@@ -35,6 +35,9 @@ pub(super) struct Split {
     pub edges: u64,
     /// The rows that the writer gave.
     pub rows: u64,
+    /// Whether it gave no time for one of its rows, and for one of its edges.
+    pub has_undated_rows: bool,
+    pub has_undated_edges: bool,
     /// The nodes that it may create, and those that may be dropped as idle before its commit, in
     /// order. The catalog decides which of them exist. Each piece but the last fills a command.
     pub pieces: Vec<Arc<Vec<Unsettled>>>,
@@ -128,6 +131,8 @@ impl Split {
             row_tables: write.row_tables(),
             edges: write.src().len() as u64,
             rows: write.rows().len() as u64,
+            has_undated_rows: !write.is_backfill && write.times.has_undated_rows(),
+            has_undated_edges: write.times.known().contains(&TIMELESS),
             pieces: pieces.map(|piece| Arc::new(piece.to_vec())).collect(),
             looked,
             active_since,

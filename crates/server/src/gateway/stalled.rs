@@ -149,7 +149,7 @@ impl Gateway {
             let busy = || feeds.iter().filter(|it| it.state != FeedState::Idle);
             spans.retain(|name, span| {
                 let is_feed = |name: &String| feeds.iter().any(|it| it.name == *name);
-                name.as_ref().map_or(busy().count() == 0, is_feed)
+                name.as_ref().map_or(feeds.is_empty(), is_feed)
                     && *span.start() <= latest
                     && clock < *span.end()
             });

@@ -109,7 +109,7 @@ impl Times {
     }
 
     /// When each edge became known, if the writer said so.
-    fn known(&self) -> &[Time] {
+    pub(super) fn known(&self) -> &[Time] {
         self.known.as_ref().unwrap_or(&self.edges)
     }
 
@@ -132,6 +132,15 @@ impl Times {
         all
     }
 
+    pub(super) fn has_undated_rows(&self) -> bool {
+        !(0..self.rows.len()).all(|place| self.has_time(place))
+    }
+
+    fn has_time(&self, place: usize) -> bool {
+        let times = if self.known_at_dates_rows { &self.given } else { &self.row_time };
+        times.get(place).is_some_and(|&it| it != Time::MIN)
+    }
+
     fn given_at(&self, place: usize) -> Option<Time> {
         self.given.get(place).copied().filter(|&time| time != Time::MIN)
     }
@@ -143,8 +152,7 @@ impl Times {
 
     /// What the replicas must know of each row to settle its time. `ids` is as for [`Times::set_created`].
     pub(super) fn traits(&self, ids: &[Node], order: &RowOrder) -> Vec<RowTraits> {
-        let times = if self.known_at_dates_rows { &self.given } else { &self.row_time };
-        let has_time = |place| times.get(place).is_some_and(|&it| it != Time::MIN);
+        let has_time = |place| self.has_time(place);
         let undated =
             if self.follows_latest { RowTraits::FOLLOWS_LATEST } else { RowTraits::DATED_BY_EDGES };
         let places = 0..self.rows.len();

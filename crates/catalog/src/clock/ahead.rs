@@ -1,0 +1,105 @@
+//! Decides when a write that is ahead of the clock must wait for a slower feed.
+//!
+//! Replicas pay for the edges and rows that are ahead, so those are limited. A write also waits while its result would
+//! depend on whether a slower feed keeps one of its nodes from going idle. The slowest feed never waits, so no two can
+//! wait for each other.
+
+use shoal_types::{Schema, Time, is_alive};
+
+use super::{Clock, Moment};
+use crate::Refusal;
+
+/// How many edges may be ahead: so many for each partition, and at least the second number.
+const EDGES_PER_PARTITION: u64 = 1 << 16;
+const LEAST_EDGES: u64 = 1 << 20;
+/// The same for the bytes of rows.
+const BYTES_PER_PARTITION: u64 = 16 << 20;
+const LEAST_BYTES: u64 = 256 << 20;
+/// They cannot leave memory, and the slowest feed must still find room. So the smallest server has this many times as much.
+const MEMORY_PER_BYTE: u64 = 16;
+/// How many writes may be ahead. The catalog remembers each.
+const MOST_WRITES: usize = 1 << 16;
+
+impl Clock {
+    pub fn has_room_for_edges(&self, partitions: u32) -> bool {
+        let most = LEAST_EDGES.max(EDGES_PER_PARTITION * u64::from(partitions));
+        self.ahead_edges < most && self.ahead.len() < MOST_WRITES
+    }
+
+    /// The same for rows, given the memory of the smallest server.
+    pub fn has_room_for_rows(&self, partitions: u32, memory_bytes: Option<u64>) -> bool {
+        let most = LEAST_BYTES.max(BYTES_PER_PARTITION * u64::from(partitions));
+        let most = memory_bytes.map_or(most, |it| most.min(it / MEMORY_PER_BYTE));
+        self.ahead_bytes < most && self.ahead_rows.len() < MOST_WRITES
+    }
+
+    /// The same for both together, given the memory of an edge and this graph's share of the smallest server's.
+    pub fn has_room_for_both(&self, edge_bytes: u64, memory_bytes: u64) -> bool {
+        let bytes = self.ahead_edges.saturating_mul(edge_bytes).saturating_add(self.ahead_bytes);
+        bytes < memory_bytes.div_ceil(MEMORY_PER_BYTE)
+    }
+
+    /// Notes the rows of a committed write, which ends at `latest`.
+    pub fn note_rows(&mut self, latest: Time, bytes: u64) {
+        if latest > self.now {
+            *self.ahead_rows.entry(latest).or_default() += bytes;
+            self.ahead_bytes += bytes;
+        }
+    }
+
+    /// Refuses, for now, a write that ends at `latest` and has the bookmark `name`, unless it `has_room` or needs none.
+    pub fn admit(
+        &mut self,
+        name: Option<&str>,
+        latest: Time,
+        has_room: bool,
+        now: Moment,
+    ) -> Result<(), Refusal> {
+        // The graph whose export is replayed had room for all of it.
+        if has_room || latest <= self.now || self.replayed.is_some() {
+            return Ok(());
+        }
+        let awaited = self.wait_for_slowest(name, now);
+        self.feeds.values_mut().for_each(|it| it.is_given_up |= it.loading.take().is_some());
+        match awaited {
+            Some(slowest) => Err(Refusal::Ahead(slowest)),
+            None if now.uses_15 && self.has_feeds() && self.feed(name).is_none() => {
+                Err(Refusal::FeedsAreIdle)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Refuses, for now, a write with a node that would be idle if no feed were slower than its own. Each of its nodes
+    /// has had a record at `active_since` or later. For one that does not exist that is the clock, from which on a
+    /// slower feed may yet create it.
+    pub fn admit_nodes(
+        &mut self,
+        name: Option<&str>,
+        active_since: Time,
+        schema: &Schema,
+        now: Moment,
+    ) -> Result<(), Refusal> {
+        let reached = self.reached_by(name);
+        let may_be_in_doubt = now.uses_15 && schema.drops_idle() && reached > self.now;
+        if !may_be_in_doubt || is_alive(active_since, schema.next_horizon(reached)) {
+            return Ok(());
+        }
+        // If no other feed is slower, the clock is about to catch up with this one.
+        Err(self.wait_for_slowest(name, now).map_or(Refusal::NodesChanged, Refusal::MayBeIdle))
+    }
+
+    /// Has the writer with this bookmark wait for the feed that this returns, if there is a slower one.
+    fn wait_for_slowest(&mut self, name: Option<&str>, now: Moment) -> Option<String> {
+        let own = self.feed(name).map_or(Some(Time::MAX), |it| it.reached);
+        if own <= Some(self.now) {
+            return None;
+        } else if now.uses_15 {
+            self.note_waiting(name, now);
+        }
+        let slowest = self.slowest(now.at).filter(|it| it.1.reached < own || !now.uses_15);
+        let slowest = slowest?.0.clone();
+        self.note_waiting(name, now);
+        Some(slowest)
+    }
+}

@@ -1,0 +1,70 @@
+//! Carries the feeds of an exported graph over to its copy.
+
+use std::time::Duration;
+
+use shoal_protocol::status::{ClockStatus, FeedStatus};
+use shoal_types::{Time, Timed};
+
+use super::Clock;
+use super::feeds::Feed;
+
+/// When a feed of a copy counts as active, until that copy has its first write.
+const PAUSED: crate::Time = crate::Time(u64::MAX - 1);
+
+impl Clock {
+    /// Goes on with the feeds of the graph that was exported. Their times count only if this has its clock, or
+    /// is empty, and so is yet to be given its records.
+    pub fn resume(&mut self, exported: &ClockStatus) {
+        let held = exported.time.unwrap_or(Time::MIN);
+        let (is_same, is_empty) =
+            (held == self.now, self.now == Time::MIN && !exported.feeds.is_empty());
+        self.replayed =
+            exported.latest.filter(|_| is_empty && !is_same).map(|latest| (held, latest));
+        let feed = |&FeedStatus { ref name, reached, had_grace, is_given_up, .. }: &FeedStatus| {
+            let reached = reached.filter(|_| is_same || is_empty);
+            (name.clone(), Feed { reached, active: PAUSED, had_grace, is_given_up, loading: None })
+        };
+        self.feeds = exported.feeds.iter().map(feed).collect();
+        self.idle_after = Duration::from_millis(exported.idle_after_ms);
+        (self.has_had_feeds, self.is_paused) = (self.has_feeds(), self.has_feeds());
+        if let Some(latest) = exported.latest.filter(|&it| is_same && it > self.now) {
+            (self.latest, self.ahead_edges) = (latest, exported.ahead_edges);
+            self.ahead.insert(latest, exported.ahead_edges);
+        }
+    }
+
+    /// The latest time that the graph has been given, with what the graph that it is a copy of had ahead of its clock.
+    pub fn latest_with_copied(&self, rules: &Timed) -> Time {
+        self.latest.max(rules.last_edge_ahead.unwrap_or(Time::MIN))
+    }
+
+    /// Notes that a writer has come with a write that ends at `latest`. Unless that replays the export, the copy is in use.
+    pub fn note_use(&mut self, name: Option<&str>, latest: Time, at: crate::Time) {
+        if self.feed(name).is_some() || self.replayed.is_some_and(|it| it.1 < latest) {
+            self.end_replay();
+        }
+        if self.replayed.is_none() {
+            self.unpause(at);
+        }
+    }
+
+    /// Lets the feeds of a copy go idle from now on.
+    pub fn unpause(&mut self, at: crate::Time) {
+        if std::mem::take(&mut self.is_paused) {
+            self.feeds.values_mut().filter(|it| it.active == PAUSED).for_each(|it| it.active = at);
+        }
+    }
+
+    /// The latest time. Once an ingest has reached its export's clock, that is the export's.
+    pub(super) fn latest_with_replayed(&self) -> Time {
+        self.replayed.filter(|it| it.0 <= self.now).map_or(self.latest, |it| it.1.max(self.latest))
+    }
+
+    /// If the graph has been put to another use than the export's, its feeds have reached nothing.
+    pub(super) fn end_replay(&mut self) {
+        self.latest = self.latest_with_replayed();
+        if self.replayed.take().is_some_and(|(held, _)| self.now < held) {
+            self.feeds.values_mut().for_each(|it| it.reached = None);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! A graph's clock: the time before which nothing changes any more.
+//!
+//! Ordinarily the clock is the latest time that has been written, so writers that overtake each other make each
+//! other late. Writers that are each in order of time can be declared as [`feeds`]. The clock then stays at the least
+//! time that all of them have reached, and what is written beyond it is [`ahead`]. [`copies`] carries all that from
+//! an export to its copy, and [`shoal_types::dating`] says what the clock means for a record.
+//!
+//! These times are the user's own. Only the idleness of feeds is measured in [catalog time](crate::Time), which
+//! stands still while there is no leader.
+
+mod ahead;
+mod copies;
+mod feeds;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_types::{Time, Timed, format_span, format_time};
+
+use self::feeds::Feed;
+use crate::Refusal;
+
+/// The worst lateness is remembered for between one and two such periods.
+const LATELY: Duration = Duration::from_secs(60);
+
+/// What the catalog needs to know of a write's times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteTimes {
+    /// The earliest time that the writer gave.
+    pub earliest: Time,
+    /// The latest time that the writer gave.
+    pub latest: Time,
+    /// Set if the write creates a node and gives it an edge that is earlier than its first row. It is
+    /// the latest time of such a row. Without feeds that is a mistake, so the write is
+    /// valid only if the clock has reached that time, so that both become known together.
+    pub first_row_after_edge: Option<Time>,
+}
+shoal_wire::message! { WriteTimes { 1: earliest, 2: latest, 3: first_row_after_edge } }
+
+/// When a command is carried out. The entries of earlier formats are replayed by their own rules.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    pub at: crate::Time,
+    pub uses_15: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Clock {
+    now: Time,
+    /// The latest time that has been written, or that the clock was moved to.
+    latest: Time,
+    feeds: BTreeMap<String, Feed>,
+    idle_after: Duration,
+    /// Whether feeds have ever been declared.
+    pub has_had_feeds: bool,
+    /// The edges of the writes that end after `now`, by the time at which they end, and their sum.
+    ahead: BTreeMap<Time, u64>,
+    ahead_edges: u64,
+    /// The same for the bytes of their rows.
+    ahead_rows: BTreeMap<Time, u64>,
+    ahead_bytes: u64,
+    late_writes: u64,
+    /// The worst lateness since `period`, and that in the period before.
+    lateness: u64,
+    earlier_lateness: u64,
+    period: crate::Time,
+    /// The latest time of the rows that were given to a hidden group.
+    pub backfilled: Option<Time>,
+    /// That covers the groups which were hidden from this epoch on. Version 11 kept no such record.
+    pub backfills_from: Option<shoal_types::Epoch>,
+    /// The latest time in each hidden group that is filled in order.
+    pub filled_until: BTreeMap<shoal_types::TableId, Time>,
+    /// Whether the graph is a copy that has had no write yet. Until then none of its feeds goes idle.
+    is_paused: bool,
+    /// While an export is ingested into this graph, which began empty: its clock, and its latest time. The feeds hold
+    /// nothing back before that clock, and the ingest's writes leave the graph paused.
+    replayed: Option<(Time, Time)>,
+}
+shoal_wire::message! {
+    Clock {
+        1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
+        8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
+        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed
+    }
+}
+
+impl Clock {
+    pub fn at(now: Time) -> Self {
+        Self { now, latest: now, ..Self::default() }
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// The latest time that has been written, or that the clock was moved to.
+    pub fn latest_given(&self) -> Time {
+        self.latest
+    }
+
+    /// No edge or row that has been written is later than this.
+    pub fn latest_of_all(&self) -> Time {
+        self.latest.max(self.backfilled.unwrap_or(Time::MIN))
+    }
+
+    /// Refuses a write whose times break the graph's rules.
+    pub fn check(&self, times: WriteTimes, rules: &Timed) -> Result<(), Refusal> {
+        let WriteTimes { earliest, latest, first_row_after_edge } = times;
+        let exceeds = |from: Time, to: Time, limit: i64| to.saturating_sub(from) > limit;
+        let (date, span) = (|it| format_time(it, rules.unit), |it| format_span(it, rules.unit));
+        let problem = if let Some(row) = first_row_after_edge.filter(|&row| row > self.now) {
+            format!(
+                "a new node's first row has the time {}, which is later than one of its edges: \
+                 give the row the time of the node's first edge, or an earlier one",
+                date(row)
+            )
+        } else if let Some(limit) = rules.max_late.filter(|&it| exceeds(earliest, self.now, it)) {
+            let (earliest, limit, clock) = (date(earliest), span(limit), date(self.now));
+            format!(
+                "the time {earliest} is more than --max-late ({limit}) before the graph's clock \
+                 ({clock}): check its unit, or give it the time at which it became known"
+            )
+        } else if let Err(problem) = rules.check_jump(latest, self.now, self.latest_with_replayed())
+        {
+            problem
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Time(format!("nothing was written: {problem}")))
+    }
+
+    /// Notes a committed write with the bookmark `name`, and moves on as far as that allows.
+    pub fn note_write(&mut self, name: Option<&str>, times: WriteTimes, edges: u64, now: Moment) {
+        if times.earliest < self.now {
+            self.late_writes += 1;
+            self.lateness = self.lateness.max(self.now.abs_diff(times.earliest));
+        }
+        self.note_progress(name, times.latest, now);
+        self.latest = self.latest.max(times.latest);
+        *self.ahead.entry(times.latest).or_default() += edges;
+        self.ahead_edges += edges;
+        self.follow(now);
+    }
+
+    /// Lets catalog time pass, in which feeds may go idle.
+    pub fn tick(&mut self, now: Moment) {
+        if now.at.since(self.period) >= LATELY {
+            (self.period, self.earlier_lateness) = (now.at, std::mem::take(&mut self.lateness));
+        }
+        self.follow(now);
+    }
+
+    /// Moves forward to a time, whatever the feeds have reached.
+    pub fn move_to(&mut self, to: Time) {
+        (self.now, self.latest) = (self.now.max(to), self.latest.max(to));
+        while let Some(passed) = self.ahead.first_entry().filter(|it| *it.key() <= self.now) {
+            self.ahead_edges -= passed.remove();
+        }
+        while let Some(passed) = self.ahead_rows.first_entry().filter(|it| *it.key() <= self.now) {
+            self.ahead_bytes -= passed.remove();
+        }
+    }
+
+    fn follow(&mut self, now: Moment) {
+        self.move_to(match (self.replayed, self.slowest(now.at)) {
+            (Some((held, _)), _) => self.latest.min(held),
+            (None, Some((_, feed))) => feed.reached.unwrap_or(Time::MIN),
+            (None, None) if self.has_feeds() && now.uses_15 => self.now,
+            (None, None) => self.latest,
+        });
+    }
+}
