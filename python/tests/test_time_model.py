@@ -1,0 +1,48 @@
+"""A real server gives the answers of the model of time, whichever feed is faster.
+
+`SHOAL_TIME_SEEDS=1000-3000 pytest -n 3 -s python/tests/test_time_model.py` plays other seeds.
+"""
+
+import os
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster
+from time_model.play import play_seed
+
+SEEDS = range(*map(int, os.environ.get("SHOAL_TIME_SEEDS", "0-60").split("-")))
+SHARES = 3
+# A seed mostly waits for its writes, so several are played at once.
+THREADS = 8
+MUST_OCCUR = [
+    *["writes ahead of the clock", "late", "superseded", "undated", "sequences", "copies"],
+    *["idle nodes", "nodes made anew", "waits in doubt", "sequences in doubt", "unknown ends"],
+    *["backfills", "seeds with one graph"],
+]
+
+
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+@pytest.mark.parametrize("share", range(SHARES))
+def test_a_graph_and_its_copy_answer_as_the_model_does(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, share: int
+) -> None:
+    address = start_cluster(1).address
+
+    def play(seed: int) -> tuple[Counter[str], str | None]:
+        counts: Counter[str] = Counter()
+        try:
+            play_seed(address, tmp_path, seed, counts)
+        except Exception as error:
+            return counts, f"seed {seed}: {type(error).__name__}: {error}"
+        return counts, None
+
+    with ThreadPoolExecutor(THREADS) as pool:
+        counts, failures = zip(*pool.map(play, SEEDS[share::SHARES]), strict=True)
+    total = sum(counts, Counter())
+    print(dict(total))
+    assert not any(failures), "\n".join(filter(None, failures))
+    assert not [it for it in MUST_OCCUR if not total[it]]

@@ -1,0 +1,311 @@
+"""What a graph with times answers, written from docs/clock.md and docs/time.md, not from the code.
+
+A record gets two times when it is written: when it became `known`, and how far its writer had
+`reached` before it. For feeds that are each in order, neither depends on the other feeds. Every
+answer is then computed afresh from the set of records, and the order of commits only breaks ties.
+
+Where the documents leave room, the model chooses:
+
+- Whether a node was idle is decided once for a plain write, and for each record of a sequence. For
+  a writer that is no feed, it is decided by the clock.
+- A row without a `row_time` supersedes nothing. An imported row that is later supersedes it.
+- `ack.superseded` counts a row once for each of its groups, and `ack.late` counts it once.
+- Of two rows with one `row_time`, the one that became known later wins.
+- In the step in which it is created, a node has the rows that it had at its creation. Those are
+  the ones of the write that created it, or in a sequence of the record, and any that are older.
+- Rows of one plain write take effect in order of their times.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+Node = tuple[str, int]
+Relation = tuple[str, str, str]
+ALWAYS = -(2**63)
+# An import counts as the commit before the first write.
+IMPORT = 0
+
+
+@dataclass(frozen=True)
+class Row:
+    """Sets each of `groups` to `value`."""
+
+    node: Node
+    groups: tuple[str, ...]
+    value: int
+    time: int | None
+    known_at: int | None = None
+
+    @property
+    def nodes(self) -> tuple[Node, ...]:
+        return (self.node,)
+
+
+@dataclass(frozen=True)
+class Edge:
+    """Its `time` is None in a relation without times."""
+
+    relation: Relation
+    src: Node
+    dst: Node
+    e_id: int
+    time: int | None
+    known_at: int | None = None
+
+    @property
+    def nodes(self) -> tuple[Node, ...]:
+        return self.src, self.dst
+
+
+Record = Row | Edge
+
+
+def given(record: Record) -> int | None:
+    """The time that counts in every rule."""
+    return max((it for it in (record.time, record.known_at) if it is not None), default=None)
+
+
+@dataclass(frozen=True)
+class Write:
+    writer: str
+    records: tuple[Record, ...]
+    is_sequence: bool = False
+    create_missing: bool = True
+
+
+@dataclass(frozen=True)
+class Rules:
+    windows: Mapping[Relation, int] = field(default_factory=dict)
+    drop_idle: bool = False
+    row_step: int = 1
+    feeds: tuple[str, ...] = ()
+
+
+class Ack(NamedTuple):
+    clock: int | None
+    late: int
+    superseded: int | None
+
+
+class Dated(NamedTuple):
+    record: Record
+    known: int
+    reached: int
+    # The number of its plain write. Each record of a sequence has a number of its own.
+    commit: int
+
+
+class Life:
+    """A node's records, from its creation until it is dropped."""
+
+    def __init__(self, records: list[Dated]) -> None:
+        self.records = sorted(records, key=lambda it: (it.known, it.commit, it.record.time or 0))
+        self.last_active = max(map(active_until, records))
+        rows = [it for it in self.records if isinstance(it.record, Row)]
+        imported = [it for it in rows if it.commit == IMPORT]
+        first = (imported or [it for it in self.records if it.commit > IMPORT])[0]
+        self.created = first.known
+        self.first: dict[str, int] = {}
+        self.versions: dict[str, list[tuple[int, int]]] = defaultdict(list)
+        self.superseded = 0
+        latest: dict[str, int] = defaultdict(lambda: ALWAYS)
+        # An imported row supersedes others even while it is ahead of the clock.
+        for it in rows:
+            if it.commit <= IMPORT:
+                latest |= dict.fromkeys(it.record.groups, it.known)
+        for row, known, _, commit in rows:
+            for group in row.groups:
+                if commit > IMPORT and (known if row.time is None else row.time) < latest[group]:
+                    self.superseded += 1
+                    continue
+                if commit > IMPORT and row.time is not None:
+                    latest[group] = row.time
+                self.versions[group].append((known, row.value))
+                if known < self.created or (commit < IMPORT and known == self.created):
+                    self.first[group] = row.value
+                elif commit == first.commit and (known == self.created or row.time is None):
+                    self.first.setdefault(group, row.value)
+
+    def value(self, group: str, step_start: float) -> int:
+        held = [value for known, value in self.versions[group] if known <= step_start]
+        return held[-1] if held and step_start >= self.created else self.first.get(group, 0)
+
+
+def active_until(dated: Dated) -> float:
+    """An edge of a relation without times never expires, and keeps its ends for ever."""
+    is_timeless = isinstance(dated.record, Edge) and dated.record.time is None
+    return math.inf if is_timeless else dated.known
+
+
+class Model:
+    def __init__(self, rules: Rules, imported: Iterable[Record]) -> None:
+        self.rules, self.commits = rules, IMPORT
+        self.window = max(rules.windows.values(), default=math.inf)
+        self.edges: dict[int, Dated] = {}
+        self.of_node: dict[Node, list[Dated]] = defaultdict(list)
+        for record in imported:
+            time = given(record)
+            self._add(Dated(record, ALWAYS if time is None else time, ALWAYS, IMPORT))
+        self.clock = max(it.known for it in self.edges.values())
+        self.reached = dict.fromkeys(rules.feeds, self.clock)
+
+    # Writing.
+
+    def write(self, write: Write) -> Ack:
+        times = [it.time for it in write.records if it.time is not None]
+        clock, superseded = self.clock, self._superseded(write)
+        for records in [(it,) for it in write.records] if write.is_sequence else [write.records]:
+            self._commit(write.writer, records)
+        return Ack(clock, sum(it < clock for it in times), self._superseded(write) - superseded)
+
+    def import_features(self, rows: Iterable[Row]) -> None:
+        """The rows keep their true times, and move no clock."""
+        for row in rows:
+            assert row.time is not None
+            self._add(Dated(row, row.time, self.clock, IMPORT - 1))
+
+    def _commit(self, writer: str, records: tuple[Record, ...]) -> None:
+        self.commits += 1
+        known = {it: max(time, self.clock) for it in records if (time := given(it)) is not None}
+        latest = max([self.clock, *known.values()])
+        of_edges = [time for it, time in known.items() if isinstance(it, Edge)]
+        for record in records:
+            time = known.get(record, max(of_edges, default=latest))
+            if isinstance(record, Row) and record.time is None and not of_edges:
+                time = max([time, *self._imported_times(record)])
+            self._add(Dated(record, time, self._reached(writer), self.commits))
+        if writer in self.reached:
+            self.reached[writer] = max(self.reached[writer], latest)
+        self.clock = max(self.clock, min(self.reached.values(), default=latest))
+
+    def _add(self, dated: Dated) -> None:
+        if isinstance(dated.record, Edge):
+            self.edges[dated.record.e_id] = dated
+        for node in set(dated.record.nodes):
+            self.of_node[node].append(dated)
+
+    def _reached(self, writer: str) -> int:
+        return self.reached.get(writer, self.clock)
+
+    def _imported_times(self, row: Row) -> Iterator[int]:
+        for record, known, _, commit in self.of_node[row.node]:
+            if commit <= IMPORT and isinstance(record, Row) and {*record.groups} & {*row.groups}:
+                yield known
+
+    def _superseded(self, write: Write) -> int:
+        nodes = {it.node for it in write.records if isinstance(it, Row)}
+        return sum(life.superseded for node in nodes for life in self.lives(node))
+
+    # What keeps a write from being committed.
+
+    def must_wait(self, write: Write) -> bool:
+        """Whether it names a node that is alive by the clock, and idle by its own feed's time."""
+        lives = [self.life(node) for it in write.records for node in it.nodes]
+        reached = self._reached(write.writer)
+        return any(life and self._is_idle(life.last_active, reached) for life in lives)
+
+    def may_wait(self, write: Write) -> bool:
+        """A slower feed can put in doubt only the nodes of one that is ahead of the clock."""
+        return self.rules.drop_idle and self._reached(write.writer) > self.clock
+
+    def missing_ends(self, write: Write) -> set[Node]:
+        rows = {it.node for it in write.records if isinstance(it, Row)}
+        missing, so_far = set(), set() if write.is_sequence else rows
+        for record in write.records:
+            if isinstance(record, Row):
+                so_far.add(record.node)
+            missing |= {it for it in record.nodes if it not in so_far and not self.life(it)}
+        return missing
+
+    def has_edge_before_its_node(self, write: Write) -> bool:
+        """Whether a plain write has an edge that is earlier than a new node's first row."""
+        first: dict[Node, int] = {}
+        for it in write.records:
+            if isinstance(it, Row) and it.time is not None and not self.life(it.node):
+                first[it.node] = min(it.time, first.get(it.node, it.time))
+        edges = [it for it in write.records if isinstance(it, Edge)]
+        ends = [
+            (node, time) for it in edges for node in it.nodes if (time := given(it)) is not None
+        ]
+        return any(max(time, self.clock) < first.get(node, ALWAYS) for node, time in ends)
+
+    def may_be_split(self, write: Write) -> bool:
+        """Whether a sequence reaches so far that one of its nodes could be idle before its end.
+
+        Another write may yet create a missing node, as early as the clock.
+        """
+        *others, _ = write.records
+        reached = max([self._reached(write.writer), *[given(it) or ALWAYS for it in others]])
+        lives = [self.life(node) for it in write.records for node in it.nodes]
+        earliest = min(it.last_active if it else self.clock for it in lives)
+        return bool(others) and self._is_idle(earliest, reached)
+
+    def may_go_idle_within(self, write: Write) -> bool:
+        """Whether it matters for some node that the records are written together."""
+        reached = start = self._reached(write.writer)
+        active = {}
+        for record in write.records:
+            for node in record.nodes:
+                if node not in active:
+                    active[node] = life.last_active if (life := self.life(node)) else math.inf
+                if reached > start and self._is_idle(active[node], reached):
+                    return True
+            time = max(given(record) or ALWAYS, self.clock)
+            for node in record.nodes:
+                is_new = not self.life(node)
+                active[node] = time if is_new else max(active[node], time)
+            reached = max(reached, time)
+        return False
+
+    # Reading.
+
+    def _is_idle(self, last_active: float, time: int) -> bool:
+        return self.rules.drop_idle and last_active < time - self.window
+
+    def lives(self, node: Node) -> list[Life]:
+        """A record begins a new life if the node was idle by the time that its writer had reached.
+
+        So the records are taken as level feeds would write them: the slowest goes next.
+        """
+        lives: list[list[Dated]] = []
+        last_active, commit = -math.inf, None
+        for dated in sorted(self.of_node[node], key=lambda it: (it.reached, abs(it.commit))):
+            if not lives or (dated.commit != commit and self._is_idle(last_active, dated.reached)):
+                lives.append([])
+                last_active = -math.inf
+            lives[-1].append(dated)
+            last_active, commit = max(last_active, active_until(dated)), dated.commit
+        return list(map(Life, lives))
+
+    def life(self, node: Node) -> Life | None:
+        """None if the graph does not have the node."""
+        lives = self.lives(node)
+        return lives[-1] if lives and not self._is_idle(lives[-1].last_active, self.clock) else None
+
+    def nodes(self) -> dict[Node, Life]:
+        return {node: life for node in list(self.of_node) if (life := self.life(node))}
+
+    def horizon(self, relation: Relation | None = None) -> float:
+        """That of a relation's edges, or by default that of rows and nodes."""
+        window = self.rules.windows.get(relation, math.inf) if relation else self.window
+        return self.clock - window
+
+    def value(self, life: Life, group: str, time: int | None) -> int:
+        """As of `time`, or the newest. A node has zeros before it exists."""
+        if time is None:
+            return life.value(group, math.inf)
+        return life.value(group, time - time % self.rules.row_step) if life.created <= time else 0
+
+    def edges_of(self, relation: Relation) -> list[Dated]:
+        edges = [it for it in self.edges.values() if it.record.relation == relation]
+        return [it for it in edges if it.known >= self.horizon(relation)]
+
+
+def is_seen(edge: Dated, nodes: Mapping[Node, Life], time: int, time_window: float) -> bool:
+    """Whether a read as of `time` has this edge."""
+    if edge.record.time is None:
+        return edge.known <= time and all(nodes[it].created <= time for it in edge.record.nodes)
+    return time - time_window <= edge.known <= time
