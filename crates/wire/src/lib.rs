@@ -37,4 +37,6 @@ mod scalars;
 mod value;
 
 pub use prost::encoding::WireType;
-pub use value::{ESSENTIAL, Field, Fields, Malformed, Wire, decode, encode, encode_into, put_nested};
+pub use value::{
+    ESSENTIAL, Field, Fields, Malformed, Wire, decode, encode, encode_into, put_nested,
+};

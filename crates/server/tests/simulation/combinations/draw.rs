@@ -115,7 +115,8 @@ impl Dice {
         let mut ends = Vec::from_iter(graph.nodes.keys().chain(&ids).copied());
         ends.extend((0..IDS).filter(|_| self.chance(4)));
         let (edges, rows) = (if ends.is_empty() { 0 } else { self.below(4) }, ids.len());
-        let (has_row_times, has_hints) = (is_timed && self.chance(50), self.chance(30));
+        let has_row_times = is_timed && self.chance(if graph.feeds.is_empty() { 50 } else { 95 });
+        let has_hints = self.chance(30);
         let mut write = WriteRequest {
             key,
             src: (0..edges).map(|_| self.pick(&ends)).collect(),
@@ -151,7 +152,8 @@ impl Dice {
 
     /// A write that is more often a feed's than not.
     pub fn write_of_feed(&mut self, graph: &Graph, key: String) -> WriteRequest {
-        let mut write = self.write(graph, key);
+        let draw = self.pick(&[Self::write, Self::write, Self::write_with_order]);
+        let mut write = draw(self, graph, key);
         let name = self.pick(&FEEDS).into();
         if self.chance(80) {
             write.bookmark = Some(BookmarkMove { name, ..BookmarkMove::default() });

@@ -13,7 +13,7 @@ mod subject;
 mod typed;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -37,17 +37,20 @@ const STEPS: usize = 200;
 
 #[test]
 fn every_write_that_is_acknowledged_is_applied_and_read_as_the_model_has_it() {
-    check_writes(Dice::write, &[]);
+    let seen = check_writes(Dice::write, &[]);
+    assert!(seen.made_anew > 0, "{seen:?}");
 }
 
 #[test]
 fn so_is_every_sequence_and_every_write_with_several_rows_of_a_node() {
-    check_writes(Dice::write_with_order, &[]);
+    let seen = check_writes(Dice::write_with_order, &[]);
+    assert!(seen.made_anew > 0 && seen.split > 0, "{seen:?}");
 }
 
 #[test]
 fn so_is_every_write_of_feeds_that_overlap() {
-    check_writes(Dice::write_of_feed, &draw::FEEDS);
+    let seen = check_writes(Dice::write_of_feed, &draw::FEEDS);
+    assert!(seen.made_anew > 0 && seen.waited > 0, "{seen:?}");
 }
 
 #[test]
@@ -103,7 +106,19 @@ fn a_sequence_does_not_keep_a_node_that_is_created_meanwhile_and_goes_idle_befor
 
 type DrawWrite<G> = fn(&mut Dice, &G, String) -> WriteRequest;
 
-fn check_writes(draw_write: DrawWrite<Graph>, feeds: &[&str]) {
+/// How often idleness has mattered, so that a test can tell that it did.
+#[derive(Debug, Default)]
+struct Idleness {
+    /// Nodes that were dropped as idle, and that a write has created again.
+    made_anew: usize,
+    /// Writes that had to wait, because a node's idleness was in doubt.
+    waited: usize,
+    /// Sequences that had to be split.
+    split: usize,
+}
+
+fn check_writes(draw_write: DrawWrite<Graph>, feeds: &[&str]) -> Idleness {
+    let total = Mutex::new(Idleness::default());
     for_each_seed(|seed| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let (graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
@@ -115,8 +130,15 @@ fn check_writes(draw_write: DrawWrite<Graph>, feeds: &[&str]) {
                 run.step().await;
             }
             run.check().await;
+            let mut total = total.lock().unwrap();
+            total.made_anew += run.idleness.made_anew;
+            total.waited += run.idleness.waited;
+            total.split += run.idleness.split;
         });
     });
+    let total = total.into_inner().unwrap();
+    println!("{total:?}");
+    total
 }
 
 struct Run<G = Graph> {
@@ -125,6 +147,7 @@ struct Run<G = Graph> {
     draw_write: DrawWrite<G>,
     epochs: BTreeMap<Epoch, G>,
     acknowledged: Vec<(WriteRequest, Ack)>,
+    idleness: Idleness,
 }
 
 impl Run {
@@ -155,7 +178,8 @@ impl<G: Subject> Run<G> {
         world.import_with(None, |at, writer| graph.write_partition(at, writer)).await;
         graph.move_clock(graph.base().schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
         let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
-        Self { world: world.clone(), dice, draw_write, epochs, acknowledged: Vec::new() }
+        let (acknowledged, idleness) = Default::default();
+        Self { world: world.clone(), dice, draw_write, epochs, acknowledged, idleness }
     }
 
     async fn step(&mut self) {
@@ -208,6 +232,9 @@ impl<G: Subject> Run<G> {
                 "{}",
                 write.key
             );
+            let Graph { nodes, dropped, .. } = before.base();
+            let is_back = |id: &&i64| dropped.contains(id) && !nodes.contains_key(id);
+            self.idleness.made_anew += after.base().nodes.keys().filter(is_back).count();
             passed.push(after.clone());
             self.epochs.insert(ack.epoch, after);
             self.acknowledged.push((write, ack));
@@ -215,8 +242,13 @@ impl<G: Subject> Run<G> {
         for (write, error) in refused {
             let is_to_split = error.to_string().contains("split it");
             let had_a_reason = passed.iter().any(|graph| {
+                if is_waiting(&error) {
+                    return graph.base().is_in_doubt(&write);
+                }
                 graph.after(&write).is_err() || (is_to_split && graph.base().may_split(&write))
             });
+            self.idleness.waited += usize::from(is_waiting(&error));
+            self.idleness.split += usize::from(is_to_split);
             assert!(had_a_reason, "{} is valid, but was refused: {error}", write.key);
             self.world.give_up(&write);
         }
@@ -306,6 +338,11 @@ impl<G: Subject> Run<G> {
     }
 }
 
+/// Whether a write must wait for a slower feed.
+fn is_waiting(error: &Error) -> bool {
+    matches!(error, Error::Unavailable { .. }) && error.to_string().contains("feed")
+}
+
 /// Sends a write while every server is up, so that only the write itself can be at fault.
 async fn send(world: &World, write: &WriteRequest) -> Result<Ack, Error> {
     let gateway = world.roll(world.ids());
@@ -316,7 +353,8 @@ async fn send(world: &World, write: &WriteRequest) -> Result<Ack, Error> {
         answer = world.write(gateway, write).await;
     }
     let is_settled =
-        matches!(answer, Ok(_) | Err(Error::InvalidArgument(_) | Error::UnknownNode { .. }));
+        matches!(answer, Ok(_) | Err(Error::InvalidArgument(_) | Error::UnknownNode { .. }))
+            || answer.as_ref().is_err_and(is_waiting);
     assert!(is_settled, "{}: {answer:?}", write.key);
     answer
 }

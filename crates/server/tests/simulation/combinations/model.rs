@@ -24,6 +24,8 @@ pub struct Graph {
     pub latest: Time,
     /// The time that each feed has reached. None is ever idle.
     pub feeds: BTreeMap<String, Time>,
+    /// The ids that have ever been dropped as idle.
+    pub dropped: BTreeSet<i64>,
 }
 
 #[derive(Clone)]
@@ -42,8 +44,6 @@ pub struct Node {
 /// One write's records of a node. It does not depend on which feed was faster.
 #[derive(Clone)]
 struct Visit {
-    /// Where the clock would have been before them, if all feeds had kept pace with the writer.
-    reached: Time,
     /// The times of the first and of the last.
     first: Time,
     last: Time,
@@ -77,21 +77,6 @@ impl Node {
         visits.flat_map(
             move |(at, it)| if Some(at) == creator { &it.creating } else { &it.otherwise },
         )
-    }
-
-    /// Forgets any life that had ended when its next record came, had all feeds kept pace, and has ended by the `clock`.
-    fn settle(&mut self, clock: Time, window: Option<i64>) {
-        let begins_life = |start: &Time| {
-            let (before, after): (Vec<_>, Vec<_>) =
-                self.visits.iter().partition(|it| it.first < *start);
-            let until = after.iter().map(|it| it.reached).fold(clock, Time::min);
-            let last = before.iter().map(|it| it.last).max();
-            last.zip(window).is_some_and(|(last, window)| last < until.saturating_sub(window))
-        };
-        let start = self.visits.iter().map(|it| it.first).filter(begins_life).max();
-        self.visits.retain(|it| Some(it.first) >= start);
-        self.rows = self.written().map(|it| (it.time, it.bytes.clone())).collect();
-        self.rows.sort_by_key(|it| it.0);
     }
 }
 
@@ -127,6 +112,7 @@ impl Graph {
             superseded: 0,
             latest: Time::MIN,
             feeds: BTreeMap::new(),
+            dropped: BTreeSet::new(),
         }
     }
 
@@ -139,6 +125,9 @@ impl Graph {
     pub fn after(&self, write: &WriteRequest) -> Result<Self, &'static str> {
         self.check_shape(write)?;
         self.check_times(write)?;
+        if self.is_in_doubt(write) {
+            return Err("it must wait until the slower feeds have shown whether a node is idle");
+        }
         self.check_none_goes_idle(write)?;
         let mut next = self.clone();
         next.superseded = 0;
@@ -149,7 +138,7 @@ impl Graph {
             let own = Vec::from_iter(places.iter().copied().filter(|&at| write.ids[at] == id));
             let (visit, superseded) = self.visit(write, id, &own)?;
             next.superseded += superseded;
-            visit.into_iter().for_each(|it| next.add_visit(id, it));
+            next.add_visit(id, visit);
         }
         if self.schema.names().is_some()
             && !write.ids_have_names
@@ -191,7 +180,7 @@ impl Graph {
         write: &WriteRequest,
         id: i64,
         places: &[usize],
-    ) -> Result<(Option<Visit>, u64), &'static str> {
+    ) -> Result<(Visit, u64), &'static str> {
         let (node, width) = (self.nodes.get(&id), self.schema.row_bytes());
         let edge_time = |edge: usize| write.time.get(edge).map_or(Time::MIN, |&it| self.stamp(it));
         let edges = Vec::from_iter(
@@ -207,27 +196,25 @@ impl Graph {
             return Err("an end of an edge does not exist");
         }
 
-        let last_edge =
-            (0..write.src.len()).map(edge_time).max().filter(|_| write.sequence.is_none());
-        let imported = node.and_then(|it| it.imported).unwrap_or(Time::MIN);
+        // A row without a time holds from its write's last edge, or else from the latest time so far.
+        let undated = |at: usize| match edges_before(at) {
+            Some(count) => (0..count).map(edge_time).fold(self.latest, Time::max),
+            None => (0..write.src.len()).map(edge_time).max().unwrap_or(self.latest),
+        };
         let mut otherwise = Vec::from_iter(places.iter().map(|&at| {
             let given = write.row_time.get(at).copied();
-            let latest = (0..edges_before(at).unwrap_or(0))
-                .map(edge_time)
-                .fold(self.latest.max(imported), Time::max);
-            let time = given.map(|it| self.stamp(it)).or(last_edge).unwrap_or(latest);
+            let time = given.map_or_else(|| undated(at), |it| self.stamp(it));
             Row { time, given, bytes: write.x[at * width..][..width].to_vec() }
         }));
+        // Every record is activity, even a row that is left out.
+        let times = Vec::from_iter(edge_times().chain(otherwise.iter().map(|it| it.time)));
+        let (first, last) = (*times.iter().min().unwrap(), *times.iter().max().unwrap());
         let mut creating = otherwise.clone();
-        let first = edge_times().chain(otherwise.iter().map(|it| it.time)).min().unwrap();
-        if let Some(row) = creating.first_mut().filter(|_| !edge_is_first) {
-            if row.given.is_none() && write.sequence.is_none() {
-                row.time = first;
-            } else if row.given.is_some()
-                && first < row.time
-                && node.is_none()
-                && self.feeds.is_empty()
-            {
+        if let Some(row) = otherwise.first().filter(|it| !edge_is_first && first < it.time) {
+            if row.given.is_none() {
+                // A new node also begins with that row.
+                creating.insert(0, Row { time: first, ..row.clone() });
+            } else if node.is_none() && self.feeds.is_empty() {
                 return Err("an edge is earlier than the first row of its end");
             }
         }
@@ -243,20 +230,33 @@ impl Graph {
             creating.insert(0, Row { time: first, given: None, bytes: vec![0; width] });
         }
 
-        let creates = node.is_none_or(|it| it.visits.iter().all(|it| first < it.first));
-        let may_be_older = node.is_some() || !self.feeds.is_empty();
-        let rows =
-            otherwise.iter().filter(|_| may_be_older).chain(creating.iter().filter(|_| creates));
-        let last = edge_times().chain(rows.map(|it| it.time)).max();
+        let imported = node.and_then(|it| it.imported).unwrap_or(Time::MIN);
         let is_superseded = |row: &mut Row| {
             let earlier = node.into_iter().flat_map(Node::written).filter(|it| it.time <= row.time);
             row.given.unwrap_or(row.time)
                 < earlier.filter_map(|it| it.given).fold(imported, Time::max)
         };
         let superseded = otherwise.extract_if(.., is_superseded).count() as u64;
-        let reached = write.bookmark.as_ref().and_then(|it| self.feeds.get(&it.name));
-        let reached = self.stamp(reached.map_or(Time::MIN, |&it| it.min(first)));
-        Ok((last.map(|last| Visit { reached, first, last, creating, otherwise }), superseded))
+        Ok((Visit { first, last, creating, otherwise }, superseded))
+    }
+
+    /// The time that the write's own feed has reached, or the clock if that is later.
+    fn reached(&self, write: &WriteRequest) -> Option<Time> {
+        let feed = write.bookmark.as_ref().and_then(|it| self.feeds.get(&it.name));
+        feed.map(|&it| self.stamp(it)).or(self.feeds.is_empty().then_some(self.clock))
+    }
+
+    fn is_idle(&self, active: Time, by: Time) -> bool {
+        let window = self.schema.timed.filter(|it| it.drop_idle).and_then(|it| it.window);
+        window.is_some_and(|window| active < by.saturating_sub(window))
+    }
+
+    /// Whether a write names a node that is alive by the clock, and idle by the time that its own feed has reached.
+    /// A slower feed may yet create a node that is missing, as early as the clock.
+    pub fn is_in_doubt(&self, write: &WriteRequest) -> bool {
+        let active = |id| self.nodes.get(id).map_or(self.clock, |node| node.active);
+        let mut ids = write.src.iter().chain(&write.dst).chain(&write.ids);
+        self.reached(write).is_some_and(|reached| ids.any(|id| self.is_idle(active(id), reached)))
     }
 
     /// The records of a sequence on a graph that drops idle nodes, in order. Each is a time and its nodes.
@@ -276,16 +276,18 @@ impl Graph {
 
     /// One write cannot drop a node and create it anew, as the records of a sequence would one by one.
     fn check_none_goes_idle(&self, write: &WriteRequest) -> Result<(), &'static str> {
-        let mut graph = Self::empty(self.schema.clone());
+        let Some(mut reached) = self.reached(write) else { return Ok(()) };
         let mut active = BTreeMap::from_iter(self.nodes.iter().map(|(&id, it)| (id, it.active)));
-        graph.clock = self.clock;
         for (time, ids) in self.records(write) {
             for id in ids {
-                if active.insert(id, graph.stamp(time)).is_some_and(|it| it < graph.horizon()) {
+                let active = active.entry(id).or_insert(Time::MAX);
+                if self.is_idle(*active, reached) {
                     return Err("a node goes idle part way through the sequence");
                 }
+                let is_new = *active == Time::MAX;
+                *active = if is_new { self.stamp(time) } else { self.stamp(time).max(*active) };
             }
-            graph.move_clock(time);
+            reached = reached.max(time);
         }
         Ok(())
     }
@@ -298,7 +300,7 @@ impl Graph {
         let [.., (before_last, _), _] = records[..] else { return false };
         let active = |id| self.nodes.get(&id).map_or(self.clock, |node| node.active);
         let earliest = records.iter().flat_map(|it| it.1).map(active).fold(first, Time::min);
-        earliest < Self { clock: before_last, ..Self::empty(self.schema.clone()) }.horizon()
+        self.is_idle(earliest, before_last)
     }
 
     /// The places of a write's rows, in the order in which they take effect.
@@ -318,21 +320,16 @@ impl Graph {
     pub fn add_row(&mut self, id: i64, time: Time, bytes: Vec<u8>) {
         let creating = vec![Row { time, given: Some(time), bytes }];
         let (first, otherwise) = (Time::MIN, creating.clone());
-        self.add_visit(id, Visit { reached: first, first, last: time, creating, otherwise });
+        self.add_visit(id, Visit { first, last: time, creating, otherwise });
         self.nodes.get_mut(&id).unwrap().imported = Some(time);
     }
 
     fn add_visit(&mut self, id: i64, visit: Visit) {
         let node = self.nodes.entry(id).or_insert_with(Node::new);
-        // Its imported edges count with its imported rows.
-        node.visits
-            .last_mut()
-            .filter(|it| it.first == Time::MIN)
-            .into_iter()
-            .for_each(|it| it.last = node.active);
         node.active = node.active.max(visit.last);
         node.visits.push(visit);
-        node.settle(self.clock, None);
+        node.rows = node.written().map(|it| (it.time, it.bytes.clone())).collect();
+        node.rows.sort_by_key(|it| it.0);
     }
 
     /// Adds an edge from the entry's neighbor to `dst`.
@@ -353,9 +350,10 @@ impl Graph {
 
     pub fn move_clock(&mut self, to: Time) {
         (self.clock, self.latest) = (self.clock.max(to), self.latest.max(to));
-        if self.schema.timed.is_some_and(|timed| timed.drop_idle) {
-            let horizon = self.horizon();
-            self.nodes.retain(|_, node| node.active >= horizon);
+        let is_idle = |id: &i64| self.is_idle(self.nodes[id].active, self.clock);
+        for id in Vec::from_iter(self.nodes.keys().copied().filter(is_idle)) {
+            self.nodes.remove(&id);
+            self.dropped.insert(id);
         }
     }
 
@@ -411,6 +409,9 @@ impl Graph {
 
     fn check_times(&self, write: &WriteRequest) -> Result<(), &'static str> {
         let Some(timed) = self.schema.timed else { return Ok(()) };
+        if !self.feeds.is_empty() && write.row_time.len() < write.ids.len() {
+            return Err("a graph with feeds takes no row without a time");
+        }
         let is_undated = write.time.is_empty() && write.row_time.is_empty();
         if timed.drop_idle && self.latest == Time::MIN && is_undated && !write.ids.is_empty() {
             return Err("a row would be idle as soon as the graph has a time");

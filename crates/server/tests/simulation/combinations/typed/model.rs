@@ -62,13 +62,16 @@ impl Typed {
                 let (key, given) = ((own.table, id), nodes.row_time.get(at).copied());
                 let is_new = !self.nodes.contains_key(&key);
                 let first_edge = first_edge(key).filter(|_| is_new);
-                let time = given.map(|it| it.max(clock)).or(first_edge).unwrap_or(undated);
-                if first_edge.is_some_and(|edge| edge < time) {
+                let time = given.map_or(undated, |it| it.max(clock));
+                let created = first_edge.map_or(time, |edge| edge.min(time));
+                if given.is_some() && created < time {
                     return Err("an edge is earlier than the first row of its end");
                 }
-                let (node, is_kept) =
-                    (next.nodes.entry(key).or_insert(Node::new(time)), write.keep_rows && !is_new);
-                node.active = if is_kept { node.active } else { node.active.max(time) };
+                let (node, is_kept) = (
+                    next.nodes.entry(key).or_insert(Node::new(created)),
+                    write.keep_rows && !is_new,
+                );
+                node.active = node.active.max(time);
                 for features in &nodes.features {
                     let group =
                         own.group_named(&features.name).map_err(|_| "there is no such group")?;
@@ -76,15 +79,20 @@ impl Typed {
                     if is_kept {
                         continue;
                     }
-                    let zeros = Vec::from_iter((!is_new).then(|| (node.created, vec![0; width])));
+                    // A new node begins with its row, even if that holds from a later time.
+                    let row = features.rows[at * width..][..width].to_vec();
+                    let first = if is_new { row.clone() } else { vec![0; width] };
+                    let first = Vec::from_iter(
+                        (!is_new || created < time).then_some((node.created, first)),
+                    );
                     let (latest, versions) =
-                        node.groups.entry(group.table).or_insert((Time::MIN, zeros));
+                        node.groups.entry(group.table).or_insert((Time::MIN, first));
                     if given.unwrap_or(time) < *latest {
                         next.base.superseded += 1;
                         continue;
                     }
                     *latest = given.unwrap_or(*latest);
-                    versions.push((time, features.rows[at * width..][..width].to_vec()));
+                    versions.push((time, row));
                 }
             }
         }
