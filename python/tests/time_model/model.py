@@ -240,7 +240,8 @@ class Model:
         *others, _ = write.records
         reached = max([self._reached(write.writer), *[given(it) or ALWAYS for it in others]])
         lives = [self.life(node) for it in write.records for node in it.nodes]
-        earliest = min(it.last_active if it else self.clock for it in lives)
+        times = [given(it) or self.clock for it in write.records]
+        earliest = min(*times, *[it.last_active if it else self.clock for it in lives])
         return bool(others) and self._is_idle(earliest, reached)
 
     def may_go_idle_within(self, write: Write) -> bool:

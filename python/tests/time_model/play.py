@@ -163,6 +163,7 @@ class Play:
 
     def check_refusal(self, write: Write, refusal: Refusal) -> None:
         model = self.model
+        kind = f"a write wrongly {refusal.value}"
         if refusal is Refusal.WAITS:
             is_allowed = model.may_wait(write)
             self.counts["waits in doubt" if model.must_wait(write) else "other waits"] += 1
@@ -170,12 +171,12 @@ class Play:
             is_missing = bool(model.missing_ends(write)) or model.may_go_idle_within(write)
             is_allowed = not write.create_missing and is_missing
             self.counts["unknown ends"] += 1
-        elif write.is_sequence:
-            is_allowed = "idle" in self.message and model.may_be_split(write)
+        elif write.is_sequence and "split it" in self.message:
+            kind, is_allowed = "a sequence had to be split", model.may_be_split(write)
             self.counts["sequences in doubt"] += 1
         else:
             is_allowed = not model.rules.feeds and model.has_edge_before_its_node(write)
-        self.demand(is_allowed, f"a write wrongly {refusal.value}", self.message)
+        self.demand(is_allowed, kind, self.message)
 
     def read(self, snapshot: shoal.Snapshot, groups: Sequence[str]) -> Answers:
         return observed(self.scenario, snapshot, groups, self.span)
