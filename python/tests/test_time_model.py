@@ -21,7 +21,7 @@ THREADS = 8
 MUST_OCCUR = [
     *["writes ahead of the clock", "late", "superseded", "undated", "sequences", "copies"],
     *["idle nodes", "nodes made anew", "waits in doubt", "sequences in doubt", "unknown ends"],
-    *["backfills", "seeds with one graph"],
+    *["seeds with one graph", "refusals of records without times"],
 ]
 
 

@@ -67,7 +67,7 @@ def script(given: Scenario, steps: list[Step]) -> Iterator[str]:
         elif isinstance(step, ImportFeatures):
             yield f"# import_features: {row_columns(given, step.rows)}"
         else:
-            yield f"# {step.value}"
+            yield f"# {step}"
 
 
 def main() -> None:

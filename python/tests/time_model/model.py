@@ -1,8 +1,8 @@
 """What a graph with times answers, written from docs/clock.md and docs/time.md, not from the code.
 
-A record gets two times when it is written: when it became `known`, and how far its writer had
-`reached` before it. For feeds that are each in order, neither depends on the other feeds. Every
-answer is then computed afresh from the set of records, and the order of commits only breaks ties.
+A record gets two times when it is written: when it became `known`, and the `horizon` by the time
+that its writer had reached. For feeds that are each in order, neither depends on the others. Every
+answer is computed afresh from the set of records, and the order of commits only breaks ties.
 
 Where the documents leave room, the model chooses:
 
@@ -14,6 +14,8 @@ Where the documents leave room, the model chooses:
 - In the step in which it is created, a node has the rows that it had at its creation. Those are
   the ones of the write that created it, or in a sequence of the record, and any that are older.
 - Rows of one plain write take effect in order of their times.
+- `ack.late` goes by `time` and `row_time`, even beside a `known_at`.
+- A change of the feeds moves the clock at once, to the latest time written if none is left.
 """
 
 import math
@@ -25,8 +27,8 @@ from typing import NamedTuple
 Node = tuple[str, int]
 Relation = tuple[str, str, str]
 ALWAYS = -(2**63)
-# An import counts as the commit before the first write.
-IMPORT = 0
+# The numbers of commits that are not writes, which count from 1.
+IMPORT, BACKFILL = 0, -1
 
 
 @dataclass(frozen=True)
@@ -68,6 +70,14 @@ def given(record: Record) -> int | None:
     return max((it for it in (record.time, record.known_at) if it is not None), default=None)
 
 
+def given_or(record: Record, default: int) -> int:
+    return default if (time := given(record)) is None else time
+
+
+def groups_of(record: Record) -> tuple[str, ...]:
+    return record.groups if isinstance(record, Row) else ()
+
+
 @dataclass(frozen=True)
 class Write:
     writer: str
@@ -93,9 +103,11 @@ class Ack(NamedTuple):
 class Dated(NamedTuple):
     record: Record
     known: int
-    reached: int
+    horizon: float
     # The number of its plain write. Each record of a sequence has a number of its own.
     commit: int
+    # It changes with the windows and the feeds. No order of feeds crosses such a change.
+    era: int
 
 
 class Life:
@@ -115,16 +127,16 @@ class Life:
         # An imported row supersedes others even while it is ahead of the clock.
         for it in rows:
             if it.commit <= IMPORT:
-                latest |= dict.fromkeys(it.record.groups, it.known)
-        for row, known, _, commit in rows:
-            for group in row.groups:
+                latest |= dict.fromkeys(groups_of(it.record), it.known)
+        for row, known, _, commit, _ in rows:
+            for group in groups_of(row):
                 if commit > IMPORT and (known if row.time is None else row.time) < latest[group]:
                     self.superseded += 1
                     continue
                 if commit > IMPORT and row.time is not None:
                     latest[group] = row.time
                 self.versions[group].append((known, row.value))
-                if known < self.created or (commit < IMPORT and known == self.created):
+                if known < self.created or (commit == BACKFILL and known == self.created):
                     self.first[group] = row.value
                 elif commit == first.commit and (known == self.created or row.time is None):
                     self.first.setdefault(group, row.value)
@@ -142,74 +154,125 @@ def active_until(dated: Dated) -> float:
 
 class Model:
     def __init__(self, rules: Rules, imported: Iterable[Record]) -> None:
-        self.rules, self.commits = rules, IMPORT
-        self.window = max(rules.windows.values(), default=math.inf)
+        self.drop_idle, self.windows = rules.drop_idle, dict(rules.windows)
+        # The horizons when the windows last changed, and each row step with its first time.
+        self.floors: dict[Relation | None, float] = {}
+        self.steps = [(ALWAYS, rules.row_step)]
+        self.commits, self.era, self.latest = IMPORT, 0, ALWAYS
         self.edges: dict[int, Dated] = {}
         self.of_node: dict[Node, list[Dated]] = defaultdict(list)
         for record in imported:
-            time = given(record)
-            self._add(Dated(record, ALWAYS if time is None else time, ALWAYS, IMPORT))
+            self._add(Dated(record, given_or(record, ALWAYS), -math.inf, IMPORT, self.era))
         self.clock = max(it.known for it in self.edges.values())
         self.reached = dict.fromkeys(rules.feeds, self.clock)
 
     # Writing.
 
     def write(self, write: Write) -> Ack:
-        times = [it.time for it in write.records if it.time is not None]
+        late = sum(it.time is not None and it.time < self.clock for it in write.records)
         clock, superseded = self.clock, self._superseded(write)
         for records in [(it,) for it in write.records] if write.is_sequence else [write.records]:
             self._commit(write.writer, records)
-        return Ack(clock, sum(it < clock for it in times), self._superseded(write) - superseded)
-
-    def import_features(self, rows: Iterable[Row]) -> None:
-        """The rows keep their true times, and move no clock."""
-        for row in rows:
-            assert row.time is not None
-            self._add(Dated(row, row.time, self.clock, IMPORT - 1))
+        return Ack(clock, late, self._superseded(write) - superseded)
 
     def _commit(self, writer: str, records: tuple[Record, ...]) -> None:
         self.commits += 1
         known = {it: max(time, self.clock) for it in records if (time := given(it)) is not None}
         latest = max([self.clock, *known.values()])
         of_edges = [time for it, time in known.items() if isinstance(it, Edge)]
+        horizon = self.horizon(at=self.time_of(writer))
         for record in records:
             time = known.get(record, max(of_edges, default=latest))
             if isinstance(record, Row) and record.time is None and not of_edges:
                 time = max([time, *self._imported_times(record)])
-            self._add(Dated(record, time, self._reached(writer), self.commits))
+            self._add(Dated(record, time, horizon, self.commits, self.era))
         if writer in self.reached:
             self.reached[writer] = max(self.reached[writer], latest)
-        self.clock = max(self.clock, min(self.reached.values(), default=latest))
+        self.move_clock(min(self.reached.values(), default=latest))
 
     def _add(self, dated: Dated) -> None:
+        self.latest = max(self.latest, dated.known)
         if isinstance(dated.record, Edge):
             self.edges[dated.record.e_id] = dated
         for node in set(dated.record.nodes):
             self.of_node[node].append(dated)
 
-    def _reached(self, writer: str) -> int:
-        return self.reached.get(writer, self.clock)
-
     def _imported_times(self, row: Row) -> Iterator[int]:
-        for record, known, _, commit in self.of_node[row.node]:
-            if commit <= IMPORT and isinstance(record, Row) and {*record.groups} & {*row.groups}:
-                yield known
+        for it in self.of_node[row.node]:
+            if it.commit <= IMPORT and {*groups_of(it.record)} & {*row.groups}:
+                yield it.known
 
     def _superseded(self, write: Write) -> int:
         nodes = {it.node for it in write.records if isinstance(it, Row)}
         return sum(life.superseded for node in nodes for life in self.lives(node))
 
+    # What an operator does.
+
+    def move_clock(self, to: int) -> None:
+        self.clock = max(self.clock, to)
+
+    def set_feeds(self, names: Iterable[str]) -> None:
+        self.era += 1
+        self.reached = {name: self.time_of(name) for name in names}
+        written = [it for own in self.of_node.values() for it in own if it.commit > IMPORT]
+        latest = max((given_or(it.record, ALWAYS) for it in written), default=ALWAYS)
+        self.move_clock(min(self.reached.values(), default=latest))
+
+    def set_windows(self, windows: Mapping[Relation, int]) -> None:
+        self.era += 1
+        self.floors = {it: self.horizon(it) for it in (None, *self.windows)}
+        self.windows |= windows
+
+    def set_row_step(self, length: int) -> None:
+        latest = max(self.latest, self.clock)
+        *self.steps, (since, last) = [it for it in self.steps if it[0] <= latest]
+        self.steps += [(since, last), (latest - latest % last + last, length)]
+
+    def import_features(self, rows: Iterable[Row]) -> None:
+        """The rows keep their true times, and move no clock."""
+        self.era += 1
+        for row in rows:
+            self._add(Dated(row, given_or(row, ALWAYS), -math.inf, BACKFILL, self.era))
+
     # What keeps a write from being committed.
+
+    def time_of(self, writer: str) -> int:
+        """How far a feed has come. Any other writer goes by the clock."""
+        return max(self.clock, self.reached.get(writer, ALWAYS))
 
     def must_wait(self, write: Write) -> bool:
         """Whether it names a node that is alive by the clock, and idle by its own feed's time."""
         lives = [self.life(node) for it in write.records for node in it.nodes]
-        reached = self._reached(write.writer)
+        reached = self.time_of(write.writer)
         return any(life and self._is_idle(life.last_active, reached) for life in lives)
 
     def may_wait(self, write: Write) -> bool:
-        """A slower feed can put in doubt only the nodes of one that is ahead of the clock."""
-        return self.rules.drop_idle and self._reached(write.writer) > self.clock
+        """A missing node is in doubt too, if a slower feed could create it and leave it idle."""
+        return self._is_idle(self._least_activity(write), self.time_of(write.writer))
+
+    def may_be_split(self, write: Write) -> bool:
+        """Whether a sequence reaches so far that one of its nodes could be idle before its end."""
+        *others, _ = times = [given_or(it, self.clock) for it in write.records]
+        earliest = min(self._least_activity(write), *times)
+        return bool(others) and self._is_idle(earliest, max(self.time_of(write.writer), *others))
+
+    def _least_activity(self, write: Write) -> float:
+        lives = [self.life(node) for it in write.records for node in it.nodes]
+        return min(it.last_active if it else self.clock for it in lives)
+
+    def goes_idle_within(self, write: Write) -> bool:
+        """Whether a node would be dropped between the records, if each were written alone."""
+        reached, active = self.time_of(write.writer), {}
+        for record in write.records:
+            time = max(given_or(record, ALWAYS), self.clock)
+            for node in record.nodes:
+                if node not in active and (life := self.life(node)):
+                    active[node] = life.last_active
+                if self._is_idle(active.get(node, math.inf), reached):
+                    return True
+                active[node] = max(active.get(node, time), time)
+            reached = max(reached, time)
+        return False
 
     def missing_ends(self, write: Write) -> set[Node]:
         rows = {it.node for it in write.records if isinstance(it, Row)}
@@ -226,45 +289,22 @@ class Model:
         for it in write.records:
             if isinstance(it, Row) and it.time is not None and not self.life(it.node):
                 first[it.node] = min(it.time, first.get(it.node, it.time))
-        edges = [it for it in write.records if isinstance(it, Edge)]
-        ends = [
-            (node, time) for it in edges for node in it.nodes if (time := given(it)) is not None
-        ]
-        return any(max(time, self.clock) < first.get(node, ALWAYS) for node, time in ends)
-
-    def may_be_split(self, write: Write) -> bool:
-        """Whether a sequence reaches so far that one of its nodes could be idle before its end.
-
-        Another write may yet create a missing node, as early as the clock.
-        """
-        *others, _ = write.records
-        reached = max([self._reached(write.writer), *[given(it) or ALWAYS for it in others]])
-        lives = [self.life(node) for it in write.records for node in it.nodes]
-        times = [given(it) or self.clock for it in write.records]
-        earliest = min(*times, *[it.last_active if it else self.clock for it in lives])
-        return bool(others) and self._is_idle(earliest, reached)
-
-    def may_go_idle_within(self, write: Write) -> bool:
-        """Whether it matters for some node that the records are written together."""
-        reached = start = self._reached(write.writer)
-        active = {}
-        for record in write.records:
-            for node in record.nodes:
-                if node not in active:
-                    active[node] = life.last_active if (life := self.life(node)) else math.inf
-                if reached > start and self._is_idle(active[node], reached):
-                    return True
-            time = max(given(record) or ALWAYS, self.clock)
-            for node in record.nodes:
-                is_new = not self.life(node)
-                active[node] = time if is_new else max(active[node], time)
-            reached = max(reached, time)
-        return False
+        edges = [it for it in write.records if isinstance(it, Edge) and given(it) is not None]
+        ends = [(node, max(given_or(it, ALWAYS), self.clock)) for it in edges for node in it.nodes]
+        return any(time < first.get(node, ALWAYS) for node, time in ends)
 
     # Reading.
 
+    def horizon(self, relation: Relation | None = None, at: int | None = None) -> float:
+        """That of a relation's edges, or by default of rows and nodes, when the clock is `at`."""
+        longest = max(self.windows.values(), default=math.inf)
+        window = self.windows.get(relation, math.inf) if relation else longest
+        return max(
+            (self.clock if at is None else at) - window, self.floors.get(relation, -math.inf)
+        )
+
     def _is_idle(self, last_active: float, time: int) -> bool:
-        return self.rules.drop_idle and last_active < time - self.window
+        return self.drop_idle and last_active < self.horizon(at=time)
 
     def lives(self, node: Node) -> list[Life]:
         """A record begins a new life if the node was idle by the time that its writer had reached.
@@ -273,8 +313,9 @@ class Model:
         """
         lives: list[list[Dated]] = []
         last_active, commit = -math.inf, None
-        for dated in sorted(self.of_node[node], key=lambda it: (it.reached, abs(it.commit))):
-            if not lives or (dated.commit != commit and self._is_idle(last_active, dated.reached)):
+        for dated in sorted(self.of_node[node], key=lambda it: (it.era, it.horizon)):
+            was_idle = self.drop_idle and last_active < dated.horizon and dated.commit != commit
+            if was_idle or not lives:
                 lives.append([])
                 last_active = -math.inf
             lives[-1].append(dated)
@@ -289,16 +330,12 @@ class Model:
     def nodes(self) -> dict[Node, Life]:
         return {node: life for node in list(self.of_node) if (life := self.life(node))}
 
-    def horizon(self, relation: Relation | None = None) -> float:
-        """That of a relation's edges, or by default that of rows and nodes."""
-        window = self.rules.windows.get(relation, math.inf) if relation else self.window
-        return self.clock - window
-
     def value(self, life: Life, group: str, time: int | None) -> int:
         """As of `time`, or the newest. A node has zeros before it exists."""
         if time is None:
             return life.value(group, math.inf)
-        return life.value(group, time - time % self.rules.row_step) if life.created <= time else 0
+        since, length = max(it for it in self.steps if it[0] <= time)
+        return life.value(group, max(since, time - time % length)) if life.created <= time else 0
 
     def edges_of(self, relation: Relation) -> list[Dated]:
         edges = [it for it in self.edges.values() if it.record.relation == relation]

@@ -1,9 +1,11 @@
 """Gives a real graph and the model the same steps, and compares all that they answer."""
 
+import itertools
 import random
 import uuid
 from collections import Counter
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, replace
 from enum import Enum
@@ -14,9 +16,17 @@ from typing import Any
 import shoal
 from cluster import PATIENCE
 
-from .model import Ack, Model, Record, Row, Write
-from .scenario import ADDED, BACKFILLED, END, OWNS, Scenario, fit, scenario
-from .service import Answers, Service, expected, observed, row_columns, write_arguments
+from .model import Ack, Edge, Model, Record, Relation, Row, Write, groups_of
+from .scenario import ADDED, BACKFILLED, END, OUTSIDER, OWNS, PLAIN, Scenario, X, fit, scenario
+from .service import (
+    Answers,
+    Service,
+    expected,
+    in_any_order,
+    observed,
+    row_columns,
+    write_arguments,
+)
 
 # A write that must wait is given up after this many seconds, and another feed goes on.
 WAIT = 0.5
@@ -34,6 +44,8 @@ class Chore(Enum):
     PIN = "pin"
     COPY = "copy"
     ADD_GROUP = "add a group"
+    CHANGE = "make any change"
+    TRY_UNDATED = "try records without times"
 
 
 @dataclass(frozen=True)
@@ -41,7 +53,29 @@ class ImportFeatures:
     rows: tuple[Row, ...]
 
 
-Step = Write | Chore | ImportFeatures
+@dataclass(frozen=True)
+class MoveClock:
+    to: int
+
+
+@dataclass(frozen=True)
+class SetFeeds:
+    names: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class SetWindow:
+    relation: Relation
+    length: int
+
+
+@dataclass(frozen=True)
+class SetRowStep:
+    length: int
+
+
+Change = ImportFeatures | MoveClock | SetFeeds | SetWindow | SetRowStep
+Step = Write | Chore | Change
 
 
 class Disagreement(AssertionError):
@@ -81,6 +115,27 @@ class Play:
                 return self.write(step)
             case ImportFeatures(rows):
                 self.import_features(rows)
+            case MoveClock(to) if to > self.model.clock:
+                self.model.move_clock(to)
+                for service in self.services:
+                    service.move_clock(to)
+                    service.graph.bookmark("catches up")
+            case SetFeeds(names):
+                self.model.set_feeds(names)
+                for service in self.services:
+                    service.graph.set_feeds(list(names), idle_after="1h")
+                    service.graph.bookmark("catches up")
+            case SetWindow(relation, length):
+                self.model.set_windows({relation: length})
+                for service in self.services:
+                    window = length if relation == PLAIN else {relation: length}
+                    service.graph.set_window(window, force=True)
+            case SetRowStep(length):
+                self.model.set_row_step(length)
+                for service in self.services:
+                    service.graph.set_row_step(length)
+            case Chore.TRY_UNDATED if self.model.reached:
+                self.try_undated()
             case Chore.CHECK:
                 self.check()
             case Chore.PIN:
@@ -97,10 +152,33 @@ class Play:
                         service.graph.add_features(ADDED, dim=1, node_type=of or None)
         return None
 
+    def try_undated(self) -> None:
+        """A graph with feeds refuses a record without a time, alone or beside one that has one."""
+        timed, now = self.scenario.relations[0], self.model.clock
+        edge = Edge(timed, (timed[0], 0), (timed[2], 0), -1, now)
+        undated: dict[str, Record] = {"row_time": Row(edge.src, (X,), -1, None)}
+        if OWNS in self.scenario.relations:
+            undated["known_at"] = replace(edge, relation=OWNS, time=None)
+        writers = [min(self.model.reached, key=self.model.time_of), OUTSIDER]
+        cases = itertools.product(undated.items(), [(), (edge,)], writers, [False, True])
+        for (name, record), others, writer, is_sequence in cases:
+            write = Write(writer, (*others, record), is_sequence)
+            for service in self.services:
+                answer = self.send(service.graph, self.arguments(write), may_wait=False)
+                is_refused = answer is Refusal.INVALID and name in self.message
+                self.demand(is_refused, f"{name} was not asked for", (write, answer, self.message))
+            self.counts["refusals of records without times"] += 1
+
+    def arguments(self, write: Write) -> dict[str, Any]:
+        count = self.written[write.writer]
+        bookmark = write.writer, str(count or ""), str(count + 1)
+        arguments = write_arguments(self.scenario, write)
+        return arguments | {"key": uuid.uuid4().hex, "bookmark": bookmark}
+
     def import_features(self, rows: tuple[Row, ...]) -> None:
         rows = tuple(it for it in rows if self.model.life(it.node))
         tables = {of: [it for it in rows if it.node[0] == of] for of in self.scenario.types}
-        if not all(tables.values()):
+        if BACKFILLED in self.groups or not all(tables.values()):
             return
         for service in self.services:
             for of, own in tables.items():
@@ -113,10 +191,7 @@ class Play:
         self.counts["backfills"] += 1
 
     def write(self, write: Write) -> Refusal | None:
-        count = self.written[write.writer]
-        arguments = write_arguments(self.scenario, write) | {"key": uuid.uuid4().hex}
-        arguments["bookmark"] = write.writer, str(count or ""), str(count + 1)
-        may_wait = self.model.may_wait(write)
+        arguments, may_wait = self.arguments(write), self.model.may_wait(write)
         first, *others = [self.send(it.graph, arguments, may_wait) for it in self.services]
         for other in others:
             self.demand(agree(first, other), "the copy takes a write differently", (first, other))
@@ -126,8 +201,8 @@ class Play:
         self.demand(not self.model.must_wait(write), "a write did not wait")
         if not write.create_missing:
             self.demand(not self.model.missing_ends(write), "an edge to no node was written")
-        self.counts["writes ahead of the clock"] += write.writer in self.model.reached and (
-            self.model.reached[write.writer] > self.model.clock
+        self.counts["writes ahead of the clock"] += (
+            self.model.time_of(write.writer) > self.model.clock
         )
         ack = self.model.write(write)
         self.demand(agree(first, ack), "wrong ack", f"{first}, but the model has {ack}")
@@ -168,14 +243,14 @@ class Play:
             is_allowed = model.may_wait(write)
             self.counts["waits in doubt" if model.must_wait(write) else "other waits"] += 1
         elif refusal is Refusal.UNKNOWN_NODE:
-            is_missing = bool(model.missing_ends(write)) or model.may_go_idle_within(write)
+            is_missing = bool(model.missing_ends(write)) or model.goes_idle_within(write)
             is_allowed = not write.create_missing and is_missing
             self.counts["unknown ends"] += 1
         elif write.is_sequence and "split it" in self.message:
             kind, is_allowed = "a sequence had to be split", model.may_be_split(write)
             self.counts["sequences in doubt"] += 1
         else:
-            is_allowed = not model.rules.feeds and model.has_edge_before_its_node(write)
+            is_allowed = not model.reached and model.has_edge_before_its_node(write)
         self.demand(is_allowed, kind, self.message)
 
     def read(self, snapshot: shoal.Snapshot, groups: Sequence[str]) -> Answers:
@@ -187,8 +262,7 @@ class Play:
             who = "the copy" if number else "the graph"
             answers = self.read(service.graph.snapshot(), self.groups)
             in_order = {key: it for key, it in answers.items() if key[0] == "edges"}
-            answers |= {key: sorted(it) for key, it in in_order.items()}
-            self.compare(f"{who} differs from the model", answers, wanted)
+            self.compare(f"{who} differs from the model", in_any_order(answers), wanted)
             for key, entries in in_order.items():
                 edges = [self.model.edges[it[0]] for it in entries]
                 # A copy may have edges of equal times in another order.
@@ -203,6 +277,15 @@ class Play:
             keys = [it for it in wanted | got if got.get(it) != wanted.get(it)]
             shown = "".join(f"\n  {it}: {got.get(it)}, not {wanted.get(it)}" for it in keys[:4])
             self.demand(False, kind, f"{len(keys)} answers, such as{shown}")
+
+    def ingest(self) -> Answers:
+        """Runs a `shoal ingest` for each writer, all at once, and reads the graph."""
+        service, records = self.services[0], self.scenario.records
+        with ThreadPoolExecutor(len(records)) as pool:
+            list(pool.map(service.ingest, records, records.values()))
+        service.graph.bookmark("catches up")
+        self.counts["ingests"] += len(records)
+        return in_any_order(self.read(service.graph.snapshot(), self.groups))
 
     def finish(self) -> Answers:
         """Also checks that the past has not changed: neither pins nor acknowledgements."""
@@ -250,8 +333,19 @@ def backfill(rng: random.Random, model: Model) -> ImportFeatures:
     return ImportFeatures(tuple(rows))
 
 
-def write_all(play: Play, rng: random.Random, order: str, chores: list[Chore | None]) -> None:
-    """Writes every record, and does each chore at a random place. None is an `import_features`."""
+def change(rng: random.Random, given: Scenario, model: Model) -> Change:
+    feeds = given.rules.feeds
+    changes: list[Change] = [backfill(rng, model), SetRowStep(rng.choice([1, 3, 10]))]
+    changes.append(MoveClock(min(END, model.clock + rng.randint(1, 20))))
+    if feeds:
+        changes.append(SetFeeds(tuple(rng.sample(feeds, rng.randint(0, len(feeds))))))
+    if model.windows:
+        changes.append(SetWindow(rng.choice(list(model.windows)), rng.choice([10, 25, 50])))
+    return rng.choice(changes)
+
+
+def write_all(play: Play, rng: random.Random, order: str, chores: list[Chore]) -> None:
+    """Writes every record, and does each chore at a random place."""
     given, model = play.scenario, play.model
     left = dict(rng.sample(list(given.records.items()), len(given.records)))
     total, most = sum(map(len, left.values())), rng.choice([2, 5, 12])
@@ -259,16 +353,16 @@ def write_all(play: Play, rng: random.Random, order: str, chores: list[Chore | N
     waiting: set[str] = set()
     while any(left.values()):
         while due and due[-1][0] >= sum(map(len, left.values())):
-            play.do(due.pop()[1] or backfill(rng, model))
+            _, chore = due.pop()
+            play.do(change(rng, given, model) if chore is Chore.CHANGE else chore)
+            waiting.clear()
         ready = [it for it in left if left[it] and it not in waiting]
         play.demand(bool(ready), "the feeds wait for each other")
         writer, clock = next_writer(rng, order, ready, model), model.clock
         write = cut(rng, writer, left[writer], most)
-        if given.has_one_graph and not write.is_sequence and model.may_go_idle_within(write):
+        if given.has_one_graph and not write.is_sequence and model.goes_idle_within(write):
             write = replace(write, records=write.records[:1])
-        if ADDED not in play.groups and any(
-            ADDED in getattr(it, "groups", ()) for it in write.records
-        ):
+        if ADDED not in play.groups and any(ADDED in groups_of(it) for it in write.records):
             play.do(Chore.ADD_GROUP)
         while (refusal := play.do(write)) not in (None, Refusal.WAITS):
             half = write.records[: (len(write.records) + 1) // 2]
@@ -291,14 +385,19 @@ def play_seed(address: str, scratch: Path, seed: int, counts: Counter[str]) -> N
     orders = ORDERS if len(given.records) > 1 else ORDERS[:2]
     copied, graphs = rng.choice(orders[1:]), []
     for order in orders:
-        chores: list[Chore | None] = [Chore.CHECK]
+        chores = [Chore.CHECK, *[Chore.TRY_UNDATED] * (rng.random() < 0.1)]
         if order == copied:
             chores = [Chore.PIN, Chore.COPY, Chore.CHECK, *[Chore.COPY] * (rng.random() < 0.15)]
-        if not given.has_one_graph and rng.random() < 0.25:
-            chores.append(None)
+        if not given.has_one_graph:
+            chores += [Chore.CHANGE] * rng.choice([0, 1, 2, 4])
         with closing(Play(address, scratch, given, counts)) as play:
             write_all(play, random.Random(rng.random()), order, chores)
             graphs.append(play.finish())
             if given.has_one_graph:
                 play.compare(f"{order} feeds give another graph", graphs[-1], graphs[0])
+    records = [it for own in given.records.values() for it in own]
+    are_alike = all(groups_of(it) in ((), (X,)) for it in records) and given.groups == (X,)
+    if given.has_one_graph and PLAIN in given.relations and are_alike:
+        with closing(Play(address, scratch, given, counts)) as play:
+            play.compare("ingests give another graph", play.ingest(), graphs[0])
     counts.update({"seeds": 1, "seeds with one graph": given.has_one_graph})

@@ -5,7 +5,7 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
-from .model import Edge, Node, Record, Relation, Row, Rules, given
+from .model import Edge, Node, Record, Relation, Row, Rules, given, groups_of
 
 # The one relation of a graph without types, and those of a graph with them.
 PLAIN: Relation = ("", "", "")
@@ -52,7 +52,7 @@ def scenario(seed: int) -> Scenario:
     rules = Rules(windows, bool(windows) and chance(0.8), rng.choice([1, 1, 4, 7]), feeds)
     groups = (X, CODES) if chance(0.4) else (X,)
     written = [groups, *[(it,) for it in groups]]
-    if chance(0.5):
+    if chance(0.4):
         written += [(ADDED,), (X, ADDED)]
     size, numbers = (10 if relations == (PLAIN,) else 6), itertools.count(1)
 
@@ -130,7 +130,7 @@ def section(record: Record) -> str | Relation:
 
 def fit(records: Sequence[Record], is_sequence: bool) -> bool:
     """Whether one write can say all these records."""
-    shapes = {(section(it), getattr(it, "groups", ()), given(it) is None) for it in records}
+    shapes = {(section(it), groups_of(it), given(it) is None) for it in records}
     if len(shapes) > len({section(it) for it in records}):
         return False
     rows = [it for it in records if isinstance(it, Row)]

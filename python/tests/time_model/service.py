@@ -1,6 +1,7 @@
 """A real graph, which takes the model's records and answers in the model's terms."""
 
 import itertools
+import json
 import math
 import os
 import shlex
@@ -126,6 +127,23 @@ class Service:
         shutil.rmtree(scratch / name)
         return Service(self.address, self.scenario, name)
 
+    def move_clock(self, to: int) -> None:
+        options = ["--cluster", self.address, "--graph", self.name, "--move-to", to]
+        run(BIN / "shoal", "clock", *options)
+
+    def ingest(self, writer: str, records: Sequence[Record]) -> None:
+        """Streams a writer's records as JSON lines, which needs a graph without types."""
+        has_known_at, lines = any(it.known_at is not None for it in records), ""
+        for record in records:
+            if isinstance(record, Row):
+                columns = row_columns(self.scenario, [record])
+            else:
+                columns = edge_columns(self.scenario, [record])
+            columns |= {"known_at": [given(record)]} if has_known_at else {}
+            lines += json.dumps({name: value for name, (value,) in columns.items()}) + "\n"
+        options = ["--cluster", self.address, "--graph", self.name, "--name", writer]
+        run(BIN / "shoal", "ingest", *options, "--create-missing", input=lines, timeout=PATIENCE)
+
     def drop(self) -> None:
         run(BIN / "shoal", "drop", "--cluster", self.address, "--force", self.name)
 
@@ -148,10 +166,13 @@ def times_from(*bounds: float) -> range:
 def expected(scenario: Scenario, model: Model, groups: Sequence[str], span: int) -> Answers:
     """All that the model answers, live and as of every time. `span` is the `time_window`."""
     answers: Answers = {("clock",): model.clock}
+    answers["horizons",] = {it: model.horizon(it) for it in model.windows}
     nodes, horizon = model.nodes(), model.horizon()
+    # Nothing is asked as of a time that is too early for every relation.
+    earliest = min(answers["horizons",].values(), default=0)
     for node, life in nodes.items():
         answers["created", node] = life.created if life.created > horizon else ALWAYS
-        for time in None, *times_from(horizon, life.created):
+        for time in None, *times_from(earliest, life.created):
             answers["row", node, time] = [model.value(life, group, time) for group in groups]
     for listed, relation, ends in lists(scenario):
         for edge in model.edges_of(relation):
@@ -159,13 +180,17 @@ def expected(scenario: Scenario, model: Model, groups: Sequence[str], span: int)
             pairs = {edge.record.nodes[:: 1 if end == "src" else -1] for end in ends}
             for node, neighbor in pairs:
                 entry = edge.record.e_id, neighbor, edge.record.time
-                first = max(horizon, model.horizon(relation) + span, nodes[node].created)
+                first = max(earliest, model.horizon(relation) + span, nodes[node].created)
                 for time in None, *times_from(first, edge.known):
                     if time is None or is_seen(
                         edge, nodes, time, span if scenario.rules.windows else math.inf
                     ):
                         row = [model.value(nodes[neighbor], group, time) for group in groups]
                         answers.setdefault(("edges", listed, node, time), []).append((*entry, row))
+    return in_any_order(answers)
+
+
+def in_any_order(answers: Answers) -> Answers:
     return {key: sorted(it) if key[0] == "edges" else it for key, it in answers.items()}
 
 
@@ -174,8 +199,10 @@ def observed(scenario: Scenario, at: shoal.Snapshot, groups: Sequence[str], span
     is_typed, clock = PLAIN not in scenario.relations, at.clock
     assert clock is not None
     answers: Answers = {("clock",): clock}
-    windows = scenario.rules.windows
-    horizon = clock - max(windows.values(), default=math.inf)
+    by_relation = at.horizon if is_typed else {PLAIN: at.horizon}
+    horizons = {it: time for it in scenario.relations if (time := by_relation[it]) is not None}
+    answers["horizons",] = horizons
+    horizon = min(horizons.values(), default=0)
     nodes: dict[str, dict[int, Node]] = {}
 
     def seeds(of: str, ids: Sequence[int]) -> Any:
@@ -213,9 +240,9 @@ def observed(scenario: Scenario, at: shoal.Snapshot, groups: Sequence[str], span
             answers |= {("exists too soon", nodes[of][it]): time for it, time in young.items()}
 
     for listed, relation, _ in lists(scenario):
-        first = max(horizon, clock - windows.get(relation, math.inf) + span)
+        first = horizons[relation] + span if relation in horizons else horizon
         for ids, times in questions(listed[2], first):
-            options = {"input_time": times, "time_window": span if windows and times else None}
+            options = {"input_time": times, "time_window": span if horizons and times else None}
             fanouts = {listed: [-1]} if is_typed else [-1]
             batch = at.sample(seeds(listed[2], ids), fanouts, features=groups, **options)
             edges, ends = (batch[listed], batch[listed[0]]) if is_typed else (batch, batch)
