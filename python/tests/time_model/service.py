@@ -128,7 +128,7 @@ class Service:
         return Service(self.address, self.scenario, name)
 
     def move_clock(self, to: int) -> None:
-        options = ["--cluster", self.address, "--graph", self.name, "--move-to", to]
+        options = ["--cluster", self.address, "--graph", self.name, "--move-to", to, "--force"]
         run(BIN / "shoal", "clock", *options)
 
     def ingest(self, writer: str, records: Sequence[Record]) -> None:
