@@ -197,10 +197,10 @@ class Graph(Reader):
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
                 keeps its time, even if that is before the graph's clock: see `Ack.late`.
                 An array of attributes must be float32.
-            row_time: From when each row holds. By default a row gets the time of the write's last
-                edge, except that a new node's first row gets the time of that node's first edge.
-                If no edge has a time, it gets the latest that the graph has been given. A row never
-                replaces one that was given a later time: see `Ack.superseded`.
+            row_time: From when each row holds. A graph with feeds needs it. Otherwise a row gets
+                the time of the write's last edge by default, and a new node also begins with it.
+                If no edge has a time, it gets the graph's clock. A row never replaces one that was
+                given a later time: see `Ack.superseded`.
             create_missing: Creates each end that does not exist, with a row of zeros. It never
                 replaces a row, not even one that another client is writing at the same moment.
             near: For each of `ids`, an existing node that it will mostly share neighbors with, or
@@ -213,7 +213,8 @@ class Graph(Reader):
                 then stores what its edges and rows would if each were written alone, in that order.
                 Their times must not decrease from one to the next.
             known_at, row_known_at: When each edge became known, and with `edges_before` each row,
-                if that is later than its time. It stands for the time in every rule.
+                if that is later than its time. It stands for the time in every rule. A graph with
+                feeds needs `known_at` for a relation without times.
             key: Names the write, so that sending it again applies it once. After Ctrl-C it is not
                 known whether the write was committed, so it is safe to send again only if it was
                 given a key.
@@ -239,7 +240,7 @@ class Graph(Reader):
         deadline = self._names.deadline(timeout)
         if time is not None and row_time is None and _size(time) and _size(ids) and not _size(src):
             problem = "time dates edges, and this write has none: pass row_time to date its rows"
-            # A feed's write may just happen to have no edge. Its rows then get the latest time.
+            # A stream's write may just happen to have no edge. Its rows then get the latest time.
             if src is None:
                 raise InvalidArgument(problem)
             warn(UserWarning(problem))

@@ -217,7 +217,9 @@ class Ack(Stamped):
     """
     late: int = 0
     """How many of its edges and rows had a time before that clock."""
-    superseded: int = 0
-    """How many of its rows were left out, because their nodes had rows with a later `row_time`."""
+    superseded: int | None = 0
+    """How many of its rows were left out, because their nodes had rows with a later `row_time`.
+    It is `None` if no replica can tell, as while one of the write's partitions is down.
+    """
     history: History = field(kw_only=True)
     """The history that `epoch` belongs to. `stamp` holds both, for saving."""

@@ -25,7 +25,7 @@ const JITTER: std::time::Duration = std::time::Duration::from_secs(60);
 
 /// The fields of `shoal.Ack`: the epoch, the position, the clock, and the numbers of late times and of
 /// superseded rows.
-type AckFields = (u64, u64, Option<i64>, u64, u64);
+type AckFields = (u64, u64, Option<i64>, u64, Option<u64>);
 
 from_dictionary! {
     struct Settings {

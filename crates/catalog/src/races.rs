@@ -63,7 +63,7 @@ pub struct Unsettled {
     /// What the gateway's look-up found, unless the node was missing: its handle, and the exact time of
     /// its latest row or edge.
     pub found: Option<(Handle, shoal_types::Time)>,
-    /// Whether the write gives it a row or an edge even if it exists already.
+    /// Whether the write keeps it from being idle even if it exists already. Only earlier releases left this unset.
     pub is_refreshed: bool,
 }
 

@@ -73,9 +73,6 @@ pub struct Write<'a> {
     /// order, and the write then has the same effect as if each had been written by itself in that
     /// order.
     pub edges_before: Option<&'a [u32]>,
-    /// With `edges_before`, optionally a time for each row, or [`Time::MIN`]. The row is left out if its node was
-    /// created at exactly that time, unless a slower feed yet creates it sooner.
-    pub unless_created_at: &'a [Time],
     /// Nodes by type, or with named features. Their rows come after those of `ids`, in this order.
     pub nodes: &'a [WriteNodes<'a>],
     /// Edges by relation. They come after those of `src` and `dst`, in this order. A relation may be here
@@ -114,8 +111,9 @@ pub struct Ack {
     pub clock: Option<Time>,
     /// How many of its `time` and `row_time` were earlier than that.
     pub late: u64,
-    /// How many of its rows were left out, because their nodes had rows with a later `row_time`.
-    pub superseded: u64,
+    /// How many of its rows were left out, because their nodes had rows with a later `row_time`. It is `None` if no
+    /// replica can tell, as while one of the write's partitions is down.
+    pub superseded: Option<u64>,
     /// Whether feeds have ever been declared, so that the clock may not have followed this write.
     pub has_feeds: bool,
 }
@@ -302,11 +300,9 @@ impl Client {
             ids_have_names: write.ids_have_names,
             nodes: write.nodes.iter().map(WriteNodes::encoded).collect(),
             edges: write.edges.iter().map(WriteEdges::encoded).collect(),
-            sequence: write.edges_before.map(|it| proto::Sequence {
-                edges_before: it.to_vec(),
-                unless_created_at: write.unless_created_at.to_vec(),
-                known_at_dates_rows: true,
-            }),
+            sequence: write
+                .edges_before
+                .map(|it| proto::Sequence { edges_before: it.to_vec(), known_at_dates_rows: true }),
             bookmark,
             backfill,
             encoded_for: write.encoded_for.to_vec(),
@@ -396,7 +392,7 @@ impl Client {
 
 /// A random number from the operating system. A generator in memory would give the same numbers on both
 /// sides of a fork.
-fn random() -> Result<u128, Error> {
+pub(crate) fn random() -> Result<u128, Error> {
     let mut bytes = [0; 16];
     getrandom::fill(&mut bytes)
         .map_err(|error| Error::unavailable(format!("no random number could be drawn: {error}")))?;

@@ -105,6 +105,9 @@ impl Plan<'_> {
     pub fn inherit(&mut self, past: &PastRules) -> Result<()> {
         let schema = &mut self.outline.schema;
         schema.inherit(past);
+        if self.options.format >= 15 {
+            schema.shrink_rule_changes(shoal_types::Epoch::IMPORT);
+        }
         schema
             .check()
             .map_err(|it| Error::input("the export's rules", it, "Copy export.json again"))?;

@@ -300,7 +300,7 @@ impl Hosted {
         let (ack, superseded) = self.gateway.write(write, call).await?;
         if let Some(clock) = ack.clock {
             let unit = self.mirror.state().schema().and_then(|schema| schema.timed?.unit);
-            METERS.wrote_times(&times[..edges], clock, unit, superseded);
+            METERS.wrote_times(&times[..edges], clock, unit, superseded.unwrap_or(0));
         }
         let (history, mark) = (ack.mark.history.to_string(), ack.mark.to_string());
         Ok(WriteReply {

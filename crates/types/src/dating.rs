@@ -1,14 +1,32 @@
-//! The rules by which records get their times. The write, the import and the ingest all take them from here.
+//! Decides from when a row or an edge holds. The write, the replicas, the import and the ingest all ask here.
 //!
-//! A write's own records decide what they can ([`date_records`]), and its commit decides the rest ([`Dating`]).
+//! In these timelines the clock is at 20 before the write, `e` is an edge, and `A` and `B` are rows of one node.
+//!
+//! ```text
+//! time                           10   20   30   40   50
+//!
+//! A has the row_time 30                    A------------>   A time that was given holds,
+//! A has the row_time 10          .    A----------------->   but nothing changes before the clock.
+//!
+//! A has no time, and the edges             e         e      It may reflect any of them,
+//!   its node exists                                  A-->   so it holds from the last.
+//!   its node is new                        A---------A-->   A new node also begins with it.
+//! A has no time, and no edges         A----------------->   It gets the latest time so far.
+//! e, then A, then e in a sequence          e         e      Only the records before it count.
+//!                                          A------------>
+//!
+//! Feed a gives a new node B                     B------->   Both are ahead of the clock. Whichever comes
+//! Feed b gives it an edge                  e                first, the node exists from its earliest record,
+//!   together                               0----B------->   and has zeros until its row.
+//! ```
+//!
+//! A graph with feeds takes no record without a time, so the speed of a feed never dates one. A write's gateway works
+//! out what the write itself says ([`date_records`]), the catalog adds what it knew at the commit ([`Dating`]), and
+//! every replica then calls [`Dating::holds_from`].
 
 use std::iter::repeat;
 
 use crate::{Time, Timed};
-
-/// Stands for the time of an edge whose relation has none. Such an edge is before no row, and keeps its ends from
-/// ever being idle.
-pub const TIMELESS: Time = Time::MAX;
 
 /// What the catalog knew when it committed a write, from which every replica dates that write's records alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,11 +41,23 @@ pub struct Dating {
     pub reached: Option<Time>,
 }
 
+impl Dating {
+    /// From when a record holds. `time` and `follows_latest` are what its write [says](date_records).
+    pub fn holds_from(&self, time: Time, follows_latest: bool) -> Time {
+        let time = if follows_latest || time == Time::MIN { time.max(self.latest) } else { time };
+        known_at(time, self.clock)
+    }
+}
+
 /// When a record of this `time` became known, if it `arrived` at another. [`Time::MIN`] stands for none in both.
 #[inline]
 pub fn known_at(time: Time, arrived: Time) -> Time {
     time.max(arrived)
 }
+
+/// Stands for the time of an edge whose relation has none. Such an edge is before no row, and keeps its ends from
+/// ever being idle.
+pub const TIMELESS: Time = Time::MAX;
 
 /// What dates the records that have no time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,13 +77,10 @@ impl Undated {
 }
 
 /// Gives a time to each of a write's edges and rows that has no [valid](Timed::is_valid) one. In a sequence, for which
-/// `edges_before` is set, only the records before it count. Returns whether the commit must raise those times to the
-/// graph's latest.
+/// `edges_before` is set, only the records before it count. Returns whether those records follow the graph's latest time.
 pub fn date_records(edges: &mut [Time], rows: &mut [Time], edges_before: Option<&[u32]>) -> bool {
-    let undated = match edges_before {
-        Some(_) => Undated::ByLatest(Time::MIN),
-        None => Undated::beside(edges, rows),
-    };
+    let undated =
+        edges_before.map_or_else(|| Undated::beside(edges, rows), |_| Undated::ByLatest(Time::MIN));
     let (Undated::ByEdges(mut date) | Undated::ByLatest(mut date)) = undated;
     for time in in_order(edges, rows, edges_before.unwrap_or_default()) {
         if !Timed::is_valid(*time) {

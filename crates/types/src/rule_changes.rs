@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::past::PastRules;
-use crate::{Epoch, Schema, TableId, Time, Timed, format_span};
+use crate::{Epoch, Relation, Schema, TableId, Time, Timed, format_span};
 
 /// What to change.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -37,13 +37,31 @@ pub struct FormerRules {
     pub step_end: Time,
     /// The rules of the whole graph.
     pub timed: Timed,
-    /// Each relation's own window, in the schema's order.
+    /// Each relation's own window, in the schema's order. It is empty if there are `differences`.
     windows: Vec<Option<i64>>,
+    /// From format 15 on, with many relations: only the windows that the change replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    differences: Option<Vec<(TableId, Option<i64>)>>,
 }
 
 shoal_wire::message! {
     RuleChange { 1: windows, 2: row_step, 3: may_shorten }
-    FormerRules { 1: epoch, 2: clock, 3: step_end, 4: timed, 5: windows }
+    FormerRules { 1: epoch, 2: clock, 3: step_end, 4: timed, 5: windows, 1220: differences }
+}
+
+impl FormerRules {
+    /// The own window that the relation at this place had before the change, given the one that it had after it.
+    fn window(&self, at: usize, table: TableId, after: Option<i64>) -> Option<i64> {
+        match &self.differences {
+            Some(all) => all.iter().find(|it| it.0 == table).map_or(after, |it| it.1),
+            None => self.windows[at],
+        }
+    }
+
+    /// Those of all `relations`.
+    fn undo(&self, relations: &mut [Relation]) {
+        (0..).zip(relations).for_each(|(at, it)| it.window = self.window(at, it.table, it.window));
+    }
 }
 
 /// How time is divided into steps of `--row-step`.
@@ -187,7 +205,7 @@ impl Schema {
         let latest = latest.max(clock).max(old.last_time.unwrap_or(Time::MIN));
         let step_end = self.row_steps().ceiling(latest.saturating_add(1));
         let windows = self.relations.iter().map(|it| it.window).collect();
-        let former = FormerRules { epoch, clock, step_end, timed: old, windows };
+        let former = FormerRules { epoch, clock, step_end, timed: old, windows, differences: None };
         Arc::make_mut(&mut new.former_rules).push(former);
         new.check().map(|()| new)
     }
@@ -258,10 +276,28 @@ impl Schema {
     pub(crate) fn undo_rule_changes(&mut self, epoch: Epoch) {
         let kept = self.former_rules.partition_point(|former| former.epoch <= epoch);
         if let Some(former) = self.former_rules.get(kept) {
-            let relations = Arc::make_mut(&mut self.relations).iter_mut();
-            relations.zip(&former.windows).for_each(|(it, &window)| it.window = window);
+            let relations = Arc::make_mut(&mut self.relations);
+            self.former_rules[kept..].iter().rev().for_each(|it| it.undo(relations));
             self.timed = Some(former.timed);
             Arc::make_mut(&mut self.former_rules).truncate(kept);
+        }
+    }
+
+    /// Keeps only the windows that differ for the changes from an `epoch` on. That needs format 15. Clients of format 14
+    /// cannot read it, so it is left undone while there is room for every window of every change.
+    pub fn shrink_rule_changes(&mut self, epoch: Epoch) {
+        const FEW_RELATIONS: usize = 32;
+        if self.relations.len() <= FEW_RELATIONS {
+            return;
+        }
+        let mut after = Vec::from_iter(self.relations.iter().map(|it| (it.table, it.window)));
+        let formers = Arc::make_mut(&mut self.former_rules).iter_mut().rev();
+        for former in formers.take_while(|it| it.epoch >= epoch && it.differences.is_none()) {
+            let pairs = after.iter_mut().zip(std::mem::take(&mut former.windows));
+            let changed = pairs.filter_map(|(it, before)| {
+                (std::mem::replace(&mut it.1, before) != before).then_some(*it)
+            });
+            former.differences = Some(changed.collect());
         }
     }
 
@@ -277,19 +313,21 @@ impl Schema {
             return self.former_rules.clone();
         };
         let all = self.former_rules.iter().filter(|_| !self.relations[at].is_untimed);
-        let own = all.map(|it| FormerRules {
-            timed: Timed { window: it.windows[at].or(it.timed.window), ..it.timed },
-            windows: vec![it.windows[at]],
-            ..*it
-        });
-        Arc::new(own.collect())
+        let mut window = self.relations[at].window;
+        let mut own = Vec::from_iter(all.rev().map(|it| {
+            window = it.window(at, table, window);
+            let timed = Timed { window: window.or(it.timed.window), ..it.timed };
+            FormerRules { timed, windows: vec![window], differences: None, ..*it }
+        }));
+        own.reverse();
+        Arc::new(own)
     }
 
     pub(crate) fn are_former_rules_sound(&self) -> bool {
         let fits = |it: &FormerRules| {
             self.timed.is_some()
                 && it.timed.row_step > 0
-                && it.windows.len() >= self.relations.len()
+                && (it.differences.is_some() || it.windows.len() >= self.relations.len())
         };
         self.former_rules.iter().all(fits)
             && self.former_rules.is_sorted_by(|a, b| a.epoch <= b.epoch && a.step_end <= b.step_end)
@@ -314,7 +352,7 @@ impl Timed {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Dtype, GraphId, Relation};
+    use crate::{Dtype, GraphId};
 
     fn changed(schema: &Schema, epoch: u64, clock: Time, change: RuleChange) -> Schema {
         let new = schema.with_rule_change(&change, Epoch(epoch), [clock; 2]).unwrap();
@@ -357,6 +395,33 @@ mod tests {
         }
         assert_eq!([0, 21, 27].map(|time| steps.common_divisor_from(time)), [1, 1, 100]);
         assert_eq!(changed(&plain(), 5, 13, step(15)).row_steps().common_divisor_from(0), 5);
+    }
+
+    #[test]
+    fn changes_that_are_kept_as_differences_mean_the_same_and_take_little_room() {
+        let mut whole = Schema { timed: plain().timed, ..Schema::empty(GraphId(1), 1) };
+        let nodes = whole.add_node_type("account");
+        let tables = Vec::from_iter(
+            (0..400).map(|it| whole.add_relation(Relation::new(nodes, &format!("r{it}"), nodes))),
+        );
+        let all = RuleChange {
+            windows: (1..).zip(&tables).map(|(n, &it)| (it, n << 40)).collect(),
+            ..window(nodes, 0)
+        };
+        whole = changed(&whole, 2, 100, all);
+        let (mut small, before) = (whole.clone(), shoal_wire::encode(&whole).len());
+        for epoch in 3..40 {
+            let change =
+                window(tables[399 - epoch as usize % 7], (epoch as i64 * 37 % 11 + 395) << 40);
+            whole = changed(&whole, epoch, 100, change.clone());
+            small = changed(&small, epoch, 100, change);
+            small.shrink_rule_changes(Epoch(epoch));
+        }
+        for epoch in (1..40).map(Epoch) {
+            assert_eq!(small.at(epoch).relations, whole.at(epoch).relations);
+        }
+        assert!(tables.iter().all(|&it| small.only(it) == whole.only(it)));
+        assert!(shoal_wire::encode(&small).len() < before + 37 * 150);
     }
 
     #[test]

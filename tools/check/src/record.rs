@@ -346,9 +346,9 @@ pub struct Ack {
     pub position: Position,
     /// In a graph with times, the graph's clock just before the write.
     pub clock: Option<i64>,
-    /// How many of its rows were superseded.
+    /// How many of its rows were superseded, if the replicas could tell.
     #[serde(default)]
-    pub superseded: u64,
+    pub superseded: Option<u64>,
 }
 
 /// An error.

@@ -18,6 +18,11 @@ impl Catalog {
         if new == *old {
             return Ok(Outcome::Rules(old.changed().max(self.state.newest())));
         }
+        let harmless = RuleChange { may_shorten: false, row_step: None, ..change.clone() };
+        let is_harmless = old.with_rule_change(&harmless, epoch, times).as_ref() == Ok(&new);
+        if self.state.layout.uses(15) {
+            new.shrink_rule_changes(epoch);
+        }
         self.check_growth(&new)?;
         // A new step must begin after every row, or earlier epochs would change.
         let is_unrecorded = |it: &&Group| {
@@ -31,8 +36,7 @@ impl Catalog {
                  rows are: export the graph, and import it with the new --row-step"
             )));
         }
-        let harmless = RuleChange { may_shorten: false, row_step: None, ..change.clone() };
-        if old.with_rule_change(&harmless, epoch, times).as_ref() != Ok(&new) {
+        if !is_harmless {
             self.lose_origin();
         }
         if self.state.layout.uses(13) {

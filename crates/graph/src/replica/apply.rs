@@ -141,7 +141,8 @@ impl Replica {
     }
 
     /// How many rows of an applied write were left out, because their nodes had rows with a later `row_time`.
-    pub fn superseded(&self, write: Position) -> u64 {
+    /// It is `None` if that has been forgotten.
+    pub fn superseded(&self, write: Position) -> Option<u64> {
         let state = self.state.load();
         let groups = state.times.iter().flat_map(|times| times.row_times.values());
         groups.map(|times| times.superseded(write)).sum()

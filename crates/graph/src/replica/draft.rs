@@ -5,7 +5,7 @@ use std::mem::take;
 use foldhash::HashMap;
 
 use super::FreeSlots;
-use super::dating::{Arrival, Births};
+use super::births::{Arrival, Births};
 use super::versions::{Outcome, Versions};
 use crate::lists::count::EntryCount;
 use crate::nodes::{Nodes, When};

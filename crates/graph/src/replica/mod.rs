@@ -10,8 +10,8 @@
 mod alone;
 mod apply;
 mod archive;
+mod births;
 mod checkpoint;
-mod dating;
 mod draft;
 mod groups;
 mod load;

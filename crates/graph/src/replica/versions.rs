@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 
-use super::dating::{Arrival, Births};
+use super::births::{Arrival, Births};
 use crate::nodes::When;
 use crate::state::RowsState;
 use crate::time::row_times::{self, Claim};

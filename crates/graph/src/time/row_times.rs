@@ -202,9 +202,12 @@ impl RowTimes {
         std::iter::repeat_with(next).take_while(|piece| piece.count() > 0)
     }
 
-    /// How many rows of a write were superseded.
-    pub fn superseded(&self, write: Position) -> u64 {
-        self.superseded.get(&write).copied().unwrap_or(0)
+    /// How many rows of a write were superseded, unless that may have been forgotten. The oldest counts go first.
+    pub fn superseded(&self, write: Position) -> Option<u64> {
+        let oldest = self.superseded.get_min().filter(|_| self.superseded.len() >= COUNTED_WRITES);
+        oldest
+            .is_none_or(|it| it.0 <= write)
+            .then(|| self.superseded.get(&write).copied().unwrap_or(0))
     }
 
     /// Whether it is unchanged in memory.
@@ -225,14 +228,15 @@ impl RowTimes {
 mod tests {
     use super::*;
 
-    /// An open bug: see journal/bugs/key_sent_again_forgets_its_superseded_rows.md.
     #[test]
-    #[should_panic(expected = "the count is forgotten")]
-    fn a_writes_count_outlasts_an_hour_of_a_hundred_others_a_second() {
+    fn a_count_that_is_forgotten_is_not_taken_for_zero() {
         let mut times = RowTimes::default();
-        let superseded = Vec::from_iter((1..=360_000).map(|write| (Position(write), 1)));
+        assert_eq!(times.superseded(Position(2)), Some(0));
+        let superseded = Vec::from_iter((1..=360_000).map(|write| (Position(2 * write), 1)));
         times.apply(&Changes { superseded, ..Changes::default() });
-        assert_eq!(times.superseded(Position(1)), 1, "the count is forgotten");
+        let oldest = 2 * (360_001 - COUNTED_WRITES as u64);
+        let counts = [2, oldest - 2, oldest, oldest + 1].map(|it| times.superseded(Position(it)));
+        assert_eq!(counts, [None, None, Some(1), Some(0)]);
     }
 
     #[test]

@@ -76,7 +76,7 @@ use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, PartitionId, Schema};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use self::commit::Verdict;
 use self::future::{check_backfill, refuse_future};
@@ -197,8 +197,12 @@ impl Gateway {
     }
 
     /// Makes a write durable and part of an epoch, or says by the deadline why not.
-    /// The acknowledgement comes with the number of the write's rows that were superseded.
-    pub async fn write(&self, request: WriteRequest, call: Call) -> Result<(Ack, u64), Error> {
+    /// The acknowledgement comes with the number of the write's rows that were superseded, if the replicas can tell.
+    pub async fn write(
+        &self,
+        request: WriteRequest,
+        call: Call,
+    ) -> Result<(Ack, Option<u64>), Error> {
         let bookmark = request.bookmark.as_ref().map(|it| it.name.clone());
         tokio::select! {
             biased;
@@ -207,7 +211,11 @@ impl Gateway {
         }
     }
 
-    async fn take(&self, request: WriteRequest, mut call: Call) -> Result<(Ack, u64), Error> {
+    async fn take(
+        &self,
+        request: WriteRequest,
+        mut call: Call,
+    ) -> Result<(Ack, Option<u64>), Error> {
         // Preparing a large write may take a slow server as long as its caller allows.
         if request.checked_size()? <= INLINE_BYTES {
             call.limit();
@@ -224,10 +232,9 @@ impl Gateway {
         self.held_up.note(&name, matches!(outcome, Err(Error::Unavailable { .. })));
         let ack = self.note_stall(&job.schema, &name, outcome)?;
         let counting = job.rows.superseded(&self.replicas, &self.counts, &job.schema, ack);
-        let counted = timeout_at(call.deadline, counting).await;
-        let cause =
-            "it is committed, but no replica has said yet how many of its rows were superseded";
-        Ok((ack, counted.map_err(|_| Error::WriteInDoubt { key: name.key, cause: cause.into() })?))
+        let patience =
+            superseded::PATIENCE.min(call.deadline.saturating_duration_since(Instant::now()) / 2);
+        Ok((ack, timeout(patience, counting).await.ok().flatten()))
     }
 
     /// Waits until the gateway can work on a write, and validates it.

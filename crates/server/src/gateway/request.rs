@@ -38,8 +38,6 @@ pub(crate) struct Write {
     /// Whether nodes that exist already keep their rows, so that the write's rows are used only for new
     /// nodes.
     pub keeps_rows: bool,
-    /// See [`proto::Sequence::unless_created_at`]. It is not part of the digest, since earlier releases ignore it.
-    pub unless_created_at: Vec<Time>,
     pub ids_have_names: bool,
     /// Whether its rows are the past of a hidden group. They create no node, and move no clock.
     pub is_backfill: bool,
@@ -83,13 +81,6 @@ impl Write {
         if let Some(sequence) = sequence.as_ref().filter(|_| schema.timed.is_some()) {
             times.check_sequence(&sequence.edges_before).map_err(Error::InvalidArgument)?;
         }
-        let unless_created_at =
-            sequence.as_ref().map_or(Vec::new(), |it| it.unless_created_at.clone());
-        if ![0, times.rows.len()].contains(&unless_created_at.len()) {
-            return invalid(
-                "unless_created_at needs a graph with times, and a value for each row".into(),
-            );
-        }
         let bookmark = bookmark.map(check_bookmark).transpose()?;
         if key.is_empty() || key.len() > MAX_NAME_BYTES {
             return invalid(format!("a write's key must have from 1 to {MAX_NAME_BYTES} bytes"));
@@ -112,7 +103,6 @@ impl Write {
             creates_missing: request.create_missing && request.backfill.is_none(),
             hints: of_rows.chain(of_edges).collect(),
             keeps_rows: request.keep_rows,
-            unless_created_at,
             ids_have_names: request.ids_have_names,
             is_backfill: request.backfill.is_some(),
             outdated,
@@ -148,8 +138,7 @@ impl Write {
         self.ids_have_names || schema.type_of(nodes).is_some_and(|it| it.names.is_none())
     }
 
-    /// Records which of the nodes that have a row in this write are new. A new node's row may get
-    /// another time than an existing node's.
+    /// Records which of the nodes that have a row in this write are new.
     pub fn set_created(&mut self, created: &[Node]) {
         self.times.set_created(&self.ids, created, &self.row_order);
     }

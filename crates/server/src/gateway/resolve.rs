@@ -248,11 +248,15 @@ fn renewable(
     if fading.is_empty() {
         return Vec::new();
     }
-    let late_rows = write.times.late_rows(write.ids());
+    let late_rows = write.times.late_rows(
+        write.ids(),
+        &Vec::from_iter(fading.keys().copied()),
+        &write.row_order,
+    );
     let at_risk =
         fading.iter().filter(|(id, node)| node.is_at_risk && write.may_create(schema, id.table));
     let can_create = |&id: &Node| match write.has_row(id) {
-        true => !late_rows.contains(&id),
+        true => !late_rows.contains_key(&id),
         false => {
             let left =
                 room.checked_sub(zero_row(schema, id.table).1).filter(|_| write.creates_missing);

@@ -4,7 +4,7 @@
 //! *unborn* handle. Another write may create the node first. The parts also say what to do in that
 //! case, so they are right either way.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use shoal_catalog::{Listing, Unsettled};
@@ -55,8 +55,8 @@ impl Gateway {
         room: Reservation,
         Placed { write, resolved, homes }: Placed,
     ) -> Result<(Split, Write), Error> {
-        let schema = job.schema.clone();
-        let work = move || (Split::new(&schema, &write, resolved, &homes), write);
+        let (schema, uses_15) = (job.schema.clone(), self.ports().state().layout.uses(15));
+        let work = move || (Split::new(&schema, &write, resolved, &homes, uses_15), write);
         self.compute(&room, job.bytes, job.call.deadline, work).await
     }
 }
@@ -64,7 +64,13 @@ impl Gateway {
 impl Split {
     /// `homes` has the partition of each node that the write may create. The replicas can find
     /// that it creates a node which has a handle already, because a faster feed has named that for a later time.
-    fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
+    fn new(
+        schema: &Schema,
+        write: &Write,
+        resolved: Resolved,
+        homes: &[PartitionId],
+        uses_15: bool,
+    ) -> Self {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let edges_follow_latest = write.times.edges_follow_latest();
@@ -89,10 +95,7 @@ impl Split {
         let given = write.times.given_dates();
         write.edge_runs.iter().for_each(|run| add_edges(run, write, given, handles, &mut parts));
         add_zeros(schema, write, &created[created.len() - zero_rows..], &unborn, &mut parts);
-        add_rows(schema, write, handles, &mut parts);
-        if schema.drops_idle() {
-            note_reached(schema, write, handles, &mut parts);
-        }
+        add_rows(schema, write, handles, &mut parts, uses_15);
 
         let mut is_touched = vec![false; parts.len()];
         for (&id, &node) in write.ids().iter().zip(handles) {
@@ -100,15 +103,13 @@ impl Split {
             is_touched[owners.of(node).index()] = true;
         }
         let partitions = || (0..schema.partitions).map(PartitionId);
-        let refreshed: Option<HashSet<_>> =
-            write.keeps_rows.then(|| write.ids()[..write.rows().start].iter().collect());
         let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
         let mut unsettled = Vec::from_iter(created.iter().chain(only_fading).map(|id| Unsettled {
             table: id.table,
             id: id.id,
             unborn: unborn.get(id).and_then(|node| node.unborn_place()),
             found: fading.get(id).map(|node| (node.handle, node.active)),
-            is_refreshed: refreshed.as_ref().is_none_or(|ends| ends.contains(id)),
+            is_refreshed: true,
         }));
         unsettled.sort_unstable_by_key(Unsettled::node);
         let (whole, rest) = unsettled.as_chunks::<{ Listing::COMMAND_NODES }>();
@@ -218,67 +219,43 @@ fn add_zeros(
 /// of its row. That partition and the one that owns the node each decide by themselves when the node is
 /// idle, so they must see exactly the same times. Otherwise the directory would go on giving out the
 /// handle of a node that its owner has dropped.
-fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
-    let has_times = schema.timed.is_some();
-    let (owners, traits) = (schema.owners(), write.times.traits(write.ids(), &write.row_order));
-    let kept = if write.keeps_rows { RowTraits::ONLY_IF_NEW } else { RowTraits::empty() };
-    for place in write.row_order.places() {
-        let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
-        let is_unborn = node.unborn_place().is_some();
-        if write.keeps_rows
-            && !((is_unborn || has_times) && write.row_order.finds_no_node(id, place))
+fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part], uses_15: bool) {
+    let (owners, Write { times, row_order, keeps_rows, .. }) = (schema.owners(), write);
+    let (ids, handles) = (&write.ids()[write.rows()], &handles[write.rows()]);
+    let is_new = |place: usize| handles[place].unborn_place().is_some();
+    let traits = times.traits((write.ids(), row_order), is_new, uses_15);
+    for place in row_order.places() {
+        let (id, node, run) = (ids[place], handles[place], run_of(&write.row_runs, place));
+        let owner = &mut parts[owners.of(node).index()];
+        let mut add = |table, row: &[u8], only_if_new: bool| {
+            let kept = if only_if_new { RowTraits::ONLY_IF_NEW } else { RowTraits::empty() };
+            let section = &mut owner.rows[table];
+            section.nodes.push(node);
+            section.row_times.extend(times.rows.get(place));
+            section.traits.extend(traits.get(place).map(|&it| it | kept));
+            section.given_row_times.extend(times.row_time.get(place));
+            section.rows.extend_from_slice(row);
+            section.if_existing.extend((only_if_new && is_new(place)).then_some((node, None)));
+        };
+        for (table, rows) in
+            run.tables.iter().filter(|_| !keeps_rows || row_order.finds_no_node(id, place))
         {
+            let width = rows.len() / run.places.len();
+            add(*table, &rows[(place - run.places.start) * width..][..width], *keeps_rows);
+        }
+        if !schema.drops_idle() {
             continue;
+        } else if *keeps_rows {
+            // A row that is left out is activity too, or the speed of feeds would decide. An empty one stands for it.
+            add(id.table, &[], false);
+        } else if write.is_backfill {
+            owner.nodes[id.table].active_sources.push((node, times.rows[place]));
         }
-        let time = write.times.rows.get(place).copied();
-        let if_existing = write.times.of_existing_row(place).filter(|_| !write.keeps_rows);
-        let is_contingent = is_unborn && (write.keeps_rows || if_existing != time);
-
-        let run = run_of(&write.row_runs, place);
-        for (table, rows) in &run.tables {
-            let (owner, width) =
-                (&mut parts[owners.of(node).index()].rows[*table], rows.len() / run.places.len());
-            if let Some(&time) = write.unless_created_at.get(place).filter(|_| has_times) {
-                owner.unless_created_at.resize(owner.nodes.len(), Time::MIN);
-                owner.unless_created_at.push(time);
-            }
-            owner.nodes.push(node);
-            owner.row_times.extend(time);
-            owner.traits.extend(traits.get(place).map(|&it| it | kept));
-            owner.given_row_times.extend(write.times.row_time.get(place));
-            owner.rows.extend_from_slice(&rows[(place - run.places.start) * width..][..width]);
-            owner.if_existing.extend(is_contingent.then_some((node, if_existing)));
+        let shard = &mut parts[owners.shard_of(id.id).index()].nodes[id.table].active_ids;
+        shard.push((id.id, times.rows[place]));
+        if traits[place].contains(RowTraits::FOLLOWS_LATEST) && times.rows[place] != Time::MIN {
+            shard.push((id.id, Time::MIN));
         }
-
-        let is_activity = schema.drops_idle() && (is_unborn || !write.keeps_rows);
-        let Some(time) = time.filter(|_| is_activity) else { continue };
-        let Node { table, id } = id;
-        if write.is_backfill {
-            parts[owners.of(node).index()].nodes[table].active_sources.push((node, time));
-        }
-        let shard = &mut parts[owners.shard_of(id).index()].nodes[table];
-        let follows_latest = traits[place].contains(RowTraits::FOLLOWS_LATEST) && time != Time::MIN;
-        let times = [time].into_iter().chain(follows_latest.then_some(Time::MIN));
-        if is_contingent {
-            shard.active_if_new.extend(times.map(|time| (node, id, time)));
-            shard.active_if_existing.extend(if_existing.map(|it| (node, id, it)));
-        } else {
-            shard.active_ids.extend(times.map(|time| (id, time)));
-        }
-    }
-}
-
-/// Tells the owner of each node of a sequence how far its records had got before they named that node.
-fn note_reached(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
-    let Some(edges_before) = &write.row_order.edges_before else { return };
-    let reached = write.times.reached(edges_before);
-    let reached = reached[write.src()].iter().chain(&reached);
-    for ((id, &node), &time) in write.ids().iter().zip(handles).zip(reached) {
-        parts[schema.owners().of(node).index()].nodes[id.table].reached.push((node, time));
-    }
-    for (_, nodes) in parts.iter_mut().flat_map(|it| it.nodes.iter_mut()) {
-        nodes.reached.sort_unstable();
-        nodes.reached.dedup_by_key(|it| it.0);
     }
 }
 

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use shoal_catalog::{Ack, Command, Outcome};
 use shoal_protocol::limits::MAX_FEEDS;
-use shoal_protocol::status::{ClockStatus, FeedState};
+use shoal_protocol::status::ClockStatus;
 use shoal_protocol::{Error, Lack};
 use shoal_types::{Schema, Time, Timed};
 use tokio::time::Instant;
@@ -146,7 +146,6 @@ impl Gateway {
             };
             let ClockStatus { time, latest, feeds, .. } = status;
             let (mut clock, latest) = time.zip(latest)?;
-            let busy = || feeds.iter().filter(|it| it.state != FeedState::Idle);
             spans.retain(|name, span| {
                 let is_feed = |name: &String| feeds.iter().any(|it| it.name == *name);
                 name.as_ref().map_or(feeds.is_empty(), is_feed)

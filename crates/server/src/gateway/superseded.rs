@@ -1,7 +1,8 @@
 //! Counts the rows of a committed write that were left out, because their nodes had rows with a later `row_time`.
 //!
 //! Only the replicas know that, once they have applied the write, since another may have come just before it.
-//! So they are asked, unless no earlier row can have had a later time than any of this write's.
+//! So they are asked, unless no earlier row can have had a later time than any of this write's. The write is
+//! acknowledged whether or not they answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +20,8 @@ use crate::peers::messages::Superseded;
 use crate::replicas::Replicas;
 
 const RETRY: Duration = Duration::from_millis(10);
+/// How long an acknowledgement waits for its count. A write is stored only by replicas that are less far behind.
+pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What decides whether, and where, a write may have superseded rows.
 pub(super) struct WrittenRows {
@@ -40,9 +43,8 @@ impl WrittenRows {
             (name == Group::DEFAULT && !request.ids.is_empty())
                 || request.nodes.iter().flat_map(|it| &it.features).any(|it| it.name == name)
         };
-        let has_backfilled = schema
-            .groups()
-            .any(|(_, it)| it.shown.is_some() && it.dropped.is_none() && is_written(&it.name));
+        let has_backfilled =
+            schema.groups().any(|(_, it)| it.shown.is_some() && is_written(&it.name));
         let lists = request.nodes.iter().map(|it| (&it.ids, &it.row_time, &it.row_known_at));
         let mut lists = lists.chain([(&request.ids, &request.row_time, &request.row_known_at)]);
         let given = lists.clone().flat_map(|it| it.1).copied().filter(|&time| time != Time::MIN);
@@ -57,21 +59,21 @@ impl WrittenRows {
         }
     }
 
-    /// How many were superseded. It goes on asking until a replica of each partition has answered.
+    /// How many were superseded. It goes on asking until a replica of each partition has answered, or all of one's are silent.
     pub async fn superseded(
         self,
         replicas: &Replicas,
         rounds: &Arc<Rounds<Superseded>>,
         schema: &Schema,
         ack: Ack,
-    ) -> u64 {
-        let Some(rules) = schema.timed.filter(|_| !self.is_empty) else { return 0 };
+    ) -> Option<u64> {
+        let Some(rules) = schema.timed.filter(|_| !self.is_empty) else { return Some(0) };
         let earliest =
             self.earliest.into_iter().chain(ack.clock.filter(|_| self.has_undated)).min();
         if !(ack.has_feeds || self.has_backfilled || self.has_late)
             && earliest >= ack.clock.max(rules.last_time).max(rules.last_edge_ahead)
         {
-            return 0;
+            return Some(0);
         }
         // If another attempt was committed, the nodes may have lived elsewhere then.
         let state = replicas.ports().state_where(|state| state.newest() >= ack.epoch).await;
@@ -102,11 +104,18 @@ impl WrittenRows {
                     total += count.filter(|_| open.remove(&partition)).unwrap_or(0);
                 }
                 if open.is_empty() {
-                    return total;
+                    return Some(total);
                 }
+            }
+            let is_heard =
+                |id| state.layout.servers.get(id).is_some_and(|it| it.silent_since.is_none());
+            let is_up =
+                |&it| state.placement(it).is_some_and(|it| it.replicas.iter().any(is_heard));
+            if !open.iter().all(is_up) {
+                return None;
             }
             sleep(RETRY).await;
         }
-        total
+        Some(total)
     }
 }

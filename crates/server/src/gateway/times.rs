@@ -28,9 +28,6 @@ pub(crate) struct Times {
     pub given: Vec<Time>,
     /// The write's `row_time`, with [`Time::MIN`] for a row that has none. It is empty if no row has one.
     pub row_time: Vec<Time>,
-    /// The time of each row, if its node is not new. A row without a time may have been computed from any of
-    /// the write's edges, so a batch as of an earlier time must not see it.
-    ordinary: Vec<Time>,
     /// Whether what has no time is known no earlier than the graph's latest time.
     follows_latest: bool,
     /// See [`Sequence::known_at_dates_rows`].
@@ -47,21 +44,20 @@ impl Times {
             edges.resize(run.places.end, TIMELESS);
             known.resize(run.places.end, TIMELESS);
         }
-        let rows =
+        let count =
             runs.rows.last().filter(|_| schema.timed.is_some()).map_or(0, |it| it.places.end);
         let (given, row_time) = (take(&mut runs.row_known), take(&mut runs.row_time));
-        let (mut dates, mut ordinary) = (known.clone(), given.clone());
-        ordinary.resize(rows, Time::MIN);
+        let (mut dates, mut rows) = (known.clone(), given.clone());
+        rows.resize(count, Time::MIN);
         let follows_latest =
-            date_records(&mut dates, &mut ordinary, sequence.map(|it| &it.edges_before[..]));
+            date_records(&mut dates, &mut rows, sequence.map(|it| &it.edges_before[..]));
         let known = (known != edges).then_some(known);
         Self {
             edges,
             dates,
-            rows: ordinary.clone(),
+            rows,
             given,
             row_time,
-            ordinary,
             follows_latest,
             known,
             known_at_dates_rows: sequence.is_some_and(|it| it.known_at_dates_rows),
@@ -69,33 +65,25 @@ impl Times {
         }
     }
 
-    /// Makes sure that no edge is earlier than the first row of a node that the write creates. If the
-    /// writer gave no time for the row, it is moved back to the node's first edge. Otherwise its time
-    /// is noted for the catalog, which accepts the write only if the graph's clock has reached that
-    /// time, so that the row and the edge become known together. `ids` holds the edges' `src`, then
-    /// their `dst`, then the ids of the rows.
+    /// Notes the latest first row among these new nodes that comes after one of its node's edges. The catalog
+    /// accepts that only if the clock has reached it, so that the row and the edge become known together.
     pub(super) fn set_created(&mut self, ids: &[Node], created: &[Node], order: &RowOrder) {
-        // Start afresh, since an earlier attempt at this write may have found other nodes to be new.
-        self.first_row_after_edge = None;
-        self.rows.clone_from(&self.ordinary);
-        if self.edges.is_empty() || created.is_empty() {
-            return;
-        }
-        let (ends, rows) = ids.split_at(2 * self.edges.len());
-        let mut first_edges: HashMap<_, _> = created.iter().map(|id| (id, TIMELESS)).collect();
-        for (id, &time) in ends.iter().zip(self.edges.iter().cycle()) {
-            first_edges.entry(id).and_modify(|first| *first = time.min(*first));
-        }
-        for (place, id) in rows.iter().enumerate() {
-            match first_edges.get(id).filter(|&&first| first < self.rows[place]) {
-                Some(_) if order.first_of(*id) != Some(place) => {}
-                Some(_) if self.given_at(place).is_some() => {
-                    self.first_row_after_edge = self.first_row_after_edge.max(self.given_at(place));
-                }
-                Some(&first) => self.rows[place] = first,
-                None => {}
-            }
-        }
+        self.first_row_after_edge = self.late_rows(ids, created, order).into_values().max();
+    }
+
+    /// Those of the `nodes` whose first row was given a later time than one of their edges, each with that time. `ids`
+    /// holds the edges' `src`, then their `dst`, then the ids of the rows.
+    pub(super) fn late_rows(
+        &self,
+        ids: &[Node],
+        nodes: &[Node],
+        order: &RowOrder,
+    ) -> HashMap<Node, Time> {
+        let first_row = |&node: &Node| Some((node, *self.given.get(order.first_of(node)?)?));
+        let first_rows: HashMap<_, _> = nodes.iter().filter_map(first_row).collect();
+        let ends = ids.iter().zip(self.edges.iter().chain(&self.edges));
+        ends.filter_map(|(id, edge)| Some((*id, *first_rows.get(id).filter(|&row| row > edge)?)))
+            .collect()
     }
 
     /// When each edge became known, or [`TIMELESS`] if the writer did not say. It is empty unless an edge without a time has a `known_at`.
@@ -115,18 +103,6 @@ impl Times {
         self.follows_latest && is_any_undated
     }
 
-    /// For each edge and then each row of a sequence, the latest time among the records before it.
-    pub(super) fn reached(&self, edges_before: &[u32]) -> Vec<Time> {
-        let (mut all, mut so_far) = ([self.known(), &self.given].concat(), Time::MIN);
-        all.resize(self.edges.len() + self.rows.len(), Time::MIN);
-        let (edges, rows) = all.split_at_mut(self.edges.len());
-        for time in in_order(edges, rows, edges_before) {
-            let own = std::mem::replace(time, so_far);
-            so_far = if Timed::is_valid(own) { own } else { so_far };
-        }
-        all
-    }
-
     pub(super) fn has_undated_rows(&self) -> bool {
         !(0..self.rows.len()).all(|place| self.has_time(place))
     }
@@ -136,56 +112,35 @@ impl Times {
         times.get(place).is_some_and(|&it| it != Time::MIN)
     }
 
-    fn given_at(&self, place: usize) -> Option<Time> {
-        self.given.get(place).copied().filter(|&time| time != Time::MIN)
-    }
-
-    /// The time of the row at `place`, if its node is not new.
-    pub(super) fn of_existing_row(&self, place: usize) -> Option<Time> {
-        self.ordinary.get(place).copied()
-    }
-
-    /// What the replicas must know of each row to settle its time. `ids` is as for [`Times::set_created`].
-    pub(super) fn traits(&self, ids: &[Node], order: &RowOrder) -> Vec<RowTraits> {
-        let has_time = |place| self.has_time(place);
-        let undated =
-            if self.follows_latest { RowTraits::FOLLOWS_LATEST } else { RowTraits::DATED_BY_EDGES };
-        let places = 0..self.rows.len();
-        let mut all = Vec::from_iter(
-            places.map(|it| if has_time(it) { RowTraits::empty() } else { undated }),
-        );
-        let Some(edges_before) = order.edges_before.as_ref().filter(|_| !all.is_empty()) else {
-            return all;
-        };
-        // For each node so far, whether a record with a time has named it.
-        let (mut named, count) = (HashMap::<_, bool>::new(), self.edges.len());
-        for record in in_order((0..count).map(Err), (0..all.len()).map(Ok), edges_before) {
-            let (nodes, is_dated) = match record {
-                Ok(place) => ([ids[2 * count + place]; 2], has_time(place)),
-                Err(edge) => ([ids[edge], ids[count + edge]], self.known()[edge] != TIMELESS),
-            };
-            if let (Ok(place), Some(&follows_dated)) = (record, named.get(&nodes[0])) {
-                all[place] |= match is_dated && !follows_dated {
-                    true => RowTraits::FOLLOWS_UNDATED,
-                    false => RowTraits::FOLLOWS,
-                };
+    /// What the replicas must know of each row to settle its time. `ids` is as for [`Times::late_rows`], and `is_new`
+    /// says whether the write may create the node of the row at a place.
+    pub(super) fn traits(
+        &self,
+        (ids, order): (&[Node], &RowOrder),
+        is_new: impl Fn(usize) -> bool,
+        uses_15: bool,
+    ) -> Vec<RowTraits> {
+        let (mut all, count) = (vec![RowTraits::empty(); self.rows.len()], self.edges.len());
+        let earliest = self.all_given().min().filter(|_| order.edges_before.is_none());
+        for (place, traits) in all.iter_mut().enumerate().filter(|it| !self.has_time(it.0)) {
+            let may_follow_creation =
+                is_new(place) && earliest.is_some_and(|it| it < self.rows[place]);
+            traits.set(RowTraits::FOLLOWS_LATEST, self.follows_latest);
+            traits.set(RowTraits::IS_ALSO_FIRST, may_follow_creation && uses_15);
+            traits.set(RowTraits::DATED_BY_EDGES, !self.follows_latest && !uses_15);
+        }
+        if let Some(edges_before) = order.edges_before.as_ref().filter(|_| !all.is_empty()) {
+            let mut named = HashSet::new();
+            for record in in_order((0..count).map(Err), (0..all.len()).map(Ok), edges_before) {
+                match record {
+                    Ok(row) => {
+                        all[row].set(RowTraits::FOLLOWS, !named.insert(ids[2 * count + row]))
+                    }
+                    Err(edge) => named.extend([ids[edge], ids[count + edge]]),
+                }
             }
-            nodes.into_iter().for_each(|node| *named.entry(node).or_default() |= is_dated);
         }
         all
-    }
-
-    /// The nodes for which the writer gave only rows that are later than one of their edges. Such a row
-    /// cannot create its node. `ids` is as for [`Times::set_created`].
-    pub(super) fn late_rows(&self, ids: &[Node]) -> HashSet<Node> {
-        let (ends, rows) = ids.split_at(2 * self.edges.len());
-        let mut row_times = HashMap::new();
-        for (id, time) in rows.iter().zip(&self.given) {
-            row_times.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
-        }
-        let edges = ends.iter().zip(self.edges.iter().cycle());
-        let late = edges.filter(|&(id, time)| row_times.get(id).is_some_and(|&row| row > time));
-        late.map(|(&id, _)| id).collect()
     }
 
     /// What the catalog needs to know, if the writer gave any time.

@@ -196,7 +196,7 @@ pub(crate) struct RealTime;
 shoal_wire::message! { RealTime {} }
 
 /// Asks how many rows each of these committed parts has had left out as superseded. There is no count from a
-/// replica that has not applied the part's epoch within [`Superseded::WAIT`].
+/// replica that has not applied the part's epoch within [`Superseded::WAIT`], or has forgotten it.
 pub(crate) struct Superseded {
     pub parts: Vec<(PartitionId, (Epoch, Position))>,
 }

@@ -209,7 +209,7 @@ impl Replicas {
         let until = Instant::now() + Superseded::WAIT;
         let count = |(partition, (epoch, write))| async move {
             let replica = self.slot(partition)?.serving_at(epoch, until).await?;
-            (replica.applied() >= epoch).then(|| replica.superseded(write))
+            (replica.applied() >= epoch).then(|| replica.superseded(write))?
         };
         futures::future::join_all(parts.into_iter().map(count)).await
     }

@@ -67,7 +67,9 @@ impl World {
         answer.map(|(ack, superseded)| {
             let (mut model, key) = (self.model.lock(), Digest::of(write.key.as_bytes()));
             assert_eq!(model.acks.get(&key), Some(&ack));
-            assert_eq!(*model.superseded.entry(ack.position).or_insert(superseded), superseded);
+            if let Some(count) = superseded {
+                assert_eq!(*model.superseded.entry(ack.position).or_insert(count), count);
+            }
             ack
         })
     }

@@ -72,6 +72,7 @@ impl Schema {
             step_end,
             timed: Timed { row_step, window: window(past.horizon), ..timed },
             windows: windows.clone(),
+            differences: None,
         });
         self.former_rules = Arc::new(formers.collect());
         if self.past_rules(clock) == own {

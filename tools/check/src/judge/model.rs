@@ -68,8 +68,8 @@ fn with_times(
         let (feed, told) = (time_rules.feed_of(write.writer), ack.superseded);
         let problem = match history.apply_of(feed, ack.epoch.max(Epoch::IMPORT).0, &contents) {
             Err(unknown) => unknown.to_string(),
-            Ok(right) if all_settled && right != told => {
-                format!("{right} of its rows were superseded, and not {told}")
+            Ok(right) if all_settled && told.is_some_and(|it| it != right) => {
+                format!("{right} of its rows were superseded, and not {told:?}")
             }
             Ok(_) => continue,
         };

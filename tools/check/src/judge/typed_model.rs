@@ -30,7 +30,10 @@ pub fn build(case: &mut Case) -> anyhow::Result<Model> {
             &typed::written(import, &write.contents, write.time),
         ) {
             Err(unknown) => unknown.to_string(),
-            Ok(superseded) if all_settled && (clock, superseded) != (ack.clock, ack.superseded) => {
+            Ok(superseded)
+                if all_settled
+                    && (clock, superseded) != (ack.clock, ack.superseded.unwrap_or(superseded)) =>
+            {
                 format!("the clock was {clock:?}, and {superseded} of its rows were superseded")
             }
             Ok(_) => continue,

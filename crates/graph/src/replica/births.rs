@@ -6,7 +6,7 @@
 //! that case, and the graph does not depend on which write came first.
 //!
 //! A group of the import has a first row for each node, which is zeros unless the creating write has one for
-//! the time of the creation. A group that was added later has rows only for the nodes that were written there.
+//! the time of the creation, or one [without a time](shoal_types::dating). A group that was added later has rows only for the nodes that were written there.
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -89,6 +89,7 @@ impl<'a> Births<'a> {
     }
 
     /// Whether a row keeps its node from being idle. One that is only for a new node does not, unless it finds none.
+    /// A gateway sends an empty row beside it, which does.
     pub fn is_activity(&self, (part, slots): Placed, at: usize) -> bool {
         !part.traits(at).contains(RowTraits::ONLY_IF_NEW)
             || self.open.get(&slots[at]).is_some_and(|it| it.is_new)
@@ -201,10 +202,16 @@ impl<'a> Births<'a> {
                 rows.extend(role.filter(|_| !is_for_new).map(|role| Arrival { time, role, ..row }));
                 continue;
             };
+            let is_stored_twice = traits.contains(RowTraits::IS_ALSO_FIRST) && time > created;
             let may_be_first = !traits.contains(RowTraits::FOLLOWS)
                 && self.time_if_first(part, at, &self.open[&slot]) == created;
-            if may_be_first && owed.remove(&slot).is_some() {
-                rows.push(Arrival { time: created, role: Role::First(created), ..row });
+            let is_first = (may_be_first || is_stored_twice) && owed.remove(&slot).is_some();
+            rows.extend(is_first.then_some(Arrival {
+                time: created,
+                role: Role::First(created),
+                ..row
+            }));
+            if is_first && !is_stored_twice {
                 let otherwise = Arrival { role: Role::IfOlder(created), ..row };
                 rows.extend((self.may_wait && !is_for_new).then_some(otherwise));
                 continue;

@@ -1,17 +1,21 @@
-//! What one write changes in one partition.
+//! What one write changes in one partition, and how that is stored.
+//!
+//! A gateway makes the part before its write is committed. So a replica first finishes it, by [`dating`] its records and
+//! [`placing`] its new nodes.
 
-use std::iter::repeat;
+mod dating;
+mod placing;
 
+use shoal_types::Position;
 use shoal_types::dating::Dating;
-use shoal_types::{Position, Settlement};
 use shoal_wire::{Fields, Malformed, Wire};
 
 use crate::edge_data::EdgeData;
 use crate::envelope::Envelope;
 use crate::error::DecodeError;
-use crate::packed::{Packed, columns, count};
+use crate::packed::{Packed, columns, count, field};
 use crate::sections::{Sections, sections, table_of};
-use crate::{Group, Handle, NodeId, PartitionId, Schema, TableId, Time};
+use crate::{Group, Handle, NodeId, Schema, TableId, Time};
 
 const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 4 };
 
@@ -44,9 +48,6 @@ shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: ed
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.
-///
-/// At its commit it may find that another write has created one of its new nodes first. The last two fields
-/// say what depends on that, until [`Part::place`] has settled it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodesPart {
     /// The ids of the nodes that the write creates in this partition. They get its next row numbers, in
@@ -66,17 +67,16 @@ pub struct NodesPart {
     pub sources: Vec<(Handle, Time)>,
     /// The same for the edges that have neither a time nor one of [`ListsPart::given_dates`].
     pub untimed_sources: Vec<(Handle, Time)>,
-    /// In a sequence, if the graph drops idle nodes: this partition's nodes, each with the latest time before its first record.
-    pub reached: Vec<(Handle, Time)>,
-    /// More `active_ids`, each of which counts only if the node with that handle is new.
+    /// Only earlier releases wrote these two. They are more `active_ids`, each of which counts only if the node with that
+    /// handle turns out to be new, or to exist already.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
-    /// More `active_ids`, each of which counts only if the node turns out to exist already.
+    /// See `active_if_new`.
     pub active_if_existing: Vec<(Handle, NodeId, Time)>,
 }
+// The tag 60 is no longer used.
 columns! {
     NodesPart {
-        1: created, 2: named, 3: active_ids, 4: active_sources, 7: sources, 8: untimed_sources, 60: reached;
-        5: active_if_new, 6: active_if_existing
+        1: created, 2: named, 3: active_ids, 4: active_sources, 7: sources, 8: untimed_sources; 5: active_if_new, 6: active_if_existing
     }
 }
 
@@ -95,10 +95,10 @@ pub struct RowsPart {
     pub given_row_times: Vec<Time>,
     /// What else decides each row's time. It may be empty if nothing does.
     pub traits: Vec<RowTraits>,
-    /// For each row, a time of its node's creation at which it is left out, or [`Time::MIN`]. It may be empty.
+    /// Only earlier releases wrote this. For each row, a time of its node's creation at which it is left out, or [`Time::MIN`].
     pub unless_created_at: Vec<Time>,
-    /// For each new node that may turn out to exist, the time that its row then gets instead, or `None` if
-    /// the row is then left out. They are in the order of `nodes`, and each concerns its node's first row.
+    /// The new nodes whose first row is left out if they turn out to exist, in the order of `nodes`. Earlier releases
+    /// could give a time, which the row then gets instead.
     pub if_existing: Vec<(Handle, Option<Time>)>,
 }
 columns! { RowsPart { 1: nodes, 2: rows, 3: row_times, 4: given_row_times, 6: traits, 90: unless_created_at; 5: if_existing } }
@@ -109,18 +109,20 @@ bitflags::bitflags! {
     pub struct RowTraits: u8 {
         /// It is known no earlier than the latest time that the graph has been given.
         const FOLLOWS_LATEST = 1;
-        /// It has the time of its write's last edge. If it creates its node, it gets that of the node's first.
+        /// Before format 15: it has the time of its write's last edge. If it creates its node, it gets that of the node's first.
         const DATED_BY_EDGES = 1 << 1;
         /// It is left out unless its write creates its node.
         const ONLY_IF_NEW = 1 << 2;
         /// An earlier record of its sequence names its node, so it is not that node's first row.
         const FOLLOWS = 1 << 3;
-        /// The same, unless it is before the graph's latest time, since it has a time and those records have none.
+        /// Only earlier releases wrote this. It is the same, unless the row is before the graph's latest time.
         const FOLLOWS_UNDATED = 1 << 4;
         /// It is the zeros of a node that an edge creates, and is left out unless it is that node's first row.
         const ONLY_IF_FIRST = 1 << 5;
         /// It is known no earlier than its node's imported rows, which the graph's latest time leaves out.
         const FOLLOWS_IMPORTED = 1 << 6;
+        /// It has no time of its own. If its write creates its node sooner, the node also begins with it.
+        const IS_ALSO_FIRST = 1 << 7;
     }
 }
 
@@ -185,7 +187,12 @@ impl ListsPart {
 /// How many items a section of an encoded part has.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Outline {
-    Nodes { created: u64, named: u64, active: u64 },
+    Nodes {
+        created: u64,
+        named: u64,
+        active: u64,
+    },
+    /// A row that may be stored twice counts twice.
     Rows(u64),
     Lists(u64),
 }
@@ -229,94 +236,6 @@ impl Part {
             && self.lists.iter().all(fits_lists)
     }
 
-    /// Gives what was written without a time the `latest` that the graph had been given before this write. Call it
-    /// first, for a write that was committed in format 13 or later.
-    ///
-    /// If the graph `has_feeds`, a slower one may yet turn the row that creates a node into an ordinary one. So the
-    /// node counts as active at the time that the row would then have.
-    pub fn date(&mut self, dating: Dating, schema: &Schema) {
-        let Dating { latest, has_feeds, .. } = dating;
-        (self.may_wait, self.dating) = (true, Some(dating));
-        if self.is_backfill {
-            return;
-        }
-        let least = if self.edges_follow_latest { latest } else { Time::MIN };
-        for (_, nodes) in self.nodes.iter_mut() {
-            nodes.active_if_new.extend(nodes.active_if_existing.iter().filter(|_| has_feeds));
-            let active = nodes.active_ids.iter_mut().map(|it| &mut it.1);
-            let active = active.chain(nodes.active_if_new.iter_mut().map(|it| &mut it.2));
-            active.filter(|time| **time == Time::MIN).for_each(|time| *time = latest);
-            nodes.untimed_sources.iter_mut().for_each(|(_, time)| *time = least.max(*time));
-        }
-        for (_, rows) in self.rows.iter_mut() {
-            rows.date(dating);
-        }
-        for (table, lists) in self.lists.iter_mut() {
-            if schema.relation_of(table).is_some_and(|it| it.is_untimed) {
-                lists.dates.resize(lists.entries.len(), latest);
-                let given = lists.given_dates.iter().chain(repeat(&Time::MIN));
-                let undated = lists.dates.iter_mut().zip(given).filter(|it| *it.1 == Time::MIN);
-                undated.for_each(|(time, _)| *time = least.max(*time));
-            }
-        }
-    }
-
-    /// See [`Dating::reached`].
-    pub(crate) fn reached(&self) -> Option<Time> {
-        self.dating?.reached
-    }
-
-    /// Until the commit, the write's new nodes have placeholders for handles. This replaces those by
-    /// the handles that the catalog chose, which `settlements` give for each type. A node that turned out to
-    /// exist already is not created again.
-    pub fn place(&mut self, settlements: &[Settlement], partition: PartitionId, schema: &Schema) {
-        if settlements.iter().all(Settlement::is_empty) {
-            return;
-        }
-        let (owners, may_recreate) = (schema.owners(), self.reached().is_some());
-        let of =
-            |table| Settlement::of(settlements, schema.type_of(table).map_or(table, |it| it.table));
-        let settle = |by: &Settlement, node: &mut Handle| *node = by.handle(*node, owners);
-        for (table, nodes) in self.nodes.iter_mut() {
-            let own = of(table);
-            nodes.leave_out(partition, |node| own.existed(node, owners));
-            nodes.named.iter_mut().for_each(|(_, node)| settle(own, node));
-            nodes.all_sources().for_each(|(node, _)| settle(own, node));
-        }
-        for (table, rows) in self.rows.iter_mut() {
-            let (own, width) = (of(table), schema.group_of(table).map_or(0, Group::row_bytes));
-            rows.change_first_rows(width, may_recreate, |node| own.existed(node, owners));
-            rows.nodes.iter_mut().for_each(|node| settle(own, node));
-        }
-        for (table, lists) in self.lists.iter_mut() {
-            let (target, source) =
-                (of(table), of(schema.relation_of(table).map_or(table, |it| it.source)));
-            for (list, neighbor) in &mut lists.entries {
-                settle(target, list);
-                settle(source, neighbor);
-            }
-        }
-    }
-
-    /// Makes every edge and row known no earlier than `clock`, the clock just before this write. Then
-    /// sorts the entries by when they became known, with ties in the write's order.
-    pub fn stamp(&mut self, clock: Time, schema: &Schema) {
-        if self.is_backfill {
-            return;
-        }
-        let delay = |time: &mut Time| *time = clock.max(*time);
-        for (_, nodes) in self.nodes.iter_mut() {
-            nodes.active_ids.iter_mut().for_each(|(_, time)| delay(time));
-            nodes.all_sources().for_each(|(_, time)| delay(time));
-        }
-        self.rows.iter_mut().flat_map(|(_, rows)| &mut rows.row_times).for_each(delay);
-        self.rows.iter_mut().filter(|_| !self.may_wait).for_each(|(_, rows)| rows.traits.clear());
-        for (table, lists) in self.lists.iter_mut() {
-            lists.dates.iter_mut().for_each(delay);
-            schema.only(table).inspect(|own| lists.stamp(clock, own));
-        }
-    }
-
     /// The bytes that are sent and stored, with a version and a checksum.
     pub fn encode(&self) -> Vec<u8> {
         ENVELOPE.seal_with(|out| self.put(out))
@@ -339,7 +258,11 @@ impl Part {
                     active: count::<Vec<(NodeId, Time)>>(section.bytes, 3)
                         + count::<Vec<(Handle, Time)>>(section.bytes, 4),
                 },
-                2 => Outline::Rows(count::<Vec<Handle>>(section.bytes, 1)),
+                2 => {
+                    let traits = field(section.bytes, 6).unwrap_or_default().iter();
+                    let twice = traits.filter(|&it| it & RowTraits::IS_ALSO_FIRST.bits() != 0);
+                    Outline::Rows(count::<Vec<Handle>>(section.bytes, 1) + twice.count() as u64)
+                }
                 3 => Outline::Lists(count::<Vec<(Handle, Handle)>>(section.bytes, 1)),
                 _ => return None,
             };
@@ -355,22 +278,7 @@ impl NodesPart {
     }
 
     fn all_sources(&mut self) -> impl Iterator<Item = &mut (Handle, Time)> {
-        self.active_sources
-            .iter_mut()
-            .chain(&mut self.sources)
-            .chain(&mut self.untimed_sources)
-            .chain(&mut self.reached)
-    }
-
-    /// Leaves out the new nodes that `existed`.
-    fn leave_out(&mut self, partition: PartitionId, existed: impl Fn(Handle) -> bool) {
-        let if_new = self.active_if_new.drain(..).filter(|it| !existed(it.0));
-        let active = if_new.chain(self.active_if_existing.drain(..).filter(|it| existed(it.0)));
-        self.active_ids.extend(active.map(|(_, id, time)| (id, time)));
-        let mut places = 0..;
-        self.created
-            .retain(|_| places.next().is_some_and(|it| !existed(Handle::unborn(partition, it))));
-        self.named.retain(|&(_, node)| !existed(node));
+        self.active_sources.iter_mut().chain(&mut self.sources).chain(&mut self.untimed_sources)
     }
 }
 
@@ -395,78 +303,6 @@ impl RowsPart {
     pub(crate) fn traits(&self, at: usize) -> RowTraits {
         self.traits.get(at).copied().unwrap_or_default()
     }
-
-    fn date(&mut self, Dating { clock, latest, has_feeds, reached }: Dating) {
-        self.traits.resize(self.row_times.len(), RowTraits::empty());
-        let mut ordinary = self.if_existing.iter().filter(|_| has_feeds).peekable();
-        let rows = self.nodes.iter().zip(&mut self.row_times).zip(&mut self.traits);
-        for ((&node, time), traits) in rows {
-            *time = ordinary.next_if(|it| it.0 == node).and_then(|it| it.1).unwrap_or(*time);
-            if traits.contains(RowTraits::FOLLOWS_LATEST) || *time == Time::MIN {
-                *time = latest.max(*time);
-            }
-            if reached.is_some() {
-                *time = clock.max(*time);
-                traits.set(RowTraits::FOLLOWS_IMPORTED, traits.contains(RowTraits::FOLLOWS_LATEST));
-            }
-            if traits.contains(RowTraits::FOLLOWS_UNDATED) && *time >= latest {
-                traits.insert(RowTraits::FOLLOWS);
-            }
-        }
-    }
-
-    /// Does what `if_existing` says for the new nodes that `existed`. With `may_recreate` it keeps the writer's rows,
-    /// since a faster feed may have created their nodes for a later time.
-    fn change_first_rows(
-        &mut self,
-        width: usize,
-        may_recreate: bool,
-        existed: impl Fn(Handle) -> bool,
-    ) {
-        let changes = std::mem::take(&mut self.if_existing).into_iter();
-        let mut changes = changes.filter(|it| existed(it.0)).peekable();
-        if changes.peek().is_none() {
-            return;
-        }
-        let Self { nodes, rows, row_times, given_row_times, traits, unless_created_at, .. } =
-            std::mem::take(self);
-        for (at, node) in nodes.into_iter().enumerate() {
-            let is_kept = may_recreate
-                && traits.get(at).is_some_and(|it| !it.contains(RowTraits::ONLY_IF_FIRST));
-            let time = match changes.next_if(|change| change.0 == node) {
-                Some((_, None)) if is_kept => row_times.get(at).copied(),
-                Some((_, None)) => continue,
-                Some((_, time)) => time,
-                None => row_times.get(at).copied(),
-            };
-            self.nodes.push(node);
-            self.row_times.extend(time);
-            self.given_row_times.extend(given_row_times.get(at));
-            self.traits.extend(traits.get(at));
-            self.unless_created_at.extend(unless_created_at.get(at));
-            // A part that does not fit the schema is left for the replica to refuse.
-            self.rows.extend_from_slice(rows.get(at * width..(at + 1) * width).unwrap_or_default());
-        }
-    }
-}
-
-impl ListsPart {
-    fn stamp(&mut self, clock: Time, schema: &Schema) {
-        self.edges.delay_until(clock);
-        let edges = self.edges.times.iter_mut().zip(&self.edges.known_at);
-        edges
-            .filter(|(time, _)| **time == Time::MIN)
-            .for_each(|(time, known_at)| *time = *known_at);
-        // A part that does not fit the schema is left for the replica to refuse.
-        if self.edges.known().is_sorted() || !self.edges.fits(self.entries.len(), schema) {
-            return;
-        }
-        let mut order: Vec<usize> = (0..self.entries.len()).collect();
-        order.sort_by_key(|&entry| self.edges.known()[entry]);
-        let unsorted = std::mem::take(&mut self.edges);
-        order.iter().for_each(|&entry| self.edges.push_from(&unsorted, entry, schema));
-        self.entries = order.iter().map(|&entry| self.entries[entry]).collect();
-    }
 }
 
 #[cfg(test)]
@@ -484,7 +320,6 @@ mod tests {
                 active_sources: vec![(node, 9); 7],
                 sources: vec![(node, 8)],
                 untimed_sources: vec![(node, 7)],
-                reached: vec![(node, 6)],
                 active_if_new: vec![(node, id, 3)],
                 active_if_existing: vec![(node, id, -3)],
             };
