@@ -4,6 +4,7 @@ use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, proto};
 use shoal_types::{Column, ColumnSet, Dtype, Epoch, Schema, Time};
 
+use crate::write::random;
 use crate::{Call, Client, Write, WriteNodes};
 
 const REMEDY: &str = "Look at the graph's features to see whether the change was made";
@@ -167,16 +168,23 @@ impl FeatureImport {
         let (node_type, features) = (&*self.node_type, vec![(&*self.name, rows)]);
         let nodes =
             &[WriteNodes { node_type, ids, features, row_time: times, ..WriteNodes::default() }];
-        match self
-            .client
-            .send(&Write { nodes, ..Write::default() }, (None, Some(self.table)), call)?
-            .superseded
-        {
-            0 => Ok(()),
-            late => Err(Error::InvalidArgument(format!(
-                "{late} rows came after later ones of their nodes, and were left out: sort them by time"
-            ))),
+        // Only the count shows that no row was left out, so the write is sent again until a replica gives it.
+        let (key, deadline) = (format!("{:032x}", random()?), self.client.deadline(call));
+        let write = Write { nodes, key: Some(&key), ..Write::default() };
+        while !deadline.left().is_zero() {
+            let call = Call { timeout: Some(deadline.left()), ..*call };
+            match self.client.send(&write, (None, Some(self.table)), &call)?.superseded {
+                Some(0) => return Ok(()),
+                Some(late) => {
+                    return Err(Error::InvalidArgument(format!(
+                        "{late} rows came after later ones of their nodes, and were left out: sort them by time"
+                    )));
+                }
+                None => {}
+            }
         }
+        let cause = "it is committed, but no replica has said whether all its rows were stored";
+        Err(Error::WriteInDoubt { key, cause: cause.into() })
     }
 
     /// Drops what this import has written. It leaves alone any other group that has taken the name.

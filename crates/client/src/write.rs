@@ -73,6 +73,8 @@ pub struct Write<'a> {
     /// order, and the write then has the same effect as if each had been written by itself in that
     /// order.
     pub edges_before: Option<&'a [u32]>,
+    /// It is ignored.
+    pub unless_created_at: &'a [Time],
     /// Nodes by type, or with named features. Their rows come after those of `ids`, in this order.
     pub nodes: &'a [WriteNodes<'a>],
     /// Edges by relation. They come after those of `src` and `dst`, in this order. A relation may be here

@@ -21,7 +21,7 @@ fn call(client: usize, began: u64) -> Call {
 }
 
 fn ack(epoch: u64) -> Ack {
-    Ack { epoch: Epoch(epoch), position: Position(epoch), clock: None, superseded: 0 }
+    Ack { epoch: Epoch(epoch), position: Position(epoch), clock: None, superseded: Some(0) }
 }
 
 fn failure(kind: Kind) -> Failure {

@@ -466,7 +466,8 @@ impl Ingest {
             let error = match batch.send(target, |write| self.send(write, progress, after)) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
-                    superseded += if self.replay.is_none() { ack.superseded } else { 0 };
+                    superseded +=
+                        if self.replay.is_none() { ack.superseded.unwrap_or(0) } else { 0 };
                     backlog.acknowledged = batch.records();
                     (rules.clock, rules.has_feeds) = (ack.clock.max(batch.latest()), ack.has_feeds);
                     rules.most_records =
