@@ -90,6 +90,7 @@ in the history, at the commit that its entry names.
 | [superseded-rows](superseded-rows.md) | Replicas leave out a row that is older than its node's, and the gateway asks them for the count. |
 | [gaps](gaps.md) | Letting an idle node begin again in its slot lost rows, and was undone. |
 | [dating](dating.md) | Writes, imports and ingests share the rules that date a record. |
+| [time-rules](time-rules.md) | Feeds give every record a time, a write waits while idleness is in doubt, and an acknowledgement needs only the catalog. |
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |
 | [sorted-ingest](sorted-ingest.md) | An ingest sorts each run's new files, and remembers each file by its digest so that it may be deleted. |

@@ -19,12 +19,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
 | [ingested_copy_with_a_written_added_group_gets_no_proof](ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
 | [export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested](export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested.md) | An export with nodes that were imported ahead of the clock cannot be ingested whole | no |
-| [clock_passes_a_feed_that_begins_with_rows_without_times](clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle (fixed in part) | no |
-| [new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared](new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md) | With feeds, a new node with an undated row outlives the window | no |
-| [committed_write_is_not_acknowledged_again_while_a_partition_is_down](committed_write_is_not_acknowledged_again_while_a_partition_is_down.md) | A committed write is not acknowledged again while a partition is down (fixed in part) | no |
-| [key_sent_again_forgets_its_superseded_rows](key_sent_again_forgets_its_superseded_rows.md) | A key that is sent again can forget its superseded rows | no |
-| [failed_import_of_features_keeps_idle_nodes_alive](failed_import_of_features_keeps_idle_nodes_alive.md) | A failed `import_features` keeps idle nodes alive (fixed in part) | no |
-| [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
 | [lost_partition_keeps_every_move_of_the_clock](lost_partition_keeps_every_move_of_the_clock.md) | While a partition has no majority, the log keeps every move of the clock for the retention time | no |
 | [checkpoint_of_expired_rows_never_fits](checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
@@ -35,7 +29,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [large_write_is_refused_late](large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 | [writes_wait_while_the_leader_loses_packets](writes_wait_while_the_leader_loses_packets.md) | Writes can wait for over three seconds while the leader loses many packets | no |
 | [damaged_parts_of_every_snapshot_stop_the_catalog](damaged_parts_of_every_snapshot_stop_the_catalog.md) | The catalog waits for good if every member's files are damaged in the same place (fixed in part) | no |
-| [renewal_does_not_free_the_room_of_rule_changes](renewal_does_not_free_the_room_of_rule_changes.md) | With hundreds of windowed relations, the rules cannot be changed 1,000 times | no |
 
 ## Shown impossible
 
@@ -247,6 +240,15 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [example_stream_doubles_its_payments_after_an_hour](example_stream_doubles_its_payments_after_an_hour.md) | The example stream doubled its payments after an hour | no |
 | [export_of_a_type_with_a_line_break_cannot_be_imported](export_of_a_type_with_a_line_break_cannot_be_imported.md) | The export of a type with a line break could not be imported | no |
 | [export_prints_a_command_with_unquoted_paths](export_prints_a_command_with_unquoted_paths.md) | An export printed a command with unquoted paths | no |
+| [clock_passes_a_feed_that_begins_with_rows_without_times](clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle | no |
+| [new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared](new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md) | With feeds, a new node with an undated row outlives the window | no |
+| [committed_write_is_not_acknowledged_again_while_a_partition_is_down](committed_write_is_not_acknowledged_again_while_a_partition_is_down.md) | A committed write is not acknowledged again while a partition is down | no |
+| [key_sent_again_forgets_its_superseded_rows](key_sent_again_forgets_its_superseded_rows.md) | A key that is sent again can forget its superseded rows | no |
+| [failed_import_of_features_keeps_idle_nodes_alive](failed_import_of_features_keeps_idle_nodes_alive.md) | A failed `import_features` keeps idle nodes alive (the rest is now the rule) | no |
+| [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
+| [renewal_does_not_free_the_room_of_rule_changes](renewal_does_not_free_the_room_of_rule_changes.md) | With hundreds of windowed relations, the rules cannot be changed 1,000 times | no |
+| [label_written_during_a_backlog_leaks_into_its_own_payment](label_written_during_a_backlog_leaks_into_its_own_payment.md) | A label that was written during a backlog leaked into its own payment | no |
+| [write_that_had_to_wait_could_be_committed_after_its_refusal](write_that_had_to_wait_could_be_committed_after_its_refusal.md) | A write that had to wait could be committed after its refusal | no |
 | [failed_import_of_features_keeps_its_memory_unseen](failed_import_of_features_keeps_its_memory_unseen.md) | A writer's failed import of features kept its memory, unseen | no |
 | [feature_name_is_split_at_its_comma](feature_name_is_split_at_its_comma.md) | A feature's name was split at its comma | no |
 | [feature_store_follows_a_group_with_other_columns](feature_store_follows_a_group_with_other_columns.md) | The feature store followed a group with other columns | no |

@@ -1,6 +1,6 @@
 # A feed that begins with rows without times goes idle
 
-**Status:** fixed in part
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -18,10 +18,10 @@ An export says so too. At first it did not, and a tester showed that the feed th
 | Count every write while there is room. | A feed of logins alone is common, and would stop the clock for up to 65,536 writes. |
 | **Count rows while there is room.** | It covers a feed that sends its nodes first, and no other feed ever waits for it more than a moment. |
 
-**What is left.** The clock still passes a feed that begins with edges without times, or whose first time comes only after the room has run out. No rule can cover every case: up to its first time, such a feed makes
-the same writes as one that will never give any, and only limited memory can wait ahead of the clock. So either the first is passed, or the second stops all others for good.
+**What was left.** The clock still passed a feed that began with edges without times. No rule could cover that: up to its first time, such a feed makes the same writes as one that will never give any.
 
-**Test.** `crates/catalog/tests/catalog/clock.rs`: `a_feed_that_begins_with_rows_without_times_is_not_passed` and `a_feed_that_only_writes_rows_without_times_stops_no_other_and_fills_no_memory`.
-What is left has a script in `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+**Second fix.** From format 15 on, a graph with feeds [takes no record without a time](../time-rules.md). The first fix remains only to replay the logs of format 14.
 
-**Cost.** A feed that only ever writes rows without times holds the clock once, until the room has run out. With little traffic that takes long, so such a writer should not be declared as a feed.
+**Test.** `crates/catalog/tests/catalog/clock.rs`: `a_graph_with_feeds_takes_no_record_without_a_time`, and the test of that name in `regressions/test_dating.py`.
+
+**Cost.** Such feeds must give times.

@@ -1,6 +1,6 @@
 # A committed write is not acknowledged again while a partition is down
 
-**Status:** fixed in part
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -10,9 +10,9 @@
 
 **Fix.** It asks those that the log names for the write.
 
-**What is left.** The write stays in doubt while every replica of one of its own partitions is down, or of any partition once the log has dropped its record. It is acknowledged when one returns.
-Acknowledging it without the count would give two different answers for one key. Keeping the count in the catalog would take a second commit for each such write, and the first gateway may die before that.
+**Second fix.** The write still stayed in doubt while one of its own partitions was down. It is now acknowledged [without the count](../time-rules.md).
+Keeping the count in the catalog would have taken a second commit for each such write, and the first gateway may die before that.
 
-**Test.** `regressions/test_repeated_writes.py`. What is left has a script in `python/tests/known_bugs/5-hangs-and-failed-calls`, as an expected failure.
+**Test.** `regressions/test_repeated_writes.py`.
 
-**Cost.** None.
+**Cost.** Two acknowledgements of one key may differ in whether they have the count.

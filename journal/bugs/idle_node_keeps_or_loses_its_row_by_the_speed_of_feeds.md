@@ -1,6 +1,6 @@
 # The speed of feeds decides whether an idle node is dropped
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -11,4 +11,8 @@ No row in the window is lost, and no batch sees its future.
 
 **What failed.** We had the node [begin again in its slot](../gaps.md) if no slower feed filled the gap. That lost the rows of active nodes, and was undone.
 
-**Test.** `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+**Fix.** From format 15 on, a write waits while one of its nodes is idle by the time that its feed had reached, and alive by the clock. See the [rules of time](../time-rules.md).
+
+**Test.** `regressions/test_dating.py`: `test_a_write_waits_while_its_nodes_idleness_is_in_doubt` and `test_a_feed_that_leads_by_more_than_a_window_waits_to_create_a_node`. `test_time_model.py` plays feeds in random orders.
+
+**Cost.** Such a write takes until the slower feed has caught up.

@@ -1,6 +1,6 @@
 # With feeds, a new node with an undated row outlives the window
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -8,12 +8,9 @@
 
 **Cause.** A slower feed may yet create the node sooner, and the row then holds from 50. So `Part::date` counts the node as active at 50 in any case.
 
-**What is left.** These options were weighed, and none was built.
+**Fix.** By the [rules of time](../time-rules.md), the row does hold from 50, with or without a new node, and a graph with feeds refuses it. Keeping the earlier rule would have needed a new table in the directory,
+to raise the node's activity once a slower feed had created it sooner.
 
-| option | why not |
-| --- | --- |
-| Count it as active at 10. | If a slower feed creates it sooner, it is dropped while its row is in the window. That loses a row, and the bug only keeps one too long. |
-| Do so if the clock has passed 10 at the commit. | The speed of feeds would then decide when the node goes. |
-| Raise its activity when a slower feed creates it sooner. | This is the right fix. But the directory, in another partition, must drop the node in the same epoch, and stores neither creations nor rows. It would need a new table. |
+**Test.** `regressions/test_dating.py`: `test_a_row_without_a_time_holds_from_the_last_edge_also_in_a_new_node`.
 
-**Test.** Its script in `python/tests/known_bugs/3-times-and-feeds`, as an expected failure.
+**Cost.** One more version for each such node.

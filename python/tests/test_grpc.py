@@ -66,3 +66,21 @@ def test_rows_that_may_be_of_a_groups_earlier_type_are_refused(start_cluster, ge
         request.encoded_for.append(int(re.search(r"table (\d+)", caught.value.details())[1]))
         snapshot = graph.snapshot(write(request, timeout=PATIENCE).epoch)
     assert snapshot.features([1], features=["code"]).features["code"].tolist() == [[7]]
+
+
+def test_an_acknowledged_row_is_activity_although_it_is_never_read(start_cluster, generated):
+    (messages, services), cluster = generated, start_cluster(1)
+    nodes, edges = {"id": [1, 2, 3, 4], "t": [0] * 4}, {"src": [1], "dst": [1], "t": [90]}
+    graph = shoal.import_graph(cluster.address, nodes, edges, time="t", window=100, drop_idle=True)
+    group = messages.AddFeaturesRequest(name="v", dim=1, dtype="float32", hidden=True)
+    past = messages.Nodes(ids=[2], features=[{"name": "v", "rows": bytes(4)}], row_time=[80])
+    kept = messages.WriteRequest(key="kept", ids=[3], row_time=[95], keep_rows=True)
+    with grpc.insecure_channel(cluster.servers[0]["address"]) as channel:
+        stub = services.GraphStub(channel)
+        table = stub.AddFeatures(group, timeout=PATIENCE).table
+        for request in messages.WriteRequest(key="past", nodes=[past], backfill=table), kept:
+            reply = stub.Write(request, timeout=PATIENCE)
+            assert (reply.HasField("superseded"), reply.superseded) == (True, 0)
+    for time, ids in (140, [1, 2, 3]), (181, [1, 3]), (196, [1]):
+        graph.write(src=[1], dst=[1], time=time)
+        assert sorted(id for part in graph.ids() for id in part.tolist()) == ids

@@ -138,3 +138,21 @@ def test_a_swap_does_not_undo_a_change_in_silence(cluster, tmp_path) -> None:
     command = [BIN / "shoal", "swap", "--cluster", cluster.address, "a", "b"]
     refused = subprocess.run(command, capture_output=True, text=True)
     assert '"a" has writes without a bookmark' in refused.stderr
+
+
+def test_the_rules_of_many_relations_can_be_changed_often_and_exported(tmp_path) -> None:
+    now, relations = 10**15, [("a", f"r{it}", "a") for it in range(400)]
+    edges = {it: {"src": [1], "dst": [2], "t": [now]} for it in relations}
+    windows = {it: now // 10 + at for at, it in enumerate(relations)}
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        graph = shoal.import_graph(cluster.address, edges=edges, time="t", window=windows)
+        before = graph.snapshot()
+        graph.set_window({relations[0]: 1000}, force=True)
+        for count in range(260):
+            graph.set_row_step(2 + count % 2)
+        assert graph.horizon[relations[0]] == now - 1000
+        assert before.horizon[relations[0]] == now - now // 10
+        run(BIN / "shoal", "export", "--cluster", cluster.address, "--out", tmp_path / "out")
+        schema = ["--schema", tmp_path / "out" / "graph.toml"]
+        run(BIN / "shoal", "import", "--cluster", cluster.address, "--graph", "copy", *schema)
+        assert cluster.connect(graph="copy").horizon == graph.horizon

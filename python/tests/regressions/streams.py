@@ -72,18 +72,25 @@ class Stream:
     def __init__(self, seed):
         self.dice, self.start = random.Random(seed), (seed + 1) * SPAN
         self._values = itertools.count(1)
+        self.most_lead = WINDOW if Options.of(seed).drops_idle else SPAN
+        """A feed that is further ahead of the clock must wait before it creates a node."""
+        self.has_feeds = True
+        """Whether every record must have a time. That of `USES` is its `known_at`."""
 
     def node(self, time):
         return self.start + (time - self.start) // 5 + self.dice.randrange(3)
 
     def edge(self, time, relations=(PAYS, SENDS, USES)):
         relation = self.dice.choice(relations)
-        return Edge(relation, self.node(time), self.node(time), None if relation == USES else time)
+        is_dated = relation != USES or self.has_feeds
+        return Edge(relation, self.node(time), self.node(time), time if is_dated else None)
 
     def row(self, time, is_dated):
         node_type = self.dice.choice(["account", "account", "shop"])
         group, value = self.dice.choice(GROUPS[node_type]), float(next(self._values))
-        return Row(node_type, self.node(time), group, value, time if is_dated else None)
+        return Row(
+            node_type, self.node(time), group, value, time if is_dated or self.has_feeds else None
+        )
 
     def record(self, time):
         return self.edge(time) if self.chance(0.5) else self.row(time, self.chance(0.6))
@@ -108,7 +115,6 @@ def writes_of_a_feed(stream, number):
         own = [times.pop(0) for _ in range(min(len(times), stream.dice.randint(1, 3)))]
         if is_sequence := stream.chance(0.3):
             drawn = [stream.record(time) for time in own for _ in range(2)]
-            drawn = [it for it in drawn if it.time] or [stream.edge(own[0], [PAYS])]
         else:
             drawn = [stream.edge(own[-1], [PAYS, SENDS]), *(stream.edge(time) for time in own)]
             drawn += {
@@ -121,10 +127,17 @@ def writes_of_a_feed(stream, number):
 
 
 def interleaved(stream, feeds):
+    """The writes in some order in which none must wait. Those that always must are left out."""
     left, speeds = [list(it) for it in feeds], [stream.dice.random() ** 3 + 0.01 for _ in feeds]
-    while any(left):
-        weights = [speed * bool(own) for speed, own in zip(speeds, left, strict=True)]
-        yield stream.dice.choices(left, weights)[0].pop(0)
+    reached = dict.fromkeys(FEEDS, stream.start)
+    while True:
+        may_write = [it <= min(reached.values()) + stream.most_lead for it in reached.values()]
+        weights = [a * b * bool(c) for a, b, c in zip(speeds, may_write, left, strict=True)]
+        if not any(weights):
+            return
+        records, feed, _ = chosen = stream.dice.choices(left, weights)[0].pop(0)
+        reached[feed] = max(it.time for it in records)
+        yield chosen
 
 
 def write(graph, records, feed=None, is_sequence=False):
@@ -133,7 +146,8 @@ def write(graph, records, feed=None, is_sequence=False):
     for at, record in enumerate(records):
         if isinstance(record, Edge):
             own = edges.setdefault(record.relation, {})
-            fields = {"src": record.src, "dst": record.dst, "time": record.time}
+            time = "known_at" if record.relation == USES else "time"
+            fields = {"src": record.src, "dst": record.dst, time: record.time}
         else:
             own = nodes.setdefault(record.node_type, {"features": {record.group: []}})
             own["features"][record.group].append([record.value])

@@ -47,7 +47,7 @@ def test_a_slower_feed_replaces_no_imported_feature_of_a_node_that_it_creates_so
     declare(old)[0](src=[9], dst=[1], time=100, create_missing=True)
     shoal.import_features(cluster.address, {"id": [9], "t": [100], "v": [7.0]}, name="v", time="t")
     for graph in old, copy(cluster):
-        row = {"ids": [9], "features": {"v": [[2.0]]}}
+        row = {"ids": [9], "features": {"v": [[2.0]]}, "row_time": 20}
         assert writers(graph)[1](src=[9], dst=[1], time=20, **row).superseded == 1
         graph.set_feeds([])
         graph.write(src=[1], dst=[2], time=200)
@@ -57,14 +57,14 @@ def test_a_slower_feed_replaces_no_imported_feature_of_a_node_that_it_creates_so
 def test_an_export_that_pandas_has_read_is_still_whole(servers):
     cluster = servers(1).up()
     fast, _ = declare(small(cluster, name="default"))
-    fast(src=[9], dst=[1], time=100, ids=[1], x=[[5.0]], create_missing=True)
+    fast(src=[9], dst=[1], time=100, ids=[1], x=[[5.0]], row_time=100, create_missing=True)
     out, _ = export(cluster)
     tables = [pd.read_parquet(out / name) for name in ("nodes", "edges")]
     load(cluster, *tables, time="time", bookmarks=out / "export.json", name="next")
     cluster.must("swap", "default", "next")
 
 
-def test_a_feeds_own_label_gets_the_same_time_in_a_copy_where_another_feed_is_behind(servers):
+def test_a_copy_refuses_a_label_without_a_time_as_its_original_does(servers):
     cluster = servers(1).up()
     old = small(cluster, name="default")
     declare(old)
@@ -73,7 +73,9 @@ def test_a_feeds_own_label_gets_the_same_time_in_a_copy_where_another_feed_is_be
     for graph in old, new:
         fast, _ = writers(graph)
         fast(src=[1, 1], dst=[2, 2], time=[10, 30])
-        fast(ids=[1], x=[[1.0]])
+        with pytest.raises(shoal.InvalidArgument, match="row_time"):
+            fast(ids=[1], x=[[1.0]])
+        fast(ids=[1], x=[[1.0]], row_time=30)
         assert rows(graph, 1, [10, 29, 30]) == [0, 0, 1]
 
 

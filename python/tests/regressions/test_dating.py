@@ -1,5 +1,6 @@
 """No row is lost to a slower feed, and no batch sees what came later."""
 
+import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -38,11 +39,10 @@ def with_logins(cluster, **options):
     return load(cluster, {"account": table, "shop": table}, edges, **options)
 
 
-@pytest.mark.parametrize("is_dated", [False, True])
-def test_a_slower_feeds_row_takes_its_place_before_a_newer_one(cluster, is_dated):
+def test_a_slower_feeds_row_takes_its_place_before_a_newer_one(cluster):
     graph = small(cluster)
     for write, time in zip(declare(graph), [100, 50], strict=True):
-        row = {"ids": [1], "x": [[float(time)]], "row_time": time if is_dated else None}
+        row = {"ids": [1], "x": [[float(time)]], "row_time": time}
         ack = write(src=[1], dst=[2], time=time, **row)
         assert (ack.late, ack.superseded) == (0, 0)
     assert rows(graph, 1, [49, 50, 99, 100, None]) == [0, 50, 50, 100, 100]
@@ -51,36 +51,96 @@ def test_a_slower_feeds_row_takes_its_place_before_a_newer_one(cluster, is_dated
     assert rows(graph, 1, [49, 50, 99, 100, None]) == [0, 50, 50, 100, 100]
 
 
-def test_a_label_without_a_time_comes_after_every_payment(cluster):
+def test_a_graph_with_feeds_takes_no_record_without_a_time(cluster):
+    graph, payment = with_logins(cluster), {PAYS: {"src": [2], "dst": [1], "time": 20}}
+    label = {"nodes": {"account": {"ids": [1], "x": [[1.0]]}}}
+    login = {"edges": {USES: {"src": [1], "dst": [7]}}}
+    first = graph.write(**label, key="before the feeds")
+    cases = [(label, "row_time"), (label | {"edges": payment}, "row_time"), (login, "known_at")]
+    cases += [({"edges": login["edges"] | payment}, "known_at")]
+    cases += [(label | {"edges": payment, "edges_before": [1]}, "row_time")]
+    fast, _ = declare(graph)
+    for write, (records, needed) in itertools.product([fast, graph.write], cases):
+        with pytest.raises(shoal.InvalidArgument, match=f"has feeds.*{needed}"):
+            write(**records, create_missing=True)
+    assert graph.write(**label, key="before the feeds") == first
+    assert fast(edges=payment, create_missing=True).position == first.position + 1
+
+
+def test_a_label_that_is_written_during_a_backlog_is_not_in_its_payments_batch(cluster):
     graph = small(cluster)
+    payments, _ = declare(graph)
+    payments(src=[2], dst=[3], time=10)
+    graph.write(ids=[1], x=[[1.0]], row_time=60)
+    assert payments(src=[1], dst=[2], time=30).late == 0
+    assert rows(graph, 1, [30, 59, 60]) == [0, 0, 1]
+
+
+def test_a_row_without_a_time_holds_from_the_last_edge_also_in_a_new_node(cluster):
+    graph = small(cluster, window=100, drop_idle=True)
+    graph.write(ids=[3, 9], x=[[7.0], [7.0]], src=[9, 3, 1], dst=[1, 1, 2], time=[10, 10, 50])
+    assert (rows(graph, 3, [10, 49, 50]), rows(graph, 9, [9, 10, 50])) == ([0, 0, 7], [None, 7, 7])
+    for time, row in (100, 7), (150, 7), (151, None):
+        graph.write(src=[1], dst=[2], time=time)
+        assert rows(graph, 3, [None]) == rows(graph, 9, [None]) == [row]
+
+
+@pytest.mark.parametrize("is_sequence", [False, True])
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_a_write_waits_while_its_nodes_idleness_is_in_doubt(cluster, is_sequence, is_kept):
+    graph = small(cluster, window=100, drop_idle=True, max_jump=100)
+    graph.write(ids=[3], x=[[7.0]], row_time=0)
     fast, slow = declare(graph)
-    fast(src=[1, 2], dst=[2, 3], time=[10, 30])
-    slow(src=[2], dst=[3], time=2)
-    graph.write(ids=[1], x=[[1.0]])
-    assert rows(graph, 1, [10, 29, 30, None]) == [0, 0, 1, 1]
+    for write, time in (slow, 60), (fast, 60), (fast, 120):
+        write(src=[1], dst=[2], time=time)
+    edges = {"src": [3, 1], "dst": [2, 2], "time": [130, 131], "create_missing": True}
+    edges |= {"edges_before": [] if is_sequence else None}
+    with pytest.raises(shoal.Unavailable, match='ahead of the feed "slow".*may go idle'):
+        fast(**edges, timeout=3)
+    slow(src=[3 if is_kept else 1], dst=[2], time=90)
+    if not is_kept:
+        slow(src=[1], dst=[2], time=101)
+    assert fast(**edges).late == 0
+    assert rows(graph, 3, [110, 130]) == ([7, 7] if is_kept else [None, 0])
+
+
+def test_a_feed_that_leads_by_more_than_a_window_waits_to_create_a_node(cluster):
+    graph = small(cluster, window=100, drop_idle=True, max_jump=100)
+    fast, slow = declare(graph)
+    for time in 60, 120:
+        fast(src=[1], dst=[2], time=time)
+    edge = {"src": [9], "dst": [2], "time": 130, "create_missing": True}
+    with pytest.raises(shoal.Unavailable, match='ahead of the feed "slow".*may go idle'):
+        fast(**edge, timeout=3)
+    slow(ids=[9], x=[[7.0]], row_time=10)
+    slow(src=[1], dst=[2], time=111)
+    fast(**edge)
+    assert rows(graph, 9, [110, 130]) == [None, 0]
 
 
 def test_a_new_nodes_row_is_never_moved_back(cluster):
     graph = small(cluster)
     fast, slow = declare(graph)
-    fast(src=[9], dst=[2], time=100, ids=[9], x=[[100.0]])
+    fast(src=[9], dst=[2], time=100, ids=[9], x=[[100.0]], row_time=100)
     assert rows(graph, 9, [5, 99, 100]) == [None, None, 100]
     slow(src=[9], dst=[2], time=20)
     assert rows(graph, 9, [19, 20, 99, 100]) == [None, 0, 0, 100]
 
 
-def test_a_cache_learns_of_the_row_that_a_sooner_creation_makes_the_newest(cluster):
+def test_a_cache_learns_of_the_newest_row_of_a_node_that_is_created_sooner(cluster):
     graph = small(cluster, name="cached")
     graph.add_features("score", dim=64)
     fast, slow = declare(graph)
-    fast(src=[1, 1], dst=[7, 2], time=[10, 30], ids=[7], features={"score": [[30.0] * 64]})
-    epoch = graph.write(ids=[7], features={"score": [[20.0] * 64]}, row_time=20).epoch
+    row = {"ids": [7], "features": {"score": [[20.0] * 64]}, "row_time": 20}
+    epoch = fast(src=[1], dst=[7], time=10, **row).epoch
     cached = cluster.connect(graph="cached", same_host=False, share_cache=False, min_epoch=epoch)
     for _ in range(20):
         assert cached.sample([7], [1], features=["score"]).features["score"][0, 0] == 20
-    epoch = slow(src=[1], dst=[7], time=5).epoch
-    eventually(lambda: cached.sample([1], [1]).epoch >= epoch)
-    assert cached.sample([7], [1], features=["score"]).features["score"][0, 0] == 30
+    for time, newest in (5, 20), (30, 30):
+        row = {"ids": [7], "features": {"score": [[float(time)] * 64]}, "row_time": time}
+        epoch = slow(src=[1], dst=[7], time=time, **row).epoch
+        eventually(lambda epoch=epoch: cached.sample([1], [1]).epoch >= epoch)
+        assert cached.sample([7], [1], features=["score"]).features["score"][0, 0] == newest
 
 
 def test_feeds_that_write_at_once_create_a_node_at_its_first_edge(cluster):
@@ -303,26 +363,27 @@ def tables(folder, **texts):
     return [f"--{table}={folder / table}.csv" for table in texts]
 
 
-def test_an_ingest_dates_rows_by_its_own_edges_beside_a_faster_feed(cluster, tmp_path):
+def test_ingested_rows_hold_from_their_own_times_beside_a_faster_feed(cluster, tmp_path):
     graph = small(cluster, name="daily")
     declare(graph)[0](src=[2, 6], dst=[3, 3], time=100, create_missing=True)
-    day = {"nodes": "id,x\n1,1\n5,5\n6,6\n", "edges": "src,dst,time\n5,6,5\n1,2,10\n"}
+    day = {"nodes": "id,x,t\n1,1,10\n5,5,5\n6,6,5\n", "edges": "src,dst,time\n5,6,5\n1,2,10\n"}
     ingest(cluster, "daily", "slow", *tables(tmp_path, **day))
     graph.bookmark("slow")
     found = [rows(graph, node, [4, 5, 10]) for node in (1, 5, 6)]
     assert found == [[0, 0, 1], [None, 5, 5], [None, 6, 6]]
 
 
-def test_a_label_among_ingested_lines_follows_a_faster_feed(cluster):
+def test_a_label_among_ingested_lines_needs_a_time_beside_feeds(cluster):
     graph = small(cluster, name="lines")
     declare(graph)[0](src=[1], dst=[3], time=100)
-    lines = [{"src": 1, "dst": 2, "time": 5}] * 20 + [
-        {"id": 1, "x": [1]},
-        {"id": 2, "x": [2], "time": 6},
-    ]
-    ingest(cluster, "lines", "slow", input="".join(json.dumps(it) + "\n" for it in lines))
+    lines = [{"src": 1, "dst": 2, "time": 5}] * 20 + [{"id": 2, "x": [2], "time": 6}]
+    lines += [{"id": 1, "x": [1]}]
+    place = ["--cluster", cluster.address, "--graph", "lines", "--name", "slow"]
+    run = command("ingest", *place, input="".join(json.dumps(it) + "\n" for it in lines))
+    assert run.returncode != 0
+    assert "row_time" in run.stderr
     graph.bookmark("slow")
-    assert (rows(graph, 1, [99, 100]), rows(graph, 2, [5, 6])) == ([0, 1], [0, 2])
+    assert (rows(graph, 1, [None]), rows(graph, 2, [5, 6])) == ([0], [0, 2])
 
 
 @pytest.mark.parametrize("prefix", ["", "account"])
@@ -341,18 +402,18 @@ def test_an_edge_without_a_time_keeps_its_known_at(cluster, tmp_path, way):
     graph = with_logins(cluster, name=f"known-{way}")
     fast, slow = declare(graph)
     fast(edges={PAYS: {"src": [1], "dst": [1], "time": 100}})
-    logins = [{"src": 1, "dst": 7, "known_at": 50}, {"src": 1, "dst": 8, "known_at": None}]
+    logins = [{"src": 1, "dst": 7, "known_at": 50}, {"src": 1, "dst": 8, "known_at": 100}]
     run = partial(ingest, cluster, f"known-{way}", "slow", "--edge-type", ",".join(USES))
     if way == "write":
         for login in logins:
             slow(edges={USES: login | {"src": [1], "dst": [login["dst"]]}}, create_missing=True)
     elif way == "file":
-        run(*tables(tmp_path, edges="src,dst,known_at\n1,7,50\n1,8,\n"))
+        run(*tables(tmp_path, edges="src,dst,known_at\n1,7,50\n1,8,100\n"))
     else:
         run(input="".join(json.dumps(it) + "\n" for it in logins))
     graph.bookmark("slow")
     assert [len(devices(graph, it)) for it in (49, 50, 99, 100)] == [6, 7, 7, 8]
-    assert (graph.clock, graph.created(("device", [7, 8])).tolist()) == (50, [50, 100])
+    assert (graph.clock, graph.created(("device", [7, 8])).tolist()) == (100, [50, 100])
 
 
 def test_rows_with_and_without_times_share_the_writes_of_an_ingest(cluster):
@@ -367,12 +428,10 @@ def test_rows_with_and_without_times_share_the_writes_of_an_ingest(cluster):
 def test_the_last_row_of_a_sequence_wins_behind_an_imported_one_that_is_ahead(cluster, times):
     nodes, name = {"id": [1, 2, 3], "t": [0, 0, 50], "x": [0.0] * 3}, next(NAMES)
     graph = load(cluster, nodes, {"src": [1], "dst": [2], "t": [0]}, name=name)
-    declare(graph)
     lines = [{"id": 3, "x": [at + 1], "time": time} for at, time in enumerate(times)]
     ingest(cluster, name, "fast", input="".join(json.dumps(it) + "\n" for it in lines))
     graph.bookmark("fast")
     assert rows(graph, 3, [50, None]) == [len(times)] * 2
-    graph.set_feeds([])
     graph.write(src=[1], dst=[2], time=60)
     assert rows(graph, 3, [50, None]) == [len(times)] * 2
 
@@ -382,13 +441,12 @@ def test_a_known_at_holds_in_a_sequence_beside_edges_without_one(cluster, direct
     owns, one = ("account", "owns", "card"), {"src": [1], "dst": [1]}
     edges = {PAYS: one | {"t": [0]}, USES: one, owns: one}
     graph = load(cluster, {"account": {"id": [1], "t": [0], "x": [0.0]}}, edges, directed=directed)
-    fast, slow = declare(graph)
-    fast(edges={PAYS: one | {"time": 100}})
+    graph.write(edges={PAYS: one | {"time": 20}})
     edges = {owns: {"src": [6], "dst": [6]}, USES: {"src": [5], "dst": [1], "known_at": [50]}}
-    slow(edges=edges, edges_before=[], create_missing=True)
-    assert graph.created(("account", [5, 6])).tolist() == [50, 100]
+    graph.write(edges=edges, edges_before=[], create_missing=True)
+    assert graph.created(("account", [5, 6])).tolist() == [50, 20]
     assert [users(graph, time) for time in (49, 50, 100)] == [[1], [1, 5], [1, 5]]
-    assert graph.created(("card", [6])).tolist() == [100]
+    assert graph.created(("card", [6])).tolist() == [20]
 
 
 @pytest.mark.parametrize("directed", [False, True])

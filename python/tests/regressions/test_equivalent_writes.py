@@ -66,7 +66,8 @@ def test_feeds_give_the_same_graph_in_any_interleaving(games):
 def test_records_give_the_same_graph_together_and_one_by_one(games):
     for stream, together, alone in games:
         feed = stream.dice.choice([None, "a"])
-        ahead = [stream.edge(stream.start + stream.dice.randrange(30), [PAYS])]
+        stream.has_feeds, least = bool(feed), max(0, 60 - stream.most_lead)
+        ahead = [stream.edge(stream.start + stream.dice.randrange(least, 30), [PAYS])]
         for graph in together, alone:
             graph.set_feeds(["a", "b"] if feed else [])
             write(graph, [ahead[0]._replace(time=stream.start)], feed)
@@ -88,7 +89,8 @@ def test_records_give_the_same_graph_together_and_one_by_one(games):
 
 def test_no_write_changes_a_batch_from_before_the_clock_or_an_earlier_epoch(games):
     for stream, graph, _ in games:
-        graph.set_feeds(FEEDS[:2], idle_after="1h")
+        stream.has_feeds = stream.chance(0.7)
+        graph.set_feeds(FEEDS[:2] * stream.has_feeds, idle_after="1h")
         reached, past, epochs = dict.fromkeys([*FEEDS[:2], None], stream.start), {}, []
         for count in range(1, 49):
             feed = stream.dice.choice(list(reached))

@@ -108,7 +108,8 @@ def test_every_group_of_a_typed_graph_has_zeros_until_then(
         nodes={"card": {"ids": [2], "features": rows, "row_time": 100}}, bookmark=("fast", "", "")
     )
     ends = {"src": [2], "dst": [7]}
-    graph.write(edges={pays: {**ends, "time": 20}, owns: ends}, bookmark=("slow", "", ""))
+    edges = {pays: {**ends, "time": 20}, owns: {**ends, "known_at": 20}}
+    graph.write(edges=edges, bookmark=("slow", "", ""))
 
     names = name, copy_of(cluster, name, tmp_path)
     for name, same_host in itertools.product(names, [False, True]):

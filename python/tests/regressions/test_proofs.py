@@ -278,10 +278,20 @@ def pay(graph: shoal.Graph, time: int, **more: Any) -> shoal.Ack:
 
 def with_an_idle_feed(cluster: Servers) -> shoal.Graph:
     graph = payments(cluster)
-    graph.set_feeds(["nightly"], "2s")
-    pay(graph, 60)
-    eventually(lambda: graph.clock == 60)
+    graph.set_feeds(["nightly", "live"], "2s")
+    # The first feed to return gives the other a grace, which it then has had.
+    eventually(lambda: {it["state"] for it in cluster.status()["clock"]["feeds"]} == {"idle"})
+    follow(graph, 60)
     return graph
+
+
+def follow(graph: shoal.Graph, time: int) -> None:
+    """Keeps the feed `live` at a time, until the other is idle and the clock has followed."""
+    eventually(lambda: live(graph, time).clock == time)
+
+
+def live(graph: shoal.Graph, time: int) -> shoal.Ack:
+    return pay(graph, time, bookmark=("live", "", ""))
 
 
 @pytest.mark.xfail(raises=HeldBack, strict=True, reason="the feed may have woken since the export")
@@ -289,11 +299,11 @@ def with_an_idle_feed(cluster: Servers) -> shoal.Graph:
 def test_a_feed_that_was_idle_holds_nothing_back_in_the_copy(one: Servers) -> None:
     old = with_an_idle_feed(one)
     new = copy(one)
-    assert [pay(old, it).late for it in (80, 70)] == [0, 1]
-    first = pay(new, 80)
+    assert [live(old, it).late for it in (80, 70)] == [0, 1]
+    first = live(new, 80)
     if new.snapshot(first.epoch).clock == 60:
         raise HeldBack
-    assert [first.late, pay(new, 70).late] == [0, 1]
+    assert [first.late, live(new, 70).late] == [0, 1]
 
 
 @pytest.mark.parametrize("woken_at", [None, 55, 65])
@@ -305,19 +315,18 @@ def test_a_copy_waits_for_a_feed_that_its_parent_has_not_left_behind(
     new = copy(one)
     if woken_at:
         pay(old, woken_at, bookmark=("nightly", "", "1"))
-        pay(old, 80)
-        eventually(lambda: old.clock == 80)
+        follow(old, 80)
     # Its feeds cannot have gone idle by the epoch of its first write.
-    epoch = pay(new, 80).epoch
+    epoch = live(new, 80).epoch
     assert new.snapshot(epoch).clock == 60
 
 
 def test_a_copy_waits_for_a_feed_that_may_yet_wake_in_its_parent(one: Servers) -> None:
     old = with_an_idle_feed(one)
     new = copy(one)
-    pay(old, 70)
+    live(old, 70)
     # In the parent, the feed could still write on time from 70 on.
-    assert new.snapshot(pay(new, 80).epoch).clock <= 70
+    assert new.snapshot(live(new, 80).epoch).clock <= 70
 
 
 def test_types_without_nodes_keep_their_features_or_the_lack_of_them(one: Servers) -> None:

@@ -57,8 +57,8 @@ def test_an_epoch_keeps_what_waited_in_every_kind_of_table_through_a_restart(clu
     for time in range(2, 8):
         ends = {"src": [time], "dst": [time]}
         ack = feeds[time % 2](
-            nodes={"account": {"ids": [time], "x": [[float(time)]]}},
-            edges={PAYS: ends | {"dst": [1], "time": time}, USES: ends},
+            nodes={"account": {"ids": [time], "x": [[float(time)]], "row_time": time}},
+            edges={PAYS: ends | {"dst": [1], "time": time}, USES: ends | {"known_at": time}},
             create_missing=True,
         )
         batches[ack.epoch, time] = batch(graph.snapshot(ack.epoch), time)
@@ -94,7 +94,7 @@ def test_edges_without_times_count_as_ahead_of_the_clock(cluster):
     edges = {PAYS: {"src": [1], "dst": [1], "t": [0]}, USES: {"src": IDS, "dst": IDS}}
     fast, slow = declare(load(cluster, None, edges, partitions=1))
     payment = {PAYS: {"src": [1], "dst": [1], "time": 5}}
-    uses = {USES: {"src": np.tile(IDS, 20), "dst": np.repeat(IDS, 20)}}
+    uses = {USES: {"src": np.tile(IDS, 20), "dst": np.repeat(IDS, 20), "known_at": 5}}
     fast(edges=payment)
     write_until_held_back(fast, lambda _: {"edges": uses})
     taken(slow, edges=payment | uses, key="slow")

@@ -102,7 +102,8 @@ def test_the_subgraphs_of_a_batch_share_a_hubs_waiting_edges(servers):
     edges = {PAYS: {"src": ids, "dst": ids % 100, "t": 0 * ids}, USES: {"src": [1], "dst": [9]}}
     graph = load(cluster, None, edges, partitions=1)
     payment = {"src": [1], "dst": [1], "time": 100}
-    declare(graph)[0](edges={PAYS: payment, USES: {"src": ids, "dst": 0 * ids + 9}})
+    logins = {"src": ids, "dst": 0 * ids + 9, "known_at": 100}
+    declare(graph)[0](edges={PAYS: payment, USES: logins})
 
     before = peak_mib(cluster)
     batch = graph.sample(("device", [9] * 1025), [5], input_time=[100] * 1024 + [99])
