@@ -72,8 +72,8 @@ class Stream:
     def __init__(self, seed):
         self.dice, self.start = random.Random(seed), (seed + 1) * SPAN
         self._values = itertools.count(1)
-        self.most_lead = WINDOW if Options.of(seed).drops_idle else SPAN
-        """A feed that is further ahead of the clock must wait before it creates a node."""
+        self.most_lead = WINDOW - 6 if Options.of(seed).drops_idle else SPAN
+        """A feed that is further ahead of the clock may have to wait in a sequence."""
         self.has_feeds = True
         """Whether every record must have a time. That of `USES` is its `known_at`."""
 

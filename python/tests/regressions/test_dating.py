@@ -95,7 +95,7 @@ def test_a_write_waits_while_its_nodes_idleness_is_in_doubt(cluster, is_sequence
         write(src=[1], dst=[2], time=time)
     edges = {"src": [3, 1], "dst": [2, 2], "time": [130, 131], "create_missing": True}
     edges |= {"edges_before": [] if is_sequence else None}
-    with pytest.raises(shoal.Unavailable, match='ahead of the feed "slow".*may go idle'):
+    with pytest.raises(shoal.Unavailable, match=r'ahead of the feed "slow".*may go idle'):
         fast(**edges, timeout=3)
     slow(src=[3 if is_kept else 1], dst=[2], time=90)
     if not is_kept:
@@ -110,7 +110,7 @@ def test_a_feed_that_leads_by_more_than_a_window_waits_to_create_a_node(cluster)
     for time in 60, 120:
         fast(src=[1], dst=[2], time=time)
     edge = {"src": [9], "dst": [2], "time": 130, "create_missing": True}
-    with pytest.raises(shoal.Unavailable, match='ahead of the feed "slow".*may go idle'):
+    with pytest.raises(shoal.Unavailable, match=r'ahead of the feed "slow".*may go idle'):
         fast(**edge, timeout=3)
     slow(ids=[9], x=[[7.0]], row_time=10)
     slow(src=[1], dst=[2], time=111)

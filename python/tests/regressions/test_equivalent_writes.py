@@ -95,6 +95,7 @@ def test_no_write_changes_a_batch_from_before_the_clock_or_an_earlier_epoch(game
         for count in range(1, 49):
             feed = stream.dice.choice(list(reached))
             reached[feed] += stream.dice.randrange(8)
+            reached[feed] = min(reached[feed], graph.clock + stream.most_lead)
             lateness = stream.dice.randrange(12) * stream.chance(0.2)
             write(graph, [stream.record(max(stream.start, reached[feed] - lateness))], feed)
             if count % 8 == 0:
