@@ -42,9 +42,9 @@ class TimedClient(Client):
         times = [self.clock + rng.choice([-40, -3, 0, 1, 2, 3, 4]) for _ in src]
         first = rng.getrandbits(60)
         more.update(time=times, e_id=list(range(first, first + len(times))))
-        # A new node's row may be no later than its first edge, so each row's time is capped by
-        # that.
-        if ids and rng.random() < 0.5:
+        # A graph with feeds takes no row without a time. A new node's row may be no later than its
+        # first edge, so each row's time is capped by that.
+        if ids and (self.spec.feeds or rng.random() < 0.5):
             soonest = {}
             for time, *ends in sorted(zip(times, src, dst, strict=True), reverse=True):
                 soonest.update(dict.fromkeys(ends, time))
@@ -408,11 +408,13 @@ class TimedChecker(Checker):
                         self.counts["races to create a node"] += 1
                 back = [n for n in {*intent["src"], *intent["dst"]} if n in model.rows]
                 self.counts["idle nodes created anew"] += sum(not model.exists(n) for n in back)
+                if doubted := model.in_doubt(intent):
+                    self.note(self.wrong, "10 a write did not wait for a feed", write, doubted)
                 if missing := model.apply(intent):
                     self.note(self.wrong, "6 an edge was committed without its end", write, missing)
                 self.counts["superseded rows"] += model.superseded
                 self.counts["edges ahead"] += sum(time > model.clock for time in intent["time"])
-                if write["superseded"] != model.superseded:
+                if write["superseded"] not in (None, model.superseded):
                     what = "10 an ack counts the superseded wrongly"
                     self.note(self.wrong, what, write, model.superseded)
         self.counts["neighbors before their first row"] += model.unborn

@@ -148,7 +148,6 @@ class TimedModel:
             self.superseded += 1
         else:
             insort(versions, new)
-        self.note(node, new.time)
 
     def note(self, node: int, time: int) -> None:
         self.lists.setdefault(node, [])
@@ -163,6 +162,13 @@ class TimedModel:
         self.latest = max(self.latest, time)
         for node in src, dst:
             self.active[node] = max(self.active.get(node, time), time)
+
+    def in_doubt(self, write: dict) -> set[int]:
+        """A write's nodes that are alive by the clock, and idle by the time of its own feed."""
+        if not self.spec.idle or "feed" not in write:
+            return set()
+        nodes = filter(self.exists, {*write["ids"], *write["src"], *write["dst"]})
+        return {it for it in nodes if self.active[it] < self.reached[write["feed"]] - self.window}
 
     def apply(self, write):
         """Applies a write, and returns any missing nodes for which it should have been refused."""
@@ -188,6 +194,8 @@ class TimedModel:
                 self.create(node, first[node])
             if not self.create(node, start, version, later) and later:
                 self.version(node, later)
+            # Every row is activity, even one that is left out.
+            self.note(node, time)
         for node, time in first.items():
             self.create(node, time)
         for edge in edges:
@@ -210,7 +218,7 @@ class TimedModel:
         if former := self.first_rows[node]:
             insort(versions, former)
         self.first_rows[node] = later
-        self.note(node, later.time if later and self.spec.feeds else time)
+        self.note(node, time)
         return True
 
     def move_clock(self, feed: int | None, latest: int) -> None:
