@@ -360,7 +360,7 @@ def write_all(play: Play, rng: random.Random, order: str, chores: list[Chore]) -
         play.demand(bool(ready), "the feeds wait for each other")
         writer, clock = next_writer(rng, order, ready, model), model.clock
         write = cut(rng, writer, left[writer], most)
-        if given.has_one_graph and not write.is_sequence and model.goes_idle_within(write):
+        if given.has_one_graph and not write.is_sequence and model.may_be_split(write):
             write = replace(write, records=write.records[:1])
         if ADDED not in play.groups and any(ADDED in groups_of(it) for it in write.records):
             play.do(Chore.ADD_GROUP)
