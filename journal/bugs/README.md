@@ -248,6 +248,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [renewal_does_not_free_the_room_of_rule_changes](renewal_does_not_free_the_room_of_rule_changes.md) | With hundreds of windowed relations, the rules cannot be changed 1,000 times | no |
 | [label_written_during_a_backlog_leaks_into_its_own_payment](label_written_during_a_backlog_leaks_into_its_own_payment.md) | A label that was written during a backlog leaked into its own payment | no |
+| [sequence_kept_a_node_that_went_idle_before_its_last_undated_record](sequence_kept_a_node_that_went_idle_before_its_last_undated_record.md) | A sequence kept a node that went idle before its last record | no |
 | [write_that_had_to_wait_could_be_committed_after_its_refusal](write_that_had_to_wait_could_be_committed_after_its_refusal.md) | A write that had to wait could be committed after its refusal | no |
 | [failed_import_of_features_keeps_its_memory_unseen](failed_import_of_features_keeps_its_memory_unseen.md) | A writer's failed import of features kept its memory, unseen | no |
 | [feature_name_is_split_at_its_comma](feature_name_is_split_at_its_comma.md) | A feature's name was split at its comma | no |

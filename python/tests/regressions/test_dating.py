@@ -104,6 +104,12 @@ def test_a_write_waits_while_its_nodes_idleness_is_in_doubt(cluster, is_sequence
     assert rows(graph, 3, [110, 130]) == ([7, 7] if is_kept else [None, 0])
 
 
+def test_a_sequence_is_refused_if_a_node_goes_idle_before_its_last_row_without_a_time(cluster):
+    graph = small(cluster, window=100, drop_idle=True, max_jump=200)
+    with pytest.raises(shoal.InvalidArgument, match="may go idle part way"):
+        graph.write(src=[1], dst=[2], time=101, ids=[3], x=[[7.0]], edges_before=[1])
+
+
 def test_a_feed_that_leads_by_more_than_a_window_waits_to_create_a_node(cluster):
     graph = small(cluster, window=100, drop_idle=True, max_jump=100)
     fast, slow = declare(graph)

@@ -164,10 +164,10 @@ impl Write {
         schema: &Schema,
         active: impl Iterator<Item = Time>,
     ) -> Result<(), Error> {
-        if self.row_order.edges_before.is_none() || !schema.drops_idle() {
+        let order = self.row_order.edges_before.as_ref().filter(|_| schema.drops_idle());
+        let Some((first, clock)) = order.and_then(|it| self.times.span_before_last(it)) else {
             return Ok(());
-        }
-        let Some((first, clock)) = self.times.span_before_last() else { return Ok(()) };
+        };
         if active.fold(first, Time::min) < schema.next_horizon(clock) {
             return invalid("a node may go idle part way through this sequence: split it".into());
         }

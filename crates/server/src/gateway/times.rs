@@ -149,13 +149,12 @@ impl Times {
         Some(WriteTimes { earliest, latest, first_row_after_edge: self.first_row_after_edge })
     }
 
-    /// The earliest and the latest of the times that the writer gave, leaving out the single latest
-    /// one.
-    pub fn span_before_last(&self) -> Option<(Time, Time)> {
-        let mut given = Vec::from_iter(self.all_given());
-        given.sort_unstable();
-        given.pop();
-        given.first().copied().zip(given.last().copied())
+    /// The earliest and the latest time among the records of a sequence, leaving out its last.
+    pub fn span_before_last(&self, edges_before: &[u32]) -> Option<(Time, Time)> {
+        let count = (self.dates.len() + self.rows.len()).checked_sub(1)?;
+        let all = in_order(&self.dates, &self.rows, edges_before).take(count).copied();
+        let mut valid = all.filter(|&it| Timed::is_valid(it));
+        valid.next().map(|first| (first, valid.last().unwrap_or(first)))
     }
 
     /// Refuses a sequence whose records are not in order of time.

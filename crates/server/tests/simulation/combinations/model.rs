@@ -267,9 +267,10 @@ impl Graph {
         let ends = write.src.iter().zip(&write.dst);
         let edges = write.time.iter().zip(ends).map(|(&time, (&src, &dst))| (time, [src, dst]));
         let mut records = Vec::from_iter(edges);
-        let rows = write.row_time.iter().zip(&write.ids).zip(&sequence.edges_before);
-        for ((&time, &id), &before) in rows.rev() {
-            records.insert(records.len().min(before as usize), (time, [id, id]));
+        for (at, (&id, &before)) in write.ids.iter().zip(&sequence.edges_before).enumerate().rev() {
+            let before = records.len().min(before as usize);
+            let so_far = records[..before].last().map_or(self.clock, |it| it.0);
+            records.insert(before, (write.row_time.get(at).copied().unwrap_or(so_far), [id, id]));
         }
         records
     }
