@@ -187,11 +187,7 @@ impl Dice {
         }));
         edges_before.sort_unstable();
         WriteRequest {
-            sequence: Some(Sequence {
-                edges_before,
-                known_at_dates_rows: true,
-                ..Sequence::default()
-            }),
+            sequence: Some(Sequence { edges_before, known_at_dates_rows: true }),
             ..write
         }
     }
