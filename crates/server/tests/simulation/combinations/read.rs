@@ -100,7 +100,8 @@ fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, No
     // Which versions a replica still has from before the window is its own affair, but whose is not.
     let own = &graph.nodes[&ids[&node].0].rows;
     let check_own = |time, row: &[u8]| {
-        assert!(own.contains(&(time, row.to_vec())), "node {} has another's row", ids[&node]);
+        let (id, version) = (ids[&node], (time, row.to_vec()));
+        assert!(own.contains(&version), "node {id} has another's row: {version:?}, not {own:?}");
     };
     view.row_versions(node, Time::MIN, check_own).unwrap();
     Visible {
