@@ -237,9 +237,10 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
             section.rows.extend_from_slice(row);
             section.if_existing.extend((only_if_new && is_new(place)).then_some((node, None)));
         };
-        for (table, rows) in
-            run.tables.iter().filter(|_| !keeps_rows || row_order.finds_no_node(id, place))
-        {
+        // With times, a slower feed's write may turn out to create a node that has a handle already.
+        let may_create = is_new(place) || schema.timed.is_some();
+        let is_sent = !keeps_rows || (may_create && row_order.finds_no_node(id, place));
+        for (table, rows) in run.tables.iter().filter(|_| is_sent) {
             let width = rows.len() / run.places.len();
             add(*table, &rows[(place - run.places.start) * width..][..width], *keeps_rows);
         }
