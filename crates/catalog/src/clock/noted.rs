@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use shoal_types::Time;
 
-use super::{Clock, Feed, PAUSED};
+use super::Clock;
+use super::copies::PAUSED;
+use super::feeds::Feed;
 use crate::backups::Changes;
 
 /// A clock, with the changes to its large tables in place of those. It has no catalog times, which mean nothing in

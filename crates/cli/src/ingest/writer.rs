@@ -80,7 +80,7 @@ impl Writer<'_> {
             let error = match batch.send(target, |write| feed.send(write, progress, after)) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
-                    superseded += ack.superseded;
+                    superseded += ack.superseded.unwrap_or(0);
                     (rules.clock, rules.has_feeds) = (ack.clock.max(batch.latest()), ack.has_feeds);
                     rules.most_records =
                         rules.most_records.saturating_add(rules.most_records.div_ceil(4));

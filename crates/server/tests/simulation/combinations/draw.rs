@@ -116,7 +116,8 @@ impl Dice {
         let mut ends = Vec::from_iter(graph.nodes.keys().chain(&ids).copied());
         ends.extend((0..IDS).filter(|_| self.chance(4)));
         let (edges, rows) = (if ends.is_empty() { 0 } else { self.below(4) }, ids.len());
-        let (has_row_times, has_hints) = (is_timed && self.chance(50), self.chance(30));
+        let has_row_times = is_timed && self.chance(if graph.feeds.is_empty() { 50 } else { 95 });
+        let has_hints = self.chance(30);
         let mut write = WriteRequest {
             key,
             src: (0..edges).map(|_| self.pick(&ends)).collect(),
@@ -152,7 +153,8 @@ impl Dice {
 
     /// A write that is more often a feed's than not.
     pub fn write_of_feed(&mut self, graph: &Graph, key: String) -> WriteRequest {
-        let mut write = self.write(graph, key);
+        let draw = self.pick(&[Self::write, Self::write, Self::write_with_order]);
+        let mut write = draw(self, graph, key);
         let name = self.pick(&FEEDS).into();
         if self.chance(80) {
             write.bookmark = Some(BookmarkMove { name, ..BookmarkMove::default() });
@@ -185,11 +187,7 @@ impl Dice {
         }));
         edges_before.sort_unstable();
         WriteRequest {
-            sequence: Some(Sequence {
-                edges_before,
-                known_at_dates_rows: true,
-                ..Sequence::default()
-            }),
+            sequence: Some(Sequence { edges_before, known_at_dates_rows: true }),
             ..write
         }
     }
