@@ -121,8 +121,12 @@ def test_damage_is_named_and_old_backups_expire(start_cluster: Any, tmp_path: Pa
             named = missing if harmed is None else f"{name} is damaged"
             assert named in failure(verify, tmp_path)
             assert named in failure(restore, cluster, tmp_path, "copy")
+            graphs = {it["name"]: it["history"] for it in cluster.status()["graphs"]}
+            assert not graphs.get("copy")
+            # Otherwise the next attempt would skip the partitions that have arrived.
+            if "copy" in graphs:
+                run(BIN / "shoal", "drop", "copy", "--cluster", cluster.address)
         path.write_bytes(sound)
-    assert [it["name"] for it in cluster.status()["graphs"] if it["history"]] == ["default"]
     assert restore(cluster, tmp_path, "copy", "--epoch", 2).num_edges == 2
 
     written = rows.stat().st_mtime_ns
