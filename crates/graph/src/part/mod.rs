@@ -33,6 +33,8 @@ pub struct Part {
     /// Whether its rows are the past of a group that [nobody can read yet](Group::shown). They keep their times, and
     /// count as activity only through [`NodesPart::active_sources`].
     pub is_backfill: bool,
+    /// Whether such a row is its node's first if it is from the step in which that was created, as from format 15 on.
+    pub fills_first_steps: bool,
     /// Whether its edges with neither a time nor a `known_at` are known no earlier than the latest time that the graph has been given.
     pub edges_follow_latest: bool,
     /// Whether it was converted from a format that kept no `row_time`, so that its rows supersede no later ones.
@@ -44,7 +46,7 @@ pub struct Part {
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars; may_wait, dating, position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps; may_wait, dating, position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.

@@ -74,11 +74,9 @@ impl Split {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let edges_follow_latest = write.times.edges_follow_latest();
-        let mut parts =
-            vec![
-                Part { is_backfill: write.is_backfill, edges_follow_latest, ..Part::default() };
-                schema.partitions as usize
-            ];
+        let (is_backfill, fills_first_steps) = (write.is_backfill, write.is_backfill && uses_15);
+        let empty = Part { is_backfill, fills_first_steps, edges_follow_latest, ..Part::default() };
+        let mut parts = vec![empty; schema.partitions as usize];
         let mut unborn = HashMap::with_capacity(created.len());
         for (&node, &home) in created.iter().zip(homes) {
             let own = &mut parts[home.index()].nodes[node.table].created;

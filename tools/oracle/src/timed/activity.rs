@@ -72,7 +72,8 @@ impl Activity {
         history.advance(None, epoch, write);
 
         self.latest.resize(history.ids.len(), i64::MIN);
-        let touched = write.ends().chain(ids.iter().zip(&row_time));
+        // A new node begins with its row, which also holds from the last edge.
+        let touched = write.ends().chain(write.ids.iter().zip(repeat(&last_edge)));
         for ((&id, &time), node) in touched.zip(known.into_iter().chain(repeat(None))) {
             let node =
                 node.or_else(|| history.number(id)).ok_or(Refused::UnknownNode(id))? as usize;
