@@ -10,7 +10,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
-| [idle_feed_holds_back_the_clock_of_a_copy](idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock | no |
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
 | [ingested_copy_with_a_written_added_group_gets_no_proof](ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
 | [export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested](export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested.md) | An export with nodes that were imported ahead of the clock cannot be ingested whole | no |
@@ -35,6 +34,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [idle_feed_holds_back_the_clock_of_a_copy](idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock (fixed within one cluster) | no |
 | [loop_of_one_batch_counts_as_a_look](loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
 | [ingest_doubles_what_nothing_shows_to_be_old](ingest_doubles_what_nothing_shows_to_be_old.md) | An ingest writes old edges again if nothing shows that they are old | no |
 | [ranks_that_take_turns_are_refused](ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |

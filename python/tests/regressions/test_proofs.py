@@ -268,10 +268,6 @@ def test_a_first_row_from_the_horizons_step_holds_in_the_copy(one: Servers) -> N
         assert rows.features["risk"].tolist() == [[7], [7]]
 
 
-class HeldBack(AssertionError):
-    """A copy's clock has waited for a feed that the original's did not wait for."""
-
-
 def pay(graph: shoal.Graph, time: int, **more: Any) -> shoal.Ack:
     return graph.write(src=[1], dst=[2], time=time, edge_attr=[1.0], e_id=[time], **more)
 
@@ -294,16 +290,29 @@ def live(graph: shoal.Graph, time: int) -> shoal.Ack:
     return pay(graph, time, bookmark=("live", "", ""))
 
 
-@pytest.mark.xfail(raises=HeldBack, strict=True, reason="the feed may have woken since the export")
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 def test_a_feed_that_was_idle_holds_nothing_back_in_the_copy(one: Servers) -> None:
     old = with_an_idle_feed(one)
     new = copy(one)
-    assert [live(old, it).late for it in (80, 70)] == [0, 1]
-    first = live(new, 80)
-    if new.snapshot(first.epoch).clock == 60:
-        raise HeldBack
-    assert [first.late, live(new, 70).late] == [0, 1]
+    follow(old, 80)
+    for graph in old, new:
+        assert graph.snapshot(live(graph, 80).epoch).clock == 80
+        assert live(graph, 70).late == 1
+
+
+def test_only_a_feed_takes_a_copys_clock_to_its_parents(one: Servers) -> None:
+    old = with_an_idle_feed(one)
+    new = copy(one)
+    eventually(lambda: {it["state"] for it in one.status()["clock"]["feeds"]} == {"idle"})
+    one.must("clock", "--move-to", 80)
+    assert old.snapshot(pay(old, 80).epoch).clock == 80
+    assert new.snapshot(pay(new, 80).epoch).clock == 60
+
+
+def test_a_copy_in_another_cluster_waits_for_every_feed(one: Servers, servers: Any) -> None:
+    with_an_idle_feed(one)
+    new = load(servers(1).up(), *export(one)[1])
+    assert new.snapshot(live(new, 80).epoch).clock == 60
 
 
 @pytest.mark.parametrize("woken_at", [None, 55, 65])
@@ -324,9 +333,9 @@ def test_a_copy_waits_for_a_feed_that_its_parent_has_not_left_behind(
 def test_a_copy_waits_for_a_feed_that_may_yet_wake_in_its_parent(one: Servers) -> None:
     old = with_an_idle_feed(one)
     new = copy(one)
-    live(old, 70)
+    follow(old, 70)
     # In the parent, the feed could still write on time from 70 on.
-    assert new.snapshot(live(new, 80).epoch).clock <= 70
+    assert new.snapshot(live(new, 80).epoch).clock == 70
 
 
 def test_types_without_nodes_keep_their_features_or_the_lack_of_them(one: Servers) -> None:

@@ -97,7 +97,7 @@ impl Clock {
         } else if now.uses_15 {
             self.note_waiting(name, now);
         }
-        let slowest = self.slowest(now.at).filter(|it| it.1.reached < own || !now.uses_15);
+        let slowest = self.slowest(now.at).filter(|it| it.1 < own || !now.uses_15);
         let slowest = slowest?.0.clone();
         self.note_waiting(name, now);
         Some(slowest)

@@ -1,8 +1,17 @@
 //! Carries the feeds of an exported graph over to its copy.
+//!
+//! A copy's feeds all begin as active, since one that was idle at the export may have woken. But if the cluster has
+//! the copy's parent, that shows how far the clock may go on without a feed:
+//!
+//! | | the parent | the copy |
+//! | --- | --- | --- |
+//! | at the export, `nightly` is idle | the clock is at 60 | the clock is at 60 |
+//! | `live` writes 70 to the parent | 70 | 60 |
+//! | `live` writes 70 and 80 to the copy | 70 | 70, since `nightly` could still be on time for 75 in the parent |
 
 use std::time::Duration;
 
-use shoal_protocol::status::{ClockStatus, FeedStatus};
+use shoal_protocol::status::{ClockStatus, FeedState, FeedStatus};
 use shoal_types::{Time, Timed};
 
 use super::Clock;
@@ -12,17 +21,20 @@ use super::feeds::Feed;
 const PAUSED: crate::Time = crate::Time(u64::MAX - 1);
 
 impl Clock {
-    /// Goes on with the feeds of the graph that was exported. Their times count only if this has its clock, or
-    /// is empty, and so is yet to be given its records.
-    pub fn resume(&mut self, exported: &ClockStatus) {
+    /// Goes on with the feeds of the graph that was exported. Their times count only if this has its clock.
+    /// Before format 15 they also did if it was empty, and so was yet to be given its records.
+    pub fn resume(&mut self, exported: &ClockStatus, uses_15: bool) {
         let held = exported.time.unwrap_or(Time::MIN);
         let (is_same, is_empty) =
-            (held == self.now, self.now == Time::MIN && !exported.feeds.is_empty());
+            (held == self.now, !uses_15 && self.now == Time::MIN && !exported.feeds.is_empty());
         self.replayed =
             exported.latest.filter(|_| is_empty && !is_same).map(|latest| (held, latest));
         let feed = |&FeedStatus { ref name, reached, had_grace, is_given_up, .. }: &FeedStatus| {
             let reached = reached.filter(|_| is_same || is_empty);
-            (name.clone(), Feed { reached, active: PAUSED, had_grace, is_given_up, loading: None })
+            (
+                name.clone(),
+                Feed { reached, active: PAUSED, had_grace, is_given_up, ..Feed::default() },
+            )
         };
         self.feeds = exported.feeds.iter().map(feed).collect();
         self.idle_after = Duration::from_millis(exported.idle_after_ms);
@@ -30,6 +42,23 @@ impl Clock {
         if let Some(latest) = exported.latest.filter(|&it| is_same && it > self.now) {
             (self.latest, self.ahead_edges) = (latest, exported.ahead_edges);
             self.ahead.insert(latest, exported.ahead_edges);
+        }
+    }
+
+    /// The feeds that are idle in this copy's `parent`, and have got no further there.
+    pub fn idle_in(&self, parent: &Self, at: crate::Time) -> impl Iterator<Item = &String> {
+        let is_idle = move |(name, own): &(&String, &Feed)| {
+            let there = parent.feeds.get(*name).filter(|it| it.reached == own.reached);
+            there.is_some_and(|it| parent.state_of(it, at) == FeedState::Idle)
+        };
+        self.feeds.iter().filter(is_idle).map(|(name, _)| name)
+    }
+
+    /// Notes that the parent's clock is at `time`, and that this copy has all that these feeds have written there.
+    /// Their next records are known no sooner in the parent, so they need not hold the copy back before that.
+    pub fn follow_parent(&mut self, names: Vec<String>, time: Time) {
+        for name in names {
+            self.feeds.entry(name).and_modify(|it| it.passed = Some(time));
         }
     }
 

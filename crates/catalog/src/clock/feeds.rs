@@ -23,12 +23,14 @@ pub(super) struct Feed {
     pub active: crate::Time,
     /// Whether it has had a grace since it last wrote.
     pub had_grace: bool,
+    /// In a copy, how far the parent's clock has gone on without it. See [`Clock::follow_parent`].
+    pub passed: Option<Time>,
     /// In format 14: when it last wrote rows before it had given any time. They kept it active until the room ahead
     /// of the clock ran out, and it was given up.
     pub loading: Option<crate::Time>,
     pub is_given_up: bool,
 }
-shoal_wire::message! { Feed { 1: reached, 2: active, 60: loading, 61: is_given_up, 200: had_grace } }
+shoal_wire::message! { Feed { 1: reached, 2: active, 60: loading, 61: is_given_up, 200: had_grace, 220: passed } }
 
 impl Clock {
     /// Replaces the feeds. One that was declared before keeps the time that it has reached.
@@ -104,10 +106,13 @@ impl Clock {
         self.feeds.get(name?)
     }
 
-    /// The feed that holds the clock back.
-    pub(super) fn slowest(&self, at: crate::Time) -> Option<(&String, &Feed)> {
+    /// The feed that holds the clock back, and the time at which it does.
+    pub(super) fn slowest(&self, at: crate::Time) -> Option<(&String, Option<Time>)> {
+        // Only a feed moves the clock, so the parent's takes it no further than some feed has come here.
+        let furthest = self.feeds.values().filter_map(|it| it.reached).max();
         let busy = self.feeds.iter().filter(|(_, feed)| self.state_of(feed, at) != FeedState::Idle);
-        busy.min_by_key(|(_, feed)| feed.reached)
+        let held = busy.map(|(name, feed)| (name, feed.reached.max(feed.passed.min(furthest))));
+        held.min_by_key(|&(_, time)| time)
     }
 
     /// Makes a `change` to the writer with this bookmark, if it is a feed. If all were idle, the others get a grace.
@@ -121,7 +126,7 @@ impl Clock {
         self.feeds.get_mut(name).map(change);
     }
 
-    fn state_of(&self, feed: &Feed, at: crate::Time) -> FeedState {
+    pub(super) fn state_of(&self, feed: &Feed, at: crate::Time) -> FeedState {
         match at.since(feed.active.max(feed.loading.unwrap_or_default())) {
             _ if feed.active > at => FeedState::Waiting,
             silence if silence < self.idle_after => FeedState::Active,

@@ -72,8 +72,8 @@ pub(crate) struct Clock {
     pub filled_until: BTreeMap<shoal_types::TableId, Time>,
     /// Whether the graph is a copy that has had no write yet. Until then none of its feeds goes idle.
     is_paused: bool,
-    /// While an export is ingested into this graph, which began empty: its clock, and its latest time. The feeds hold
-    /// nothing back before that clock, and the ingest's writes leave the graph paused.
+    /// Only formats 13 and 14 set this, while an export was ingested into an empty graph: its clock, and its latest time.
+    /// The feeds hold nothing back before that clock, and the ingest's writes leave the graph paused.
     replayed: Option<(Time, Time)>,
 }
 shoal_wire::message! {
@@ -164,7 +164,7 @@ impl Clock {
     fn follow(&mut self, now: Moment) {
         self.move_to(match (self.replayed, self.slowest(now.at)) {
             (Some((held, _)), _) => self.latest.min(held),
-            (None, Some((_, feed))) => feed.reached.unwrap_or(Time::MIN),
+            (None, Some((_, held))) => held.unwrap_or(Time::MIN),
             (None, None) if self.has_feeds() && now.uses_15 => self.now,
             (None, None) => self.latest,
         });

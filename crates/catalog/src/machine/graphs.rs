@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shoal_protocol::bookmarks::{PARENT, Parent};
 use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{DEFAULT_GRAPH, MAX_GRAPHS, check_graph_name};
@@ -201,6 +202,11 @@ impl Catalogs {
                 order => naming.push((at, order)),
             }
         }
+        for (&id, (_, commands)) in &by_graph {
+            if commands.iter().any(|it| it.commit().is_some()) {
+                self.follow_parent(id);
+            }
+        }
         let has_feeds = |it: &Catalog| u64::from(it.has_feeds());
         let with_feeds: u64 = self.graphs.values().map(has_feeds).sum();
         for (id, graph) in &mut self.graphs {
@@ -234,6 +240,28 @@ impl Catalogs {
             }
         }
         verdicts
+    }
+
+    /// Lets a copy's clock go on without the feeds that its parent has left behind. See [`crate::clock`].
+    fn follow_parent(&mut self, id: GraphId) {
+        let left_behind = |copy: &Catalog| {
+            let clock =
+                copy.clock.as_ref().filter(|it| it.has_feeds() && copy.state.layout.uses(15))?;
+            let Parent(parent, mark) = Parent::decode(copy.bookmarks.get(PARENT))?;
+            let parent = self.graphs.get(&parent).filter(|it| it.state.holds(mark))?;
+            let parents = parent.clock.as_ref().filter(|it| it.now() > clock.now())?;
+            // The times of a copy in another unit cannot be compared with its parent's.
+            let unit = |it: &Catalog| it.state.schema().and_then(|it| it.timed?.unit);
+            let idle =
+                clock.idle_in(parents, parent.state.now).filter(|_| unit(copy) == unit(parent));
+            let same = idle.filter(|it| copy.bookmarks.get(it) == parent.bookmarks.get(it));
+            Some((same.cloned().collect(), parents.now()))
+        };
+        if let Some((names, time)) = self.graphs.get(&id).and_then(left_behind)
+            && let Some(clock) = self.graphs.get_mut(&id).and_then(|it| it.clock.as_mut())
+        {
+            clock.follow_parent(names, time);
+        }
     }
 
     fn becoming(mut self, result: &[u8]) -> Self {

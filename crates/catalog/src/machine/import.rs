@@ -116,7 +116,7 @@ impl Catalog {
         self.clock =
             self.state.schema().and_then(|schema| Some(Clock::at(schema.timed?.first_clock)));
         if let (Some(exported), Some(clock)) = (self.imported_clock.take(), &mut self.clock) {
-            clock.resume(&exported);
+            clock.resume(&exported, self.state.layout.uses(15));
         }
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;
