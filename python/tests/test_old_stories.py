@@ -8,6 +8,7 @@ import json
 from pathlib import Path
 from typing import Any
 
+import pyarrow.parquet as pq
 import pytest
 
 import shoal
@@ -63,6 +64,16 @@ def test_all_that_a_release_stored_survives(version: int, tmp_path: Path) -> Non
                 assert stories.digests(story, newest) == answered["settled"], story.name
 
 
+def pass_the_last_edge(cluster: str, story: Story, export: Path) -> None:
+    """The recorded import took the clock there, since format 11 marks no edge as ahead."""
+    graph = shoal.connect(cluster, timeout=PATIENCE, graph=story.name)
+    assert graph.clock == json.loads((export / "export.json").read_text())["clock"], story.name
+    tables = map(pq.read_table, export.glob("edges/**/*.parquet"))
+    times = [it for table in tables if "time" in table.schema.names for it in table["known_at"]]
+    last = max(it.as_py() for it in times)
+    run(BIN / "shoal", "clock", "--cluster", cluster, "--graph", story.name, "--move-to", last)
+
+
 @pytest.mark.parametrize("version", VERSIONS)
 def test_the_exports_of_a_release_are_imported(version: int, tmp_path: Path) -> None:
     packed = Path(stories.__file__).with_name(f"format-{version}.tar.xz")
@@ -73,6 +84,8 @@ def test_the_exports_of_a_release_are_imported(version: int, tmp_path: Path) -> 
             export = graphs[story.name]["export"]
             options = ["--graph", story.name, *stories.import_options(export["advice"])]
             run(BIN / "shoal", "import", "--cluster", cluster.address, *options, cwd=tmp_path)
+            if version == 11 and story.has_feeds:
+                pass_the_last_edge(cluster.address, story, tmp_path / "exports" / story.name)
             copy = shoal.connect(cluster.address, timeout=PATIENCE, graph=story.name).snapshot()
             # From format 13 on, an export is the whole graph.
             expected = export["contents" if version >= 13 else "imported"]
