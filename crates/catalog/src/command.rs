@@ -13,6 +13,7 @@ use shoal_protocol::status::ClockStatus;
 use shoal_protocol::version::Versions;
 use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, PartitionId, Position, Schema, TableId};
 
+use crate::backups::{Key, Page, PageRequest, Resume};
 use crate::{
     BookmarkMove, ClusterId, Digest, Graph, Homes, Incarnation, Listing, Move, PartitionSet,
     Receipt, Refusal, Standing, Unsettled, WriteId, WriteTimes,
@@ -306,13 +307,15 @@ pub enum Command {
         /// As in [`Command::Unpin`].
         known_version: Option<u64>,
     },
-    /// Says that a writer which has been held up is trying again. It gets the [`Refusal::Ahead`] that
-    /// its commit would get.
+    /// Says that a writer which has been held up is trying again. It is refused if its commit
+    /// would have to wait.
     Retry {
         /// The name of the write's bookmark.
         bookmark: Option<String>,
         /// As [`WriteTimes::latest`].
         latest: shoal_types::Time,
+        /// As [`Commit::active_since`], but for all of the write's nodes, if they have been looked up.
+        active_since: Option<shoal_types::Time>,
     },
     /// Changes nothing. Gives [`Outcome::ClockStatus`].
     ReadClock,
@@ -343,6 +346,12 @@ pub enum Command {
     },
     /// Says that a hidden group is about to get rows up to this time. Those do not move the clock.
     NoteBackfill(shoal_types::Time),
+    /// Reads the log for a backup. This and the next two need format 15.
+    ReadPage(PageRequest),
+    /// Reads some of the keys of the writes up to this one, ending with its own.
+    ReadKeys(Position),
+    /// Makes an unfinished import go on from the epoch of a backup.
+    Resume(Resume),
 }
 shoal_wire::oneof! {
     Command {
@@ -364,10 +373,11 @@ shoal_wire::oneof! {
         27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
         230: Expire { 1: before },
         30: ImportBookmarks(1: it), 31: ImportClock(1: it),
-        50: SetFeeds { 1: names, 2: idle_after, 3: nonce, 4: known_version }, 51: Retry { 1: bookmark, 2: latest },
+        50: SetFeeds { 1: names, 2: idle_after, 3: nonce, 4: known_version }, 51: Retry { 1: bookmark, 2: latest, 200: active_since },
         52: ReadClock, 53: PauseFeeds, 54: Stalled { 1: bookmark, 2: at },
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce, 5: known_version },
         71: ChangeRules { 1: change, 2: nonce, 3: known_version }, 72: NoteBackfill(1: it),
+        250: ReadPage(1: it), 251: ReadKeys(1: it), 252: Resume(1: it),
     }
 }
 
@@ -436,6 +446,10 @@ pub struct Commit {
     pub bookmark: Option<BookmarkMove>,
     /// Its times, if the writer gave any.
     pub times: Option<WriteTimes>,
+    /// Whether it has a row, and an edge, for which the writer gave no time of any kind. A backfill has neither.
+    pub has_undated_rows: bool,
+    /// See `has_undated_rows`.
+    pub has_undated_edges: bool,
     /// The groups of features that it writes, each with whether it is being [backfilled](shoal_types::Group::shown).
     /// The write is refused if that has changed, or the group has been dropped.
     pub groups: Vec<(TableId, bool)>,
@@ -445,7 +459,8 @@ pub struct Commit {
 shoal_wire::message! {
     Commit {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
-        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups, 25: backfilled
+        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups, 25: backfilled,
+        200: has_undated_rows, 201: has_undated_edges
     }
 }
 
@@ -514,11 +529,16 @@ pub enum Outcome {
     Group(TableId, Epoch),
     /// An epoch that has the rules that were asked for.
     Rules(Epoch),
+    /// What a backup has asked for.
+    Page(Box<Page>),
+    /// The keys of some writes, oldest first.
+    Keys(Vec<Key>),
 }
 shoal_wire::oneof! {
     Outcome {
         1: Done, 2: Added(1: it), 3: Started { 1: incarnation, 2: epoch }, 4: Placed(1: it),
         5: Committed(1: it), 6: Clock(1: it), 7: Bookmark(1: it), 8: Homes(1: it),
         9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it), 30: Group(1: a, 2: b), 31: Rules(1: it),
+        250: Page(1: it), 251: Keys(1: it),
     }
 }

@@ -43,6 +43,9 @@ pub struct ClusterStatus {
     pub edge_types: Vec<RelationStatus>,
     /// The graph's clock and feeds, if it has times and the catalog answers.
     pub clock: Option<ClockStatus>,
+    /// The graph's newest backup, if it has had one.
+    #[serde(default)]
+    pub backup: Option<BackupStatus>,
     /// The version of the formats that the cluster uses, if the server that was asked knows it.
     pub format_version: Option<u8>,
     /// The catalog's members.
@@ -140,6 +143,17 @@ pub struct GraphStatus {
     pub healthy: bool,
 }
 
+/// A graph's newest backup.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The last epoch that it can restore.
+    pub epoch: Epoch,
+    /// It has every write that was acknowledged more than this many seconds ago.
+    pub age: f64,
+    /// Whether it was made with `--follow`, and so should be only seconds old.
+    pub follows: bool,
+}
+
 /// The clock of a graph with times. Times and their differences are in the graph's unit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockStatus {
@@ -173,11 +187,14 @@ pub struct FeedStatus {
     pub reached: Option<Time>,
     /// Whether the clock waits for it.
     pub state: FeedState,
-    /// Whether its rows no longer keep it active, because the room ahead of the clock ran out before it gave a time.
+    /// Whether another feed's return has given it a new `idle_after` since it last wrote.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_grace: bool,
+    /// In format 14, whether its rows no longer kept it active, because the room ahead of the clock ran out before it gave a time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_given_up: bool,
 }
-shoal_wire::message! { FeedStatus { 1: name, 2: reached, 3: state, 60: is_given_up } }
+shoal_wire::message! { FeedStatus { 1: name, 2: reached, 3: state, 60: is_given_up, 200: had_grace } }
 
 /// What a feed is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

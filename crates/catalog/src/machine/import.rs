@@ -5,7 +5,6 @@ use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
 use crate::births::Register;
-use crate::bookmarks::Bookmarks;
 use crate::clock::Clock;
 use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
@@ -27,9 +26,10 @@ impl Catalog {
         if servers.is_empty() {
             return invalid("no server is serving; start or add one first");
         }
-        // Any bookmarks are those of the unfinished import that this one replaces.
-        (self.bookmarks, self.imported_clock) = (Bookmarks::default(), None);
+        // These are of the unfinished import or restore that this one replaces.
+        (self.bookmarks, self.imported_clock, self.keys, self.resumption) = Default::default();
         let layout = self.edit();
+        layout.restored_epoch = None;
         layout.servers.values_mut().for_each(|server| server.places = Some(width));
         let placements = first_placement::place(layout, schema.partitions, width, &servers);
         let graph = Graph { schema, fingerprint, placements, manifests: None };
@@ -60,7 +60,10 @@ impl Catalog {
     pub(super) fn import_clock(&mut self, clock: &ClockStatus) -> Verdict {
         if self.require_graph().is_err() {
             let mut clock = clock.clone();
-            clock.feeds.iter_mut().for_each(|it| it.is_given_up &= self.state.layout.uses(14));
+            for feed in &mut clock.feeds {
+                feed.is_given_up &= self.state.layout.uses(14);
+                feed.had_grace &= self.state.layout.uses(15);
+            }
             self.imported_clock = Some(clock);
         }
         Ok(Outcome::Done)
@@ -100,6 +103,7 @@ impl Catalog {
         if !weak.is_empty() {
             return Err(Refusal::NotDurable(weak));
         }
+        let restored = self.note_to_resume()?;
 
         if let Some(graph) = &mut self.edit().graph {
             graph.manifests = Some(manifests);
@@ -113,10 +117,11 @@ impl Catalog {
         self.clock =
             self.state.schema().and_then(|schema| Some(Clock::at(schema.timed?.first_clock)));
         if let (Some(exported), Some(clock)) = (self.imported_clock.take(), &mut self.clock) {
-            clock.resume(&exported);
+            clock.resume(&exported, self.state.layout.uses(15));
         }
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;
+        restored.into_iter().for_each(|note| self.resume(note));
         Ok(Outcome::Done)
     }
 

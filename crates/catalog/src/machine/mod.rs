@@ -6,6 +6,7 @@
 //! form the next epoch. An entry makes no epoch unless it commits a write, moves the graph's clock or
 //! changes its groups of features.
 
+mod backups;
 mod clock;
 mod commits;
 mod features;
@@ -21,6 +22,7 @@ mod readers;
 mod roster;
 mod rules;
 mod saves;
+mod write_times;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +33,7 @@ use shoal_protocol::status::ClockStatus;
 use shoal_types::{Epoch, Position, Schema};
 
 use self::late_changes::{LastChanges, Subject};
+use crate::backups::{Followers, Resumption};
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
 use crate::clock::Clock;
@@ -78,12 +81,16 @@ pub struct Catalog {
     imported_clock: Option<ClockStatus>,
     /// They share the memory for what is ahead of their clocks. It is counted anew before each entry.
     other_graphs_with_feeds: u64,
+    followers: Followers,
+    /// Set while the graph is being restored from a backup.
+    resumption: Option<Resumption>,
 }
 shoal_wire::message! {
     Catalog {
         1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
         8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals, 30: replaced, 60: last_changes,
-        20: begun, 21: is_swapped_out, 45: imported_clock; other_graphs_with_feeds
+        20: begun, 21: is_swapped_out, 45: imported_clock, 1260: followers, 1261: resumption;
+        other_graphs_with_feeds
     }
 }
 
@@ -140,7 +147,8 @@ impl Catalog {
                 _ => {}
             }
         }
-        self.clock.iter_mut().for_each(|clock| clock.tick(self.state.now));
+        let now = self.moment();
+        self.clock.iter_mut().for_each(|clock| clock.tick(now));
         record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
         for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
             if let Command::ChangeRules { change, nonce, known_version } = command {
@@ -165,7 +173,7 @@ impl Catalog {
             }
             self.state.log.records.push_back(Arc::new(record));
         }
-        self.checkpoints.cut(&mut self.state, Epoch(0));
+        self.checkpoints.cut(&mut self.state, Epoch(0), self.followers.stored());
         self.state.saves.expire(self.state.now, self.state.log.base);
         self.checkpoints.thin_if_due(&mut self.state, before);
         verdicts
@@ -210,7 +218,7 @@ impl Catalog {
             Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
             Command::Save { by, saves } => self.order_saves(*by, saves),
             Command::CutLog { through } => {
-                self.checkpoints.cut(&mut self.state, *through);
+                self.checkpoints.cut(&mut self.state, *through, self.followers.stored());
                 self.checkpoints.thin(&mut self.state, *through);
                 Ok(Outcome::Done)
             }
@@ -243,8 +251,13 @@ impl Catalog {
                 *known_version,
                 |this| this.set_feeds(names, *idle_after),
             ),
-            Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
+            Command::Retry { bookmark, latest, active_since } => {
+                self.retry(bookmark.as_deref(), *latest, *active_since)
+            }
             Command::NoteBackfill(latest) => self.note_backfill(*latest),
+            Command::ReadPage(request) => self.read_page(request),
+            Command::ReadKeys(last) => self.read_keys(*last),
+            Command::Resume(step) => self.take_resume_step(step),
             Command::ReadClock => self.read_clock(),
             Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
@@ -279,7 +292,7 @@ impl Catalog {
     }
 
     fn acknowledge(&self, Remembered { epoch, position, clock }: Remembered) -> Ack {
-        let has_feeds = self.clock.as_ref().is_some_and(Clock::has_had_feeds);
+        let has_feeds = self.clock.as_ref().is_some_and(|it| it.has_had_feeds);
         Ack { epoch, position, clock, has_feeds, mark: self.state.layout.lineage.mark(epoch) }
     }
 

@@ -53,6 +53,15 @@ impl Replicas {
         self.read_answer::<Q>(to, answer)
     }
 
+    /// Has this server answer a question, for a caller that is not a server.
+    pub(crate) async fn ask_itself<Q: Question>(
+        &self,
+        graph: GraphId,
+        question: Q,
+    ) -> Result<Q::Answer, Problem> {
+        self.ask(graph, self.ports.me.server, question).await
+    }
+
     /// Decodes what a server has answered to a question of this kind.
     pub(crate) fn read_answer<Q: Question>(
         &self,
@@ -212,7 +221,7 @@ impl Replicas {
         let until = Instant::now() + Superseded::WAIT;
         let count = |(partition, (epoch, write))| async move {
             let replica = self.slot(partition)?.serving_at(epoch, until).await?;
-            (replica.applied() >= epoch).then(|| replica.superseded(write))
+            (replica.applied() >= epoch).then(|| replica.superseded(write))?
         };
         futures::future::join_all(parts.into_iter().map(count)).await
     }

@@ -6,7 +6,7 @@
 //! that case, and the graph does not depend on which write came first.
 //!
 //! A group of the import has a first row for each node, which is zeros unless the creating write has one for
-//! the time of the creation. A group that was added later has rows only for the nodes that were written there.
+//! the time of the creation, or one [without a time](shoal_types::dating). A group that was added later has rows only for the nodes that were written there.
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -16,7 +16,7 @@ use crate::part::{RowTraits, RowsPart};
 use crate::state::RowsState;
 use crate::time::tables::TimeTables;
 use crate::time::waitlist::{self, Item, Role};
-use crate::{Part, Position, Time};
+use crate::{Part, Position, RowSteps, Time};
 
 /// A row that an epoch commits.
 #[derive(Clone, Copy)]
@@ -89,6 +89,7 @@ impl<'a> Births<'a> {
     }
 
     /// Whether a row keeps its node from being idle. One that is only for a new node does not, unless it finds none.
+    /// A gateway sends an empty row beside it, which does.
     pub fn is_activity(&self, (part, slots): Placed, at: usize) -> bool {
         !part.traits(at).contains(RowTraits::ONLY_IF_NEW)
             || self.open.get(&slots[at]).is_some_and(|it| it.is_new)
@@ -167,7 +168,7 @@ impl<'a> Births<'a> {
         &self,
         group: &'a RowsState,
         (part, slots): Placed<'a, '_>,
-        &Part { position: write, is_backfill, .. }: &Part,
+        &Part { position: write, is_backfill, fills_first_steps, .. }: &Part,
         rows: &mut Vec<Arrival<'a>>,
     ) {
         let zeros = |slot, time| {
@@ -183,6 +184,13 @@ impl<'a> Births<'a> {
             })
         };
         let creation = |&slot: &u32| Some((slot, self.open.get(&slot)?.creates_at?));
+        let steps = fills_first_steps.then(|| group.schema.row_steps());
+        // The past of a new group may have a row that its node had from the first moment.
+        let is_innate = |time, created| {
+            let is_in_first_step = |it: &RowSteps| it.floor(created) < time && time < created;
+            (time == created || steps.as_ref().is_some_and(is_in_first_step))
+                && created <= self.clock
+        };
         rows.reserve(slots.len());
         let mut owed = HashMap::from_iter(self.created.iter().filter_map(creation));
         for (at, &slot) in slots.iter().enumerate() {
@@ -193,18 +201,22 @@ impl<'a> Births<'a> {
                 Arrival { slot, time, given, role: Role::Plain, follows_imported, bytes, write };
             let is_for_new = traits.contains(RowTraits::ONLY_IF_NEW);
             let Some((_, created)) = creation(&slot) else {
-                // The past of a new group may have a row that its node had from the first moment.
-                let is_innate =
-                    is_backfill && self.may_wait && time == self.of(slot) && time <= self.clock;
+                let is_innate = is_backfill && self.may_wait && is_innate(time, self.of(slot));
                 let time = if is_innate { Time::MIN } else { time };
                 let role = self.role_in_existing(slot, part.unless_created_at.get(at).copied());
                 rows.extend(role.filter(|_| !is_for_new).map(|role| Arrival { time, role, ..row }));
                 continue;
             };
+            let is_stored_twice = traits.contains(RowTraits::IS_ALSO_FIRST) && time > created;
             let may_be_first = !traits.contains(RowTraits::FOLLOWS)
                 && self.time_if_first(part, at, &self.open[&slot]) == created;
-            if may_be_first && owed.remove(&slot).is_some() {
-                rows.push(Arrival { time: created, role: Role::First(created), ..row });
+            let is_first = (may_be_first || is_stored_twice) && owed.remove(&slot).is_some();
+            rows.extend(is_first.then_some(Arrival {
+                time: created,
+                role: Role::First(created),
+                ..row
+            }));
+            if is_first && !is_stored_twice {
                 let otherwise = Arrival { role: Role::IfOlder(created), ..row };
                 rows.extend((self.may_wait && !is_for_new).then_some(otherwise));
                 continue;
