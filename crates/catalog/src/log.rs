@@ -11,8 +11,10 @@
 //! that it touches. So a mirror thins its log from that table alone, and [`Log::covers`] means the same
 //! whether the log has gaps or not.
 
+use std::cmp::Ordering::{Greater, Less};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_types::dating::Dating;
 use shoal_types::{Epoch, PartitionId, Position, Settlement};
@@ -160,6 +162,13 @@ impl Log {
         let first =
             self.records.binary_search_by(|record| record.at.cmp(&at)).unwrap_or_else(|it| it);
         (first..self.records.len()).find_map(|index| self.records[index].writes.first()?.clock)
+    }
+
+    /// The last epoch in the log that is at least `age` old at the catalog time `now`, or else the base.
+    pub fn last_as_old_as(&self, age: Duration, now: Time) -> Epoch {
+        let order = |it: &Arc<EpochRecord>| if now.since(it.at) >= age { Less } else { Greater };
+        let count = self.records.binary_search_by(order).unwrap_or_else(|count| count);
+        count.checked_sub(1).map_or(self.base, |last| self.records[last].epoch)
     }
 
     /// Drops the oldest record. `partitions` is the graph's number of partitions.

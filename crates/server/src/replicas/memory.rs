@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use shoal_catalog::State;
 use shoal_graph::{Damage, Epoch, PartitionId, Replica, Size};
 use tokio::time::{Instant, sleep};
 
@@ -100,7 +99,7 @@ impl Replicas {
     /// versions that are no longer read. Blocks.
     fn evict(&self) {
         let state = self.ports.state();
-        let in_use = oldest_in_use(&state);
+        let in_use = state.log.last_as_old_as(IN_USE, state.now);
         // The budget also has the replicas of other graphs. Skip those, since `in_use` is an epoch of
         // this graph.
         let replicas = self.budget.divide(&*self.ports.disk);
@@ -154,9 +153,4 @@ impl Replicas {
             }
         }
     }
-}
-
-fn oldest_in_use(state: &State) -> Epoch {
-    let old = state.log.after(Epoch(0)).take_while(|record| state.now.since(record.at) >= IN_USE);
-    old.last().map_or(state.log.base(), |record| record.epoch)
 }

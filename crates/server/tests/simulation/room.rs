@@ -161,7 +161,7 @@ fn a_partition_without_a_majority_keeps_no_more_moves_of_the_clock_than_fit() {
                 world.decide(shoal_catalog::Command::MoveClock(time)).await.unwrap();
             }
             world.write(A, &world.compose(&[(node, node)], &[])).await.unwrap();
-            sleep(20 * SECOND).await;
+            sleep(if round % 10 == 0 { 50 * SECOND } else { SECOND / 10 }).await;
         }
         let state = world.state();
         assert!(state.log.epochs() <= 32_768 + 1000, "the log holds {} epochs", state.log.epochs());
