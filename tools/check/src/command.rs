@@ -57,7 +57,7 @@ struct Local {
     /// How many faults each cluster suffers.
     #[arg(long, default_value_t = 10)]
     faults: usize,
-    /// The kinds of fault to choose from [default: all].
+    /// The kinds of fault to choose from [default: all but those of feeds].
     #[arg(long, value_delimiter = ',', value_parser = fault_names())]
     only: Vec<Fault>,
     /// How many servers. Given several numbers, seeds take them in turn.
@@ -162,7 +162,10 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
     let temporary =
         || std::env::temp_dir().join(format!("shoal-check-{:08x}", rand::random::<u32>()));
     let zones = local.zones || local.only.contains(&Fault::ZoneDown);
-    let all = Fault::ALL.iter().copied().filter(|&it| zones || it != Fault::ZoneDown);
+    let all = Fault::ALL
+        .iter()
+        .copied()
+        .filter(|&it| (zones || it != Fault::ZoneDown) && !it.needs_feeds());
     let campaign = Campaign {
         program,
         dir: local.dir.clone().unwrap_or_else(temporary),

@@ -52,12 +52,6 @@ pub struct Variant {
     pub many_groups: bool,
 }
 
-impl Variant {
-    fn time_rules(self, seed: u64) -> Option<TimeRules> {
-        self.timed.then(|| TimeRules::of(seed, self.long, self.feeds))
-    }
-}
-
 /// One run on a local cluster.
 pub struct Trial<'a> {
     /// The `shoal` binary whose servers are tried.
@@ -86,10 +80,7 @@ impl Trial<'_> {
     /// Starts a cluster, loads it, harms it, and stops it. Each restore begins another record.
     pub fn run(&self) -> anyhow::Result<Vec<Record>> {
         let mut random = StdRng::seed_from_u64(self.seed);
-        let has_feeds = self.variant.time_rules(self.seed).is_some_and(|it| it.has_feeds);
-        let kinds =
-            Vec::from_iter(self.kinds.iter().copied().filter(|it| has_feeds || !it.needs_feeds()));
-        let planned_faults = faults::deal(&kinds, self.faults, &mut random);
+        let planned_faults = faults::deal(self.kinds, self.faults, &mut random);
         let mut plan = Plan::new(self.program, self.dir, self.servers);
         plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
         // The judge must know for how long a partition has no majority, so no repair may end that early.
@@ -237,7 +228,7 @@ fn import(
     address: &str,
     seed: u64,
     least_partitions: usize,
-    variant @ Variant { timed, typed, long, .. }: Variant,
+    Variant { timed, typed, long, feeds, .. }: Variant,
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let (nodes, edges, dim) = if long && !typed { LONG } else { (3000, 20_000, dim) };
@@ -245,7 +236,7 @@ fn import(
         graph: Spec { shape: Shape::Payments, nodes, edges, dim, seed, rows: Default::default() },
         directed: seed % 4 == 3,
         merge: seed % 7 >= 5 && !timed,
-        time: variant.time_rules(seed),
+        time: timed.then(|| TimeRules::of(seed, long, feeds)),
         typed,
         partitions: least_partitions as u32 + (seed % 3) as u32,
         owners: Default::default(),
