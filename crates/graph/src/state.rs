@@ -35,6 +35,8 @@ pub(crate) struct State {
     pub times: Vec<TimeTables>,
     /// What only earlier epochs need of that which has waited for the clock.
     pub waited: Arc<waited::Files>,
+    /// The clock up to which that has left memory. What has been moved since is in both places.
+    pub forgotten: Time,
     /// For each relation, in the schema's order.
     pub lists: Vec<ListsState>,
     /// For each group that some readable epoch has, or a later one will.
@@ -107,6 +109,20 @@ impl State {
     /// The memory of what has waited for the clock, and no longer does.
     pub fn reached_bytes(&self) -> u64 {
         self.times.iter().map(|it| it.reached_bytes(self.timeline().last().clock)).sum()
+    }
+
+    /// The part of that which no checkpoint has moved to the disk.
+    pub fn unmoved_bytes(&self) -> u64 {
+        let moved = self.times.iter().map(|it| it.reached_bytes(self.waited.clock));
+        self.reached_bytes().saturating_sub(moved.sum())
+    }
+
+    /// Forgets what has been moved to the disk up to a clock, and what none of its epochs needs.
+    pub fn forget_waited(&mut self, moved: Time) {
+        self.forgotten = self.forgotten.max(moved);
+        for (times, nodes) in self.times.iter_mut().zip(&self.nodes) {
+            times.forget_waited(&self.readable.epochs, &nodes.timeline, self.forgotten);
+        }
     }
 
     /// How many nodes it is keeping, for any epoch.

@@ -14,6 +14,7 @@ mod births;
 mod checkpoint;
 mod draft;
 mod groups;
+mod lingering;
 mod load;
 mod merge;
 mod nodes;
@@ -246,6 +247,7 @@ impl Replica {
             logged: layout.logged,
             nodes,
             times,
+            forgotten: waited.clock,
             waited: waited.into(),
             lists,
             rows,

@@ -48,7 +48,10 @@ impl Recalled {
                 }
             }
         }
-        for tables in &state.times {
+        // What lingers in memory is in the files too.
+        let mut rest = state.clone();
+        rest.forget_waited(state.waited.clock);
+        for tables in &rest.times {
             for (table, ahead) in tables.ahead.iter() {
                 entries.extend(ahead.runs_at(epoch, clock).map(|run| (table, run)));
             }
@@ -65,16 +68,6 @@ impl Recalled {
         all.ahead.iter_mut().for_each(|(_, it)| it.update_index(clock));
         all.waiting.iter_mut().for_each(|(_, it)| it.update_index(clock));
         Ok(all)
-    }
-
-    /// All that a state has in memory. That serves each of its epochs that needs no file.
-    fn of(state: &State) -> Self {
-        let mut all = Self::default();
-        for tables in &state.times {
-            tables.ahead.iter().for_each(|(table, it)| all.ahead[table] = it.clone());
-            tables.waiting.iter().for_each(|(table, it)| all.waiting[table] = it.clone());
-        }
-        all
     }
 
     /// The state in which its epoch is read. It is right for no other.
@@ -101,8 +94,6 @@ impl Recalled {
 #[derive(Default)]
 pub(super) struct Cache {
     epochs: VecDeque<Cached>,
-    /// What memory held before the last checkpoint, for the batches that were under way then.
-    lingering: Option<Lingering>,
     /// The memory that they may take. The first is kept in any case.
     pub limit: u64,
 }
@@ -114,33 +105,8 @@ struct Cached {
     unused_evictions: u32,
 }
 
-/// It serves the epochs up to `last` whose clocks are not before `moved`.
-pub(super) struct Lingering {
-    last: Epoch,
-    moved: Time,
-    recalled: Arc<Recalled>,
-    /// At least the memory that later states do not share.
-    bytes: u64,
-}
-
-impl Lingering {
-    /// What a state has in memory, before a checkpoint takes from it what the clock has reached.
-    pub fn of(state: &State) -> Self {
-        let (recalled, last, moved) = (Recalled::of(state), state.applied, state.waited.clock);
-        let indexes = recalled.waiting.values().map(|it| it.index().live_bytes());
-        let indexes = indexes.chain(recalled.ahead.values().map(|it| it.index().live_bytes()));
-        let bytes = state.reached_bytes() + indexes.sum::<u64>();
-        Self { last, moved, recalled: recalled.into(), bytes }
-    }
-}
-
 impl Cache {
-    /// What waited at an epoch, which has this clock.
-    pub fn get(&mut self, epoch: Epoch, clock: Time) -> Option<Arc<Recalled>> {
-        if let Some(it) = self.lingering.as_ref().filter(|it| epoch <= it.last && it.moved <= clock)
-        {
-            return Some(it.recalled.clone());
-        }
+    pub fn get(&mut self, epoch: Epoch) -> Option<Arc<Recalled>> {
         let found = self.epochs.remove(self.epochs.iter().position(|it| it.epoch == epoch)?)?;
         self.epochs.push_front(Cached { unused_evictions: 0, ..found });
         Some(self.epochs[0].recalled.clone())
@@ -154,21 +120,13 @@ impl Cache {
         }
     }
 
-    /// Keeps it for a while, if there is room. Each live batch is at an epoch of its own, which would otherwise be recalled.
-    pub fn linger(&mut self, lingering: Lingering) {
-        self.lingering = None;
-        self.lingering = (self.bytes() + lingering.bytes <= self.limit).then_some(lingering);
-    }
-
-    /// Forgets the epochs that are no longer read. Few reads are of an epoch before `in_use`.
-    pub fn evict(&mut self, in_use: Epoch) {
-        let is_short = self.bytes() > self.limit;
-        self.lingering.take_if(|it| is_short || it.last <= in_use);
+    /// Forgets the epochs that are no longer read.
+    pub fn evict(&mut self) {
         self.epochs.iter_mut().for_each(|it| it.unused_evictions += 1);
         self.epochs.retain(|it| it.unused_evictions <= UNUSED_EVICTIONS);
     }
 
     pub fn bytes(&self) -> u64 {
-        self.epochs.iter().map(|it| it.bytes).chain(self.lingering.iter().map(|it| it.bytes)).sum()
+        self.epochs.iter().map(|it| it.bytes).sum()
     }
 }

@@ -95,7 +95,7 @@ impl Replica {
             store.pack();
         }
         self.evict_lists();
-        self.recalls.cache.lock().evict(in_use);
+        self.evict_waited(in_use);
     }
 
     /// Whether some rows have not been loaded since the replica was opened, and there is room for them.

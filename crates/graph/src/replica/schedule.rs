@@ -60,7 +60,7 @@ impl Replica {
     pub fn wants_checkpoint(&self) -> bool {
         let manifest = self.manifest.load();
         let kept = manifest.layout.kept.narrowed(&self.wanted.load(), manifest.epoch);
-        self.unsaved_bytes().max(self.leaving_bytes()) >= UNSAVED_BYTES
+        self.unsaved_bytes().max(self.unmoved_bytes()) >= UNSAVED_BYTES
             || (kept != manifest.layout.kept
                 && self.row_memory().unsaved_bytes == 0
                 && self.stores().any(|it| it.awaits_expiry(&kept, &|it| self.horizon_at(it))))

@@ -6,8 +6,9 @@ use parking_lot::Mutex;
 
 use super::Replica;
 use super::checkpoint::take_small;
+use super::lingering::Lingering;
 use super::pending::Pending;
-use super::recalled::{Cache, Lingering, Recalled};
+use super::recalled::{Cache, Recalled};
 use super::saver::{Pacer, Saver};
 use super::work::Work;
 use crate::disk::folder::Kind;
@@ -25,6 +26,7 @@ const FILE_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub(super) struct Recalls {
     pub cache: Mutex<Cache>,
+    lingering: Lingering,
     /// Held while the files are read, so that readers of one epoch read them once.
     turn: Mutex<()>,
 }
@@ -38,26 +40,28 @@ impl Replica {
     }
 
     /// Sets how much memory is kept for what waited at earlier epochs. The last of those that was read is kept anyway.
+    /// Unless this is 0, what a checkpoint has moved to the disk leaves memory only with a later [`Replica::evict`].
     pub fn limit_recalled_memory(&self, bytes: u64) {
         self.recalls.cache.lock().limit = bytes;
     }
 
     /// Whether [`Replica::view`] would have to read the disk for this epoch.
     pub fn must_recall(&self, epoch: Epoch) -> bool {
-        let state = self.state.load();
-        lacks_what_waited(&state, epoch) && self.recalled(&state, epoch).is_none()
-    }
-
-    fn recalled(&self, state: &State, epoch: Epoch) -> Option<Arc<Recalled>> {
-        self.recalls.cache.lock().get(epoch, state.timeline().at(epoch).clock)
+        lacks_what_waited(&self.state.load(), epoch)
+            && self.recalls.cache.lock().get(epoch).is_none()
     }
 
     /// Gives a state what waited at one of its readable epochs.
     pub(super) fn recall(&self, state: Arc<State>, epoch: Epoch) -> Result<Arc<State>, ViewError> {
         if !lacks_what_waited(&state, epoch) {
+            // An old pin at which nothing waited holds nothing back.
+            if state.waited.clock > Time::MIN && state.forgotten <= state.timeline().at(epoch).clock
+            {
+                self.recalls.lingering.note_read(epoch);
+            }
             return Ok(state);
         }
-        let cached = || self.recalled(&state, epoch).map(Ok);
+        let cached = || self.recalls.cache.lock().get(epoch).map(Ok);
         let recalled = cached().unwrap_or_else(|| {
             let _turn = self.recalls.turn.lock();
             cached().unwrap_or_else(|| {
@@ -72,6 +76,12 @@ impl Replica {
     }
 
     /// The memory of what the next checkpoint will move to the disk.
+    pub(super) fn unmoved_bytes(&self) -> u64 {
+        let does_move = self.manifest.load().layout.waited.is_some();
+        if does_move { self.state.load().unmoved_bytes() } else { 0 }
+    }
+
+    /// The same with what earlier ones have moved, and still lingers.
     pub(super) fn leaving_bytes(&self) -> u64 {
         let does_move = self.manifest.load().layout.waited.is_some();
         if does_move { self.state.load().reached_bytes() } else { 0 }
@@ -146,24 +156,34 @@ impl Replica {
         Ok(Files::of(dir, manifest)?)
     }
 
-    /// Gives a state the files of a manifest that has been committed. It forgets what those have, and what none of
-    /// its epochs needs.
+    /// Gives a state the files of a manifest that has been committed. It forgets what none of its epochs needs, and what
+    /// those files have unless that may linger.
     pub(super) fn adopt_waited(&self, state: &mut State, files: Files) {
-        if state.waited.clock < files.clock && state.times.iter().any(TimeTables::has_had_to_wait) {
-            self.recalls.cache.lock().linger(Lingering::of(state));
-        }
         let before = std::mem::replace(&mut state.waited, files.into());
         let mut kept = state.waited.all.iter().peekable();
         for (file, _) in before.all.iter().filter(|it| kept.next_if_eq(it).is_none()) {
             self.folder.keep_while_used(file, &before);
         }
-        for (times, nodes) in state.times.iter_mut().zip(&state.nodes) {
-            times.forget_waited(&state.readable.epochs, &nodes.timeline, state.waited.clock);
+        let may_linger = self.recalls.cache.lock().limit > 0 && state.reached_bytes() > 0;
+        if may_linger && before.clock < state.waited.clock {
+            self.recalls.lingering.note_move(state.waited.clock);
+        }
+        state.forget_waited(if may_linger { Time::MIN } else { state.waited.clock });
+    }
+
+    /// Frees what only epochs that are no longer read need. See [`Replica::evict`].
+    pub(super) fn evict_waited(&self, in_use: Epoch) {
+        self.recalls.cache.lock().evict();
+        let state = self.state.load_full();
+        let clock_at = |epoch| state.timeline().at(state.readable.epochs.first_from(epoch)).clock;
+        if let Some(moved) = self.recalls.lingering.evict(in_use, clock_at) {
+            self.publish(&mut self.applier.lock(), |state| state.forget_waited(moved));
         }
     }
 }
 
 fn lacks_what_waited(state: &State, epoch: Epoch) -> bool {
-    let needed = || state.waited.needed_at(epoch, state.timeline().at(epoch).clock);
-    !state.waited.all.is_empty() && needed().next().is_some()
+    let is_lacking =
+        |clock| clock < state.forgotten && state.waited.needed_at(epoch, clock).next().is_some();
+    !state.waited.all.is_empty() && is_lacking(state.timeline().at(epoch).clock)
 }

@@ -50,6 +50,7 @@ fn every_epoch_keeps_its_contents_and_replicas_write_the_same_files() {
         let mut pair = moving(seed);
         let dirs = [(); 2].map(|()| copy(&pair.replica.checkpoint()));
         let [plain, mut restarted] = dirs.each_ref().map(|it| Replica::open(it.path()).unwrap());
+        pair.replica.limit_recalled_memory(seed % 2);
         let (mut pins, mut horizon, mut number) = (Vec::new(), Epoch::IMPORT, 0);
         for _ in 0..40 {
             let (epoch, clock, part) = next_write(&mut pair);
@@ -69,6 +70,9 @@ fn every_epoch_keeps_its_contents_and_replicas_write_the_same_files() {
                 while replica.take_step(&mut |_| ()).unwrap() {}
             }
             assert_eq!(pair.replica.checkpoint().manifest(), restarted.checkpoint().manifest());
+            if number % 3 == 0 {
+                (0..5).for_each(|_| pair.replica.evict(Epoch(epoch.0 - 2)));
+            }
             restarted = Replica::open(dirs[1].path()).unwrap();
             for at in pins.iter().copied().chain((horizon.0..=epoch.0).map(Epoch)) {
                 let [right, one, other] =
@@ -142,20 +146,29 @@ fn long_lists_that_wait_for_many_epochs_are_right_at_each_of_them() {
 }
 
 #[test]
-fn a_checkpoint_sends_no_batch_that_is_under_way_to_the_disk_if_there_is_room() {
+fn checkpoints_send_no_batch_that_is_under_way_to_the_disk_and_what_they_moved_soon_leaves_memory()
+{
     let mut pair = moving(2);
     pair.replica.save_alone(Some(Work::Waited), &mut |_| ()).unwrap();
-    for limit in [u64::MAX, 1, u64::MAX] {
-        let first = pair.replica.applied().next();
-        (0..12).for_each(|_| drop(pair.write(1, 5, 60)));
-        pair.replica.limit_recalled_memory(limit);
-        pair.replica.save_alone(None, &mut |_| ()).unwrap();
-        pair.write(1, 5, 60);
-        assert_eq!(pair.replica.must_recall(Epoch(first.0 + 6)), limit == 1);
-        pair.check_all();
-        pair.replica.evict(first);
-        assert_eq!(pair.replica.must_recall(Epoch(first.0 + 6)), limit == 1);
-        (0..=10).for_each(|_| pair.replica.evict(pair.replica.applied()));
-        assert!(pair.replica.must_recall(Epoch(first.0 + 6)));
+    pair.replica.limit_recalled_memory(1);
+    for (is_read, evictions) in [(true, 12), (false, 1)] {
+        (0..6).for_each(|_| drop(pair.write(1, 5, 60)));
+        let batch = pair.replica.applied();
+        for _ in 0..2 {
+            (0..6).for_each(|_| drop(pair.write(1, 5, 60)));
+            pair.replica.save_alone(None, &mut |_| ()).unwrap();
+        }
+        // These epochs must be recalled, while later ones linger.
+        (2..batch.0 - 6).for_each(|epoch| pair.check(Epoch(epoch)));
+        let before = pair.replica.fixed_bytes();
+        for _ in 0..evictions {
+            assert!(!pair.replica.must_recall(batch));
+            is_read.then(|| pair.check(batch));
+            pair.replica.evict(pair.replica.applied());
+        }
+        (0..4).for_each(|_| pair.replica.evict(pair.replica.applied()));
+        assert!(pair.replica.must_recall(batch) && pair.replica.fixed_bytes() < before);
+        pair.check(batch);
     }
+    pair.check_all();
 }
