@@ -9,6 +9,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [copy_counts_fewer_superseded_rows](copy_counts_fewer_superseded_rows.md) | A copy does not count a hidden row that its original leaves out | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
 | [ingested_copy_with_a_written_added_group_gets_no_proof](ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
