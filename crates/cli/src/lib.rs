@@ -20,6 +20,7 @@ mod generator;
 mod graphs;
 mod import;
 mod import_features;
+mod import_worker;
 mod ingest;
 mod keys;
 pub mod logging;
@@ -62,6 +63,9 @@ enum Command {
     Down(down::Args),
     /// Load a graph into a cluster.
     Import(import::Args),
+    /// Run some of an import's tasks. Only a server starts this.
+    #[command(hide = true)]
+    ImportWorker(import_worker::Args),
     /// Give a live graph a new group of features, with its past.
     ImportFeatures(import_features::Args),
     /// Stream files or standard input into a live graph, each record exactly once.
@@ -108,6 +112,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Import(args) => import::run(args),
+            Self::ImportWorker(args) => import_worker::run(args),
             Self::ImportFeatures(args) => import_features::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Export(args) => export::run(args),
@@ -160,6 +165,9 @@ pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitC
         let after = args.iter().position(|arg| arg == "import").map_or(args.len(), |at| at + 1);
         args.splice(after..after, flags.into_iter().map(OsString::from));
         parsed = parse(&args);
+        if let Ok(Cli { command: Command::Import(import), .. }) = &mut parsed {
+            import.words = args.split_off(after);
+        }
     }
     let cli = match parsed {
         Ok(cli) => cli,

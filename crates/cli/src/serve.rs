@@ -54,6 +54,13 @@ pub struct Args {
     /// to every server.
     #[arg(long, env = "SHOAL_NO_READERS", value_parser = clap::builder::FalseyValueParser::new())]
     no_readers: bool,
+    // This lets large imports of files run on the servers' machines: see benchmarks/import. It is off because whoever
+    // may import could then read those files with this server's rights. Name the places that hold only inputs. See
+    // journal/staged-import.md.
+    /// The folders, or URLs such as s3://bucket/graphs, below which this server may read the input of an import,
+    /// separated by commas.
+    #[arg(long, value_name = "PLACES", env = "SHOAL_IMPORT_FROM", value_delimiter = ',')]
+    import_from: Vec<String>,
     // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 70
     // batches a second with TLS, and 92 over plain sockets. They are off because they must first be
     // made and handed out. Use them on any server that listens beyond loopback. See
@@ -81,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         retention,
         replace_after,
         no_readers,
+        import_from,
         keys,
         insecure,
     } = args;
@@ -99,6 +107,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         retention,
         replace_after,
         takes_readers: !no_readers,
+        import_from,
         keys,
         insecure,
     };

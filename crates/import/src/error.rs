@@ -7,7 +7,7 @@ use tonic::{Code, Status};
 pub enum Error {
     /// The fault is with the input, or with this machine.
     #[error(transparent)]
-    Build(#[from] shoal_partition::Error),
+    Build(shoal_partition::Error),
     /// The cluster did not answer in time. The import can be taken up where it stopped.
     #[error(
         "{0}. Check the servers with `shoal status`, then run the same command again to go on."
@@ -22,6 +22,14 @@ pub enum Error {
     /// The token is missing or wrong, or does not allow an import.
     #[error("{0}")]
     Unauthorized(String),
+}
+
+impl From<shoal_partition::Error> for Error {
+    fn from(error: shoal_partition::Error) -> Self {
+        use shoal_partition::Error::Crew;
+        let Crew(error) = error else { return Self::Build(error) };
+        error.downcast().map_or_else(|other| Self::Build(Crew(other)), |own| *own)
+    }
 }
 
 impl Error {

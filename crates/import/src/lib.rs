@@ -1,6 +1,6 @@
 //! Loads a graph into a cluster.
 //!
-//! [`shoal_partition`] reads, checks and partitions the whole input before the cluster hears of it,
+//! [`shoal_partition`] reads, checks and partitions the whole input before the catalog hears of it,
 //! so bad input changes nothing. Then, in rounds, the importer asks which replicas lack which
 //! partitions, builds those, and sends each as soon as it is built. One catalog entry commits the
 //! graph, which until then no one can see.
@@ -8,78 +8,40 @@
 //! The importer keeps no record of what it has sent: the servers know, and the plan's fingerprint
 //! tells them that a second run is the same import. So a killed importer, a killed server and a lost
 //! disk are all repaired by one more round, and several importers can each take a [`Share`].
+//!
+//! A large import runs on the servers' machines (`crew`). A worker that is killed is started again, and finds its
+//! files. If those are lost, the import starts over on the other machines, and still skips what was sent.
 
 mod cluster;
+mod crew;
 mod error;
+mod options;
 mod share;
 mod sizing;
 mod upload;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::sync::Arc;
 
 use serde::Serialize;
 use shoal_partition::source::{Input, Names};
-use shoal_partition::{Contents, Partitioner, Plan, Progress, Report, Silent};
-use shoal_protocol::Dialer;
+use shoal_partition::{Crew, Partitioner, Plan, Progress, Report, Silent, Site};
 use shoal_protocol::limits::COMPANION_PREFIX;
-use shoal_protocol::status::ClockStatus;
-use shoal_types::{PartitionId, PastRules};
+use shoal_types::PartitionId;
 
 use crate::cluster::{Cluster, Placement};
+use crate::crew::hiring::Hiring;
+use crate::crew::servers::Servers;
 use crate::upload::Uploader;
 
+pub use crew::session::{Loan, Session};
 pub use error::Error;
+pub use options::{Bookmarks, Options, Workers};
 pub use share::Share;
 pub use shoal_partition::{self as partition, source};
 
 /// The most rounds of sending. A further round is needed only when a server has lost what it was sent.
 const MAX_ROUNDS: usize = 5;
-
-/// How to import.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The name that the graph gets in the cluster.
-    pub graph: String,
-    /// How many partitions to make. By default, that follows the graph's size and the servers' memory.
-    pub partitions: Option<u32>,
-    /// The settings that shape the graph, and the resources that building it may use.
-    pub build: shoal_partition::Options,
-    /// The partitions that this importer builds and sends.
-    pub share: Share,
-    /// How long to go on trying when the cluster, or most of a partition's replicas, do not answer.
-    pub patience: Duration,
-    /// Makes the connections.
-    pub dialer: Dialer,
-    /// The value of each bookmark that the graph is to have from the moment it appears.
-    pub bookmarks: Bookmarks,
-    /// What an exported graph held, and the further bookmarks that this one gets if it holds the same.
-    pub proof: Option<(Contents, Bookmarks)>,
-    /// The steps and the horizons of that graph.
-    pub past_rules: Option<PastRules>,
-    /// Its feeds.
-    pub feeds: Option<ClockStatus>,
-}
-
-/// The value of each bookmark, by its name.
-pub type Bookmarks = BTreeMap<String, Vec<u8>>;
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            graph: shoal_protocol::limits::DEFAULT_GRAPH.to_owned(),
-            partitions: None,
-            build: shoal_partition::Options::default(),
-            share: Share::ALL,
-            patience: Duration::from_secs(60),
-            dialer: Dialer::default(),
-            bookmarks: BTreeMap::new(),
-            proof: None,
-            past_rules: None,
-            feeds: None,
-        }
-    }
-}
 
 /// What an import has done.
 #[derive(Clone, Debug, Serialize)]
@@ -130,14 +92,18 @@ pub fn import_with_progress<'a>(
     let names =
         input.names().filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
     let build = shoal_partition::Options { format: survey.format, ..options.build.clone() };
-    let mut plan = Plan::new(input, partitions, &build, progress)?;
-    options.past_rules.iter().try_for_each(|past| plan.inherit(past))?;
-    survey.fingerprint.into_iter().for_each(|begun| plan.go_on_with(begun));
-    let outcome = names
-        .map_or(Ok(()), |names| import_names(addresses, names, options, progress))
-        .and_then(|()| load(&cluster, (&plan, survey.format), options, progress));
+    let site = Arc::new(Site::open(input.clone(), partitions, &build)?);
+    let hiring =
+        Hiring { cluster: &cluster, survey: &survey, input: &input, site: &site, partitions };
+    let outcome = hiring.insist(|servers| {
+        let mut plan = Plan::at(Arc::clone(&site), servers.map(|it| it as &dyn Crew), progress)?;
+        options.past_rules.iter().try_for_each(|past| plan.inherit(past))?;
+        survey.fingerprint.into_iter().for_each(|begun| plan.go_on_with(begun));
+        names.map_or(Ok(()), |names| import_names(addresses, names, options, progress))?;
+        load(&cluster, (&plan, survey.format), servers)
+    });
     if outcome.as_ref().is_err_and(Error::may_pass)
-        && let Some(dir) = plan.suspend()
+        && let Some(dir) = site.suspend()
     {
         progress.note(&format!("the work done so far is kept in {}", dir.display()));
     }
@@ -169,6 +135,7 @@ fn import_names(
         bookmarks: BTreeMap::new(),
         proof: None,
         feeds: None,
+        invocation: None,
         ..options.clone()
     };
     match import(addresses, names, &own) {
@@ -183,9 +150,9 @@ fn import_names(
 fn load(
     cluster: &Cluster<'_>,
     (plan, format): (&Plan<'_>, u32),
-    options: &Options,
-    progress: &dyn Progress,
+    servers: Option<&Servers<'_>>,
 ) -> Result<Imported, Error> {
+    let Cluster { options, progress, .. } = *cluster;
     let mut bookmarks = options.bookmarks.clone();
     if let Some((exported, proof)) = &options.proof {
         match exported.warning_for(&plan.contents()?) {
@@ -210,6 +177,7 @@ fn load(
     let mut wanted = mine(placement.lacking(|replicas| replicas));
     for _ in 0..MAX_ROUNDS {
         if !placement.committed {
+            servers.iter().for_each(|it| it.deliver_to(&placement));
             let uploader = Uploader::new(cluster, &placement);
             match plan.build(placement.graph, &wanted, progress, |built| uploader.send(built)) {
                 // Another importer may have committed the graph, or a replica may have moved, so ask

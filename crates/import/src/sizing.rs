@@ -5,6 +5,10 @@ use shoal_protocol::proto::SurveyReply;
 use shoal_types::sizing;
 
 pub(crate) fn partitions(survey: &SurveyReply, input: &Input<'_>) -> u32 {
+    sizing::default_partitions(survey.servers, survey.memory_bytes, graph_bytes(input))
+}
+
+pub(crate) fn graph_bytes(input: &Input<'_>) -> u64 {
     let of_nodes = input.node_types.iter().map(|it| {
         sizing::graph_bytes((it.nodes.shape().nodes, it.nodes.row_bytes() as u64), (0, 0))
     });
@@ -13,5 +17,5 @@ pub(crate) fn partitions(survey: &SurveyReply, input: &Input<'_>) -> u32 {
         let edge_data_bytes = 8 * (u64::from(time) + u64::from(ids)) + 4 * u64::from(attr_dim);
         sizing::graph_bytes((0, 0), (shape.edges, edge_data_bytes))
     });
-    sizing::default_partitions(survey.servers, survey.memory_bytes, of_nodes.chain(of_edges).sum())
+    of_nodes.chain(of_edges).sum()
 }

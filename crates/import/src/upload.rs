@@ -24,7 +24,7 @@ use crate::cluster::{CALL_TIMEOUT, Cluster, Placement, RETRY_PAUSE, answer};
 
 const CHUNK_BYTES: u64 = 256 << 10;
 /// How long a server that is not needed for a majority is waited for.
-const GRACE: Duration = Duration::from_secs(3);
+pub(crate) const GRACE: Duration = Duration::from_secs(3);
 /// An upload slower than this is treated as stuck, and is restarted from the bytes already sent.
 const MIN_BYTES_PER_S: u64 = 1 << 20;
 

@@ -1,64 +1,38 @@
-//! Divides an import's memory limit among its steps and threads.
+//! Divides a worker's memory limit among the tasks that it runs at once.
 
-use crate::{Error, Result};
+use serde::{Deserialize, Serialize};
 
-/// How the memory limit is divided. The tables with an entry for each node are held throughout.
-/// Depending on the step, the rest goes to threads' buffers, to the graph of clusters, or to the
-/// directories of the partitions being built.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Budget {
-    /// How many threads may hold buffers at once.
-    pub threads: usize,
-    /// How many partitions may be built at once.
-    pub builders: usize,
-    /// What each thread may fill with the records that it sorts or spills.
-    pub buffer_bytes: usize,
+/// The memory for the program itself, and for whatever does not grow with the graph.
+pub(crate) const FIXED_BYTES: u64 = 96 << 20;
+/// The least size of a task's buffer. A task takes as much again for decoding, fetching and sending.
+const MIN_BUFFER_BYTES: u64 = 16 << 20;
+
+/// The memory that the tasks of one stage need.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Need {
+    /// What each task must hold.
+    pub table_bytes: u64,
+    /// The buffer with which a task is fastest. With less, it sorts on disk or writes smaller frames.
+    pub buffer_bytes: u64,
+    /// What the one task that has the longest list takes besides.
+    pub hub_bytes: u64,
 }
 
-impl Budget {
-    /// The most bytes for each node that the tables of any step take.
-    const NODE_BYTES: u64 = 32;
-    /// What each takes besides, once ranks and handles may not fit in 32 bits.
-    const WIDE_NODE_BYTES: u64 = 2;
-    /// The memory for the program itself, and for whatever does not grow with the graph.
-    const FIXED_BYTES: u64 = 96 << 20;
-    /// The least memory that a thread needs: its buffer, and as much again for decoding and
-    /// sending.
-    const THREAD_BYTES: u64 = 32 << 20;
-    /// The usual limit on a thread's buffer. Larger buffers are no faster.
-    const MAX_BUFFER_BYTES: u64 = 64 << 20;
-    /// The bytes for each id while a directory is built: its id and handle, and its slot in the
-    /// hash table or its last activity.
-    const DIRECTORY_ID_BYTES: u64 = 33;
+impl Need {
+    /// The least memory with which the stage can run, besides [`FIXED_BYTES`].
+    pub fn least_bytes(self) -> u64 {
+        self.table_bytes + 2 * MIN_BUFFER_BYTES
+    }
 
-    /// Divides `memory_bytes` for a graph of this many nodes and partitions. `assigning_bytes` is what
-    /// giving the nodes their partitions needs, besides the tables. `lists` is how many lengths of
-    /// lists are kept, which only a graph with types does.
-    pub fn new(
-        memory_bytes: u64,
-        [nodes, lists]: [u64; 2],
-        partitions: u32,
-        assigning_bytes: u64,
-    ) -> Result<Self> {
-        let wide_bytes = if nodes >= 1 << 31 { Self::WIDE_NODE_BYTES } else { 0 };
-        let tables = nodes * (Self::NODE_BYTES + wide_bytes)
-            + lists * size_of::<u32>() as u64
-            + Self::FIXED_BYTES;
-        let builder = Self::THREAD_BYTES + nodes / u64::from(partitions) * Self::DIRECTORY_ID_BYTES;
-        let needed_bytes = tables + builder.max(assigning_bytes);
-        if memory_bytes < needed_bytes {
-            return Err(Error::Memory { nodes, needed_bytes });
-        }
-        let spare = memory_bytes - tables;
-        let threads = (spare / Self::THREAD_BYTES).min(rayon::current_num_threads() as u64);
-        // The edges are sorted in at most 256 buckets, so a huge graph has large buckets. Its buffers
-        // may grow to a byte for each node, because a bucket that does not fit in one is read several
-        // times.
-        let useful = Self::MAX_BUFFER_BYTES.max(nodes);
-        Ok(Self {
-            threads: threads as usize,
-            builders: threads.min(spare / builder) as usize,
-            buffer_bytes: (spare / threads / 2).min(useful) as usize,
-        })
+    /// How many of so many `tasks` may run at once, and the size of the buffer of each.
+    pub fn divide(self, memory_bytes: u64, tasks: usize) -> (usize, usize) {
+        // The allocator keeps what a task has freed for some seconds.
+        let spare = memory_bytes.saturating_sub(FIXED_BYTES + self.hub_bytes) / 4 * 3;
+        let (held, wish) =
+            (self.table_bytes + MIN_BUFFER_BYTES, self.buffer_bytes.max(MIN_BUFFER_BYTES));
+        let threads =
+            (spare / (held + wish)).clamp(1, tasks.clamp(1, rayon::current_num_threads()) as u64);
+        let buffer_bytes = (spare / threads).saturating_sub(held).max(MIN_BUFFER_BYTES);
+        (threads as usize, buffer_bytes as usize)
     }
 }

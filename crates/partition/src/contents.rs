@@ -6,11 +6,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_types::{ColumnSet, PastRules, Relation, Schema, Time, Timed, mix};
+use shoal_types::{ColumnSet, Relation, Schema, Time, Timed, mix};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::source::{EdgeRun, NodeRun};
-use crate::{Error, Plan, Result, nodes, workers};
 
 /// A digest of each fact about a graph, by what a message calls it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,7 +55,7 @@ impl Contents {
 
     /// A digest of some rows. Exports keep these, so a change to it takes the proof from all earlier ones.
     pub fn digest_rows(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
-        nodes::digest(run, row_bytes)
+        digest_each_row(run, row_bytes).fold(0, u64::wrapping_add)
     }
 
     /// The same for some edges.
@@ -86,7 +85,7 @@ impl Contents {
         })
     }
 
-    fn add(&mut self, fact: String, value: impl Serialize) {
+    pub(crate) fn add(&mut self, fact: String, value: impl Serialize) {
         let text = serde_json::to_vec(&value).expect("plain data always serializes");
         self.0.insert(fact, format!("{:016x}", xxh3_64(&text)));
     }
@@ -99,64 +98,16 @@ fn title(schema: &Schema, relation: &Relation) -> String {
     }
 }
 
-impl Plan<'_> {
-    /// Gives its graph the past of one that was exported. Before format version 13 an import has one step, so it
-    /// gets one that divides all of those, and loses no version of a row.
-    pub fn inherit(&mut self, past: &PastRules) -> Result<()> {
-        let schema = &mut self.outline.schema;
-        schema.inherit(past);
-        schema
-            .check()
-            .map_err(|it| Error::input("the export's rules", it, "Copy export.json again"))?;
-        if self.options.format < 13 {
-            let row_step = schema.row_steps().common_divisor_from(Time::MIN);
-            schema.timed.iter_mut().for_each(|timed| timed.row_step = row_step);
-            schema.former_rules = Default::default();
-        }
-        Ok(())
-    }
-
-    /// What its graph will hold. This reads the input once more.
-    pub fn contents(&self) -> Result<Contents> {
-        let (schema, threads) = (&self.outline.schema, self.budget.threads);
-        let mut all = Contents::of_schema(schema, schema.timed.map(|it| it.first_clock));
-        let total = |sums: Vec<u64>| sums.into_iter().fold(0, u64::wrapping_add);
-        for of_type in &self.outline.input.node_types {
-            for source in of_type.sources() {
-                let (groups, row_bytes) = (source.groups(), source.row_bytes());
-                let sums = workers::run(
-                    threads,
-                    source.shape().node_chunks,
-                    || 0u64,
-                    |sum, chunk| {
-                        source.read_nodes(chunk, &mut |run| {
-                            *sum = sum.wrapping_add(Contents::digest_rows(&run, row_bytes));
-                            Ok(())
-                        })
-                    },
-                )?;
-                let names = groups.iter().filter(|it| it.row_bytes() > 0).map(|it| &it.name[..]);
-                all.add_rows(of_type.name, &Vec::from_iter(names), total(sums));
-            }
-        }
-        for (input, route) in self.outline.relations() {
-            let relation = &schema.relations[route.forward];
-            let sums = workers::run(
-                threads,
-                input.edges.shape().edge_chunks,
-                || 0u64,
-                |sum, chunk| {
-                    input.edges.read_edges(chunk, &mut |run| {
-                        *sum = sum.wrapping_add(Contents::digest_edges(&run, relation.directed));
-                        Ok(())
-                    })
-                },
-            )?;
-            all.add_edges(schema, relation, total(sums));
-        }
-        if schema.timed.is_some() && self.options.format < 13 {
-            all.add("what needs `shoal upgrade`".into(), ());
-        }
-        Ok(all)
-    }
+/// A digest of each row's id, times and features. The sum of these over the input does not depend on the rows' order
+/// or on how they are split into runs.
+pub(crate) fn digest_each_row(run: &NodeRun<'_>, row_bytes: usize) -> impl Iterator<Item = u64> {
+    (0..run.ids.len()).map(move |at| {
+        let beyond = |time: Time| time.wrapping_sub(run.time_of(at)) as u64;
+        let name = run.ids[at] as u64 ^ mix(run.time_of(at) as u64);
+        let name = name ^ u64::from(run.tie_break(at) == 0) << 63;
+        let last_writes = mix(beyond(run.row_time_of(at))) ^ beyond(run.last_active_of(at));
+        let wait = run.wait_of(at).map_or(0, |time| mix(mix(!beyond(time))));
+        let seed = (name ^ mix(last_writes)).wrapping_add(wait);
+        xxh3_64_with_seed(&run.x[at * row_bytes..][..row_bytes], seed)
+    })
 }

@@ -30,7 +30,7 @@ pub enum Error {
         /// What the system or the object store said.
         cause: String,
     },
-    /// The import's own files could not be written or read back.
+    /// The import's own files could not be written.
     #[error(
         "cannot use the scratch file {}: {cause}. Free some space, or name another folder with --scratch.",
         path.display()
@@ -41,7 +41,13 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
-    /// The tables with an entry for each node do not fit in the memory limit.
+    /// Some of the import's own files are gone or damaged. They can be made again, by starting over.
+    #[error("the import lost some of its temporary files ({0})")]
+    Lost(String),
+    /// An error of the [`Crew`](crate::Crew), which only that can explain.
+    #[error(transparent)]
+    Crew(Box<dyn std::error::Error + Send + Sync>),
+    /// The tables for the nodes of one shard or partition do not fit in the memory limit.
     #[error("{nodes} nodes need {} of memory. Give at least that with --memory.", ByteSize(*needed_bytes))]
     Memory {
         /// How many nodes the input has.
@@ -76,8 +82,9 @@ impl Error {
         |cause| Self::Scratch { path: path.to_owned(), cause }
     }
 
-    pub(crate) fn damaged(path: &Path) -> Self {
-        Self::scratch(path)(io::Error::other("it does not hold what was written to it"))
+    /// As [`Error::scratch`], for a file that could not be read back.
+    pub(crate) fn lost(path: &Path) -> impl Fn(io::Error) -> Self {
+        |cause| Self::Lost(format!("{}: {cause}", path.display()))
     }
 
     pub(crate) fn changed() -> Self {

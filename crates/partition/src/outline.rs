@@ -1,8 +1,9 @@
 //! The tables that an input becomes. They follow from its columns, before any row has been read.
 
+use std::ops::RangeInclusive;
+
 use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, Group, Relation, Repeats, Schema, Timed};
 
-use crate::numbers::Rank;
 use crate::source::{EdgeColumns, Features, Input, RelationInput, Source};
 use crate::{Error, Options, Result};
 
@@ -29,10 +30,19 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    /// The entries that an edge between these ranks makes. Each is a relation of the schema, the node
+    /// The schema's relations that list these edges.
+    pub fn lists(self) -> RangeInclusive<usize> {
+        self.forward..=self.backward.unwrap_or(self.forward)
+    }
+
+    /// The entries that an edge between these nodes makes. Each is a relation of the schema, the node
     /// whose list it is in, and the neighbor.
     #[inline]
-    pub fn entries(self, src: Rank, dst: Rank) -> impl Iterator<Item = (usize, Rank, Rank)> {
+    pub fn entries<N: Copy + PartialEq>(
+        self,
+        src: N,
+        dst: N,
+    ) -> impl Iterator<Item = (usize, N, N)> {
         let backward = self.backward.filter(|&it| it != self.forward || src != dst);
         std::iter::once((self.forward, dst, src)).chain(backward.map(|it| (it, src, dst)))
     }
@@ -100,12 +110,6 @@ impl<'a> Outline<'a> {
     /// Each relation of the input, with its route.
     pub fn relations(&self) -> impl Iterator<Item = (&RelationInput<'a>, Route)> {
         self.input.relations.iter().zip(self.routes.iter().copied())
-    }
-
-    /// Whether the lists that the partitioner reads are the graph's own. They hold no times, attributes, ids or
-    /// relations.
-    pub fn lists_are_whole(&self) -> bool {
-        !self.schema.is_typed() && !self.schema.has_edge_data()
     }
 
     /// Which type of node has the lists of one of the schema's relations.

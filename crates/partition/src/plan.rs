@@ -1,153 +1,134 @@
 //! A graph that has been checked, sorted and partitioned, and whose partitions can now be built.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use shoal_types::{GraphId, NodeId, PartitionId, Schema, Time};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
-use zerocopy::IntoBytes;
+use shoal_types::{GraphId, NodeId, PartitionId, PastRules, Schema, Time};
+use xxhash_rust::xxh3::Xxh3;
 
-use crate::activity::Activity;
-use crate::adjacency::{self, Adjacency};
-use crate::assign::{self, Assignment, Weights};
-use crate::budget::Budget;
-use crate::layout::Layout;
-use crate::more_rows::MoreRows;
-use crate::nodes::Nodes;
-use crate::outline::Outline;
-use crate::scratch::Scratch;
+use crate::assign::{Weights, given};
+use crate::build::segment::{Blueprint, Built};
+use crate::edge_data::Summary;
+use crate::job::Job;
+use crate::layout::buckets::Layout;
+use crate::layout::enlist::{Enlisted, Homes};
+use crate::layout::number::{Members, Numbered};
+use crate::report::{Count, HUBS, Hub, PartitionReport};
+use crate::runner::Runner;
+use crate::sizes::Sizes;
+use crate::sort::nodes::RowsRead;
 use crate::source::Input;
-use crate::{Error, Options, Partitioner, Progress, Report, Result, time_options};
+use crate::steps::needs::Needs;
+use crate::steps::partitioning::find_homes;
+use crate::steps::sorting::Findings;
+use crate::task::{Set, Task};
+use crate::worker::Stage;
+use crate::{
+    Contents, Crew, Error, Options, Partitioner, Progress, Report, Result, Silent, Site, Step,
+    time_options,
+};
+
+/// A community has at least about this many nodes, which is enough for the seeds of a few batches.
+const MIN_COMMUNITY_NODES: u64 = 4096;
+/// The least size of a bucket of rows or lists, and what each shard or slice should add to it, to be worth a read.
+const MIN_BUCKET_BYTES: u64 = 8 << 20;
+const PIECE_BYTES: u64 = 64 << 10;
 
 /// Everything that an import has computed before it builds the partitions' files.
 pub struct Plan<'a> {
-    pub(crate) outline: Outline<'a>,
-    pub(crate) options: &'a Options,
-    pub(crate) budget: Budget,
-    pub(crate) nodes: Nodes,
-    /// For each type, its further tables of features.
-    pub(crate) more_rows: Vec<Vec<MoreRows>>,
-    /// Set if idle nodes are to be dropped.
-    pub(crate) activity: Option<Activity>,
-    pub(crate) graph: Adjacency,
-    pub(crate) layout: Layout,
-    pub(crate) scratch: Scratch,
+    site: Arc<Site<'a>>,
+    crew: Option<&'a dyn Crew>,
+    schema: Schema,
+    found: Findings,
+    layout: Layout,
+    /// For each partition, the size of its files, and that of the records which must wait on disk for it.
+    bytes: Vec<[u64; 2]>,
     report: Report,
     fingerprint: u64,
-    pub(crate) seals_lists: bool,
-    pub(crate) seals_spans: bool,
+    seals_lists: bool,
+    seals_spans: bool,
 }
 
 impl<'a> Plan<'a> {
-    /// Reads the whole input, and fails if anything is wrong with it.
+    /// Reads the whole input in this process, and fails if anything is wrong with it.
     pub fn new(
         input: impl Into<Input<'a>>,
         partitions: u32,
         options: &'a Options,
         progress: &dyn Progress,
     ) -> Result<Self> {
-        let input = input.into();
-        check_size(&input, partitions, options)?;
-        let mut outline = Outline::new(input, partitions, options)?;
-        let Outline { input, schema, .. } = &outline;
-        let [_, edges] = input.size();
-        let assigning_bytes = assign::memory_bytes(&options.partitioner, edges);
-        let budget_for = |counts: &[usize]| {
-            let nodes = counts.iter().sum();
-            let lists = (0..schema.relations.len()).map(|at| counts[outline.target_of(at)]);
-            let lists = lists.chain([nodes]).filter(|_| input.is_typed());
-            // A further table has a count for each node.
-            let more = input.node_types.iter().zip(counts).map(|(it, count)| it.more.len() * count);
-            let sizes = [nodes, lists.chain(more).sum()].map(|it| it as u64);
-            Budget::new(options.memory_bytes, sizes, partitions, assigning_bytes)
-        };
-        // With times, only reading the rows tells how many nodes they are of.
-        let least = input.node_types.iter().map(|it| match schema.timed {
-            None => it.nodes.shape().nodes as usize,
-            Some(_) => 0,
-        });
-        let first_budget = budget_for(&Vec::from_iter(least))?;
-        if let Partitioner::Given(name) = &options.partitioner {
-            // Open it now, so that a mistyped name is reported before the edges are sorted.
-            assign::open_given(name, input)?;
-        }
-        let key = input.identity().map(|identity| {
-            xxh3_64(format!("{identity} {} {:?}", options.directed, options.repeats).as_bytes())
-        });
-        let scratch = Scratch::open(&options.scratch, key)?;
-        let read = || Nodes::read(input, (first_budget, budget_for), &scratch, progress);
-        let mut nodes = Nodes::load(&scratch).map_or_else(read, Ok)?;
-        let budget = budget_for(&Vec::from_iter(nodes.types().map(|ranks| ranks.len())))?;
-        let mut graph = sort(&outline, &nodes, budget, &scratch, progress)?;
-        let earliest = [graph.edge_data.earliest_time, nodes.forget_first_times()];
-        let more_rows = MoreRows::read(input, &nodes, budget, &scratch)?;
-        let activity =
-            schema.drops_idle().then(|| Activity::read(&outline, &nodes, budget, &scratch));
-        let activity = activity.transpose()?;
-        let weights = Weights::new(&graph, options, partitions);
-        let assignment = match &options.partitioner {
-            _ if nodes.ids.is_empty() => Vec::new().into(),
-            Partitioner::Locality => {
-                partition(&graph, &weights, options, partitions, &scratch, progress)?
-            }
-            Partitioner::Hash => assign::by_hash(&nodes.ids, partitions).into(),
-            Partitioner::Given(name) => {
-                assign::given(name, (input, &nodes), partitions, budget.threads)?.into()
-            }
-        };
-        let report =
-            Report::new(&graph, (input, &nodes), &assignment.labels, &weights, partitions)?;
-        let layout = Layout::new(&graph, &nodes, &assignment, partitions)?;
-        drop(assignment);
-        graph.keep_only_lists_if(!outline.lists_are_whole());
-        nodes.load_versions(&scratch)?;
+        Self::at(Arc::new(Site::open(input, partitions, options)?), None, progress)
+    }
 
-        let rows = || nodes.rows.iter().chain(more_rows.iter().flatten().map(|it| &it.rows));
-        let latest_row = rows().map(|it| it.latest_time).fold(Time::MIN, Time::max);
-        let mut digest = Xxh3::new();
-        rows().for_each(|it| digest.update(it.as_bytes()));
-        let latest = [graph.edge_data.latest_time, latest_row];
-        let timed = schema
-            .timed
-            .map(|it| time_options::complete(it, (input, options.format), earliest, latest));
-        outline.schema.timed = timed.transpose()?;
-        let seals_lists = outline.schema.timed.is_some() && options.format >= 12;
-        outline.schema.communities = layout.communities;
-        for (at, ranks) in nodes.types().enumerate() {
-            let table = outline.schema.node_types[at].table;
-            outline.schema.type_mut(table).imported_nodes = ranks.len() as u64;
+    /// As [`Plan::new`], with the tasks done by a `crew` if there is one. It fails with [`Error::Lost`] if files that an
+    /// earlier stage or run has left are damaged. The scratch folder must then be [cleared](crate::Scratch::clear).
+    pub fn at(
+        site: Arc<Site<'a>>,
+        crew: Option<&'a dyn Crew>,
+        progress: &dyn Progress,
+    ) -> Result<Self> {
+        let (job, runner) = (&site.job, &mut Runner::new(&site, crew, progress));
+        let found = Findings::gather(runner)?;
+        let (schema, needs) = (complete_schema(job, &found)?, found.needs);
+        let weights =
+            Weights::new([needs.nodes, needs.neighbors, found.sum(|it| it.entries)], job.options);
+
+        let homes = find_homes(runner, weights, needs.passing())?;
+        let enlisted: Vec<Enlisted> =
+            runner.shards(Stage::Enlist(homes.clone(), weights), needs.passing())?;
+        if let Partitioner::Given(name) = &job.options.partitioner {
+            given::check(job, name, &Vec::from_iter(enlisted.iter().map(|it| it.flaws)))?;
         }
-        let mut plan = Self {
-            outline,
-            options,
-            budget,
-            nodes,
-            more_rows,
-            activity,
-            graph,
-            layout,
-            scratch,
-            report,
-            fingerprint: 0,
-            seals_lists,
-            seals_spans: seals_lists && options.format >= 13,
+        runner.spent.extend([Set::Assigned, Set::Closeness]);
+        if let Homes::Found { pass, .. } = homes {
+            runner.spent.push(Set::Labels(pass));
+        }
+        let mut report = report(job, &found, enlisted);
+
+        let stage = Stage::Number {
+            communities: schema.communities as usize,
+            bucket_bytes: bucket_bytes(job),
         };
+        let numbered =
+            runner.stage(stage, 0..schema.partitions, needs.building(most_nodes(&report), 0))?;
+        let layout = Numbered::layout(&numbered);
+        runner.spent.push(Set::Applicants);
+        let digests =
+            runner.shards::<u64>(Stage::SpreadHandles(layout.handles), needs.passing())?;
+        runner.spent.extend([Set::Nodes, Set::Homes, Set::RowNumbers]);
+        runner.spent.extend((0..job.row_tables.len()).map(Set::RowPlaces));
+        runner.spent.extend((0..job.outline.routes.len()).map(Set::EndPlaces));
+        let cut_ends =
+            runner.shards::<u64>(Stage::ScatterLists(layout.clone()), needs.passing())?;
+        report.cut_edges = cut_ends.iter().sum::<u64>() / 2;
+
         // The fingerprint includes the release, because another release may build different files from
-        // the same graph.
-        digest.update(env!("CARGO_PKG_VERSION").as_bytes());
-        digest.update(format!("{:?}", plan.schema(GraphId::default())).as_bytes());
-        digest.update(plan.nodes.ids.as_bytes());
-        digest.update(&plan.layout.handles.bytes);
-        plan.graph.digest(&mut digest);
-        // A graph that has been loaded with one export must not pass for the empty graph of another.
-        let awaited = plan.outline.input.awaited_export();
-        awaited.into_iter().for_each(|it| digest.update(&it.to_le_bytes()));
-        plan.fingerprint = digest.digest();
-        Ok(plan)
+        // the same graph. And a graph that has been loaded with one export must not pass for the empty graph
+        // of another.
+        let mut digest = Xxh3::new();
+        digest.update(format!("{} {schema:?}", env!("CARGO_PKG_VERSION")).as_bytes());
+        let digests = found.digests().chain(digests).chain(job.outline.input.awaited_export());
+        digests.for_each(|it| digest.update(&it.to_le_bytes()));
+        let (bytes, fingerprint) = (bytes(job, &report, &numbered), digest.digest());
+        let seals_lists = schema.timed.is_some() && job.options.format >= 12;
+        let seals_spans = seals_lists && job.options.format >= 13;
+        Ok(Self {
+            site,
+            crew,
+            schema,
+            found,
+            layout,
+            bytes,
+            report,
+            fingerprint,
+            seals_lists,
+            seals_spans,
+        })
     }
 
     /// The graph's shape, under the id that a cluster has given it.
     pub fn schema(&self, graph: GraphId) -> Schema {
-        Schema { graph, ..self.outline.schema.clone() }
+        Schema { graph, ..self.schema.clone() }
     }
 
     /// A digest of every id, row and edge, and of each node's partition. Two plans with the same
@@ -156,11 +137,60 @@ impl<'a> Plan<'a> {
         self.fingerprint ^ u64::from(self.seals_lists) ^ u64::from(self.seals_spans) << 1
     }
 
-    /// If the import with this fingerprint is the same, but was begun before the cluster could seal lists or spans, builds
-    /// the files that it did.
+    /// If the import with this fingerprint is the same, but was begun before the cluster could seal lists or spans,
+    /// builds the files that it did.
     pub fn go_on_with(&mut self, begun: u64) {
         self.seals_lists &= begun != self.fingerprint;
         self.seals_spans &= self.seals_lists && begun != self.fingerprint ^ 1;
+    }
+
+    /// Gives its graph the past of one that was exported. Before format version 13 an import has one step, so it
+    /// gets one that divides all of those, and loses no version of a row.
+    pub fn inherit(&mut self, past: &PastRules) -> Result<()> {
+        let schema = &mut self.schema;
+        schema.inherit(past);
+        schema
+            .check()
+            .map_err(|it| Error::input("the export's rules", it, "Copy export.json again"))?;
+        if self.site.job.options.format < 13 {
+            let row_step = schema.row_steps().common_divisor_from(Time::MIN);
+            schema.timed.iter_mut().for_each(|timed| timed.row_step = row_step);
+            schema.former_rules = Default::default();
+        }
+        Ok(())
+    }
+
+    /// What its graph will hold. This reads the edges once more.
+    pub fn contents(&self) -> Result<Contents> {
+        let (job, schema) = (&self.site.job, &self.schema);
+        let mut all = Contents::of_schema(schema, schema.timed.map(|it| it.first_clock));
+        for (table, slices) in job.row_tables.iter().zip(&self.found.rows) {
+            let groups = table.source.groups();
+            let names = groups.iter().filter(|it| it.row_bytes() > 0).map(|it| &it.name[..]);
+            let digest = slices.iter().map(|it| it.digest).fold(0, u64::wrapping_add);
+            all.add_rows(
+                job.outline.input.node_types[table.node_type].name,
+                &Vec::from_iter(names),
+                digest,
+            );
+        }
+        let mut runner = Runner::new(&self.site, self.crew, &Silent);
+        for (relation, route) in job.outline.routes.iter().enumerate() {
+            let (stage, slices) =
+                (Stage::DigestEdges { relation }, job.edge_slices(relation).all());
+            let digests = runner.afresh::<u64>(stage, slices, Needs::reading(0))?;
+            let digest = digests.into_iter().fold(0, u64::wrapping_add);
+            all.add_edges(schema, &schema.relations[route.forward], digest);
+        }
+        if schema.timed.is_some() && job.options.format < 13 {
+            all.add("what needs `shoal upgrade`".into(), ());
+        }
+        Ok(all)
+    }
+
+    /// See [`Site::suspend`].
+    pub fn suspend(self) -> Option<PathBuf> {
+        self.site.suspend()
     }
 
     /// The fraction of edges that are cut, each partition's load, and the nodes with the longest lists.
@@ -168,67 +198,191 @@ impl<'a> Plan<'a> {
         &self.report
     }
 
-    /// A partition's nodes, by type and then in order of row number.
+    /// About how large a partition's files are, and so how much memory a replica of it needs.
+    pub fn bytes(&self, partition: PartitionId) -> u64 {
+        self.bytes[partition.index()][0]
+    }
+
+    /// A partition's nodes, by type and then in order of row number. This is for measuring the partitioner.
+    ///
+    /// # Panics
+    ///
+    /// If the plan was made by a crew, or its files are damaged.
     pub fn members(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
-        let ranks =
-            self.layout.members.iter().flat_map(move |of_type| of_type[partition.index()].iter());
-        ranks.map(|rank| NodeId(self.nodes.ids[rank]))
+        let (Site { job, scratch }, number) = (&*self.site, partition.0);
+        let task = Task { job, number, folder: scratch.path(), peers: None, buffer_bytes: 0 };
+        let of_type = move |at| Members::load(&task, at).expect("this process has the files").ids;
+        (0..job.types()).flat_map(of_type).map(NodeId)
     }
 
-    /// Keeps the sorted and partitioned graph on disk so that the same import can resume, and
-    /// returns its folder. Returns `None` if a later run could not recognize the input. Dropping a
-    /// plan deletes these files.
-    pub fn suspend(self) -> Option<PathBuf> {
-        self.outline.input.identity().map(|_| self.scratch.keep())
+    /// Builds these partitions, several at once, and hands each to `deliver` as soon as it is whole. A crew
+    /// delivers them by itself. If the disk cannot hold all at once, they are built in *waves*, each of which reads
+    /// the input again.
+    pub fn build<E: From<Error> + Send>(
+        &self,
+        graph: GraphId,
+        mut partitions: &[PartitionId],
+        progress: &dyn Progress,
+        deliver: impl Fn(Built<'_>) -> Result<(), E> + Sync,
+    ) -> Result<(), E> {
+        let (job, runner) = (&self.site.job, &mut Runner::new(&self.site, self.crew, progress));
+        let blueprint = Blueprint {
+            schema: shoal_wire::encode(&self.schema(graph)),
+            seals_lists: self.seals_lists,
+            seals_spans: self.seals_spans,
+            layout: self.layout.clone(),
+            have_times: self
+                .found
+                .rows
+                .iter()
+                .map(|it| it.iter().any(|it| it.latest_time.is_some()))
+                .collect(),
+        };
+        let need = self.found.needs.building(most_nodes(&self.report), bucket_bytes(job));
+        let waves = self.waves(partitions, runner.room_bytes()?, runner.cores());
+        for (number, &length) in (1..).zip(&waves) {
+            let now;
+            (now, partitions) = partitions.split_at(length);
+            progress.begin_pass(number, waves.len(), length);
+            runner.spent.extend([Set::Lists, Set::Handles]);
+            runner.spent.extend((0..job.row_tables.len()).map(Set::Rows));
+            runner.spent.extend((0..self.schema.relations.len()).map(Set::Entries));
+            runner.delete_spent()?;
+            self.scatter(runner, now, &blueprint.have_times)?;
+            runner.begin(Step::Build, length);
+            let tasks = Vec::from_iter(now.iter().map(|it| it.0));
+            runner.order((Stage::Build(blueprint.clone()), need), &tasks, &deliver, |_, _| {})?;
+        }
+        Ok(())
+    }
+
+    /// How many of the partitions each wave has. All their records are on disk together, but only each core's
+    /// partition has its files there too.
+    fn waves(&self, partitions: &[PartitionId], room_bytes: u64, cores: usize) -> Vec<usize> {
+        let (mut waves, mut sum) = (Vec::new(), 0);
+        for [files, records] in partitions.iter().map(|it| self.bytes[it.index()]) {
+            sum += records + if waves.last() < Some(&cores) { files } else { 0 };
+            match waves.last_mut() {
+                Some(length) if sum <= room_bytes => *length += 1,
+                _ => {
+                    waves.push(1);
+                    sum = files + records;
+                }
+            }
+        }
+        waves
+    }
+
+    /// Has the input read again, and what these partitions need of it sent to their buckets.
+    fn scatter(
+        &self,
+        runner: &mut Runner<'_>,
+        partitions: &[PartitionId],
+        have_times: &[bool],
+    ) -> Result<()> {
+        let (job, Findings { rows, edges, .. }) = (&self.site.job, &self.found);
+        let edges = if job.has_plain_lists() { &[] } else { &edges[..] };
+        runner.begin(
+            Step::Scatter,
+            rows.iter().map(Vec::len).chain(edges.iter().map(Vec::len)).sum(),
+        );
+        let mut wanted = vec![false; job.partitions()];
+        partitions.iter().for_each(|it| wanted[it.index()] = true);
+        for (at, first) in rows.iter().enumerate() {
+            let (layout, wanted) = (self.layout.clone(), wanted.clone());
+            let stage = Stage::ScatterRows { table: (at, have_times[at]), layout, wanted };
+            let need = Needs::reading(first.iter().map(|it| it.rows).max().unwrap_or(0));
+            if runner.afresh::<RowsRead>(stage, job.row_slices(at).all(), need)? != *first {
+                return Err(Error::changed());
+            }
+        }
+        for (relation, first) in edges.iter().enumerate() {
+            let (layout, wanted) = (self.layout.clone(), wanted.clone());
+            let stage = Stage::ScatterEntries { relation, layout, wanted };
+            let need = Needs::reading(first.iter().map(|it| 2 * it.edges).max().unwrap_or(0));
+            if runner.afresh::<Summary>(stage, job.edge_slices(relation).all(), need)? != *first {
+                return Err(Error::changed());
+            }
+        }
+        Ok(())
     }
 }
 
-fn check_size(input: &Input<'_>, partitions: u32, options: &Options) -> Result<()> {
-    if !(1..=Schema::MAX_PARTITIONS).contains(&partitions) {
-        let problem = format!("{partitions} is not from 1 to {}", Schema::MAX_PARTITIONS);
-        return Err(Error::input("--partitions", problem, "Choose a number in that range"));
+/// Adds to the schema what only reading the input could tell.
+fn complete_schema(job: &Job<'_>, found: &Findings) -> Result<Schema> {
+    let (mut schema, [earliest, latest]) = (job.outline.schema.clone(), found.times());
+    let about = (&job.outline.input, job.options.format);
+    schema.timed =
+        schema.timed.map(|it| time_options::complete(it, about, earliest, latest)).transpose()?;
+    for at in 0..job.types() {
+        let table = schema.node_types[at].table;
+        schema.type_mut(table).imported_nodes = found.nodes(at);
     }
-    let [nodes, _] = input.size();
-    if nodes == 0 && !options.may_be_empty {
-        let remedy = "Give at least one node or edge, or ask for an empty graph with --empty";
-        return Err(Error::input("the nodes", "there are no rows", remedy));
-    }
-    Ok(())
+    // Only the partitioner can tell which nodes are close.
+    let types = (0..job.types()).filter(|_| job.options.partitioner == Partitioner::Locality);
+    let largest_type = types.map(|at| found.nodes(at)).max().unwrap_or(0);
+    let most = largest_type / u64::from(schema.partitions) / MIN_COMMUNITY_NODES;
+    schema.communities = 1 << most.clamp(1, Schema::MAX_COMMUNITIES.into()).ilog2();
+    Ok(schema)
 }
 
-fn sort(
-    outline: &Outline<'_>,
-    nodes: &Nodes,
-    budget: Budget,
-    scratch: &Scratch,
-    progress: &dyn Progress,
-) -> Result<Adjacency> {
-    if let Some(graph) = Adjacency::load(scratch, &outline.schema) {
-        progress.note("going on from the edges that an earlier run sorted");
-        return Ok(graph);
+/// The report, but for the cut.
+fn report(job: &Job<'_>, found: &Findings, enlisted: Vec<Enlisted>) -> Report {
+    let (mut partitions, mut hubs) =
+        (vec![PartitionReport::default(); job.partitions()], Vec::new());
+    for shard in enlisted {
+        partitions.iter_mut().zip(shard.loads).for_each(|(sum, load)| *sum += load);
+        hubs.extend(shard.hubs);
     }
-    let graph = adjacency::build(outline, nodes, budget, scratch, progress)?;
-    graph.save(scratch).map(|()| graph)
+    hubs.sort_unstable();
+    let hubs = hubs.into_iter().take(HUBS);
+    let input = &job.outline.input;
+    let types = input.node_types.iter().enumerate().filter(|_| input.is_typed());
+    let relations = input.relations.iter().filter(|_| input.is_typed());
+    Report {
+        nodes: found.needs.nodes,
+        edges: found.sum(|it| it.neighbors + it.self_loops) / 2,
+        cut_edges: 0,
+        partitions,
+        hubs: hubs
+            .map(|(entries, node_type, id)| Hub { id: NodeId(id), node_type, entries: entries.0 })
+            .collect(),
+        node_types: types
+            .map(|(at, it)| Count { name: it.name.into(), count: found.nodes(at) })
+            .collect(),
+        edge_types: relations
+            .map(|it| Count { name: it.key.join(", "), count: it.edges.shape().edges })
+            .collect(),
+    }
 }
 
-/// Runs the partitioner, unless an earlier run of the same import has left its result.
-fn partition(
-    graph: &Adjacency,
-    weights: &Weights<'_>,
-    Options { balanced, batch_edges, .. }: &Options,
-    partitions: u32,
-    scratch: &Scratch,
-    progress: &dyn Progress,
-) -> Result<Assignment> {
-    let name = |table| format!("{table}-{partitions}-{balanced:?}-{batch_edges}");
-    let saved = scratch.load(&name("labels")).zip(scratch.load(&name("closeness")));
-    if let Some((labels, closeness)) = saved {
-        return Ok(Assignment { labels, closeness });
-    }
-    let assignment = assign::by_locality(graph, weights, partitions, progress)?;
-    scratch.save(&name("labels"), &assignment.labels)?;
-    scratch.save(&name("closeness"), &assignment.closeness)?;
-    Ok(assignment)
+/// See [`Plan::bytes`](Plan#structfield.bytes).
+fn bytes(job: &Job<'_>, report: &Report, numbered: &[Vec<Numbered>]) -> Vec<[u64; 2]> {
+    let sizes = Sizes::of(job);
+    let of_partition = |(load, types): (&PartitionReport, &Vec<Numbered>)| {
+        let first = |each: &[u64]| -> u64 {
+            types.iter().zip(each).map(|(it, each)| it.nodes * each).sum()
+        };
+        let (rows, bytes) =
+            types.iter().fold((0, 0), |sum, it| (sum.0 + it.later_rows, sum.1 + it.later_bytes));
+        let entries = if job.has_plain_lists() { 0 } else { load.entries * sizes.entry_record };
+        let later = bytes + rows * size_of::<Time>() as u64;
+        [
+            first(&sizes.node) + later + (load.entries as f64 * sizes.entry) as u64,
+            first(&sizes.row_record) + Sizes::of_records(rows, bytes) + entries,
+        ]
+    };
+    report.partitions.iter().zip(numbered).map(of_partition).collect()
+}
+
+fn most_nodes(report: &Report) -> u64 {
+    report.partitions.iter().map(|it| it.nodes).max().unwrap_or(0)
+}
+
+fn bucket_bytes(job: &Job<'_>) -> u64 {
+    (job.shards.count() as u64 * PIECE_BYTES)
+        .min(job.options.memory_bytes / 32)
+        .max(MIN_BUCKET_BYTES)
 }
 
 #[cfg(test)]
@@ -236,7 +390,6 @@ mod tests {
     use shoal_types::Dtype;
 
     use super::*;
-    use crate::Silent;
     use crate::source::{EdgeColumns, EdgeSink, NodeSink, Shape, Source};
 
     const ROWS: u64 = (1 << 32) + 5;

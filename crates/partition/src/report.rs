@@ -1,18 +1,12 @@
 //! What an import found out about the graph and its partitions.
 
-use std::cmp::Reverse;
+use std::ops::AddAssign;
 
-use rayon::prelude::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shoal_types::NodeId;
 
-use crate::Result;
-use crate::adjacency::Adjacency;
-use crate::assign::{Label, Weights};
-use crate::nodes::Nodes;
-use crate::source::Input;
-
-const HUBS: usize = 5;
+/// How many of the longest lists a report names.
+pub(crate) const HUBS: usize = 5;
 
 /// Statistics of a partitioned graph.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -45,7 +39,7 @@ pub struct Count {
 }
 
 /// One partition's loads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PartitionReport {
     /// Its nodes.
     pub nodes: u64,
@@ -53,6 +47,14 @@ pub struct PartitionReport {
     pub entries: u64,
     /// About how many of its rows a typical batch reads.
     pub expected_reads: f64,
+}
+
+impl AddAssign for PartitionReport {
+    fn add_assign(&mut self, more: Self) {
+        self.nodes += more.nodes;
+        self.entries += more.entries;
+        self.expected_reads += more.expected_reads;
+    }
 }
 
 /// A node with a long list.
@@ -64,49 +66,10 @@ pub struct Hub {
     #[serde(skip)]
     pub node_type: usize,
     /// The length of its list.
-    pub entries: u32,
+    pub entries: u64,
 }
 
 impl Report {
-    pub(crate) fn new(
-        graph: &Adjacency,
-        (input, nodes): (&Input<'_>, &Nodes),
-        labels: &[Label],
-        weights: &Weights<'_>,
-        partitions: u32,
-    ) -> Result<Self> {
-        let mut loads = vec![PartitionReport::default(); partitions as usize];
-        let mut hubs = Vec::<Hub>::new();
-        for (rank, &label) in (0..).zip(labels) {
-            let (load, entries) = (&mut loads[usize::from(label)], graph.entries(rank));
-            load.nodes += 1;
-            load.entries += u64::from(entries);
-            load.expected_reads += weights.reads(rank);
-            if hubs.get(HUBS - 1).is_none_or(|last| entries > last.entries) {
-                let (id, node_type) = (NodeId(nodes.ids[rank]), nodes.type_of(rank));
-                hubs.push(Hub { id, node_type, entries });
-                hubs.sort_by_key(|hub| Reverse(hub.entries));
-                hubs.truncate(HUBS);
-            }
-        }
-        let [ends, cut_ends] = count_ends(graph, labels)?;
-        let types = input.node_types.iter().zip(nodes.types()).filter(|_| input.is_typed());
-        let relations = input.relations.iter().filter(|_| input.is_typed());
-        Ok(Self {
-            nodes: labels.len() as u64,
-            edges: ends / 2,
-            cut_edges: cut_ends / 2,
-            partitions: loads,
-            hubs,
-            node_types: types
-                .map(|(it, ranks)| Count { name: it.name.into(), count: ranks.len() as u64 })
-                .collect(),
-            edge_types: relations
-                .map(|it| Count { name: it.key.join(", "), count: it.edges.shape().edges })
-                .collect(),
-        })
-    }
-
     /// The fraction of the edges that join two partitions.
     pub fn cut(&self) -> f64 {
         self.cut_edges as f64 / self.edges.max(1) as f64
@@ -119,22 +82,4 @@ impl Report {
         let extremes = [loads().fold(f64::INFINITY, f64::min), loads().fold(0.0, f64::max)];
         extremes.map(|load| if mean > 0.0 { load / mean } else { 1.0 })
     }
-}
-
-/// Counts the endpoints of all edges, and of the cut edges. A self-loop is listed once but has two
-/// endpoints.
-fn count_ends(graph: &Adjacency, labels: &[Label]) -> Result<[u64; 2]> {
-    let count_block = |buffer: &mut Vec<_>, block| {
-        let (mut ends, mut cut) = (0, 0);
-        for node in graph.read(block, buffer)? {
-            let home = labels[node.rank];
-            for &other in node.neighbors {
-                ends += 1 + u64::from(other == node.rank);
-                cut += u64::from(labels[other] != home);
-            }
-        }
-        Ok([ends, cut])
-    };
-    let counts = graph.blocks().par_iter().map_init(Vec::new, count_block);
-    counts.try_reduce(|| [0, 0], |a, b| Ok([a[0] + b[0], a[1] + b[1]]))
 }

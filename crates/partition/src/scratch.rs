@@ -1,33 +1,28 @@
-//! An import's temporary folder. It holds the results of finished steps (*checkpoints*), from which a
-//! killed import resumes.
+//! The importer's temporary folder. It holds the results of finished stages (*checkpoints*), from which a
+//! killed import resumes, and the files of the tasks that run on this machine.
 //!
 //! The folder is named after the input and the options, so the same command finds it again. Nothing is
-//! synced. Instead, each checkpoint has a checksum that also covers its format's version, and a step
-//! whose checkpoint does not match is run again.
+//! synced. Instead, each checkpoint has a checksum, and a stage whose checkpoint does not match is run again.
 
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{self, Read, Write};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use shoal_spill::{Reader, Writer};
 
 use crate::{Error, Result};
 
-/// Seeds the checksums. Change it with the format or the meaning of any checkpoint.
-const VERSION: u64 = 3;
 /// How many imports of the same input may run at once on one machine.
 const MAX_TWINS: usize = 256;
-/// The subfolder for files that are of no use to a later run.
-const PASSING: &str = "passing";
 /// The folder's mode. It holds the user's ids and features, so no other user may enter it.
 const PRIVATE: u32 = 0o700;
 
 /// A locked folder. It is deleted on drop, unless it is to be kept.
-pub(crate) struct Scratch {
+pub struct Scratch {
     dir: PathBuf,
-    keep: bool,
+    keep: AtomicBool,
     _lock: File,
 }
 
@@ -76,62 +71,61 @@ impl Scratch {
         }
         // A folder that was there already keeps its mode otherwise.
         lock.set_permissions(Permissions::from_mode(PRIVATE))?;
-        let passing = dir.join(PASSING);
-        if passing.exists() {
-            fs::remove_dir_all(&passing)?;
-        }
-        fs::create_dir(passing)?;
-        Ok(Some(Self { dir, keep: false, _lock: lock }))
+        Ok(Some(Self { dir, keep: false.into(), _lock: lock }))
     }
 
     /// Leaves the checkpoints for the next run.
-    pub fn keep(mut self) -> PathBuf {
-        self.keep = true;
+    pub(crate) fn keep(&self) -> PathBuf {
+        self.keep.store(true, Ordering::Relaxed);
         self.dir.clone()
     }
 
-    /// The path of a file that a later run may use.
-    pub fn lasting(&self, name: &str) -> PathBuf {
-        self.dir.join(name)
+    pub(crate) fn path(&self) -> &Path {
+        &self.dir
     }
 
-    /// The path of a file or folder that only this run uses.
-    pub fn passing(&self, name: &str) -> PathBuf {
-        self.dir.join(PASSING).join(name)
+    /// Deletes every checkpoint and file, so that the import starts over.
+    pub fn clear(&self) -> Result<()> {
+        let clear = || {
+            fs::read_dir(&self.dir)?.try_for_each(|it| match it?.path() {
+                folder if folder.is_dir() => fs::remove_dir_all(folder),
+                file => fs::remove_file(file),
+            })
+        };
+        clear().map_err(Error::scratch(&self.dir))
     }
 
+    /// What is free on its disk.
     pub fn free_bytes(&self) -> Result<u64> {
         let disk = rustix::fs::statvfs(&self.dir).map_err(io::Error::from);
         disk.map(|disk| disk.f_bavail * disk.f_frsize).map_err(Error::scratch(&self.dir))
     }
 
-    pub fn save<T: IntoBytes + Immutable>(&self, name: &str, table: &[T]) -> Result<()> {
-        let (path, bytes) = (self.lasting(name), table.as_bytes());
-        let write = || {
-            let mut file = File::create(&path)?;
-            file.write_all(&xxh3_64_with_seed(bytes, VERSION).to_le_bytes())?;
-            file.write_all(bytes)
-        };
-        write().map_err(Error::scratch(&path))
+    /// Saves a checkpoint.
+    pub fn save(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let path = self.dir.join(name);
+        let mut file = Writer::create(&path, 1, 0);
+        file.put(0, bytes);
+        file.finish().map_err(Error::scratch(&path))
     }
 
     /// What was saved under this name, if it is there and whole.
-    pub fn load<T: FromBytes + IntoBytes + Immutable>(&self, name: &str) -> Option<Vec<T>> {
-        let mut file = File::open(self.lasting(name)).ok()?;
-        let mut checksum = [0; 8];
-        file.read_exact(&mut checksum).ok()?;
-        let bytes = file.metadata().ok()?.len().checked_sub(8)? as usize;
-        let mut table = T::new_vec_zeroed(bytes / size_of::<T>()).ok()?;
-        file.read_exact(table.as_mut_bytes()).ok()?;
-        (xxh3_64_with_seed(table.as_bytes(), VERSION).to_le_bytes() == checksum).then_some(table)
+    pub fn load(&self, name: &str) -> Option<Vec<u8>> {
+        let mut file = Reader::open(&self.dir.join(name), 0).ok()?;
+        let (mut frame, mut all) = (Vec::new(), Vec::new());
+        while file.next(&mut frame).ok()? {
+            all.extend_from_slice(&frame);
+        }
+        Some(all)
     }
 }
 
 impl Drop for Scratch {
     fn drop(&mut self) {
         // Files left in a temporary folder are not worth failing a finished import for.
-        let _ =
-            fs::remove_dir_all(if self.keep { self.dir.join(PASSING) } else { self.dir.clone() });
+        if !*self.keep.get_mut() {
+            let _ = fs::remove_dir_all(&self.dir);
+        }
     }
 }
 

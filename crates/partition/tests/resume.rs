@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use common::{Steps, build, generated, is_empty, manifests, skewed};
 use shoal_partition::source::{EdgeSink, Memory, NodeSink, Shape, Source};
-use shoal_partition::{Options, Plan, Result, Silent, Step};
+use shoal_partition::{Error, Options, Plan, Result, Silent, Step};
 use shoal_workload::Shape::{Flat, Payments};
 
 const ALL: [Step; 4] = [Step::ReadNodes, Step::ReadEdges, Step::SortEdges, Step::Partition];
@@ -24,7 +24,8 @@ fn steps_of<'a>(source: &'a dyn Source, options: &'a Options) -> (Plan<'a>, Vec<
 
 fn flip_a_bit(path: PathBuf) {
     let mut bytes = std::fs::read(&path).unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
     std::fs::write(path, bytes).unwrap();
 }
 
@@ -48,21 +49,20 @@ fn a_suspended_plan_is_taken_up_without_reading_the_input() {
 }
 
 #[test]
-fn a_damaged_checkpoint_is_made_again() {
+fn a_damaged_file_is_reported_as_lost_and_a_new_start_makes_it_again() {
     let (source, scratch) = (generated(Payments, 30_000, 60_000), tempfile::tempdir().unwrap());
     let options = within(scratch.path());
     let (mut plan, _) = steps_of(&source, &options);
     let expected = manifests(&plan);
-    for (file, redone) in [
-        ("ids", &ALL[..1]),
-        ("degrees", &ALL[1..3]),
-        ("neighbors/0", &ALL[1..3]),
-        ("labels-3-All-600000", &ALL[3..]),
-    ] {
+    for file in ["stage-2", "stage-9", "Members/0", "PlainLists/1", "Directory/2", "RowHandles-0/3"]
+    {
         flip_a_bit(plan.suspend().unwrap().join(file));
+        let resumed =
+            Plan::new(&source, 3, &options, &Silent).and_then(|it| build(&it, &Silent, |_| {}));
+        assert!(matches!(resumed, Err(Error::Lost(_))), "{file}");
         let steps;
         (plan, steps) = steps_of(&source, &options);
-        assert_eq!((&steps[..], &manifests(&plan)), (redone, &expected), "{file}");
+        assert_eq!((&steps[..], &manifests(&plan)), (&ALL[..], &expected), "{file}");
     }
 }
 
@@ -92,8 +92,17 @@ impl Source for Fickle {
 
 #[test]
 fn rows_that_change_after_they_were_checked_are_not_built() {
+    assert_noticed(|graph| graph.x[50] ^= 1);
+    // Each row's handle is found by its position, so the same rows in another order are a change too.
+    assert_noticed(|graph| {
+        graph.ids.rotate_left(1);
+        graph.x.rotate_left(6);
+    });
+}
+
+fn assert_noticed(change: fn(&mut Memory)) {
     let mut graphs = [skewed(100, 300), skewed(100, 300)];
-    graphs[1].x[50] ^= 1;
+    change(&mut graphs[1]);
     let (source, options) = (Fickle(graphs, AtomicBool::new(false)), Options::default());
     let plan = Plan::new(&source, 2, &options, &Silent).unwrap();
     source.1.store(true, Ordering::Relaxed);

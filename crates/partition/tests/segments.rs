@@ -7,10 +7,10 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use common::{Steps, build, graph, manifests, skewed};
-use shoal_graph::{Replica, View};
-use shoal_partition::source::Memory;
+use shoal_graph::{EdgeData, Replica, View};
+use shoal_partition::source::{EdgeColumns, Memory, MemoryWithData};
 use shoal_partition::{Error, Options, Partitioner, Plan, Silent, Step};
-use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Repeats};
+use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, mix};
 
 /// With so little memory that a buffer is the smallest there is.
 fn cramped(source: &Memory, options: Options) -> Options {
@@ -113,6 +113,23 @@ fn lists_larger_than_a_buffer_are_sorted_in_pieces() {
     let source = graph(1_000, (0..6_000_000).map(|edge| (edge % 1_000, 7)));
     let by_hash = Options { partitioner: Partitioner::Hash, ..Options::default() };
     check(&source, 2, &cramped(&source, by_hash));
+}
+
+#[test]
+fn a_timed_hub_larger_than_a_buffer_gives_the_same_files() {
+    let (graph, edges) = (graph(1_000, (0..1_000_000).map(|edge| (edge % 1_000, 7))), 0..1_000_000);
+    let edges = EdgeData {
+        times: edges.map(|edge| (mix(edge) % 50_000) as i64).collect(),
+        ..EdgeData::default()
+    };
+    let roomy = Options { partitioner: Partitioner::Hash, ..Options::default() };
+    let mut tight = cramped(&graph, roomy.clone());
+    tight.memory_bytes += 1 << 20;
+    let columns = EdgeColumns { time: true, ..EdgeColumns::default() };
+    let source = MemoryWithData { graph, columns, edges, row_times: Vec::new() };
+    let [first, second] =
+        [roomy, tight].map(|options| manifests(&Plan::new(&source, 2, &options, &Silent).unwrap()));
+    assert_eq!(first, second);
 }
 
 #[test]

@@ -51,7 +51,12 @@ fn set<T: Copy>(name: &str, mut value: T) -> bool {
 
 /// What this process has in memory, and how much of that is not mapped files. Only Linux tells.
 pub(crate) fn resident_bytes() -> Option<(u64, u64)> {
-    let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    resident_bytes_of("self")
+}
+
+/// The same for the process that has this name in `/proc`.
+pub(crate) fn resident_bytes_of(process: &str) -> Option<(u64, u64)> {
+    let counts = std::fs::read_to_string(format!("/proc/{process}/statm")).ok()?;
     let bytes = |pages: &str| Some(pages.parse::<u64>().ok()? * rustix::param::page_size() as u64);
     let mut sizes = counts.split(' ').skip(1).map(bytes);
     let (resident, mapped) = (sizes.next()??, sizes.next()??);

@@ -29,6 +29,8 @@ pub struct Config {
     pub replace_after: Duration,
     /// Whether the server may fill its spare memory with replicas that only serve reads.
     pub takes_readers: bool,
+    /// The folders and URLs below which an import's worker may read its input.
+    pub import_from: Vec<String>,
     /// The folder of certificates and tokens. Without it, whoever can connect can do anything.
     pub keys: Option<PathBuf>,
     /// Whether it may listen beyond loopback without keys.

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::catalog::steward::Steward;
 use crate::catalog::{Feeder, Hold, Member, Mirror, Peers, Proposer};
 use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
+use crate::import_worker::ImportWorker;
 use crate::server::Server;
 use crate::serving::{Context, Serving};
 use crate::{Config, StartError, joining, listener, restore};
@@ -210,6 +211,7 @@ impl Server {
             address,
             zone: config.zone.clone(),
             takes_readers: config.takes_readers,
+            import_worker: ImportWorker::new(folder.path(), config),
             folder,
             peers,
             member,

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::catalog::{Member, Mirror, Peers, Proposer};
 use crate::folder::DataFolder;
+use crate::import_worker::ImportWorker;
 use crate::serving::Serving;
 use crate::vitals::Vitals;
 
@@ -24,6 +25,7 @@ pub(crate) struct Server {
     /// As [`Config::takes_readers`](crate::Config::takes_readers).
     pub takes_readers: bool,
     pub folder: DataFolder,
+    pub import_worker: ImportWorker,
     pub peers: Peers,
     pub member: Member,
     pub mirror: Mirror,

@@ -68,7 +68,7 @@ impl fmt::Display for Summary<'_> {
         writeln!(f, "Largest degrees:")?;
         for hub in &report.hubs {
             let node = input.format_node(hub.node_type, hub.id.0);
-            writeln!(f, "  {node:<24} {}", HumanCount(hub.entries.into()))?;
+            writeln!(f, "  {node:<24} {}", HumanCount(hub.entries))?;
         }
 
         writeln!(f, "Memory that each server needs to hold all of its replicas, before writes:")?;

@@ -6,13 +6,14 @@
 //! and climbs steeply towards the tolerance, so an overloaded partition first loses the nodes that
 //! gain least from being there.
 
-use crate::adjacency::Adjacency;
-use crate::numbers::Rank;
+use serde::{Deserialize, Serialize};
+
+use crate::sort::lists::Degree;
 use crate::{Balanced, Options};
 
 /// Three loads: nodes, list entries and expected reads. Each is scaled so that the mean over the
 /// partitions is 1.
-pub(super) type Load = [f64; 3];
+pub(crate) type Load = [f64; 3];
 
 /// For each load, how far above the mean a partition must be before moving an average node out of it is
 /// worth cutting all of that node's edges.
@@ -21,72 +22,85 @@ const TOLERANCES: Load = [0.035, 0.07, 0.05];
 /// capped. They then never outweigh the number of nodes, which can always be balanced.
 const MAX_PRICES: Load = [f64::INFINITY, 1.5, 1.5];
 
-/// What each node adds to its partition's loads.
-pub(crate) struct Weights<'a> {
-    graph: &'a Adjacency,
+/// The graph's size, and what each node adds to its partition's loads.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Weights {
+    pub nodes: u64,
+    /// The sums of [`Degree::all`] and [`Degree::entries`].
+    pub neighbors: u64,
+    entries: u64,
     /// The chance that one batch samples a given entry of a neighbor list.
     draw_chance: f64,
     /// For each load, the reciprocal of its mean over the partitions. Multiplying by it gives a
     /// [`Load`].
     scale: Load,
-    balanced: Balanced,
+    counts_only_nodes: bool,
 }
 
-impl<'a> Weights<'a> {
-    pub fn new(graph: &'a Adjacency, options: &Options, partitions: u32) -> Self {
-        let ranks = || 0..graph.nodes();
-        let entries: u64 = ranks().map(|rank| u64::from(graph.entries(rank))).sum();
+impl Weights {
+    pub fn new([nodes, neighbors, entries]: [u64; 3], options: &Options) -> Self {
         // `batch_edges` describes a batch of a large graph. On a small graph, that many draws would
         // reach every node and make all seem equally popular, so assume at most one draw for each node.
-        let draws = options.batch_edges.min(graph.nodes() as u64) as f64;
-        let mut weights = Self {
-            graph,
-            draw_chance: draws / entries.max(1) as f64,
-            scale: [1.0; 3],
-            balanced: options.balanced,
-        };
-        let reads: f64 = ranks().map(|rank| weights.reads(rank)).sum();
-        let totals = [graph.nodes() as f64, entries as f64, reads];
-        weights.scale = totals.map(|sum| if sum > 0.0 { f64::from(partitions) / sum } else { 0.0 });
-        weights
+        let draw_chance = options.batch_edges.min(nodes) as f64 / entries.max(1) as f64;
+        let counts_only_nodes = options.balanced == Balanced::Nodes;
+        Self { nodes, neighbors, entries, draw_chance, scale: [1.0; 3], counts_only_nodes }
+    }
+
+    /// Completes the weights, given the sum of all nodes' [reads](Self::reads).
+    pub fn scaled(self, reads: f64, partitions: usize) -> Self {
+        let totals = [self.nodes as f64, self.entries as f64, reads];
+        let scale = totals.map(|sum| if sum > 0.0 { partitions as f64 / sum } else { 0.0 });
+        Self { scale, ..self }
     }
 
     /// Roughly the chance that a batch holds this node. It grows with the number of list entries that
     /// point to the node, and levels off, because a batch reads a node once however often it was drawn.
     #[inline]
-    pub fn reads(&self, rank: Rank) -> f64 {
-        let draws = f64::from(self.graph.mentions(rank)) * self.draw_chance;
+    pub fn reads(&self, degree: Degree) -> f64 {
+        let draws = degree.mentions as f64 * self.draw_chance;
         draws / (1.0 + draws)
     }
 
     #[inline]
-    pub(super) fn of(&self, rank: Rank) -> Load {
-        if self.balanced == Balanced::Nodes {
+    pub fn of(&self, degree: Degree) -> Load {
+        if self.counts_only_nodes {
             return [self.scale[0]; 3];
         }
-        let entries = f64::from(self.graph.entries(rank));
-        [self.scale[0], self.scale[1] * entries, self.scale[2] * self.reads(rank)]
+        [self.scale[0], self.scale[1] * degree.entries as f64, self.scale[2] * self.reads(degree)]
+    }
+
+    /// What a node adds to the size of its cluster: its degree, and about the mean degree.
+    #[inline]
+    pub fn size(&self, degree: Degree) -> u64 {
+        degree.all + self.neighbors / self.nodes + 1
+    }
+
+    /// The sum of all nodes' [sizes](Self::size).
+    pub fn total_size(&self) -> u64 {
+        self.neighbors + self.nodes * self.size(Degree::default())
     }
 }
 
-pub(super) fn add(load: &mut Load, weight: &Load, times: f64) {
+pub(crate) fn add(load: &mut Load, weight: &Load, times: f64) {
     load.iter_mut().zip(weight).for_each(|(load, weight)| *load += times * weight);
 }
 
 /// The partitions' loads.
-pub(super) struct Balance {
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Balance {
     loads: Vec<Load>,
     /// The edge endpoints plus the nodes of an average partition. It converts a price into a number of
     /// cut edges.
     edges: f64,
     /// For each load, the partition that had the least of it when `find_lightest` last ran.
     lightest: [usize; 3],
+    moves: usize,
 }
 
 impl Balance {
-    pub fn new(graph: &Adjacency, loads: Vec<Load>) -> Self {
-        let edges = graph.work() as f64 / loads.len() as f64;
-        let mut balance = Self { loads, edges, lightest: [0; 3] };
+    pub fn new(weights: &Weights, loads: Vec<Load>) -> Self {
+        let edges = (weights.neighbors + weights.nodes) as f64 / loads.len() as f64;
+        let mut balance = Self { loads, edges, lightest: [0; 3], moves: 0 };
         balance.find_lightest();
         balance
     }
@@ -95,7 +109,7 @@ impl Balance {
         self.lightest
     }
 
-    pub fn find_lightest(&mut self) {
+    fn find_lightest(&mut self) {
         self.lightest = std::array::from_fn(|kind| {
             let order =
                 |&a: &usize, &b: &usize| self.loads[a][kind].total_cmp(&self.loads[b][kind]);
@@ -122,5 +136,15 @@ impl Balance {
     pub fn shift(&mut self, weight: &Load, from: usize, to: usize) {
         add(&mut self.loads[from], weight, -1.0);
         add(&mut self.loads[to], weight, 1.0);
+        self.moves += 1;
+        if self.moves.is_multiple_of(self.loads.len().div_ceil(8)) {
+            self.find_lightest();
+        }
+    }
+
+    /// Adds to each partition's load.
+    pub fn add(&mut self, more: &[Load]) {
+        self.loads.iter_mut().zip(more).for_each(|(load, more)| add(load, more, 1.0));
+        self.find_lightest();
     }
 }

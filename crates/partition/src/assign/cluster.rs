@@ -4,145 +4,191 @@
 //! those that chance would give* (the gain in modularity). If edges alone were counted, the clusters of
 //! the most popular nodes would attract all other nodes. No cluster may outgrow a fraction of a
 //! partition, so that whole clusters can be spread evenly over the partitions.
+//!
+//! Both rules matter only for large clusters, so the clusters' sizes are estimated from a sample of the nodes.
+//! In a graph of over 16 million nodes, several start with the same label. Hardly any two such clusters both survive.
 
+use serde::{Deserialize, Serialize};
 use shoal_types::mix;
 
-use super::sweep::{self, Labels, Mover};
-use crate::adjacency::{Adjacency, Node};
-use crate::numbers::Rank;
-use crate::{Progress, Result};
+use super::Weights;
+use super::sweep::{CLUSTER_LABELS, CLUSTERS, Sweep};
+use crate::Result;
+use crate::sort::lists::Lists;
+use crate::task::{Set, Task};
 
-const MAX_PASSES: usize = 6;
-/// Clustering stops after a pass that moves less than this fraction of the nodes.
-const SETTLED: f64 = 0.01;
 /// A cluster may grow to the size of a partition divided by this.
 const CLUSTERS_PER_PARTITION: u64 = 3;
 /// The resolution parameter of modularity. A value above one gives smaller clusters, which mix fewer
 /// communities. Small clusters do no harm, because METIS puts related ones together afterwards.
-const RESOLUTION: f64 = 4.0;
+const RESOLUTION: f32 = 4.0;
 /// For a node with more neighbors than this, only an evenly spaced sample of them is counted.
 const MAX_NEIGHBORS: usize = 1024;
+/// How many nodes are sampled to estimate the sizes, each with a chance in proportion to its own size.
+const SAMPLES: u64 = 1 << 17;
+/// A cluster that was sampled fewer times counts as empty.
+const MIN_SAMPLES: u64 = 8;
+/// The sizes are kept in a table of this many *cells*, by a hash of the label.
+const CELLS: usize = 1 << u16::BITS;
 
-/// The clustering. Each cluster is identified by the rank of some node. In a graph whose ranks do not fit in
-/// 32 bits, those that differ only in their last bits begin in one cluster.
-pub(super) struct Clusters {
-    /// Each node's cluster.
-    pub of: Vec<u32>,
-    /// Each cluster's size, which combines its nodes and its list entries. Zero means empty.
-    pub sizes: Vec<u32>,
+fn cell(label: u32) -> u16 {
+    (label.wrapping_mul(0x9e37_79b1) >> 16) as u16
 }
 
-pub(super) fn find(
-    graph: &Adjacency,
-    partitions: u32,
-    progress: &dyn Progress,
-) -> Result<Clusters> {
-    let node_size = graph.work() / graph.nodes() as u64;
-    let total = graph.work() + (node_size - 1) * graph.nodes() as u64;
-    let max_size = total / (u64::from(partitions) * CLUSTERS_PER_PARTITION);
-    let shift = graph.nodes().ilog2().saturating_sub(u32::BITS - 1);
-    let of = (0..graph.nodes()).map(|rank| (rank >> shift) as u32).collect();
-    let mut gatherer = Gatherer {
-        graph,
-        clusters: Clusters { of, sizes: vec![0; graph.nodes().div_ceil(1 << shift)] },
-        node_size,
-        max_size,
-        max_node_size: u32::MAX >> shift,
-        chance: RESOLUTION / total as f64,
-    };
-    for rank in 0..graph.nodes() {
-        gatherer.clusters.sizes[rank >> shift] += gatherer.size(rank);
-    }
-    for _ in 0..MAX_PASSES {
-        let moved = sweep::pass(graph, &mut gatherer, progress)?;
-        if moved <= SETTLED * graph.nodes() as f64 {
-            break;
+/// The size that one sample stands for.
+fn sample_size(weights: &Weights) -> u64 {
+    weights.total_size().div_ceil(SAMPLES)
+}
+
+/// Gives each of a shard's nodes a cluster of its own. Returns the sum of their expected reads.
+pub(crate) fn seed(task: &Task<'_>, weights: &Weights) -> Result<f64> {
+    let (lists, shards) = (Lists::load(task)?, task.job.shards.count() as u64);
+    let label = |place| ((place * shards + u64::from(task.number)) % CLUSTER_LABELS) as u32;
+    let labels = Vec::from_iter((0..lists.degrees.len() as u64).map(label));
+    lists.send(task, Set::Labels(0), CLUSTERS, &labels)?;
+    Ok(lists.degrees.iter().map(|&degree| weights.reads(degree)).sum())
+}
+
+/// What the shards of one round are told.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Round {
+    pass: u32,
+    weights: Weights,
+    /// The cells that hold a large cluster, and how often each was sampled.
+    large: Vec<(u16, u64)>,
+}
+
+/// What a shard says after a pass.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Gathered {
+    pub moves: u64,
+    /// The cells of the sampled nodes.
+    sample: Vec<u16>,
+}
+
+impl Round {
+    /// `latest` has what each shard said last.
+    pub fn new(pass: u32, weights: Weights, latest: &[Gathered]) -> Self {
+        let mut counts = vec![0; CELLS];
+        latest.iter().flat_map(|it| &it.sample).for_each(|&cell| counts[usize::from(cell)] += 1);
+        let least = MIN_SAMPLES.min(sample_size(&weights));
+        Self {
+            pass,
+            weights,
+            large: (0..=u16::MAX).zip(counts).filter(|it| it.1 >= least).collect(),
         }
     }
-    Ok(gatherer.clusters)
-}
 
-struct Gatherer<'a> {
-    graph: &'a Adjacency,
-    clusters: Clusters,
-    /// Each node adds its degree plus this to its cluster's size. It is about the mean degree.
-    node_size: u64,
-    max_size: u64,
-    /// No node counts for more, so that the size of its first cluster fits in 32 bits.
-    max_node_size: u32,
-    /// The probability that a random edge ends in a cluster, per unit of the cluster's size.
-    chance: f64,
-}
-
-impl Gatherer<'_> {
-    fn size(&self, rank: Rank) -> u32 {
-        (u64::from(self.graph.degree(rank)) + self.node_size).min(self.max_node_size.into()) as u32
-    }
-
-    fn has_room(&self, cluster_size: u32, size: u32) -> bool {
-        cluster_size.checked_add(size).is_some_and(|sum| u64::from(sum) <= self.max_size)
-    }
-}
-
-impl Mover for Gatherer<'_> {
-    type Label = u32;
-    /// Scratch space for one node: the cluster of each of its neighbors, and the size of each such
-    /// cluster.
-    type Tally = (Vec<u32>, Vec<u32>);
-    /// A node, and the cluster that it would join.
-    type Proposal = (Rank, u32);
-
-    fn labels(&self) -> &[u32] {
-        &self.clusters.of
-    }
-
-    fn tally(&self) -> Self::Tally {
-        Self::Tally::default()
-    }
-
-    fn propose(
-        &self,
-        node: &Node<'_>,
-        labels: &Labels<'_, u32>,
-        (seen, sizes): &mut Self::Tally,
-    ) -> Option<(u32, (Rank, u32))> {
-        let sample = node.neighbors.iter().step_by(node.neighbors.len() / MAX_NEIGHBORS + 1);
-        seen.clear();
-        seen.extend(sample.filter(|&&other| other != node.rank).map(|&other| labels.of(other)));
-        seen.sort_unstable();
-        sizes.clear();
-        sizes.extend(seen.iter().map(|&cluster| self.clusters.sizes[cluster as usize]));
-
-        let (home, size) = (labels.of(node.rank), self.size(node.rank));
-        let by_chance =
-            |cluster_size: u32| seen.len() as f64 * self.chance * f64::from(cluster_size);
-        let at_home = seen.iter().filter(|&&cluster| cluster == home).count();
-        let staying = at_home as f64 - by_chance(self.clusters.sizes[home as usize] - size);
-        let (mut best, mut at) = ((staying, u64::MAX, home), 0);
-        for same in seen.chunk_by(u32::eq) {
-            let (cluster, cluster_size) = (same[0], sizes[at]);
-            at += same.len();
-            let worth = same.len() as f64 - by_chance(cluster_size);
-            if worth >= best.0 && cluster != home && self.has_room(cluster_size, size) {
-                let lot = mix(u64::from(cluster) << 32 ^ node.rank as u64);
-                if (worth, lot) > (best.0, best.1) {
-                    best = (worth, lot, cluster);
-                }
+    /// Offers each of a shard's nodes one move.
+    pub fn run(&self, task: &Task<'_>) -> Result<Gathered> {
+        let (lists, weights) = (Lists::load(task)?, &self.weights);
+        let mut sweep = Sweep::begin(task, &lists, self.pass, CLUSTERS)?;
+        let (total, unit) = (weights.total_size(), sample_size(weights));
+        let mut clusters = Clusters {
+            sizes: vec![0.0; CELLS],
+            max_size: (total / (task.job.partitions() as u64 * CLUSTERS_PER_PARTITION)) as f32,
+            chance: RESOLUTION / total as f32,
+            tally: Tally::default(),
+        };
+        self.large
+            .iter()
+            .for_each(|&(cell, count)| clusters.sizes[usize::from(cell)] = (count * unit) as f32);
+        let (mut gathered, mut owed) = (Gathered::default(), unit / 2);
+        for (place, (degree, shards)) in lists.nodes().enumerate() {
+            sweep.look(place, shards, MAX_NEIGHBORS);
+            let (home, size) = (sweep.labels[place], weights.size(degree));
+            let lot = mix((place as u64) << 16 | u64::from(task.number));
+            let best = clusters.choose(&sweep, home, size as f32, lot);
+            if best != home && !sweep.must_wait(shards, home, best) {
+                clusters.shift(size as f32, sweep.round.len(), home, best);
+                sweep.labels[place] = best;
+                gathered.moves += 1;
+            }
+            owed += size;
+            while owed >= unit {
+                gathered.sample.push(cell(sweep.labels[place]));
+                owed -= unit;
             }
         }
-        (best.2 != home).then_some((best.2, (node.rank, best.2)))
+        lists.send(task, Set::Labels(self.pass), CLUSTERS, &sweep.labels).map(|()| gathered)
+    }
+}
+
+/// The clusters as one shard sees them.
+struct Clusters {
+    /// By cell.
+    sizes: Vec<f32>,
+    max_size: f32,
+    /// The probability that a random edge ends in a cluster, per unit of the cluster's size.
+    chance: f32,
+    tally: Tally,
+}
+
+impl Clusters {
+    /// The best cluster for a node of this `size`, whose neighbors were just seen. `lot` breaks ties.
+    #[inline]
+    fn choose(&mut self, sweep: &Sweep, home: u32, size: f32, lot: u64) -> u32 {
+        let size_of = |label| self.sizes[usize::from(cell(label))];
+        let (at_home, chance) = (sweep.count(home), sweep.seen.len() as f32 * self.chance);
+        let staying = at_home as f32 - chance * (size_of(home) - size).max(0.0);
+        if staying >= (sweep.seen.len() as u32 - at_home) as f32 {
+            return home;
+        }
+        let mut best = (staying, u64::MAX, home);
+        self.tally.count(&sweep.seen, |label, edges| {
+            if edges as f32 >= best.0 && label != home && label != Sweep::ITSELF {
+                let worth = edges as f32 - chance * size_of(label);
+                let lot = (lot ^ u64::from(label)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                if (worth, lot) > (best.0, best.1) && size_of(label) + size <= self.max_size {
+                    best = (worth, lot, label);
+                }
+            }
+        });
+        best.2
     }
 
-    fn decide(&mut self, (rank, cluster): (Rank, u32)) -> Option<f64> {
-        let (size, cluster_size) = (self.size(rank), self.clusters.sizes[cluster as usize]);
-        // The cluster may have changed since the move was proposed. If it is empty, its last node has
-        // just left, perhaps to join this node's cluster, and moving would only swap the two.
-        if cluster_size == 0 || !self.has_room(cluster_size, size) {
-            return None;
+    /// Notes a move. Every shard is a random sample of the graph, so each of the `shards` of this round is likely
+    /// to be making one like it. That does not hold for a node so large that it has few equals.
+    fn shift(&mut self, size: f32, shards: usize, from: u32, to: u32) {
+        let all = (size * shards as f32).min(size.max(self.max_size / 16.0));
+        let left = &mut self.sizes[usize::from(cell(from))];
+        *left = (*left - all).max(0.0);
+        self.sizes[usize::from(cell(to))] += all;
+    }
+}
+
+/// A hash table in which the labels of one node's neighbors are counted.
+struct Tally {
+    /// A label and its count, which is zero in an empty slot.
+    slots: Box<[(u32, u32); Self::SLOTS]>,
+    used: Box<[u16; MAX_NEIGHBORS + 1]>,
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self { slots: Box::new([(0, 0); Self::SLOTS]), used: Box::new([0; MAX_NEIGHBORS + 1]) }
+    }
+}
+
+impl Tally {
+    const SLOTS: usize = 4 * MAX_NEIGHBORS;
+
+    /// Hands over each distinct label with its count.
+    #[inline]
+    fn count(&mut self, labels: &[u32], mut each: impl FnMut(u32, u32)) {
+        let mut distinct = 0;
+        for &label in labels {
+            let mut at = usize::from(cell(label)) % Self::SLOTS;
+            while (self.slots[at].1 != 0) & (self.slots[at].0 != label) {
+                at = (at + 1) % Self::SLOTS;
+            }
+            self.used[distinct] = at as u16;
+            distinct += usize::from(self.slots[at].1 == 0);
+            self.slots[at] = (label, self.slots[at].1 + 1);
         }
-        let home = std::mem::replace(&mut self.clusters.of[rank], cluster);
-        self.clusters.sizes[home as usize] -= size;
-        self.clusters.sizes[cluster as usize] += size;
-        Some(1.0)
+        for &at in &self.used[..distinct] {
+            let (label, count) = std::mem::take(&mut self.slots[usize::from(at)]);
+            each(label, count);
+        }
     }
 }

@@ -5,20 +5,26 @@
 //! the input's. A graph without community structure loses the most detail to these two limits, but it
 //! has no good partitioning anyway.
 
+use foldhash::HashMap;
 use metis::Idx;
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use shoal_types::mix;
 
 use super::balance::{self, Load};
-use super::cluster::Clusters;
-use super::{Assignment, Label, Weights, order};
-use crate::adjacency::Adjacency;
-use crate::{Progress, Result};
+use super::muted::Muted;
+use super::sweep::{CLUSTERS, Sweep, partition_width};
+use super::{Weights, order};
+use crate::Result;
+use crate::sort::lists::Lists;
+use crate::task::{Set, Task};
 
 const MAX_CLUSTERS: usize = 1 << 17;
 const HEAPS_PER_PARTITION: u32 = 16;
 const MAX_SAMPLED_EDGES: u64 = 1 << 22;
+/// The shards together report at most about this many pieces of clusters.
+const MAX_PIECES: u64 = 1 << 20;
 /// What each load adds up to over all vertices, once it is scaled for METIS. METIS takes whole numbers,
 /// and needs their sum to be less than 2^31.
 const TOTAL_WEIGHT: f64 = (1 << 28) as f64;
@@ -41,71 +47,135 @@ pub(crate) fn bytes(edges: u64) -> u64 {
     edges.saturating_mul(2).min(MAX_SAMPLED_EDGES) * 96
 }
 
-pub(super) fn cut(
-    graph: &Adjacency,
-    clusters: Clusters,
-    weights: &Weights<'_>,
-    partitions: u32,
-    progress: &dyn Progress,
-) -> Result<Assignment> {
-    let (mut vertex_of, vertices) = number(clusters, partitions);
-    let mut loads = vec![Load::default(); vertices];
-    for (rank, &vertex) in (0..).zip(&vertex_of) {
-        balance::add(&mut loads[vertex as usize], &weights.of(rank), 1.0);
-    }
-    let coarse = Coarse::new(sample_edges(graph, &vertex_of, progress)?, vertices);
-    let labels = coarse.cut(&loads, partitions);
-    let labels = vertex_of.par_iter().map(|&vertex| labels[vertex as usize]).collect();
-    let positions = coarse.into_order();
-    vertex_of.par_iter_mut().for_each(|vertex| *vertex = positions[*vertex as usize]);
-    Ok(Assignment { labels, closeness: vertex_of })
+/// A sample of one shard's clusters and edges.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    /// The label, size and load of the shard's piece of each cluster. A small piece may stand for several others.
+    pieces: Vec<(u32, u64, [f32; 3])>,
+    /// The clusters at the two ends of the sampled edges, and how many edges have those.
+    edges: Vec<(u32, u32, u32)>,
 }
 
-/// Numbers the vertices of the coarse graph. Returns each node's vertex, and the number of vertices.
-fn number(Clusters { mut of, mut sizes }: Clusters, partitions: u32) -> (Vec<u32>, usize) {
-    let mut found: Vec<u32> = sizes.iter().copied().filter(|&size| size > 0).collect();
-    // Clusters of size `small` or less are grouped by hash into `heaps` vertices.
-    let (small, heaps) = match found.len().checked_sub(MAX_CLUSTERS + 1) {
-        Some(place) => (*found.select_nth_unstable(place).1, HEAPS_PER_PARTITION * partitions),
-        None => (0, 0),
-    };
-    let mut vertices = heaps;
-    for (cluster, size) in sizes.iter_mut().enumerate() {
-        if *size > small {
-            *size = vertices;
-            vertices += 1;
-        } else {
-            *size = (mix(cluster as u64) % u64::from(heaps.max(1))) as u32;
-        }
-    }
-    of.par_iter_mut().for_each(|cluster| *cluster = sizes[*cluster as usize]);
-    (of, vertices as usize)
+/// Pieces below this size are sampled.
+fn least_piece(weights: &Weights) -> u64 {
+    if weights.nodes <= MAX_PIECES { 1 } else { weights.total_size() / MAX_PIECES }
 }
 
-/// Samples edges, and returns the vertices at the two ends of each. Every sampled edge is returned in
-/// both directions.
-fn sample_edges(
-    graph: &Adjacency,
-    vertex_of: &[u32],
-    progress: &dyn Progress,
-) -> Result<Vec<(u32, u32)>> {
-    let stride = (graph.work() - graph.nodes() as u64).div_ceil(MAX_SAMPLED_EDGES).max(1);
-    let pairs = Mutex::new(Vec::new());
-    graph.blocks().par_iter().try_for_each_init(Vec::new, |buffer, block| {
-        let mut found = Vec::new();
-        for node in graph.read(block, buffer)? {
-            let first = (mix(node.rank as u64) % stride) as usize;
-            let from = vertex_of[node.rank];
-            for &other in node.neighbors.iter().skip(first).step_by(stride as usize) {
-                let to = vertex_of[other];
-                found.extend([(from, to), (to, from)]);
+/// Samples a shard's part of the clustering that `passes` passes have left.
+pub(crate) fn sample(task: &Task<'_>, passes: u32, weights: &Weights) -> Result<Sample> {
+    let lists = Lists::load(task)?;
+    let mut sweep = Sweep::after(task, &lists, passes, CLUSTERS)?;
+    let stride = weights.neighbors.div_ceil(MAX_SAMPLED_EDGES).max(1) as usize;
+    let (mut pieces, mut pairs) = (HashMap::<u32, (u64, Load)>::default(), Vec::new());
+    let mut skip = task.number as usize % stride;
+    for (place, (degree, shards)) in lists.nodes().enumerate() {
+        let home = sweep.labels[place];
+        let (size, load) = pieces.entry(home).or_default();
+        *size += weights.size(degree);
+        balance::add(load, &weights.of(degree), 1.0);
+        for &shard in shards {
+            let other = sweep.next(place, shard).unwrap_or(home);
+            if skip == 0 {
+                pairs.push((home, other));
             }
+            skip = skip.checked_sub(1).unwrap_or(stride - 1);
         }
-        pairs.lock().extend(found);
-        progress.advance(block.work());
-        Ok(())
-    })?;
-    Ok(pairs.into_inner())
+    }
+    let (least, mut pieces) = (least_piece(weights), Vec::from_iter(pieces));
+    pieces.sort_unstable_by_key(|it| mix(u64::from(it.0) << 32 | u64::from(task.number)));
+    let mut owed = least / 2;
+    let pieces = pieces.into_iter().filter_map(|(label, (size, load))| {
+        owed += size.min(least);
+        owed = owed.checked_sub(least)?;
+        let times = size.max(least) as f64 / size as f64;
+        Some((label, size.max(least), load.map(|it| (it * times) as f32)))
+    });
+    pairs.sort_unstable();
+    let edges = pairs.chunk_by(PartialEq::eq).map(|same| (same[0].0, same[0].1, same.len() as u32));
+    Ok(Sample { pieces: pieces.collect(), edges: edges.collect() })
+}
+
+/// Which vertex of the coarse graph each cluster is.
+#[derive(Clone, Serialize, Deserialize)]
+struct Vertices {
+    /// The first vertices are this many heaps.
+    heaps: u32,
+    /// The labels of the clusters that are the other vertices.
+    clusters: Vec<u32>,
+}
+
+impl Vertices {
+    fn new(samples: &[Sample], weights: &Weights, partitions: u32) -> Self {
+        let mut sizes = HashMap::<u32, u64>::default();
+        for &(label, size, _) in samples.iter().flat_map(|it| &it.pieces) {
+            *sizes.entry(label).or_default() += size;
+        }
+        // Clusters of size `small` or less are heaped. One that was sampled only once may have any size.
+        let mut found = Vec::from_iter(sizes.values().copied());
+        let beyond = found.len().checked_sub(MAX_CLUSTERS + 1);
+        let small = beyond.map_or(0, |place| *found.select_nth_unstable(place).1);
+        let small = small.max(2 * (least_piece(weights) - 1));
+        let mut clusters = Vec::from_iter(sizes.iter().filter(|it| *it.1 > small).map(|it| *it.0));
+        clusters.sort_unstable();
+        Self { heaps: if small > 0 { HEAPS_PER_PARTITION * partitions } else { 0 }, clusters }
+    }
+
+    fn len(&self) -> usize {
+        self.heaps as usize + self.clusters.len()
+    }
+
+    /// A function from a cluster's label to its vertex.
+    fn finder(&self) -> impl Fn(u32) -> u32 + use<> {
+        let heaps = u64::from(self.heaps.max(1));
+        let own = HashMap::from_iter(self.clusters.iter().copied().zip(self.heaps..));
+        move |label| own.get(&label).copied().unwrap_or_else(|| (mix(label.into()) % heaps) as u32)
+    }
+}
+
+/// Where each cluster goes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    vertices: Vertices,
+    /// Each vertex's partition, and its position in an order that keeps neighbors close.
+    partitions: Vec<u32>,
+    positions: Vec<u32>,
+}
+
+pub(crate) fn cut(samples: Vec<Sample>, weights: &Weights, partitions: u32) -> Cut {
+    let vertices = Vertices::new(&samples, weights, partitions);
+    let (vertex_of, mut loads) = (vertices.finder(), vec![Load::default(); vertices.len()]);
+    for &(label, _, load) in samples.iter().flat_map(|it| &it.pieces) {
+        balance::add(&mut loads[vertex_of(label) as usize], &load.map(f64::from), 1.0);
+    }
+    let edges = samples.into_par_iter().flat_map_iter(|it| it.edges);
+    let edges = edges.flat_map_iter(|(from, to, count)| {
+        let (from, to) = (vertex_of(from), vertex_of(to));
+        [(from, to, count), (to, from, count)]
+    });
+    let coarse = Coarse::new(edges.collect(), vertices.len());
+    let (partitions, positions) = rayon::join(|| coarse.cut(&loads, partitions), || coarse.order());
+    Cut { vertices, partitions, positions }
+}
+
+/// Gives a shard's nodes the partitions of their clusters. Returns what that adds to each partition's load.
+pub(crate) fn place(
+    task: &Task<'_>,
+    passes: u32,
+    weights: &Weights,
+    cut: &Cut,
+) -> Result<Vec<Load>> {
+    let (lists, clusters) = (Lists::load(task)?, Lists::sent(task, Set::Labels(passes))?);
+    let vertex_of = cut.vertices.finder();
+    let vertices =
+        Vec::from_iter(CLUSTERS.numbers(&clusters).map(|it| vertex_of(it as u32) as usize));
+    let closeness = CLUSTERS.pack(vertices.iter().map(|&it| cut.positions[it].into()));
+    task.save(Set::Closeness, &[&closeness])?;
+    let labels = Vec::from_iter(vertices.iter().map(|&it| cut.partitions[it]));
+    let mut loads = vec![Load::default(); task.job.partitions()];
+    for (&label, &degree) in labels.iter().zip(&lists.degrees) {
+        balance::add(&mut loads[label as usize], &weights.of(degree), 1.0);
+    }
+    lists.send(task, Set::Labels(passes + 1), partition_width(task.job), &labels).map(|()| loads)
 }
 
 /// A weighted graph, as METIS takes it.
@@ -118,25 +188,30 @@ struct Coarse {
 }
 
 impl Coarse {
-    fn new(mut pairs: Vec<(u32, u32)>, vertices: usize) -> Self {
-        pairs.par_sort_unstable();
-        let volumes = vec![0; vertices];
+    fn new(mut edges: Vec<(u32, u32, u32)>, vertices: usize) -> Self {
+        let ends = |edge: &(u32, u32, u32)| u64::from(edge.0) << 32 | u64::from(edge.1);
+        edges.par_sort_unstable_by_key(ends);
+        let mut volumes = vec![0; vertices];
+        edges.iter().for_each(|&(from, _, count)| volumes[from as usize] += u64::from(count));
+        let total: u64 = volumes.iter().sum();
         let mut coarse =
             Self { starts: vec![0; vertices + 1], neighbors: vec![], edges: vec![], volumes };
-        for same in pairs.chunk_by(PartialEq::eq) {
-            coarse.volumes[same[0].0 as usize] += same.len() as u64;
-            if same[0].0 == same[0].1 {
-                continue;
+        for same in edges.chunk_by(|a, b| ends(a) == ends(b)) {
+            let ((from, to, _), count) = (same[0], same.iter().map(|it| it.2).sum::<u32>());
+            // Two vertices that have fewer edges than chance would give them do not belong together. Most
+            // pairs are like that, and METIS, which runs on one core, is three times as fast without them.
+            let by_chance = coarse.volumes[from as usize] * coarse.volumes[to as usize] / total;
+            if from != to && u64::from(count) > by_chance {
+                coarse.starts[from as usize + 1] += 1;
+                coarse.neighbors.push(to as Idx);
+                coarse.edges.push(count as Idx);
             }
-            coarse.starts[same[0].0 as usize + 1] += 1;
-            coarse.neighbors.push(same[0].1 as Idx);
-            coarse.edges.push(same.len() as Idx);
         }
         (0..vertices).for_each(|vertex| coarse.starts[vertex + 1] += coarse.starts[vertex]);
         coarse
     }
 
-    fn into_order(self) -> Vec<u32> {
+    fn order(&self) -> Vec<u32> {
         order::positions(self.starts.windows(2).zip(&self.volumes).map(|(ends, &volume)| {
             let neighbor =
                 |at: Idx| (self.neighbors[at as usize] as u32, self.edges[at as usize] as u32);
@@ -144,15 +219,14 @@ impl Coarse {
         }))
     }
 
-    fn cut(&self, loads: &[Load], partitions: u32) -> Vec<Label> {
-        self.by_metis(loads, partitions).unwrap_or_else(|| {
-            (0..loads.len() as u32).map(|vertex| (vertex % partitions) as Label).collect()
-        })
+    fn cut(&self, loads: &[Load], partitions: u32) -> Vec<u32> {
+        self.by_metis(loads, partitions)
+            .unwrap_or_else(|| (0..loads.len() as u32).map(|vertex| vertex % partitions).collect())
     }
 
     /// Partitions the graph with METIS. Returns `None` if the problem is trivial or METIS fails,
     /// since refinement can start from any assignment.
-    fn by_metis(&self, loads: &[Load], partitions: u32) -> Option<Vec<Label>> {
+    fn by_metis(&self, loads: &[Load], partitions: u32) -> Option<Vec<u32>> {
         if partitions == 1 || self.neighbors.is_empty() || loads.len() <= partitions as usize {
             return None;
         }
@@ -161,7 +235,7 @@ impl Coarse {
             loads.as_flattened().iter().map(|load| (load * unit) as Idx).collect();
         let mut parts = vec![0; loads.len()];
         let tries = (TRIED_ENDS / self.neighbors.len()).clamp(1, MAX_TRIES);
-        let _alone = METIS.lock();
+        let (_alone, _quiet) = (METIS.lock(), Muted::new());
         metis::Graph::new(SLACK.len() as Idx, partitions as Idx, &self.starts, &self.neighbors)
             .ok()?
             .set_vwgt(&weights)
@@ -171,6 +245,6 @@ impl Coarse {
             .set_option(metis::option::NCuts(tries as Idx))
             .part_kway(&mut parts)
             .ok()?;
-        Some(parts.into_iter().map(|part| part as Label).collect())
+        Some(parts.into_iter().map(|part| part as u32).collect())
     }
 }

@@ -1,76 +1,118 @@
 //! Reads each node's partition from a table that the user supplies, such as another partitioner's
-//! output.
+//! output. It has `id`, `partition` and with types `type`, and must name every node once.
 
-use std::sync::atomic::{AtomicU16, Ordering};
+use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
-use super::Label;
-use crate::nodes::Nodes;
-use crate::numbers::Rank;
-use crate::source::{Input, Table};
-use crate::{Error, Result, workers};
+use crate::job::{Job, Slices};
+use crate::sort::flaws::{Stray, Strays, found};
+use crate::sort::nodes::Nodes;
+use crate::source::Place;
+use crate::task::{Set, Task, records};
+use crate::{Error, Result};
 
-const UNASSIGNED: Label = Label::MAX;
+const UNASSIGNED: u32 = u32::MAX;
 
-pub(crate) fn open(name: &str, input: &Input<'_>) -> Result<Table> {
-    let mut table = Table::open(name, "id")?;
-    for column in ["id", "partition"] {
-        table.require(column, "An assignment needs the columns id and partition")?;
-    }
-    if input.is_typed() {
-        table.require("type", "With types, an assignment needs each node's in the column type")?;
-    }
-    Ok(table)
+pub(crate) fn slices(job: &Job<'_>) -> Slices {
+    job.slices(job.assignment.as_ref().map_or(0, |table| table.chunks()))
 }
 
-/// Reads a table of `id`, `partition` and with types `type`, which must name every node once.
-pub(crate) fn read(
-    name: &str,
-    (input, nodes): (&Input<'_>, &Nodes),
-    partitions: u32,
-    threads: usize,
-) -> Result<Vec<Label>> {
-    let table = open(name, input)?;
-    let known = nodes.ranks();
-    let node = |rank: Rank| input.format_node(nodes.type_of(rank), nodes.ids[rank]);
-    let labels: Vec<_> = nodes.ids.iter().map(|_| AtomicU16::new(UNASSIGNED)).collect();
-    workers::run(threads, table.chunks(), Vec::new, |ranks, chunk| {
+/// Hands over the type, id and partition of each row of a slice.
+fn rows(
+    job: &Job<'_>,
+    slice: u32,
+    mut each: impl FnMut(Place<'_>, (usize, i64), i64) -> Result<()>,
+) -> Result<()> {
+    let Some(table) = &job.assignment else { return Ok(()) };
+    slices(job).chunks(slice).try_for_each(|chunk| {
         table.read_integers(chunk, |place, [ids, given], of| {
-            let of_type =
-                input.node_types.iter().position(|it| it.name == of).ok_or_else(|| {
-                    Error::input(
-                        place,
-                        format!("there is no node type {of:?}"),
-                        "Check its spelling",
-                    )
-                })?;
-            known[of_type].find(ids, ranks).map_err(|at| {
-                let problem = format!("{} is not among the nodes", ids[at]);
-                Error::input(place.after(at), problem, "Assign only nodes that have a row")
+            let of_type = job.outline.input.node_types.iter().position(|it| it.name == of);
+            let of_type = of_type.ok_or_else(|| {
+                Error::input(place, format!("there is no node type {of:?}"), "Check its spelling")
             })?;
-            for (at, (&rank, &partition)) in ranks.iter().zip(given).enumerate() {
-                if !(0..i64::from(partitions)).contains(&partition) {
-                    let problem = format!("there is no partition {partition} among {partitions}");
-                    let remedy = "Count partitions from 0, and say how many with --partitions";
-                    return Err(Error::input(place.after(at), problem, remedy));
-                }
-                if labels[rank].swap(partition as Label, Ordering::Relaxed) != UNASSIGNED {
-                    let problem = format!("{} is assigned twice", node(rank));
-                    return Err(Error::input(
-                        place.after(at),
-                        problem,
-                        "Keep one row for each node",
-                    ));
-                }
-            }
-            Ok(())
+            (0..ids.len()).try_for_each(|at| each(place.after(at), (of_type, ids[at]), given[at]))
         })
+    })
+}
+
+/// Sends each row of a slice to its node's shard.
+pub(crate) fn read(task: &Task<'_>) -> Result<()> {
+    let (job, partitions) = (task.job, task.job.partitions() as i64);
+    let mut file = task.create(Set::Assigned, job.shards.count());
+    rows(job, task.number, |place, (of_type, id), partition| {
+        if !(0..partitions).contains(&partition) {
+            let problem = format!("there is no partition {partition} among {partitions}");
+            let remedy = "Count partitions from 0, and say how many with --partitions";
+            return Err(Error::input(place, problem, remedy));
+        }
+        let record = [of_type as i64, id, partition];
+        file.room(job.shards.of(id), size_of_val(&record)).extend_from_slice(record.as_bytes());
+        Ok(())
     })?;
-    let labels: Vec<Label> = labels.into_iter().map(AtomicU16::into_inner).collect();
-    match labels.iter().position(|&label| label == UNASSIGNED) {
-        None => Ok(labels),
-        Some(rank) => {
-            let problem = format!("{} is not assigned", node(rank));
-            Err(Error::input(name, problem, "Give every node a partition"))
+    file.finish()
+}
+
+/// What a shard has found wrong with the table. A node is its type and its id.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Flaws {
+    stray: Option<Stray>,
+    twice: Option<(usize, i64)>,
+    unassigned: Option<(usize, i64)>,
+}
+
+/// The partition of each of a shard's nodes.
+pub(crate) fn labels(task: &Task<'_>, nodes: &Nodes) -> Result<(Vec<u32>, Flaws)> {
+    let known = Vec::from_iter((0..task.job.types()).map(|at| nodes.places(at)));
+    let (mut labels, mut flaws) = (vec![UNASSIGNED; nodes.ids.len()], Flaws::default());
+    task.gather(Set::Assigned, slices(task.job).all(), task.number as usize, |slice, frame| {
+        for [of_type, id, partition] in records::<[i64; 3]>(frame) {
+            let node @ (node_type, _) = (of_type as usize, id);
+            match labels.get_mut(known[node_type].of(id) as usize) {
+                None => {
+                    Stray { at: (0, slice), node_type, id, created: None }.note(&mut flaws.stray)
+                }
+                Some(label @ &mut UNASSIGNED) => *label = partition as u32,
+                Some(_) => flaws.twice = Some(flaws.twice.map_or(node, |it| it.min(node))),
+            }
+        }
+        Ok(())
+    })?;
+    for (node_type, places) in nodes.types.iter().enumerate() {
+        for place in places.clone() {
+            if labels[place] == UNASSIGNED {
+                flaws.unassigned.get_or_insert((node_type, nodes.ids[place]));
+                labels[place] = 0;
+            }
         }
     }
+    Ok((labels, flaws))
+}
+
+/// Fails if any shard has found a flaw in the table of this `name`.
+pub(crate) fn check(job: &Job<'_>, name: &str, shards: &[Flaws]) -> Result<()> {
+    let format = |(of_type, id)| job.outline.input.format_node(of_type, id);
+    if let Some(strays) = Strays::first(shards.iter().filter_map(|it| it.stray)) {
+        return Err(found(rows(job, strays.slice, |place, node, _| {
+            if !strays.nodes.contains_key(&node) {
+                return Ok(());
+            }
+            let problem = format!("{} is not among the nodes", node.1);
+            Err(Error::input(place, problem, "Assign only nodes that have a row"))
+        })));
+    }
+    if let Some(twice) = shards.iter().filter_map(|it| it.twice).min() {
+        let mut is_seen = false;
+        let mut look = |place: Place<'_>, node, _| {
+            if node != twice || !std::mem::replace(&mut is_seen, true) {
+                return Ok(());
+            }
+            let problem = format!("{} is assigned twice", format(node));
+            Err(Error::input(place, problem, "Keep one row for each node"))
+        };
+        return Err(found(slices(job).all().try_for_each(|slice| rows(job, slice, &mut look))));
+    }
+    shards.iter().filter_map(|it| it.unassigned).min().map_or(Ok(()), |node| {
+        let problem = format!("{} is not assigned", format(node));
+        Err(Error::input(name, problem, "Give every node a partition"))
+    })
 }

@@ -1,95 +1,120 @@
-//! Makes one pass over all nodes, in which each may move to another cluster or partition (its *label*).
-//! The pass runs in parallel, and gives the same result on any number of threads.
+//! One shard's part of a pass over all nodes, in which each may move to another cluster or partition (its *label*).
 //!
-//! Nodes are stored in *blocks* of consecutive ranks. A pass is many *rounds*, each of a few dozen
-//! blocks from all over the graph. Within a round, every block proposes moves from the state at the
-//! round's start. Then one thread accepts or rejects them in order, knowing the true loads. A round
-//! holds at most a 64th of the blocks, so two neighbors seldom move at once. Nodes of the same block
-//! see each other's proposals in [`Labels`].
+//! A pass has a few *rounds*, each for a range of the shards. A shard sees the labels that all others had when its
+//! round began, and its own as they change. So the result does not depend on how many shards run at once. With
+//! only one round, the two sides of a bipartite graph would take each other's labels for ever.
 
 use std::ops::Range;
 
-use rayon::prelude::*;
+use crate::Result;
+use crate::job::Job;
+use crate::packed::{Inbox, Width};
+use crate::sort::lists::Lists;
+use crate::task::{Set, Task};
 
-use crate::adjacency::{Adjacency, Node};
-use crate::numbers::Rank;
-use crate::{Progress, Result};
+const ROUNDS: u64 = 4;
+/// How many labels there are for clusters, and their width.
+pub(crate) const CLUSTER_LABELS: u64 = 1 << 24;
+pub(crate) const CLUSTERS: Width = Width::below(CLUSTER_LABELS);
 
-const ROUND_BLOCKS: usize = 64;
-const MIN_ROUNDS: usize = 64;
-
-/// A rule for moving nodes between labels.
-pub(super) trait Mover: Sync {
-    type Label: Copy + Send + Sync;
-    /// The scratch space in which a thread counts one node's neighbors.
-    type Tally;
-    type Proposal: Send;
-
-    /// Each node's label, by rank.
-    fn labels(&self) -> &[Self::Label];
-    fn tally(&self) -> Self::Tally;
-    /// Proposes a better label for a node, if there is one. Returns that label, and what `decide` needs
-    /// to judge the move.
-    fn propose(
-        &self,
-        node: &Node<'_>,
-        labels: &Labels<'_, Self::Label>,
-        tally: &mut Self::Tally,
-    ) -> Option<(Self::Label, Self::Proposal)>;
-    /// Makes the move if it is still a good one, and returns its gain.
-    fn decide(&mut self, proposal: Self::Proposal) -> Option<f64>;
+/// The shards of each round.
+pub(crate) fn rounds(job: &Job<'_>) -> impl Iterator<Item = Range<u32>> + use<> {
+    job.shards.ranges(ROUNDS)
 }
 
-/// Every node's label, as seen while one block's moves are proposed. The block's own nodes have the
-/// labels proposed for them so far, and all other nodes have those from the start of the round.
-pub(super) struct Labels<'a, L> {
-    all: &'a [L],
-    first: Rank,
-    own: Vec<L>,
+/// The width of a partition's number.
+pub(crate) fn partition_width(job: &Job<'_>) -> Width {
+    Width::below(job.partitions() as u64)
 }
 
-impl<'a, L: Copy> Labels<'a, L> {
-    fn new(all: &'a [L], own: Range<Rank>) -> Self {
-        Self { all, first: own.start, own: all[own].to_vec() }
+/// The labels of a shard's nodes and of their neighbors.
+pub(crate) struct Sweep {
+    /// By place.
+    pub labels: Vec<u32>,
+    /// The labels of the neighbors that were last [looked at](Sweep::look).
+    pub seen: Vec<u32>,
+    inbox: Inbox,
+    shard: u16,
+    /// The places of the neighbors that are in this shard, in the order of the lists.
+    near: std::vec::IntoIter<usize>,
+    /// The shards that move at the same time as this one, and the number of the pass.
+    pub round: Range<u32>,
+    pass: u32,
+}
+
+impl Sweep {
+    /// Stands in [`Sweep::seen`] for the node itself.
+    pub const ITSELF: u32 = u32::MAX;
+
+    /// Begins the task's part of a pass.
+    pub fn begin(task: &Task<'_>, lists: &Lists, pass: u32, width: Width) -> Result<Self> {
+        let round = rounds(task.job).find(|it| it.contains(&task.number)).unwrap_or_default();
+        Self::new(task, lists, (pass, round), width)
     }
 
+    /// Shows the labels that a pass has left.
+    pub fn after(task: &Task<'_>, lists: &Lists, pass: u32, width: Width) -> Result<Self> {
+        Self::new(task, lists, (pass + 1, 0..0), width)
+    }
+
+    fn new(
+        task: &Task<'_>,
+        lists: &Lists,
+        (pass, round): (u32, Range<u32>),
+        width: Width,
+    ) -> Result<Self> {
+        let (last, shards) = (Set::Labels(pass - 1), task.job.shards.all());
+        let from = [(Set::Labels(pass), 0..round.start), (last, round.start..shards.end)];
+        Ok(Self {
+            labels: width.numbers(&Lists::sent(task, last)?).map(|it| it as u32).collect(),
+            seen: Vec::new(),
+            inbox: task.receive(width, &from)?,
+            shard: task.number as u16,
+            near: Vec::from_iter(lists.listed_by(task.number as usize)).into_iter(),
+            round,
+            pass,
+        })
+    }
+
+    /// The label of the next neighbor in the lists, which is in `shard`, unless that is the node at `place` itself.
     #[inline]
-    pub fn of(&self, rank: Rank) -> L {
-        match self.own.get(rank.wrapping_sub(self.first)) {
-            Some(&label) => label,
-            None => self.all[rank],
+    pub fn next(&mut self, place: usize, shard: u16) -> Option<u32> {
+        if shard == self.shard {
+            return self.near.next().filter(|&it| it != place).map(|it| self.labels[it]);
         }
+        Some(self.inbox.take(shard.into()).expect("an edge is listed at both ends") as u32)
     }
-}
 
-/// Offers every node one move, and returns the total gain.
-pub(super) fn pass<M: Mover>(
-    graph: &Adjacency,
-    mover: &mut M,
-    progress: &dyn Progress,
-) -> Result<f64> {
-    let blocks = graph.blocks();
-    let rounds = blocks.len().div_ceil(ROUND_BLOCKS).max(MIN_ROUNDS).min(blocks.len());
-    let mut worth = 0.0;
-    for round in 0..rounds {
-        let frozen = &*mover;
-        let propose = |(buffer, tally): &mut (Vec<Rank>, M::Tally), block| {
-            let nodes = graph.read(block, buffer)?;
-            let mut labels = Labels::new(frozen.labels(), block.ranks());
-            let proposals = nodes.filter_map(|node| {
-                let (label, proposal) = frozen.propose(&node, &labels, tally)?;
-                labels.own[node.rank - labels.first] = label;
-                Some(proposal)
-            });
-            Ok(proposals.collect())
-        };
-        let chosen = || blocks[round..].par_iter().step_by(rounds);
-        let proposals: Vec<Vec<_>> =
-            chosen().map_init(|| (Vec::new(), frozen.tally()), propose).collect::<Result<_>>()?;
-        for proposal in proposals.into_iter().flatten() {
-            worth += mover.decide(proposal).unwrap_or(0.0);
+    /// Goes through the neighbors of the next node, and notes the labels of an evenly spaced sample of at `most` so
+    /// many. Returns how many neighbors each of those stands for.
+    #[inline]
+    pub fn look(&mut self, place: usize, shards: &[u16], most: usize) -> usize {
+        let (mut seen, step) = (std::mem::take(&mut self.seen), shards.len() / most + 1);
+        seen.clear();
+        let labels = shards.iter().map(|&shard| self.next(place, shard).unwrap_or(Self::ITSELF));
+        match step {
+            1 => seen.extend(labels),
+            _ => seen.extend(labels.zip((0..step).cycle()).filter(|it| it.1 == 0).map(|it| it.0)),
         }
-        progress.advance(blocks[round..].iter().step_by(rounds).map(|block| block.work()).sum());
+        self.seen = seen;
+        step
     }
-    Ok(worth)
+
+    /// How many of the neighbors that were seen have a label.
+    #[inline]
+    pub fn count(&self, label: u32) -> u32 {
+        self.seen.iter().map(|&it| u32::from(it == label)).fold(0, u32::wrapping_add)
+    }
+
+    /// Whether a node must wait a pass before it moves from `home` to `label`. If all the neighbors that draw it
+    /// there are moving at this very time, they may be coming its way, and the two would only change places. So in
+    /// each pass, such moves go in one direction only.
+    pub fn must_wait(&self, shards: &[u16], home: u32, label: u32) -> bool {
+        let is_moving = |&shard: &u16| shard != self.shard && self.round.contains(&shard.into());
+        let mut drawing = self.seen.iter().zip(shards).filter(|it| *it.0 == label).peekable();
+        (label > home) == self.pass.is_multiple_of(2)
+            && self.seen.len() == shards.len()
+            && drawing.peek().is_some()
+            && drawing.all(|it| is_moving(it.1))
+    }
 }

@@ -117,6 +117,11 @@ impl<'a> Input<'a> {
             .chain(self.relations.iter().map(|it| it.edges))
     }
 
+    /// See [`Source::held_bytes`].
+    pub fn held_bytes(&self) -> u64 {
+        self.node_types.iter().map(|it| it.nodes.held_bytes()).sum()
+    }
+
     /// See [`Source::identity`].
     pub(crate) fn identity(&self) -> Option<u64> {
         let types = Vec::from_iter(self.node_types.iter().map(|it| it.name));

@@ -5,6 +5,7 @@
 //! its data: columns, types, nulls and the width of rows. The import checks the meaning, such as a
 //! repeated id or an edge to a missing node, in the same way for every source.
 
+mod confinement;
 mod input;
 mod memory;
 mod names;
@@ -17,6 +18,7 @@ use shoal_types::{ColumnSet, Dtype, Group, Time, TimeUnit};
 
 use crate::Result;
 
+pub use confinement::confine_to;
 pub use input::{Input, NodeInput, RelationInput, RelationOptions};
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
@@ -72,6 +74,10 @@ pub trait Source: Sync {
     /// If this is an export of a graph with times, the clock that the graph had.
     fn clock(&self) -> Option<Time> {
         None
+    }
+    /// About the most memory that opening it has taken, for what it holds of every node.
+    fn held_bytes(&self) -> u64 {
+        0
     }
     /// The nodes' string ids, if they have any.
     fn names(&self) -> Option<&Names> {

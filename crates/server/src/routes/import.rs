@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use shoal_catalog::{Command, Layout, Order, Outcome, Refusal};
+use shoal_catalog::{Command, Layout, Order, Outcome, Refusal, Standing};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{MAX_IMPORTED_BOOKMARKS, MAX_NAME_BYTES};
 use shoal_protocol::proto::import_server::Import;
 use shoal_protocol::proto::{
     AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
-    CommitImportRequest, OfferReply, OfferRequest, SetBookmarksReply, SetBookmarksRequest,
-    SurveyReply, SurveyRequest, UploadChunk, UploadReply,
+    CommitImportRequest, FetchReply, FetchRequest, OfferReply, OfferRequest, SetBookmarksReply,
+    SetBookmarksRequest, SurveyReply, SurveyRequest, UploadChunk, UploadReply, WorkerInput,
+    WorkerOutput,
 };
 use shoal_types::{Epoch, GraphId, Schema, sizing};
 use tokio::time::Instant;
@@ -17,6 +18,7 @@ use tonic::{Request, Response, Status, Streaming, async_trait};
 
 use super::deadline;
 use crate::catalog::ProposeError;
+use crate::import_worker::Replies;
 use crate::replicas::Replicas;
 use crate::replicas::upload::{HEARING, next_chunk};
 use crate::server::Server;
@@ -31,7 +33,14 @@ impl Import for Server {
         // A server that is cut off from the catalog must not answer from its old mirror.
         let root = self.proposer.newest_state(deadline(&request)).await?;
         let state = self.mirror.named(&request.get_ref().name).map(|(_, graph)| graph.state());
+        let up = root.layout.roster().map(|it| it.1).filter(|it| it.standing == Standing::Serving);
+        let workers = if root.layout.uses(15) {
+            up.map(|it| it.address.clone()).collect()
+        } else {
+            Vec::new()
+        };
         Ok(Response::new(SurveyReply {
+            workers,
             servers: root.layout.roster().count() as u32,
             memory_bytes: self.memory_for_readers(&root.layout),
             format: root.layout.format.unwrap_or_default().into(),
@@ -141,6 +150,32 @@ impl Import for Server {
             }
             Err(error) => Err(Error::from(error).into()),
         }
+    }
+
+    type WorkStream = Replies<WorkerOutput>;
+
+    async fn work(
+        &self,
+        request: Request<Streaming<WorkerInput>>,
+    ) -> Result<Response<Self::WorkStream>, Status> {
+        let (graphs, mut inputs) = (Arc::downgrade(&self.started()?.graphs), request.into_inner());
+        let first = inputs
+            .message()
+            .await?
+            .ok_or_else(|| Error::InvalidArgument("no job was named".into()))?;
+        let reserve = move || {
+            graphs.upgrade().and_then(|it| Some(it.headroom()?.disk_reserve())).unwrap_or(0)
+        };
+        Ok(Response::new(self.import_worker.start(first, inputs, reserve).await?))
+    }
+
+    type FetchStream = Replies<FetchReply>;
+
+    async fn fetch(
+        &self,
+        request: Request<FetchRequest>,
+    ) -> Result<Response<Self::FetchStream>, Status> {
+        Ok(Response::new(self.import_worker.fetch(request.into_inner()).await?))
     }
 }
 

@@ -261,7 +261,8 @@ impl Origin {
 
     fn check_table(&self, path: &str, location: &str, has_all_rows: bool) -> Result<()> {
         let written = self.files_in(path);
-        if written.is_empty() {
+        // A worker takes part only if it sees the very files that its importer has checked.
+        if written.is_empty() || crate::source::confinement::is_confined() {
             Ok(())
         } else {
             checksums::check_files(location, &written, has_all_rows)

@@ -22,6 +22,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use tokio::runtime::Runtime;
 use url::Url;
 
+use crate::source::confinement;
 use crate::{Error, Result};
 
 /// The number of windows that a reader keeps: one for each column being read, and a spare.
@@ -84,6 +85,7 @@ pub(super) fn none_at(location: &str) -> Error {
 
 /// As [`find`], but the folder may be empty. On an object store it is then gone too.
 pub(super) fn find_any(location: &str, may_be_gone: bool) -> Result<Vec<InputFile>> {
+    confinement::check(location)?;
     let mut files = Vec::new();
     if location.contains("://") {
         find_remote(location, &mut files).map_err(|cause| Error::unreadable(location, cause))?;
@@ -126,6 +128,9 @@ fn is_aside(name: &str, is_folder: bool) -> bool {
 
 /// The contents of a small file, or `None` if there is no such file.
 pub fn read_if_there(location: &str) -> Result<Option<Vec<u8>>> {
+    if !confinement::allows(location) {
+        return Ok(None);
+    }
     if !location.contains("://") {
         return match fs::read(location) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
@@ -142,6 +147,9 @@ pub fn read_if_there(location: &str) -> Result<Option<Vec<u8>>> {
 
 /// The names of the files in a folder, which are none if there is no such folder.
 pub(super) fn names_in(folder: &str) -> Result<Vec<String>> {
+    if !confinement::allows(folder) {
+        return Ok(Vec::new());
+    }
     if !folder.contains("://") {
         let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().display().to_string());
         return match fs::read_dir(folder).and_then(|entries| entries.map(name).collect()) {
@@ -165,6 +173,7 @@ fn is_gone(path: &Path) -> bool {
 
 fn find_local(path: &Path, depth: usize, files: &mut Vec<InputFile>) -> Result<()> {
     let failed = |cause: io::Error| Error::unreadable(path.display(), cause);
+    confinement::check(path)?;
     let about = fs::metadata(path).map_err(failed)?;
     if !about.is_dir() {
         let (whole, bytes) = (fs::canonicalize(path).map_err(failed)?, about.len());

@@ -277,7 +277,8 @@ impl Source for Tables {
     }
 
     fn identity(&self) -> Option<u64> {
-        let columns = xxh3_64(format!("{:?}", self.columns).as_bytes());
+        let columns = (&self.columns, self.description.is_of_export());
+        let columns = xxh3_64(format!("{columns:?}").as_bytes());
         let colliding = self.description.colliding_ids.iter().map(|it| xxh3_64(it.as_bytes()));
         let tables = mix(mix(self.nodes.table.identity()) ^ self.edges.table.identity());
         Some(colliding.fold(tables ^ columns, |digest, name| mix(digest) ^ name))
@@ -301,6 +302,13 @@ impl Source for Tables {
 
     fn last_row_ahead(&self) -> Option<Time> {
         self.description.in_unit(self.description.last_row_ahead?, self.columns.time_unit)
+    }
+
+    fn held_bytes(&self) -> u64 {
+        match self.names() {
+            Some(_) => 150 * self.nodes.rows(),
+            None => 40 * self.nodes.implied.len() as u64,
+        }
     }
 
     fn names(&self) -> Option<&Names> {

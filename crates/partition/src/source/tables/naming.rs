@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::ids::{self, whole_number};
 use super::table::{RUN_BYTES, Table};
 use crate::source::{Names, Place};
-use crate::{Error, Result, workers};
+use crate::{Error, Result, threads};
 
 /// Looks up string ids in a graph that a cluster already holds. It returns the integer id of each, or
 /// an error message.
@@ -136,7 +136,7 @@ pub(super) fn distinct<T: Hash + Eq + Send>(
                 Ok(())
             })
         };
-        workers::run(rayon::current_num_threads(), table.chunks(), || (), read_chunk)?;
+        threads::run(rayon::current_num_threads(), table.chunks(), || (), read_chunk)?;
     }
     Ok(shards.into_iter().flat_map(Mutex::into_inner).collect())
 }

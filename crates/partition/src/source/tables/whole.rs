@@ -13,7 +13,7 @@ use super::columns::KNOWN_AT;
 use super::naming::{self, IdColumn, Naming};
 use super::{Tables, ids, times};
 use crate::source::{Names, Source};
-use crate::{Error, Result, workers};
+use crate::{Error, Result, threads};
 
 /// The tables of a graph, and what each stands for. Without types, one [`Tables`] has both parts.
 pub(super) struct Whole<'a> {
@@ -194,7 +194,7 @@ impl Whole<'_> {
                 })
             };
             let chunks = edges.edges.table.chunks();
-            workers::run(rayon::current_num_threads(), chunks, || (), read_chunk)?;
+            threads::run(rayon::current_num_threads(), chunks, || (), read_chunk)?;
         }
         Ok(firsts.into_iter().map(AtomicI64::into_inner).collect())
     }

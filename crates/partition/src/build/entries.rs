@@ -1,0 +1,119 @@
+//! The neighbor lists of a graph with types, times, attributes or ids. Its edges are read a second time, and each
+//! entry is sent to its partition as a record of its own.
+
+use std::io;
+
+use foldhash::HashSet;
+use shoal_graph::SegmentWriter;
+use shoal_types::{Handle, Repeats};
+
+use super::list_writer::ListWriter;
+use crate::edge_data::{EntryFormat, Summary};
+use crate::layout::buckets::Layout;
+use crate::sorter::RowSorter;
+use crate::task::{Output, Set, Task};
+use crate::{Contents, Error, Result};
+
+/// Reads a slice of a relation again, and sends its entries to the partitions that are `wanted`.
+pub(crate) fn scatter(
+    task: &Task<'_>,
+    relation: usize,
+    layout: &Layout,
+    wanted: &[bool],
+) -> Result<Summary> {
+    let (job, route) = (task.job, task.job.outline.routes[relation]);
+    let columns = job.outline.input.relations[relation].edges.shape().edge_data;
+    let (format, owners) = (EntryFormat::of(columns, layout.handles), job.outline.schema.owners());
+    let mut handles =
+        task.receive(layout.handles, &[(Set::EndHandles(relation), job.shards.all())])?;
+    let mut files = Vec::from_iter(route.lists().map(|at| {
+        let buckets = &layout.types[job.outline.target_of(at)].lists;
+        (task.create(Set::Entries(at), buckets.len()), buckets)
+    }));
+    let mut summary = Summary::default();
+    job.read_edges(relation, task.number, |run| {
+        summary.add(&run, columns, route.forward as u64)?;
+        for (edge, (&src, &dst)) in run.src.iter().zip(run.dst).enumerate() {
+            let mut end = |id| Some((id, Handle(handles.take(job.shards.of(id))?)));
+            let (src, dst) = end(src).zip(end(dst)).ok_or_else(Error::changed)?;
+            for (at, (_, node), neighbor) in route.entries(src, dst) {
+                if wanted[owners.place(node).0.index()] {
+                    let (file, buckets) = &mut files[at - route.forward];
+                    let (bucket, row) = buckets.find(owners, node);
+                    let out =
+                        file.room(bucket, RowSorter::ROW_BYTES + format.bytes() + size_of::<u64>());
+                    out.extend(row.to_be_bytes());
+                    format.put(out, run.data, edge, neighbor);
+                }
+            }
+        }
+        Ok(())
+    })?;
+    files.into_iter().map(|it| it.0).try_for_each(Output::finish).map(|()| summary)
+}
+
+pub(super) fn write(
+    task: &Task<'_>,
+    layout: &Layout,
+    segment: &mut SegmentWriter,
+    failed: &impl Fn(io::Error) -> Error,
+) -> Result<()> {
+    let (outline, keeps_dates) = (&task.job.outline, task.job.options.format >= 13);
+    for (number, (relation, route)) in outline.relations().enumerate() {
+        let format = EntryFormat::of(relation.edges.shape().edge_data, layout.handles);
+        let mut sorter = RowSorter::new(task, RowSorter::ROW_BYTES + format.bytes());
+        for at in route.lists() {
+            let relation = &outline.schema.relations[at];
+            let mut lists = ListWriter::new(segment, relation.table, format.bytes());
+            for (bucket, rows) in layout.types[outline.target_of(at)].lists.of(task.number) {
+                let slices = task.job.edge_slices(number).all();
+                sorter.sort(rows.clone(), |each| {
+                    task.gather(Set::Entries(at), slices, bucket, each)
+                })?;
+                for row in rows {
+                    let mut neighbors = Seen::default();
+                    while let Some(entry) = sorter.next_of(row)? {
+                        if relation.repeats == Repeats::Merge && neighbors.has(format, entry) {
+                            continue;
+                        }
+                        let neighbor = format.take(entry, &mut lists.data);
+                        if format.has_dates() && !keeps_dates {
+                            lists.data.known_at.clear();
+                        }
+                        lists.add(neighbor).map_err(failed)?;
+                    }
+                    lists.end_list().map_err(failed)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The neighbors that a list has had so far.
+#[derive(Default)]
+struct Seen {
+    last: Option<Handle>,
+    /// Dates come first in a list's order, so they may part a neighbor's entries. Only then is this filled.
+    all: Option<HashSet<Handle>>,
+}
+
+impl Seen {
+    /// Whether the next entry repeats a neighbor.
+    fn has(&mut self, format: EntryFormat, entry: &[u8]) -> bool {
+        let neighbor = format.neighbor(entry);
+        self.last.replace(neighbor) == Some(neighbor)
+            || (format.has_dates() && !self.all.get_or_insert_default().insert(neighbor))
+    }
+}
+
+/// The sum of [`Contents::digest_edges`] over a slice of a relation.
+pub(crate) fn digest(task: &Task<'_>, relation: usize) -> Result<u64> {
+    let (outline, mut sum) = (&task.job.outline, 0u64);
+    let is_directed = outline.schema.relations[outline.routes[relation].forward].directed;
+    task.job.read_edges(relation, task.number, |run| {
+        sum = sum.wrapping_add(Contents::digest_edges(&run, is_directed));
+        Ok(())
+    })?;
+    Ok(sum)
+}
