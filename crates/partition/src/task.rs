@@ -32,6 +32,10 @@ pub(crate) enum Set {
     Lists,
     /// From each shard to each other, the nodes' labels after this many passes.
     Labels(u32),
+    /// From each shard to each other, what it knows of the small clusters that the other chooses for in this pass.
+    Bids(u32),
+    /// The answers to those.
+    Choices(u32),
     /// For each shard's nodes, a number that is close for nodes that are close in the graph.
     Closeness,
     /// From each slice of the user's assignment to each shard.

@@ -7,7 +7,7 @@ use std::path::Path;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::assign::{Weights, cluster, coarse, given, refine};
+use crate::assign::{Weights, cluster, coarse, given, merge, refine};
 use crate::budget::{FIXED_BYTES, Need};
 use crate::build::segment::{Blueprint, Built};
 use crate::build::{entries, plain_lists, rows};
@@ -29,6 +29,9 @@ pub(crate) enum Stage {
     SortEdges { first_shard: u32 },
     Seed(Weights),
     Cluster(cluster::Round),
+    Bid(cluster::Round),
+    Judge { pass: u32 },
+    Follow(cluster::Round),
     Sample { passes: u32, weights: Weights },
     Place { passes: u32, weights: Weights, cut: coarse::Cut },
     Refine(refine::Round),
@@ -111,6 +114,9 @@ impl Stage {
             Self::SortEdges { first_shard } => encode(&edges::sort(task, *first_shard)?),
             Self::Seed(weights) => encode(&cluster::seed(task, weights)?),
             Self::Cluster(round) => encode(&round.run(task)?),
+            Self::Bid(round) => encode(&merge::bid(task, round)?),
+            Self::Judge { pass } => encode(&merge::judge(task, *pass)?),
+            Self::Follow(round) => encode(&merge::follow(task, round)?),
             Self::Sample { passes, weights } => encode(&coarse::sample(task, *passes, weights)?),
             Self::Place { passes, weights, cut } => {
                 encode(&coarse::place(task, *passes, weights, cut)?)

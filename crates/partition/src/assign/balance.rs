@@ -21,6 +21,8 @@ const TOLERANCES: Load = [0.035, 0.07, 0.05];
 /// List entries and reads cannot always be balanced (think of a star graph), so their prices are
 /// capped. They then never outweigh the number of nodes, which can always be balanced.
 const MAX_PRICES: Load = [f64::INFINITY, 1.5, 1.5];
+/// The fifth roots of those. They are written out because `powf` may differ between machines.
+const CAPPED_FROM: Load = [f64::INFINITY, 1.084_471_771_197_698_6, 1.084_471_771_197_698_6];
 
 /// The graph's size, and what each node adds to its partition's loads.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -85,6 +87,20 @@ pub(crate) fn add(load: &mut Load, weight: &Load, times: f64) {
     load.iter_mut().zip(weight).for_each(|(load, weight)| *load += times * weight);
 }
 
+/// The price of a load that is `excess` tolerances above the mean.
+#[inline]
+fn price(excess: f64, kind: usize) -> f64 {
+    let square = excess * excess;
+    (square * square * excess).clamp(-MAX_PRICES[kind], MAX_PRICES[kind])
+}
+
+/// The integral of [`price`] from zero.
+#[cold]
+fn integral(excess: f64, kind: usize) -> f64 {
+    let rising = excess.abs().min(CAPPED_FROM[kind]);
+    (rising / 6.0 + excess.abs() - rising) * price(rising, kind)
+}
+
 /// The partitions' loads.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Balance {
@@ -121,14 +137,17 @@ impl Balance {
     /// there now.
     #[inline]
     pub fn cost(&self, partition: usize, weight: &Load, holds: bool) -> f64 {
-        // Use the load halfway between with and without the node, so that undoing a move also
-        // undoes its cost.
-        let half = if holds { -0.5 } else { 0.5 };
         let cost = |kind: usize| {
-            let excess =
-                (self.loads[partition][kind] + half * weight[kind] - 1.0) / TOLERANCES[kind];
-            let (square, limit) = (excess * excess, MAX_PRICES[kind]);
-            weight[kind] * (square * square * excess).clamp(-limit, limit)
+            let (weight, tolerance) = (weight[kind], TOLERANCES[kind]);
+            let without = self.loads[partition][kind] - if holds { weight } else { 0.0 } - 1.0;
+            // The price rises while the node is added, and the cost is its integral. So undoing a move also undoes its
+            // cost, and moves cannot go round in a circle. For a small node, the price halfway is near enough.
+            if weight < tolerance / 4.0 {
+                return weight * price((without + weight / 2.0) / tolerance, kind);
+            }
+            tolerance
+                * (integral((without + weight) / tolerance, kind)
+                    - integral(without / tolerance, kind))
         };
         self.edges * (cost(0) + cost(1) + cost(2))
     }

@@ -52,7 +52,7 @@ pub(crate) fn seed(task: &Task<'_>, weights: &Weights) -> Result<f64> {
 /// What the shards of one round are told.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Round {
-    pass: u32,
+    pub(super) pass: u32,
     weights: Weights,
     /// The cells that hold a large cluster, and how often each was sampled.
     large: Vec<(u16, u64)>,
@@ -93,7 +93,7 @@ impl Round {
         self.large
             .iter()
             .for_each(|&(cell, count)| clusters.sizes[usize::from(cell)] = (count * unit) as f32);
-        let (mut gathered, mut owed) = (Gathered::default(), unit / 2);
+        let mut moves = 0;
         for (place, (degree, shards)) in lists.nodes().enumerate() {
             sweep.look(place, shards, MAX_NEIGHBORS);
             let (home, size) = (sweep.labels[place], weights.size(degree));
@@ -102,15 +102,39 @@ impl Round {
             if best != home && !sweep.must_wait(shards, home, best) {
                 clusters.shift(size as f32, sweep.round.len(), home, best);
                 sweep.labels[place] = best;
-                gathered.moves += 1;
+                moves += 1;
             }
-            owed += size;
+        }
+        self.announce(task, &lists, &sweep.labels, moves)
+    }
+
+    /// Sends the labels that a shard's nodes have after this pass, and samples them.
+    pub(super) fn announce(
+        &self,
+        task: &Task<'_>,
+        lists: &Lists,
+        labels: &[u32],
+        moves: u64,
+    ) -> Result<Gathered> {
+        let unit = sample_size(&self.weights);
+        let (mut sample, mut owed) = (Vec::new(), unit / 2);
+        for (&degree, &label) in lists.degrees.iter().zip(labels) {
+            owed += self.weights.size(degree);
             while owed >= unit {
-                gathered.sample.push(cell(sweep.labels[place]));
+                sample.push(cell(label));
                 owed -= unit;
             }
         }
-        lists.send(task, Set::Labels(self.pass), CLUSTERS, &sweep.labels).map(|()| gathered)
+        lists
+            .send(task, Set::Labels(self.pass), CLUSTERS, labels)
+            .map(|()| Gathered { moves, sample })
+    }
+
+    /// A function that tells whether a cluster is too small to have shown in the samples.
+    pub(super) fn smallness(&self) -> impl Fn(u32) -> bool + use<> {
+        let mut is_small = vec![true; CELLS];
+        self.large.iter().for_each(|&(cell, _)| is_small[usize::from(cell)] = false);
+        move |label| is_small[usize::from(cell(label))]
     }
 }
 

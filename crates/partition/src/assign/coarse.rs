@@ -22,6 +22,8 @@ use crate::task::{Set, Task};
 
 const MAX_CLUSTERS: usize = 1 << 17;
 const HEAPS_PER_PARTITION: u32 = 16;
+/// The fraction of the edges that heaps may cut, if merging clusters could avoid it.
+const MAX_HEAPED: f64 = 0.02;
 const MAX_SAMPLED_EDGES: u64 = 1 << 22;
 /// The shards together report at most about this many pieces of clusters.
 const MAX_PIECES: u64 = 1 << 20;
@@ -141,9 +143,32 @@ pub(crate) struct Cut {
     positions: Vec<u32>,
 }
 
-pub(crate) fn cut(samples: Vec<Sample>, weights: &Weights, partitions: u32) -> Cut {
+/// What to do with a clustering.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    Cut(Cut),
+    /// Merge clusters first. This fraction of the edges joins two of them.
+    Merge(f64),
+}
+
+/// Cuts the coarse graph, unless its heaps would cut many edges and at most `mergeable` of all edges join two clusters.
+pub(crate) fn cut(
+    samples: Vec<Sample>,
+    weights: &Weights,
+    partitions: u32,
+    mergeable: f64,
+) -> Verdict {
     let vertices = Vertices::new(&samples, weights, partitions);
     let (vertex_of, mut loads) = (vertices.finder(), vec![Load::default(); vertices.len()]);
+    let edges_with = |has: &(dyn Fn(u32, u32) -> bool + Sync)| {
+        let edges = samples.par_iter().flat_map_iter(|it| &it.edges);
+        edges.filter(|it| has(it.0, it.1)).map(|it| u64::from(it.2)).sum::<u64>() as f64
+    };
+    let (all, between) = (edges_with(&|_, _| true), edges_with(&|from, to| from != to));
+    let is_heaped = |from, to| from != to && vertex_of(from).min(vertex_of(to)) < vertices.heaps;
+    if partitions > 1 && between <= mergeable * all && edges_with(&is_heaped) > MAX_HEAPED * all {
+        return Verdict::Merge(between / all);
+    }
     for &(label, _, load) in samples.iter().flat_map(|it| &it.pieces) {
         balance::add(&mut loads[vertex_of(label) as usize], &load.map(f64::from), 1.0);
     }
@@ -154,7 +179,7 @@ pub(crate) fn cut(samples: Vec<Sample>, weights: &Weights, partitions: u32) -> C
     });
     let coarse = Coarse::new(edges.collect(), vertices.len());
     let (partitions, positions) = rayon::join(|| coarse.cut(&loads, partitions), || coarse.order());
-    Cut { vertices, partitions, positions }
+    Verdict::Cut(Cut { vertices, partitions, positions })
 }
 
 /// Gives a shard's nodes the partitions of their clusters. Returns what that adds to each partition's load.

@@ -3,6 +3,7 @@
 //! The usual multilevel scheme, with the finest level left on the workers' disks:
 //!
 //! 1. `cluster` goes through the lists a few times and lets each node join its neighbors' cluster.
+//!    If that leaves too many clusters, `merge` joins whole ones.
 //! 2. `coarse` samples the edges between clusters into a graph of bounded size, which METIS cuts.
 //!    `order` lines the same clusters up, so that partitions can be divided into communities.
 //! 3. `refine` goes through the lists again and moves single nodes, to cut fewer edges and to even out
@@ -14,6 +15,7 @@ pub(crate) mod balance;
 pub(crate) mod cluster;
 pub(crate) mod coarse;
 pub(crate) mod given;
+pub(crate) mod merge;
 mod muted;
 mod order;
 pub(crate) mod refine;

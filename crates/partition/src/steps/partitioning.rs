@@ -3,6 +3,7 @@
 use super::needs::Needs;
 use crate::assign::balance::{Balance, Load};
 use crate::assign::cluster::{self, Gathered};
+use crate::assign::coarse::{Cut, Verdict};
 use crate::assign::refine::{self, Move};
 use crate::assign::sweep::rounds;
 use crate::assign::{Weights, coarse, given};
@@ -19,6 +20,10 @@ const USUAL_STAGES: [usize; 2] = [16, 4];
 const MAX_CLUSTERING_PASSES: u32 = 8;
 /// Clustering stops after a pass that moves less than this fraction of the nodes.
 const CLUSTERED: f64 = 0.02;
+/// Clusters are merged only if at most this fraction of the edges joins two. With more, the graph has no shape to find.
+const MERGEABLE: f64 = 0.6;
+/// Merging stops after a pass that removes less than this fraction of those edges.
+const MERGING_GAIN: f64 = 0.15;
 const MAX_REFINING_PASSES: u32 = 24;
 /// Refinement stops after a pass whose gain, in cut and balance, is less than this fraction of the
 /// edge endpoints. The second is for a graph with more than [`LARGE`] of those, where a pass takes long. It saves half
@@ -39,11 +44,7 @@ pub(crate) fn find_homes(runner: &mut Runner<'_>, weights: Weights, need: Need) 
     }
     let reads = runner.shards::<f64>(Stage::Seed(weights), need)?.iter().sum();
     let weights = weights.scaled(reads, job.partitions());
-    let passes = cluster(runner, weights, need)?;
-    let cut = runner.once(|runner| {
-        let samples = runner.afresh(Stage::Sample { passes, weights }, job.shards.all(), need)?;
-        Ok(coarse::cut(samples, &weights, job.partitions() as u32))
-    })?;
+    let (passes, cut) = cut(runner, weights, need)?;
     let mut balance = Balance::new(&weights, vec![Load::default(); job.partitions()]);
     let loads = runner.shards::<Vec<Load>>(Stage::Place { passes, weights, cut }, need)?;
     loads.iter().for_each(|loads| balance.add(loads));
@@ -51,8 +52,30 @@ pub(crate) fn find_homes(runner: &mut Runner<'_>, weights: Weights, need: Need) 
     refine(runner, passes + 1, (weights, balance), need)
 }
 
-/// Returns how many passes it made.
-fn cluster(runner: &mut Runner<'_>, weights: Weights, need: Need) -> Result<u32> {
+/// Gathers the nodes into clusters, and gives each of those a partition. Returns how many passes it made too.
+fn cut(runner: &mut Runner<'_>, weights: Weights, need: Need) -> Result<(u32, Cut)> {
+    let ((mut passes, mut latest), mut mergeable) = (cluster(runner, weights, need)?, MERGEABLE);
+    loop {
+        let verdict = runner.once(|runner| {
+            let samples =
+                runner.afresh(Stage::Sample { passes, weights }, runner.job.shards.all(), need)?;
+            Ok(coarse::cut(samples, &weights, runner.job.partitions() as u32, mergeable))
+        })?;
+        mergeable = match verdict {
+            Verdict::Cut(cut) => return Ok((passes, cut)),
+            Verdict::Merge(between) => between * (1.0 - MERGING_GAIN),
+        };
+        passes += 1;
+        let round = cluster::Round::new(passes, weights, &latest);
+        runner.shards::<()>(Stage::Bid(round.clone()), need)?;
+        runner.shards::<()>(Stage::Judge { pass: passes }, need)?;
+        latest = runner.shards(Stage::Follow(round), need)?;
+        runner.spent.extend([Set::Labels(passes - 1), Set::Bids(passes), Set::Choices(passes)]);
+    }
+}
+
+/// Returns how many passes it made, and what each shard said last.
+fn cluster(runner: &mut Runner<'_>, weights: Weights, need: Need) -> Result<(u32, Vec<Gathered>)> {
     let mut latest = vec![Gathered::default(); runner.job.shards.count()];
     for pass in 1..=MAX_CLUSTERING_PASSES {
         for shards in rounds(runner.job) {
@@ -63,10 +86,10 @@ fn cluster(runner: &mut Runner<'_>, weights: Weights, need: Need) -> Result<u32>
         runner.spent.push(Set::Labels(pass - 1));
         if latest.iter().map(|it| it.moves).sum::<u64>() as f64 <= CLUSTERED * weights.nodes as f64
         {
-            return Ok(pass);
+            return Ok((pass, latest));
         }
     }
-    Ok(MAX_CLUSTERING_PASSES)
+    Ok((MAX_CLUSTERING_PASSES, latest))
 }
 
 /// Improves on the labels that `pass` has left.
