@@ -16,6 +16,7 @@ mod cluster;
 mod crew;
 mod error;
 mod options;
+mod partitions;
 mod share;
 mod sizing;
 mod upload;
@@ -27,6 +28,7 @@ use serde::Serialize;
 use shoal_partition::source::{Input, Names};
 use shoal_partition::{Crew, Partitioner, Plan, Progress, Report, Silent, Site};
 use shoal_protocol::limits::COMPANION_PREFIX;
+use shoal_protocol::proto::SurveyReply;
 use shoal_types::PartitionId;
 
 use crate::cluster::{Cluster, Placement};
@@ -37,6 +39,7 @@ use crate::upload::Uploader;
 pub use crew::session::{Loan, Session};
 pub use error::Error;
 pub use options::{Bookmarks, Options, Workers};
+pub use partitions::Partitions;
 pub use share::Share;
 pub use shoal_partition::{self as partition, source};
 
@@ -110,6 +113,26 @@ pub fn import_with_progress<'a>(
     outcome
 }
 
+/// What the cluster says of itself, and of the graph that `options` name. Blocks.
+pub fn survey(
+    addresses: &str,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<SurveyReply, Error> {
+    Cluster::new(addresses, options, progress)?.survey()
+}
+
+/// Imports partitions that need no planning, such as those of a backup. Blocks.
+pub fn install(
+    addresses: &str,
+    graph: &dyn Partitions,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<(), Error> {
+    let cluster = Cluster::new(addresses, options, progress)?;
+    send(&cluster, graph, cluster.begin(graph)?, None).map(drop)
+}
+
 /// Imports the table of a graph's string ids, which must be there before the graph appears.
 fn import_names(
     addresses: &str,
@@ -160,7 +183,7 @@ fn load(
             None => bookmarks.extend(proof.clone()),
         }
     }
-    let mut placement = cluster.begin(plan)?;
+    let placement = cluster.begin(plan)?;
     let unset_bookmarks =
         (!cluster.set_bookmarks(placement.graph, &bookmarks)?).then_some(bookmarks);
     match &options.feeds {
@@ -170,6 +193,19 @@ fn load(
         ),
         _ => {}
     }
+    let (placement, built) = send(cluster, plan, placement, servers)?;
+    Ok(conclude(plan, &placement, built, unset_bookmarks))
+}
+
+/// Sends the partitions of an import that has been begun, and commits it unless other shares are missing. Returns
+/// where the partitions are, and how many were built.
+fn send(
+    cluster: &Cluster<'_>,
+    plan: &dyn Partitions,
+    mut placement: Placement,
+    servers: Option<&Servers<'_>>,
+) -> Result<(Placement, usize), Error> {
+    let Cluster { options, progress, .. } = *cluster;
     let (mut built, mut refusal) = (0, None);
     let mine = |partitions: Vec<PartitionId>| -> Vec<_> {
         partitions.into_iter().filter(|&partition| options.share.holds(partition)).collect()
@@ -179,7 +215,7 @@ fn load(
         if !placement.committed {
             servers.iter().for_each(|it| it.deliver_to(&placement));
             let uploader = Uploader::new(cluster, &placement);
-            match plan.build(placement.graph, &wanted, progress, |built| uploader.send(built)) {
+            match plan.build(placement.graph, &wanted, progress, &|built| uploader.send(built)) {
                 // Another importer may have committed the graph, or a replica may have moved, so ask
                 // again.
                 Err(error @ Error::Refused(_)) => refusal = Some(error),
@@ -205,7 +241,7 @@ fn load(
         }
         let is_others_turn = !lacking.is_empty() && mine(lacking.clone()).is_empty();
         if placement.committed || is_others_turn {
-            return Ok(conclude(plan, &placement, built, unset_bookmarks));
+            return Ok((placement, built));
         }
         wanted = mine(lacking);
     }

@@ -30,6 +30,9 @@ const MAX_REFINING_PASSES: u32 = 24;
 /// of the passes, and cuts a further 0.1% of the edges.
 const REFINED: [f64; 2] = [1e-4, 5e-4];
 const LARGE: u64 = 1 << 22;
+/// Shards only estimate each other's moves, and so keep finding small gains around a partition that cannot be balanced.
+/// In a large graph, refinement also stops once a gain that is below this has ceased to fall.
+const NOISE: f64 = 2.5e-3;
 
 pub(crate) fn find_homes(runner: &mut Runner<'_>, weights: Weights, need: Need) -> Result<Homes> {
     let job = runner.job;
@@ -99,7 +102,7 @@ fn refine(
     (weights, mut balance): (Weights, Balance),
     need: Need,
 ) -> Result<Homes> {
-    let mut decided = Vec::<Move>::new();
+    let (mut decided, mut last_gain) = (Vec::<Move>::new(), f64::INFINITY);
     for _ in 0..MAX_REFINING_PASSES {
         let mut gain = 0.0;
         pass += 1;
@@ -111,12 +114,13 @@ fn refine(
                 refine::decide((&weights, &mut balance), (shards.start, &refined), &mut decided);
         }
         runner.spent.push(Set::Labels(pass - 1));
-        if gain
-            <= REFINED[usize::from(weights.neighbors > LARGE)]
-                * (weights.neighbors + weights.nodes) as f64
-        {
+        let (gain, is_large) =
+            (gain / (weights.neighbors + weights.nodes) as f64, weights.neighbors > LARGE);
+        let is_level = is_large && gain <= NOISE && gain > 0.95 * last_gain;
+        if is_level || gain <= REFINED[usize::from(is_large)] {
             break;
         }
+        last_gain = gain;
     }
     Ok(Homes::Found { pass, moves: decided })
 }
