@@ -81,6 +81,25 @@ fn a_grid_is_cut_along_short_lines() {
 }
 
 #[test]
+fn a_grid_of_more_clusters_than_metis_is_given_is_cut_along_short_lines_too() {
+    let (side, nodes) = (1100, 1100 * 1100);
+    let across = (0..nodes).filter(|node| node % side != side - 1).map(|node| (node, node + 1));
+    let down = (0..nodes - side).map(|node| (node, node + side));
+    let report = report(&graph(nodes, across.chain(down)), 16);
+    assert!(report.cut() < 0.03, "{}", report.cut());
+    assert_balanced(&report);
+}
+
+#[test]
+fn a_list_that_is_longer_than_a_partitions_share_leaves_no_partition_empty() {
+    let report = report(&generated(Shape::Hub, 60_000, 1_200_000), 64);
+    let [least, most] = report.spread(|load| load.entries as f64);
+    assert!(least > 0.9 && most < 2.15, "from {least} to {most}");
+    assert_within(report.spread(|load| load.nodes as f64), 0.05);
+    assert_within(report.spread(|load| load.expected_reads), 0.10);
+}
+
+#[test]
 fn graphs_without_regions_stay_balanced() {
     for shape in [Shape::Flat, Shape::Rmat] {
         let report = report(&generated(shape, 30_000, 300_000), 8);

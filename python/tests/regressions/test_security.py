@@ -508,6 +508,7 @@ ROUTES = {
     **dict.fromkeys(["Import/Commit", "Import/Abort"], ("admin", SMALL)),
     **dict.fromkeys(["Admin/PlanRestore", "Admin/Restore"], ("admin", 4 * MIB)),
     **dict.fromkeys(["Import/Offer", "Import/Upload", "Import/SetBookmarks"], ("admin", 4 * MIB)),
+    **dict.fromkeys(["Import/Work", "Import/Fetch"], ("admin", 4 * MIB)),
     **dict.fromkeys(["Catalog/Raft", "Catalog/Feed", "Catalog/Ask"], ("server", 32 * MIB)),
     "Replicas/Ask": ("server", 256 * MIB),
 }

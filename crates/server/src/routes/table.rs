@@ -79,7 +79,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Import/SetBookmarks", Admin, Bulk),
     route("/shoal.v1.Import/Abort", Admin, Small),
     route("/shoal.v1.Import/Work", Admin, Bulk),
-    route("/shoal.v1.Import/Fetch", Server, Bulk),
+    route("/shoal.v1.Import/Fetch", Admin, Bulk),
     route("/shoal.v1.Catalog/Raft", Server, Bulk),
     route("/shoal.v1.Catalog/Feed", Server, Bulk),
     route("/shoal.v1.Catalog/Ask", Server, Bulk),

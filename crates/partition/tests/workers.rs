@@ -1,0 +1,156 @@
+//! Any number of workers build the same files, even if they are killed, and name the same row of bad input.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+
+use common::{generated, manifests, skewed};
+use parking_lot::Mutex;
+use shoal_generated::{GeneratedWithTimes, GeneratedWithTypes};
+use shoal_graph::Manifest;
+use shoal_partition::source::{Input, Span};
+use shoal_partition::{
+    Built, Crew, Error, FrameSink, Job, Options, Order, Peers, Plan, Result, Silent, Site,
+    TimeOptions, Worker,
+};
+use shoal_types::{GraphId, PartitionId, Repeats};
+use shoal_workload::Shape::{Hub, Payments};
+use shoal_workload::{Timeline, Typed};
+use tempfile::TempDir;
+
+const PARTITIONS: u32 = 5;
+
+/// Workers that each have a folder, and run one after another.
+struct Folders<'a> {
+    job: &'a Job<'a>,
+    folders: Vec<TempDir>,
+    /// The worker that is killed in every stage, after it has written its files and before it has reported them.
+    victim: Option<usize>,
+    room_bytes: u64,
+    built: Mutex<BTreeMap<PartitionId, Manifest>>,
+}
+
+struct Others<'a>(&'a [TempDir], usize);
+
+impl Peers for Others<'_> {
+    fn is_here(&self, task: u32) -> bool {
+        task as usize % self.0.len() == self.1
+    }
+
+    /// The files come in the opposite order to a single worker's.
+    fn fetch(&self, set: &str, tasks: &[u32], bucket: u32, each: FrameSink<'_>) -> Result<()> {
+        let mut frame = Vec::new();
+        for &task in tasks.iter().rev() {
+            let path = shoal_spill::path(self.0[task as usize % self.0.len()].path(), set, task);
+            let mut file = shoal_spill::Reader::open(&path, bucket).unwrap();
+            while file.next(&mut frame).unwrap() {
+                each(task, &frame)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Crew for Folders<'_> {
+    fn run(
+        &self,
+        order: &Order,
+        tasks: &[u32],
+        done: &(dyn Fn(u32, Vec<u8>) + Sync),
+    ) -> Result<()> {
+        let deliver = |built: Built<'_>| {
+            self.built.lock().insert(built.manifest.partition, built.manifest.clone());
+            Ok::<_, Error>(())
+        };
+        for (own, folder) in self.folders.iter().enumerate() {
+            let peers = Others(&self.folders, own);
+            let worker = Worker { job: self.job, folder: folder.path(), peers: Some(&peers) };
+            let tasks = Vec::from_iter(tasks.iter().copied().filter(|&it| peers.is_here(it)));
+            if self.victim == Some(own) {
+                let files = || {
+                    Vec::from_iter(
+                        fs::read_dir(folder)
+                            .unwrap()
+                            .flat_map(|set| fs::read_dir(set.unwrap().path()).unwrap())
+                            .map(|it| it.unwrap().path()),
+                    )
+                };
+                let before = files();
+                worker.run(order, &tasks, &|_| Ok::<_, Error>(()), &|_, _| {})?;
+                for file in files().into_iter().filter(|it| !before.contains(it)) {
+                    let file = fs::File::options().write(true).open(file).unwrap();
+                    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+                }
+            }
+            worker.run(order, &tasks, &deliver, done)?;
+        }
+        Ok(())
+    }
+
+    fn room_bytes(&self) -> u64 {
+        self.room_bytes
+    }
+
+    fn cores(&self) -> usize {
+        self.folders.len()
+    }
+}
+
+/// The fingerprint and the files that so many workers make.
+fn import(
+    input: &Input<'_>,
+    options: &Options,
+    (workers, victim, room_bytes): (usize, Option<usize>, u64),
+) -> Result<(u64, Vec<Manifest>)> {
+    let site = Arc::new(Site::open(input.clone(), PARTITIONS, options)?);
+    let folders = (0..workers).map(|_| tempfile::tempdir().unwrap()).collect();
+    let crew = Folders { job: &site.job, folders, victim, room_bytes, built: Mutex::default() };
+    let plan = Plan::at(Arc::clone(&site), Some(&crew), &Silent)?;
+    let all = Vec::from_iter((0..PARTITIONS).map(PartitionId));
+    plan.build::<Error>(GraphId(1), &all, &Silent, |_| panic!("a crew delivers by itself"))?;
+    Ok((plan.fingerprint(), std::mem::take(&mut *crew.built.lock()).into_values().collect()))
+}
+
+/// A manifest has a checksum of every file.
+fn assert_workers_change_no_byte<'a>(input: impl Into<Input<'a>>, options: &Options) {
+    let input = input.into();
+    let alone = Plan::new(input.clone(), PARTITIONS, options, &Silent).unwrap();
+    let expected = (alone.fingerprint(), manifests(&alone));
+    for crew in [(2, None, u64::MAX), (3, Some(1), 1), (11, None, 2 << 20)] {
+        assert!(import(&input, options, crew).unwrap() == expected, "{crew:?}");
+    }
+}
+
+#[test]
+fn a_plain_graph() {
+    let options = Options { directed: true, repeats: Repeats::Merge, ..Options::default() };
+    assert_workers_change_no_byte(&generated(Hub, 10_000, 270_000), &options);
+}
+
+#[test]
+fn a_graph_with_types() {
+    let source = GeneratedWithTypes::new(&Typed(generated(Payments, 5_000, 100_000).0));
+    assert_workers_change_no_byte(source.input(), &Options::default());
+}
+
+#[test]
+fn a_history_whose_idle_nodes_are_dropped() {
+    let source = GeneratedWithTimes::new(generated(Payments, 2_000, 70_000).0, Timeline::HISTORY);
+    let [window, row_step] = ["864000000", "86400000"].map(|it| it.parse::<Span>().ok());
+    let time = TimeOptions { window, row_step, drop_idle: true, ..TimeOptions::default() };
+    assert_workers_change_no_byte(&source, &Options { time, ..Options::default() });
+}
+
+#[test]
+fn the_first_bad_row_is_named_by_any_number_of_workers() {
+    let (mut source, options) = (skewed(40_000, 100_000), Options::default());
+    (50_000..100_000).step_by(7).for_each(|edge| source.dst[edge] = 2 * edge as i64 + 1);
+    for workers in [1, 3, 8] {
+        let said =
+            import(&Input::from(&source), &options, (workers, None, 1)).unwrap_err().to_string();
+        assert!(said.starts_with("edges, row 50000: dst is 100001, which is not"), "{said}");
+    }
+}
