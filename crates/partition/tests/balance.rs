@@ -92,7 +92,7 @@ fn a_grid_of_more_clusters_than_metis_is_given_is_cut_along_short_lines_too() {
 
 #[test]
 fn a_list_that_is_longer_than_a_partitions_share_leaves_no_partition_empty() {
-    let report = report(&generated(Shape::Hub, 60_000, 1_200_000), 64);
+    let report = report(&generated(Shape::Hub, 300_000, 6_000_000), 64);
     let [least, most] = report.spread(|load| load.entries as f64);
     assert!(least > 0.9 && most < 2.15, "from {least} to {most}");
     assert_within(report.spread(|load| load.nodes as f64), 0.05);

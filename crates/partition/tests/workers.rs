@@ -16,7 +16,7 @@ use shoal_partition::{
     Built, Crew, Error, FrameSink, Job, Options, Order, Peers, Plan, Result, Silent, Site,
     TimeOptions, Worker,
 };
-use shoal_types::{GraphId, PartitionId, Repeats};
+use shoal_types::{Dtype, GraphId, PartitionId, Repeats};
 use shoal_workload::Shape::{Hub, Payments};
 use shoal_workload::{Timeline, Typed};
 use tempfile::TempDir;
@@ -132,7 +132,11 @@ fn a_plain_graph() {
 
 #[test]
 fn a_graph_with_types() {
-    let source = GeneratedWithTypes::new(&Typed(generated(Payments, 5_000, 100_000).0));
+    let source = GeneratedWithTypes::new(
+        &Typed(generated(Payments, 5_000, 100_000).0),
+        Some(Timeline::REFERENCE),
+        Dtype::Float32,
+    );
     assert_workers_change_no_byte(source.input(), &Options::default());
 }
 

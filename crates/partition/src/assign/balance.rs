@@ -19,10 +19,11 @@ pub(crate) type Load = [f64; 3];
 /// worth cutting all of that node's edges.
 const TOLERANCES: Load = [0.035, 0.07, 0.05];
 /// List entries and reads cannot always be balanced (think of a star graph), so their prices are
-/// capped. They then never outweigh the number of nodes, which can always be balanced.
-const MAX_PRICES: Load = [f64::INFINITY, 1.5, 1.5];
+/// capped. They then never outweigh the number of nodes, which can always be balanced. Reads have the higher cap,
+/// or a hub's partition would give up its share of them to shed entries.
+const MAX_PRICES: Load = [f64::INFINITY, 1.5, 2.0];
 /// The fifth roots of those. They are written out because `powf` may differ between machines.
-const CAPPED_FROM: Load = [f64::INFINITY, 1.084_471_771_197_698_6, 1.084_471_771_197_698_6];
+const CAPPED_FROM: Load = [f64::INFINITY, 1.084_471_771_197_698_6, 1.148_698_354_997_035];
 
 /// The graph's size, and what each node adds to its partition's loads.
 #[derive(Clone, Copy, Serialize, Deserialize)]
