@@ -54,11 +54,6 @@ fn a_damaged_file_is_reported_as_lost_and_a_new_start_makes_it_again() {
     let options = within(scratch.path());
     let (mut plan, _) = steps_of(&source, &options);
     let expected = manifests(&plan);
-    // The stage that read the nodes needs no other's files, and so is just run again.
-    flip_a_bit(plan.suspend().unwrap().join("stage-2"));
-    let steps;
-    (plan, steps) = steps_of(&source, &options);
-    assert_eq!((&steps[..], &manifests(&plan)), (&ALL[..1], &expected));
     for file in ["stage-3", "stage-9", "Members/0", "PlainLists/1", "Directory/2", "RowHandles-0/3"]
     {
         flip_a_bit(plan.suspend().unwrap().join(file));
@@ -69,6 +64,10 @@ fn a_damaged_file_is_reported_as_lost_and_a_new_start_makes_it_again() {
         (plan, steps) = steps_of(&source, &options);
         assert_eq!((&steps[..], &manifests(&plan)), (&ALL[..], &expected), "{file}");
     }
+    // The stage that read the nodes needs no other's files, and so is just run again.
+    flip_a_bit(plan.suspend().unwrap().join("stage-2"));
+    let (plan, steps) = steps_of(&source, &options);
+    assert_eq!((&steps[..], &manifests(&plan)), (&ALL[..1], &expected));
 }
 
 /// One graph until it is switched, and then another.

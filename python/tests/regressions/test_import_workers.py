@@ -221,12 +221,19 @@ def test_the_workers_copy_the_whole_graph(shared: Servers, seed: int) -> None:
     options = export(shared, names[0])[1]
     new = load(shared, *options, "--workers", "servers", "--partitions", 4, graph=names[1])
 
+    def contents(name: str) -> dict[Path, list[str]]:
+        """Every row and edge, what waits for the clock, and when each node goes idle."""
+        found: dict[Path, list[str]] = {}
+        for path, table in exported(shared, name).items():
+            for row in table.to_pylist():
+                # A further group's first row holds from its node's creation, whatever time it has.
+                if path.parent.name == "account.risk" and row["shoal_first_row"]:
+                    del row["time"]
+                found.setdefault(path.parent, []).append(str(row))
+        return {table: sorted(rows) for table, rows in found.items()}
+
     def assert_alike() -> None:
-        # These digests cover every row and edge, what waits, and when each node goes idle.
-        first, second = (
-            json.loads((export(shared, it)[0] / "export.json").read_text()) for it in names
-        )
-        assert first["contents"] == second["contents"]
+        assert contents(names[0]) == contents(names[1])
         assert (new.clock, new.num_nodes) == (old.clock, old.num_nodes)
 
     assert_alike()
