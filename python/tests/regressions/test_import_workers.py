@@ -242,7 +242,7 @@ def test_the_workers_copy_the_whole_graph(shared: Servers, seed: int) -> None:
         bank.write("slow", now, old, new)
         bank.write("fast", now + 30, old, new)
     assert_alike()
-    assert old.num_nodes["account"] < nodes["account"] / 2
+    assert old.num_nodes < nodes / 2
     assert not shared.command("swap", *names).stderr
 
 
