@@ -18,6 +18,7 @@ in the history, at the commit that its entry names.
 | [format-11-tests](format-11-tests.md) | Two tests of the graph and the catalog had been weakened, and are restored. |
 | [protobuf](protobuf.md) | Metadata is protobuf, by a tag for each field of the types themselves. |
 | [conversion](conversion.md) | An old log is replayed by the old rules, and its uncommitted entries state their results. |
+| [governed-folders](governed-folders.md) | A folder must agree with its log in both directions, on a disk as in a store. |
 | [input-forms](input-forms.md) | A table as people save it gives the same graph as a clean one, or an error that names the cause. |
 | [ids](ids.md) | Lists hold four-byte handles, and users see only their own ids. |
 | [draw](draw.md) | Neighbors are drawn by Floyd's algorithm, from the seed and the node's id. |
@@ -92,6 +93,7 @@ in the history, at the commit that its entry names.
 | [dating](dating.md) | Writes, imports and ingests share the rules that date a record. |
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |
+| [ingest-by-rule](ingest-by-rule.md) | An ingest refuses what it would have to guess, and only an import makes a graph of an export. |
 | [sorted-ingest](sorted-ingest.md) | An ingest sorts each run's new files, and remembers each file by its digest so that it may be deleted. |
 | [loader](loader.md) | How a loader fetches ahead, how far, and how it never goes back. |
 | [read-kernels](read-kernels.md), [read-path](read-path.md) | The inner loops, and where a batch's CPU goes. |

@@ -103,11 +103,10 @@ impl<'a> Plan<'a> {
         report.cut_edges = cut_ends.iter().sum::<u64>() / 2;
 
         // The fingerprint includes the release, because another release may build different files from
-        // the same graph. And a graph that has been loaded with one export must not pass for the empty graph
-        // of another.
+        // the same graph.
         let mut digest = Xxh3::new();
         digest.update(format!("{} {schema:?}", env!("CARGO_PKG_VERSION")).as_bytes());
-        let digests = found.digests().chain(digests).chain(job.outline.input.awaited_export());
+        let digests = found.digests().chain(digests);
         digests.for_each(|it| digest.update(&it.to_le_bytes()));
         let (bytes, fingerprint) = (bytes(job, &report, &numbered), digest.digest());
         let seals_lists = schema.timed.is_some() && job.options.format >= 12;

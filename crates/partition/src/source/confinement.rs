@@ -15,7 +15,8 @@ static ALLOWED: OnceLock<Allowed> = OnceLock::new();
 struct Allowed {
     /// Without symbolic links.
     folders: Vec<PathBuf>,
-    urls: Vec<Url>,
+    /// Without a slash at the end.
+    urls: Vec<String>,
 }
 
 /// Lets this process read inputs only at or below these folders and URLs. Only the first call counts.
@@ -48,13 +49,13 @@ impl Allowed {
         let (urls, folders): (Vec<_>, Vec<_>) = roots.iter().partition(|it| it.contains("://"));
         Self {
             folders: folders.into_iter().flat_map(std::fs::canonicalize).collect(),
-            urls: urls.into_iter().flat_map(|it| Url::parse(it)).collect(),
+            urls: urls.into_iter().map(|it| it.trim_end_matches('/').into()).collect(),
         }
     }
 
     fn has(&self, location: &Path) -> bool {
-        match location.to_str().filter(|it| it.contains("://")).map(Url::parse) {
-            Some(url) => url.is_ok_and(|url| self.urls.iter().any(|root| is_below(&url, root))),
+        match location.to_str().filter(|it| it.contains("://")) {
+            Some(url) => self.urls.iter().any(|root| is_below(url, root)),
             None => location
                 .canonicalize()
                 .is_ok_and(|it| self.folders.iter().any(|root| it.starts_with(root))),
@@ -62,9 +63,14 @@ impl Allowed {
     }
 }
 
-fn is_below(url: &Url, root: &Url) -> bool {
-    let (own, top) = (Path::new(url.path()), Path::new(root.path().trim_end_matches('/')));
-    (url.scheme(), url.authority()) == (root.scheme(), root.authority()) && own.starts_with(top)
+/// Some stores take a key as it is written, and others resolve its `..` and `%2e`. So both forms must be below the root.
+fn is_below(url: &str, root: &str) -> bool {
+    let follows = |url: &str, root: &str| {
+        url.strip_prefix(root.trim_end_matches('/'))
+            .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+    };
+    let resolved = Url::parse(url).ok().zip(Url::parse(root).ok());
+    follows(url, root) && resolved.is_some_and(|(url, root)| follows(url.as_str(), root.as_str()))
 }
 
 #[cfg(test)]
@@ -89,6 +95,9 @@ mod tests {
         for url in [
             "s3://bucket",
             "s3://bucket/inner",
+            "s3://bucket/in#2",
+            "s3://bucket/in/%2e%2e/out",
+            "gs://whole.other/a",
             "s3://bucket/in/../out",
             "s3://other/in",
             "gs://bucket/in",
