@@ -29,6 +29,7 @@ use shoal_partition::source::{Input, Names};
 use shoal_partition::{Crew, Partitioner, Plan, Progress, Report, Silent, Site};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::SurveyReply;
+use shoal_protocol::version::Versions;
 use shoal_types::PartitionId;
 
 use crate::cluster::{Cluster, Placement};
@@ -85,6 +86,9 @@ pub fn import_with_progress<'a>(
 ) -> Result<Imported, Error> {
     let (input, cluster) = (input.into(), Cluster::new(addresses, options, progress)?);
     let survey = cluster.survey()?;
+    if survey.format < Versions::own().oldest.into() {
+        return Err(Error::Refused(Versions::own().refuse_cluster()));
+    }
     if survey.committed {
         progress.note(
             "the cluster holds a graph of this name already: checking whether it is this one",
