@@ -105,9 +105,9 @@ pub fn import_with_progress<'a>(
     let outcome = hiring.insist(|servers| {
         let mut plan = Plan::at(Arc::clone(&site), servers.map(|it| it as &dyn Crew), progress)?;
         options.past_rules.iter().try_for_each(|past| plan.inherit(past))?;
-        survey.fingerprint.into_iter().for_each(|begun| plan.go_on_with(begun));
+
         names.map_or(Ok(()), |names| import_names(addresses, names, options, progress))?;
-        load(&cluster, (&plan, survey.format), servers)
+        load(&cluster, &plan, servers)
     });
     if outcome.as_ref().is_err_and(Error::may_pass)
         && let Some(dir) = site.suspend()
@@ -176,7 +176,7 @@ fn import_names(
 
 fn load(
     cluster: &Cluster<'_>,
-    (plan, format): (&Plan<'_>, u32),
+    plan: &Plan<'_>,
     servers: Option<&Servers<'_>>,
 ) -> Result<Imported, Error> {
     let Cluster { options, progress, .. } = *cluster;
@@ -190,13 +190,7 @@ fn load(
     let placement = cluster.begin(plan)?;
     let unset_bookmarks =
         (!cluster.set_bookmarks(placement.graph, &bookmarks)?).then_some(bookmarks);
-    match &options.feeds {
-        Some(feeds) if format >= 13 => cluster.set_feeds(placement.graph, feeds)?,
-        Some(it) if !it.feeds.is_empty() => progress.note(
-            "warning: the graph's feeds must be declared again, since the cluster has not been upgraded",
-        ),
-        _ => {}
-    }
+    options.feeds.iter().try_for_each(|feeds| cluster.set_feeds(placement.graph, feeds))?;
     let (placement, built) = send(cluster, plan, placement, servers)?;
     Ok(conclude(plan, &placement, built, unset_bookmarks))
 }

@@ -85,7 +85,7 @@ impl Contents {
         })
     }
 
-    pub(crate) fn add(&mut self, fact: String, value: impl Serialize) {
+    fn add(&mut self, fact: String, value: impl Serialize) {
         let text = serde_json::to_vec(&value).expect("plain data always serializes");
         self.0.insert(fact, format!("{:016x}", xxh3_64(&text)));
     }

@@ -45,8 +45,6 @@ pub struct Plan<'a> {
     bytes: Vec<[u64; 2]>,
     report: Report,
     fingerprint: u64,
-    seals_lists: bool,
-    seals_spans: bool,
 }
 
 impl<'a> Plan<'a> {
@@ -109,20 +107,7 @@ impl<'a> Plan<'a> {
         let digests = found.digests().chain(digests);
         digests.for_each(|it| digest.update(&it.to_le_bytes()));
         let (bytes, fingerprint) = (bytes(job, &report, &numbered), digest.digest());
-        let seals_lists = schema.timed.is_some() && job.options.format >= 12;
-        let seals_spans = seals_lists && job.options.format >= 13;
-        Ok(Self {
-            site,
-            crew,
-            schema,
-            found,
-            layout,
-            bytes,
-            report,
-            fingerprint,
-            seals_lists,
-            seals_spans,
-        })
+        Ok(Self { site, crew, schema, found, layout, bytes, report, fingerprint })
     }
 
     /// The graph's shape, under the id that a cluster has given it.
@@ -133,30 +118,16 @@ impl<'a> Plan<'a> {
     /// A digest of every id, row and edge, and of each node's partition. Two plans with the same
     /// fingerprint build the same files.
     pub fn fingerprint(&self) -> u64 {
-        self.fingerprint ^ u64::from(self.seals_lists) ^ u64::from(self.seals_spans) << 1
+        self.fingerprint
     }
 
-    /// If the import with this fingerprint is the same, but was begun before the cluster could seal lists or spans,
-    /// builds the files that it did.
-    pub fn go_on_with(&mut self, begun: u64) {
-        self.seals_lists &= begun != self.fingerprint;
-        self.seals_spans &= self.seals_lists && begun != self.fingerprint ^ 1;
-    }
-
-    /// Gives its graph the past of one that was exported. Before format version 13 an import has one step, so it
-    /// gets one that divides all of those, and loses no version of a row.
+    /// Gives its graph the past of one that was exported.
     pub fn inherit(&mut self, past: &PastRules) -> Result<()> {
         let schema = &mut self.schema;
         schema.inherit(past);
         schema
             .check()
-            .map_err(|it| Error::input("the export's rules", it, "Copy export.json again"))?;
-        if self.site.job.options.format < 13 {
-            let row_step = schema.row_steps().common_divisor_from(Time::MIN);
-            schema.timed.iter_mut().for_each(|timed| timed.row_step = row_step);
-            schema.former_rules = Default::default();
-        }
-        Ok(())
+            .map_err(|it| Error::input("the export's rules", it, "Copy export.json again"))
     }
 
     /// What its graph will hold. This reads the edges once more.
@@ -180,9 +151,6 @@ impl<'a> Plan<'a> {
             let digests = runner.afresh::<u64>(stage, slices, Needs::reading(0))?;
             let digest = digests.into_iter().fold(0, u64::wrapping_add);
             all.add_edges(schema, &schema.relations[route.forward], digest);
-        }
-        if schema.timed.is_some() && job.options.format < 13 {
-            all.add("what needs `shoal upgrade`".into(), ());
         }
         Ok(all)
     }
@@ -227,8 +195,7 @@ impl<'a> Plan<'a> {
         let (job, runner) = (&self.site.job, &mut Runner::new(&self.site, self.crew, progress));
         let blueprint = Blueprint {
             schema: shoal_wire::encode(&self.schema(graph)),
-            seals_lists: self.seals_lists,
-            seals_spans: self.seals_spans,
+
             layout: self.layout.clone(),
             have_times: self
                 .found
@@ -310,9 +277,9 @@ impl<'a> Plan<'a> {
 /// Adds to the schema what only reading the input could tell.
 fn complete_schema(job: &Job<'_>, found: &Findings) -> Result<Schema> {
     let (mut schema, [earliest, latest]) = (job.outline.schema.clone(), found.times());
-    let about = (&job.outline.input, job.options.format);
+    let input = &job.outline.input;
     schema.timed =
-        schema.timed.map(|it| time_options::complete(it, about, earliest, latest)).transpose()?;
+        schema.timed.map(|it| time_options::complete(it, input, earliest, latest)).transpose()?;
     for at in 0..job.types() {
         let table = schema.node_types[at].table;
         schema.type_mut(table).imported_nodes = found.nodes(at);

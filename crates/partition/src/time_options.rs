@@ -103,7 +103,7 @@ impl TimeOptions {
 /// rows, and are not [valid](Timed::is_valid) if there are none with times.
 pub(crate) fn complete(
     rules: Timed,
-    (input, format): (&Input<'_>, u32),
+    input: &Input<'_>,
     earliest: [Time; 2],
     latest @ [last_edge, _]: [Time; 2],
 ) -> Result<Timed> {
@@ -111,10 +111,10 @@ pub(crate) fn complete(
     let last_time = latest.into_iter().filter(|&it| Timed::is_valid(it)).max();
     // An export keeps its clock, from which its writers go on. Later edges wait, even those that were added to it.
     let (first_clock, last_edge_ahead) = match input.clock() {
-        Some(clock) if format >= 12 && last_edge > clock => (clock, Some(last_edge)),
+        Some(clock) if last_edge > clock => (clock, Some(last_edge)),
         clock => (clock.map_or(last_edge, |clock| clock.max(last_edge)), None),
     };
-    let last_row_ahead = input.last_row_ahead().filter(|&it| format >= 12 && it > first_clock);
+    let last_row_ahead = input.last_row_ahead().filter(|&it| it > first_clock);
     let last_edge_ahead = last_edge_ahead.max(last_row_ahead);
     refuse_future(&rules, input, last_time.map_or(first_clock, |last| last.max(first_clock)))?;
     let span = first_time.zip(last_time).map_or(0, |(first, last)| last.saturating_sub(first));

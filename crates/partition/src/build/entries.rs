@@ -58,7 +58,7 @@ pub(super) fn write(
     segment: &mut SegmentWriter,
     failed: &impl Fn(io::Error) -> Error,
 ) -> Result<()> {
-    let (outline, keeps_dates) = (&task.job.outline, task.job.options.format >= 13);
+    let outline = &task.job.outline;
     for (number, (relation, route)) in outline.relations().enumerate() {
         let format = EntryFormat::of(relation.edges.shape().edge_data, layout.handles);
         let mut sorter = RowSorter::new(task, RowSorter::ROW_BYTES + format.bytes());
@@ -77,9 +77,6 @@ pub(super) fn write(
                             continue;
                         }
                         let neighbor = format.take(entry, &mut lists.data);
-                        if format.has_dates() && !keeps_dates {
-                            lists.data.known_at.clear();
-                        }
                         lists.add(neighbor).map_err(failed)?;
                     }
                     lists.end_list().map_err(failed)?;

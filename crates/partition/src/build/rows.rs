@@ -67,7 +67,7 @@ pub(super) struct RowWriter<'a> {
     /// A row of all of those.
     zeros: Vec<u8>,
     steps: RowSteps,
-    /// Only later rows may wait. It is [`Time::MAX`] if the cluster's format lets none.
+    /// Only later rows may wait.
     clock: Time,
 }
 
@@ -79,7 +79,7 @@ impl<'a> RowWriter<'a> {
             0 => is_first,
             _ => own.iter().any(|it| it.name == group.name && it.row_bytes() > 0),
         };
-        let rules = schema.timed.filter(|_| task.job.options.format >= 13);
+
         Self {
             task,
             table,
@@ -89,7 +89,7 @@ impl<'a> RowWriter<'a> {
             groups: of_type.live_groups().filter(is_own).collect(),
             zeros: vec![0; source.row_bytes()],
             steps: schema.row_steps(),
-            clock: rules.map_or(Time::MAX, |it| it.first_clock),
+            clock: schema.timed.map_or(Time::MAX, |it| it.first_clock),
         }
     }
 
@@ -142,8 +142,7 @@ impl<'a> RowWriter<'a> {
         versions.begin_at(creation, (open_after, &self.steps), &self.zeros);
         let Versions { stored, row_time, waiting, .. } = versions;
         let newest = stored.last().map(|it| it.0);
-        let row_time =
-            row_time.filter(|&it| Some(it) < newest && self.task.job.options.format >= 13);
+        let row_time = row_time.filter(|&it| Some(it) < newest);
         if self.is_first {
             segment.push_node_of(self.nodes, id, created)?;
             if is_unborn {

@@ -30,8 +30,7 @@ pub struct Built<'a> {
 pub(crate) struct Blueprint {
     /// The graph's whole schema, in protobuf.
     pub schema: Vec<u8>,
-    pub seals_lists: bool,
-    pub seals_spans: bool,
+
     pub layout: Layout,
     /// For each table of rows, whether they have times.
     pub have_times: Vec<bool>,
@@ -60,10 +59,8 @@ impl Blueprint {
         let (stripe_bytes, partition) = (job.options.stripe_bytes, PartitionId(task.number));
         let mut segment = SegmentWriter::with_stripes_of(stripe_bytes, dir, &schema, partition)
             .map_err(&failed)?;
-        if self.seals_spans {
+        if schema.timed.is_some() {
             segment.seal_spans();
-        }
-        if self.seals_lists {
             segment.seal_lists();
         }
         for (at, of_type) in schema.node_types.iter().enumerate() {
