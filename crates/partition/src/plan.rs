@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use shoal_types::{GraphId, NodeId, PartitionId, PastRules, Schema, Time};
+use shoal_types::{Epoch, GraphId, NodeId, PartitionId, PastRules, Schema, Time};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::assign::{Weights, given};
@@ -125,6 +125,9 @@ impl<'a> Plan<'a> {
     pub fn inherit(&mut self, past: &PastRules) -> Result<()> {
         let schema = &mut self.schema;
         schema.inherit(past);
+        if self.site.job.options.format >= 15 {
+            schema.shrink_rule_changes(Epoch::IMPORT);
+        }
         schema
             .check()
             .map_err(|it| Error::input("the export's rules", it, "Copy export.json again"))
