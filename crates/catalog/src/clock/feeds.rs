@@ -15,7 +15,7 @@ use super::{Clock, Moment};
 /// A feed that has been held up counts as waiting for this long, in which it is expected to try again.
 const WAITING: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Feed {
     /// The latest time that it has written.
     pub reached: Option<Time>,

@@ -11,6 +11,7 @@
 mod ahead;
 mod copies;
 mod feeds;
+mod noted;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use shoal_types::{Time, Timed, format_span, format_time};
 
 use self::feeds::Feed;
+pub(crate) use self::noted::ClockNote;
 use crate::Refusal;
 
 /// The worst lateness is remembered for between one and two such periods.
@@ -44,7 +46,7 @@ pub(crate) struct Moment {
     pub uses_15: bool,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Clock {
     now: Time,
     /// The latest time that has been written, or that the clock was moved to.

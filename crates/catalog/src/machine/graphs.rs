@@ -239,6 +239,7 @@ impl Catalogs {
                 self.root.note_change();
             }
         }
+        self.graphs.values_mut().for_each(Catalog::tend_backups);
         verdicts
     }
 
