@@ -88,7 +88,9 @@ impl From<Error> for Failure {
             Error::Unavailable(why) => Self::Unavailable(why),
             Error::Refused(why) => Self::Refused(why),
             Error::Full(why) => Self::Full(why),
-            Error::Build(_) | Error::Unauthorized(_) => Self::Unfit(error.to_string()),
+            Error::Build(_) | Error::Failed(_) | Error::Unauthorized(_) => {
+                Self::Unfit(error.to_string())
+            }
         }
     }
 }
