@@ -105,8 +105,9 @@ fn import(args: &Args) -> Result<(u64, u64)> {
     source.leave_out_overtaken_rows()?;
     crate::columns::report_overtaken(&source, "the table");
     check_rows(&source)?;
-    let (sorted, latest) = sort(&source)?;
+    let (sorted, [latest, last_arrival]) = sort(&source)?;
     check_unit(&client, latest)?;
+    check_arrivals(&client, last_arrival)?;
 
     let explain = |error: anyhow::Error| match (error.downcast_ref(), &names) {
         (Some(Error::UnknownNode { .. }), Some(names)) => {
@@ -191,6 +192,20 @@ fn check_unit(client: &Client, latest: Time) -> Result<()> {
     Ok(())
 }
 
+/// Refuses a row that became known after its own time and after the clock. It would be stored at once, and so keep
+/// out the newer rows that are written until then.
+fn check_arrivals(client: &Client, last: Time) -> Result<()> {
+    let Some(rules) = client.schema().timed.filter(|_| last > Time::MIN) else { return Ok(()) };
+    client.catch_up(&Call::default())?;
+    let clock = shoal_client::Source::Live(client.clone()).clock(&Call::default())?;
+    ensure!(
+        last <= clock,
+        "a row has the known_at {}, which is after the graph's clock: leave such rows out, and ingest them afterwards",
+        format_time(last, rules.unit)
+    );
+    Ok(())
+}
+
 /// Fails if the servers would refuse the `latest` time, which they are sent last.
 fn check_latest(client: &Client, latest: Time) -> Result<()> {
     let (Some(rules), call) = (client.schema().timed, Call::default()) else { return Ok(()) };
@@ -223,8 +238,8 @@ fn number(record: &[u8], at: usize) -> i64 {
     i64::from_le_bytes(record.as_chunks().0[at])
 }
 
-/// Also returns the latest time.
-fn sort(source: &Tables) -> Result<(Sorted, Time)> {
+/// Also returns the latest time, and the latest at which a row became known after its own.
+fn sort(source: &Tables) -> Result<(Sorted, [Time; 2])> {
     let (folder, row_bytes) = (std::env::temp_dir(), source.row_bytes());
     let failed = || {
         format!("cannot sort the rows in {}: set TMPDIR to a folder with room", folder.display())
@@ -233,12 +248,16 @@ fn sort(source: &Tables) -> Result<(Sorted, Time)> {
         .with_context(failed)?
         .for_one_share();
     let (mut records, mut added, mut latest) = (Vec::new(), Ok(()), Time::MIN);
+    let mut last_arrival = Time::MIN;
     for chunk in 0..source.shape().node_chunks {
         source.read_nodes(chunk, &mut |run| {
             for (at, id) in run.ids.iter().enumerate() {
                 latest = latest.max(run.time_of(at));
                 let (known, own) = (run.time_of(at), run.row_time_of(at));
                 let head = [known, *id, if own == Time::MIN { known } else { own.min(known) }];
+                if head[2] < known {
+                    last_arrival = last_arrival.max(known);
+                }
                 records.extend(head.iter().flat_map(|it| it.to_le_bytes()));
                 records.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
             }
@@ -251,7 +270,7 @@ fn sort(source: &Tables) -> Result<(Sorted, Time)> {
         })?;
     }
     added.and_then(|()| sorter.add_run(0, &records)).with_context(failed)?;
-    Ok((sorter.finish(1), latest))
+    Ok((sorter.finish(1), [latest, last_arrival]))
 }
 
 fn send(sorted: &Sorted, row_bytes: usize, job: &FeatureImport, patience: Duration) -> Result<()> {

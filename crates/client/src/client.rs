@@ -288,7 +288,8 @@ impl Client {
         if let Some(max_lag) = self.options().max_lag.filter(|&max_lag| lag > max_lag) {
             return Err(Error::unavailable(format!(
                 "epoch {epoch}, the newest that can be read, may lag the writes by {lag:.1?}, which \
-                 is over max_lag ({max_lag:?}): run `shoal status` to see why"
+                 is over max_lag ({max_lag:?}): run `shoal status` to see why, or connect again if the \
+                 graph has been swapped out"
             )));
         }
         self.note_seen(epoch, lag);

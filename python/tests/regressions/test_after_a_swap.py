@@ -31,8 +31,10 @@ def test_a_swapped_out_graph_lags_from_the_swap_until_it_is_swapped_back(servers
     assert snapshot.sample([1], [2]).epoch == snapshot.epoch
     export(cluster, "next")
     cluster.kill(0)
+    time.sleep(2)
     cluster.up()
-    assert cluster.connect(graph="next").sample([1], [2]).lag > 2
+    stale = time.monotonic() - written
+    assert cluster.connect(graph="next").sample([1], [2]).lag >= stale
     cluster.must("swap", "default", "next", "--force")
     eventually(lambda: old.sample([1], [2]).lag < 1)
 

@@ -96,6 +96,9 @@ def test_a_row_holds_from_its_known_at_however_it_comes(one, tmp_path, way):
     else:
         graph = shoal.import_graph(one.address, nodes, edges, time="t", features="v")
     if way == "import_features":
+        with pytest.raises(shoal.InvalidArgument, match="after the graph's clock"):
+            shoal.import_features(one.address, pd.DataFrame(history), name="v", time="t")
+        one.must("clock", "--move-to", 80)
         with left_out:
             shoal.import_features(one.address, pd.DataFrame(history), name=(group := "v"), time="t")
     elif way == "write":
@@ -111,6 +114,49 @@ def test_a_row_holds_from_its_known_at_however_it_comes(one, tmp_path, way):
     # A later row is compared with the last one's own time.
     for time, superseded in (71, 1), (73, 0):
         assert graph.write(ids=[1], features={group: [[7]]}, row_time=time).superseded == superseded
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+@pytest.mark.parametrize("has_feeds", [False, True])
+def test_an_imported_row_that_is_known_after_the_clock_gives_way_to_a_newer_one(
+    one, has_feeds, is_copy
+):
+    nodes = {"id": [1, 1, 2, 2, 3, 4], "t": [0, 18] * 2 + [0, 0], "x": [1, 2] * 2 + [5, 6]}
+    nodes["known_at"] = [0, 28] * 2 + [9, 28]
+    graph = shoal.import_graph(
+        one.address, nodes, {"src": [3, 1], "dst": [1, 4], "t": [5, 20]}, time="t"
+    )
+    graph.set_feeds(["feed"] * has_feeds, "1h")
+    graph, feed = copy(one) if is_copy else graph, {"bookmark": ("feed", "", "")}
+    assert rows(graph, 1, [27, 28, None]) == [1, 2, 2]
+    graph.write(ids=[1], x=[[3]], row_time=25, **feed)
+    assert graph.write(ids=[2], x=[[3]], row_time=26, src=[1], dst=[1], time=26, **feed).late == 0
+    graph.write(src=[1], dst=[1], time=40, **feed)
+    assert rows(graph, 1, [24, 25, 28, None]) == [1, 3, 3, 3]
+    # The nodes 3 and 4 have an edge before their first rows are known.
+    found = [graph.sample([1], [-1], input_time=it) for it in (5, 20, 28)]
+    found = [dict(zip(it.n_id.tolist(), it.x.ravel().tolist(), strict=True)) for it in found]
+    assert [(it[3], it.get(4)) for it in found] == [(0, None), (5, 0), (5, 6)]
+
+
+def test_a_copy_that_has_forgotten_the_column_of_times_is_not_swapped_in(one):
+    old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "ts": [0]}, time="ts")
+    old.write(src=[1], dst=[2], time=5)
+    out, options = export(one)
+    about = json.loads((out / "export.json").read_text())
+    del about["time_columns"]  # The release of format 14 writes none.
+    (out / "export.json").write_text(json.dumps(about))
+    load(one, *options)
+    assert "columns of times" in refusal(one, "swap", "default", "next")
+
+
+def test_a_feed_of_rows_may_go_on_ignoring_its_row_time(one, tmp_path):
+    graph = shoal.import_graph(
+        one.address, {"id": [1], "x": [1]}, {"src": [1], "dst": [1], "t": [9]}, time="t"
+    )
+    ingest(one, "files", tmp_path, "nodes", [{"id": 1, "x": 2, "row_time": 50}], "--time", "time")
+    assert rows(one.connect(), 1, [8, 9]) == [1, 2]
+    assert graph.clock == 9
 
 
 @pytest.mark.parametrize("way", ["lines", "files"])
@@ -129,6 +175,8 @@ LOGINS = {
     "datetimes": lambda: [JANUARY, JUNE],
     "dates": lambda: [JANUARY.date(), JUNE.date()],
     "text": lambda: [None, str(JUNE)],
+    "blank text": lambda: ["", str(JUNE)],
+    "odd text": lambda: ["never", str(JUNE)],
     "categories": lambda: pd.Series([JANUARY, JUNE], dtype="category"),
 }
 

@@ -118,22 +118,28 @@ def test_a_new_node_that_goes_idle_before_the_last_edge_gets_its_row_again(clust
     assert graph.created([6, 7]).tolist() == [150, 140]
 
 
-def test_new_nodes_with_strings_and_groups_begin_with_their_rows(cluster, tmp_path):
+@pytest.mark.parametrize("has_feeds", [False, True])
+def test_new_nodes_with_strings_and_groups_begin_with_their_rows(cluster, tmp_path, has_feeds):
     pays = ("account", "pays", "account")
     nodes = {"account": {"id": ["a"], "t": [0], "x": [0.0], "n": [0]}}
     edges = {pays: {"src": ["a"], "dst": ["a"], "t": [0]}}
     options = {"features": {"x": "x", "codes": "n"}, "dtype": {"x": "float16", "codes": "int64"}}
-    graph = load(cluster, nodes, edges, name="typed", **options)
-    (tmp_path / "nodes.csv").write_text("id,x,n\nb,1,7\n")
+    graph = load(cluster, nodes, edges, name=(name := f"typed-{has_feeds}"), **options)
+    if has_feeds:
+        later = {"ids": ["b"], "features": {"x": [[2]], "codes": [[2]]}, "row_time": 26}
+        declare(graph)[1](nodes={"account": later})
+    (tmp_path / "nodes.csv").write_text("id,x,n,t\nb,1,7,12\n" if has_feeds else "id,x,n\nb,1,7\n")
     (tmp_path / "edges.csv").write_text("src,dst,time\nb,a,12\na,a,43\n")
-    options = ["--cluster", cluster.address, "--graph", "typed", "--name", "fast"]
+    options = ["--cluster", cluster.address, "--graph", name, "--name", "fast"]
     options += ["--node-type", "account", "--edge-type", ",".join(pays)]
     options += ["--group", "x", "--group", "codes"]
     options += [f"--{it}={tmp_path / it}.csv" for it in ("nodes", "edges")]
     command("ingest", *options, check=True)
     graph.bookmark("fast")
     found = graph.features(("account", ["b"] * 2), features=["x", "codes"], input_time=[12, 43])
-    assert [found.features[it].ravel().tolist() for it in ("x", "codes")] == [[1, 1], [7, 7]]
+    assert [found.features[it].ravel().tolist() for it in ("x", "codes")] == (
+        [[1, 2], [7, 2]] if has_feeds else [[1, 1], [7, 7]]
+    )
 
 
 @pytest.mark.parametrize("creator", ["import", "writer"])

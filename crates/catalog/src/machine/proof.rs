@@ -28,6 +28,8 @@ enum Lack<'a> {
     Clock,
     /// It has not declared this feed.
     Feed(String),
+    /// It does not know a column of times, or that times have a zone.
+    TimeColumns,
 }
 
 impl Catalog {
@@ -115,9 +117,26 @@ impl Catalog {
             _ if heir.origin() != self.origin() => Some(Lack::Origin),
             Some(name) if count(heir, name) > count(self, name) => Some(Lack::Digest(name)),
             Some(name) => Some(Lack::Bookmark(name)),
+            None if heir.has_forgotten_times_of(self) => Some(Lack::TimeColumns),
             None => self.feed_lacked_by(heir).map(Lack::Feed),
         };
         lack.or((heir.clock_time() < self.clock_time()).then_some(Lack::Clock))
+    }
+
+    /// The release of format 14 makes such a copy, since it does not know what format 15 remembers.
+    fn has_forgotten_times_of(&self, parent: &Self) -> bool {
+        let [(own, has_zone), (parents, had_zone)] = [self, parent].map(|graph| {
+            let schema = graph.state.schema();
+            let types = || schema.iter().flat_map(|it| it.node_types.iter());
+            let groups = types().flat_map(|it| it.live_groups()).map(|it| &it.time_column);
+            let relations =
+                schema.iter().flat_map(|it| it.relations.iter()).map(|it| &it.time_column);
+            let names = types().map(|it| &it.time_column).chain(groups).chain(relations).flatten();
+            // Every ingest looks for this name.
+            let names = BTreeSet::from_iter(names.filter(|it| *it != "time").cloned());
+            (names, schema.is_some_and(|it| it.timed.is_some_and(|it| it.has_zone)))
+        });
+        !parents.is_subset(&own) || (had_zone && !has_zone)
     }
 
     fn feed_lacked_by(&self, heir: &Self) -> Option<String> {
@@ -194,6 +213,10 @@ impl Lack<'_> {
             ),
             Self::Feed(ref feed) => format!(
                 "{name:?} has the feed {feed:?}, which would be late in {heir:?}. Declare it there too"
+            ),
+            Self::TimeColumns => format!(
+                "{heir:?} does not know the columns of times of {name:?}, or their zone, so an ingest could \
+                 take rows as undated. Export and import with this release"
             ),
             Self::Clock => format!(
                 "the clock of {heir:?} is earlier than that of {name:?}. Let its feeds catch up, or move it \

@@ -181,7 +181,7 @@ impl Catalog {
                 self.edit().dated_from = Epoch(self.state.newest().0 + 1);
             }
             if root.uses(15) && self.is_swapped_out {
-                // Earlier formats did not say when that was, and a lag must never be too small.
+                // Earlier formats did not say when that was, for which the beginning of time stands.
                 self.edit().swapped_out_at.get_or_insert_default();
             }
             self.edit().format = root.format;

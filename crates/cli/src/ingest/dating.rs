@@ -1,7 +1,7 @@
 //! Refuses files whose records cannot be placed in time, before any of them is written.
 
 use anyhow::{Result, bail, ensure};
-use shoal_import::source::{Columns, Source as _, Tables, folder_value};
+use shoal_import::source::{Columns, Source as _, TIME, Tables, folder_value};
 
 use super::feed::Feed;
 use super::input::Table;
@@ -30,7 +30,7 @@ pub fn check_undated_rows(
         );
     }
     // Rows need no times, so only a table of edges would otherwise show that the name is wrong.
-    if let Some(time) = columns.time.as_ref().filter(|_| !has_edges) {
+    if let Some(time) = columns.time.as_ref().filter(|it| !has_edges && *it != TIME) {
         bail!(
             "the nodes have no column {time}: check the name given to --time, or leave that out to give every row \
              the graph's latest time"

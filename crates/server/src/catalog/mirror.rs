@@ -46,7 +46,7 @@ struct Shared {
     /// What majorities of the members have confirmed, as pairs of an epoch and an instant, both
     /// ascending. The epoch holds every write that was acknowledged before that instant.
     confirmations: RwLock<VecDeque<(Epoch, Moment)>>,
-    /// If the graph is swapped out, a moment at which it was still in service, unless the clock cannot show one.
+    /// If the graph is swapped out, a moment at which it was still in service, if this server knows of one.
     in_service_until: RwLock<Option<Option<Moment>>>,
     /// What the root's mirror passes on to others.
     offer: watch::Sender<Offer>,
@@ -209,12 +209,16 @@ impl Mirror {
         if state.layout.version != self.map().version {
             *self.0.map.write() = Arc::new(map_of(&state));
         }
-        // Catalog time stands still without a leader, and a state may arrive late. Both make the swap seem more
-        // recent, so the earliest estimate is kept.
+        // Catalog time stands still without a leader, so it can make the swap seem more recent. Only a server that
+        // has had a confirmation from before the swap knows how long ago that was at most.
         let mut until = self.0.in_service_until.write();
         *until = state.layout.swapped_out_at.map(|at| {
-            let estimate = Moment::now().shifted(Duration::ZERO, state.now.since(at) + SWAP_SLACK);
-            until.map_or(estimate, |earlier| earlier.min(estimate))
+            until.unwrap_or_else(|| {
+                let confirmed = self.0.confirmations.read().back().map(|&(_, moment)| moment);
+                let by_catalog =
+                    Moment::now().shifted(Duration::ZERO, state.now.since(at) + SWAP_SLACK);
+                confirmed.min(by_catalog).filter(|_| at != Default::default())
+            })
         });
         drop(until);
         self.0.state.send_replace(state);

@@ -15,7 +15,7 @@ use crate::source::Place;
 use crate::{Error, Result};
 
 impl Table {
-    /// `None` unless a column holds timestamps, and then whether they have a zone. Text is judged by its first value.
+    /// `None` unless a column holds timestamps, and then whether they have a zone. Text counts if any of its first values is one.
     pub(super) fn zone_of(&self, name: &str) -> Result<Option<bool>> {
         let (mut zone, mut has_text) = (None, false);
         for (_, kind) in self.value_types_of(name) {
@@ -27,7 +27,10 @@ impl Table {
         }
         for chunk in (0..self.chunks()).take_while(|_| has_text) {
             let first = self.find_in_column(chunk, name, |_, column| {
-                column.as_string_opt::<i32>()?.iter().flatten().next().map(is_zoned_timestamp)
+                let texts = column.as_string_opt::<i32>()?.iter().flatten();
+                let mut texts = texts.filter(|it| !it.trim().is_empty()).peekable();
+                texts.peek()?;
+                Some(texts.find_map(is_zoned_timestamp))
             })?;
             if let Some(of_text) = first {
                 return Ok(zone.max(of_text));

@@ -22,6 +22,9 @@ pub(super) struct EdgeTable {
     /// The column of the edges' times.
     pub time: Option<String>,
     pub has_known_at: bool,
+    /// Whether rows have [`KNOWN_AT`], so that an edge may be before its node's first. It is then given its time as
+    /// its own, since only edges that have one may be.
+    pub may_precede_rows: bool,
     pub attributes: Numbers,
     /// For the ids of `src`, and for those of `dst`.
     pub namings: [Naming; 2],
@@ -62,7 +65,14 @@ impl EdgeTable {
         }
         let (dtype, remedy) = (Some(Dtype::Float32), "Check the names given to --edge-attr");
         let attributes = Numbers::of(&mut table, &names, &available, dtype, columns.casts, remedy)?;
-        Ok(Self { table, time, has_known_at, attributes, namings: Default::default() })
+        Ok(Self {
+            table,
+            time,
+            has_known_at,
+            may_precede_rows: false,
+            attributes,
+            namings: Default::default(),
+        })
     }
 
     pub fn read(&self, chunk: usize, columns: &Columns, each: EdgeSink<'_>) -> Result<()> {
@@ -85,6 +95,8 @@ impl EdgeTable {
             {
                 let times = self.time.as_ref().map(|_| (&data.times[..], read[2].data_type()));
                 data.known_at = known_times(column, times, columns, place)?;
+            } else if self.may_precede_rows {
+                data.known_at.clone_from(&data.times);
             }
             for (name, edge_ids) in columns.edge_id.iter().zip(&mut rest) {
                 data.ids = ids::integers(edge_ids, name, place)?.into_owned();

@@ -295,7 +295,7 @@ impl Source for Tables {
             dtype: x.dtype,
             edge_data: EdgeColumns {
                 time: self.edges.time.is_some(),
-                known_at: self.edges.has_known_at,
+                known_at: self.edges.has_known_at || self.edges.may_precede_rows,
                 time_unit: self.columns.time_unit,
                 attr_dim: self.edges.attributes.dim(),
                 ids: self.columns.edge_id.is_some(),

@@ -184,9 +184,15 @@ impl NodeTable {
             let (row_time, last_active) = (&row_time?, &last_active?);
             let row_time = if row_time.is_empty() { &own_time } else { row_time };
             let if_older = if_older?.into_iter().chain(std::iter::repeat(Time::MIN));
-            let waits = &Vec::from_iter(
+            let mut waits = Vec::from_iter(
                 waits.into_iter().zip(if_older).map(|(waits, time)| waits.then_some(time)),
             );
+            // A row that is ahead of the clock only by its `known_at` must give way to a newer one, as a written one does.
+            if waits.is_empty() {
+                waits.extend(
+                    own_time.iter().zip(&time).map(|(own, &known)| (*own < known).then_some(known)),
+                );
+            }
             let near = &self.naming.hints(columns.near.as_ref(), &mut rest, place)?;
             let groups = self.groups.iter().map(|(_, numbers)| numbers.read(&mut rest, place));
             let x = side_by_side(groups.collect::<Result<_>>()?, ids.len());
@@ -199,7 +205,7 @@ impl NodeTable {
                 near,
                 row_time,
                 last_active,
-                waits,
+                waits: &waits,
             };
             self.overtaken.kept(chunk, run).try_for_each(&mut *each)
         })

@@ -56,6 +56,10 @@ impl Whole<'_> {
         self.tables
             .iter_mut()
             .for_each(|it| (it.columns.time_unit, it.has_zone) = (unit, has_zone));
+        let rows_have_known_at = self.tables.iter().any(|it| it.nodes.has_known_at);
+        for Tables { edges, .. } in &mut *self.tables {
+            edges.may_precede_rows = rows_have_known_at && edges.time.is_some();
+        }
         self.settle_ids()?;
         for (nodes, title) in &self.node_types {
             let times = self.times_of_first_edges(*nodes).map_err(|error| error.within(title))?;
