@@ -9,6 +9,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step (fixed in part) | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [pair_sees_the_first_row_of_an_end_that_its_payment_created](pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
 | [ingested_copy_with_a_written_added_group_gets_no_proof](ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
@@ -270,7 +271,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [renewal_does_not_free_the_room_of_rule_changes](renewal_does_not_free_the_room_of_rule_changes.md) | With hundreds of windowed relations, the rules cannot be changed 1,000 times | no |
 | [label_written_during_a_backlog_leaks_into_its_own_payment](label_written_during_a_backlog_leaks_into_its_own_payment.md) | A label that was written during a backlog leaked into its own payment | no |
 | [sequence_kept_a_node_that_went_idle_before_its_last_undated_record](sequence_kept_a_node_that_went_idle_before_its_last_undated_record.md) | A sequence kept a node that went idle before its last record | no |
-| [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step (fixed in part) | no |
 | [write_that_had_to_wait_could_be_committed_after_its_refusal](write_that_had_to_wait_could_be_committed_after_its_refusal.md) | A write that had to wait could be committed after its refusal | no |
 | [failed_import_of_features_keeps_its_memory_unseen](failed_import_of_features_keeps_its_memory_unseen.md) | A writer's failed import of features kept its memory, unseen | no |
 | [feature_name_is_split_at_its_comma](feature_name_is_split_at_its_comma.md) | A feature's name was split at its comma | no |

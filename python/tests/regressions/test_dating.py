@@ -110,6 +110,13 @@ def test_a_sequence_is_refused_if_a_node_goes_idle_before_its_last_row_without_a
         graph.write(src=[1], dst=[2], time=101, ids=[3], x=[[7.0]], edges_before=[1])
 
 
+def test_a_sequence_that_is_wholly_late_is_taken_after_a_change_of_the_rules(cluster):
+    graph = small(cluster, window=100, drop_idle=True, max_jump=200)
+    graph.write(src=[1], dst=[2], time=150)
+    graph.set_row_step(5)
+    assert graph.write(src=[1, 1], dst=[2, 2], time=[10, 20], edges_before=[]).late == 2
+
+
 def test_a_feed_that_leads_by_more_than_a_window_waits_to_create_a_node(cluster):
     graph = small(cluster, window=100, drop_idle=True, max_jump=100)
     fast, slow = declare(graph)

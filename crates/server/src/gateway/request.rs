@@ -162,17 +162,18 @@ impl Write {
     /// be dropped as idle between two records. The single write would keep that node.
     ///
     /// `active` has a time for each of the write's nodes. If the node exists at the commit, it has had
-    /// a row or an edge at that time or later.
+    /// a row or an edge at that time or later. No record counts as earlier than the `clock`.
     pub fn check_none_goes_idle(
         &self,
         schema: &Schema,
+        clock: Time,
         active: impl Iterator<Item = Time>,
     ) -> Result<(), Error> {
         let order = self.row_order.edges_before.as_ref().filter(|_| schema.drops_idle());
-        let Some((first, clock)) = order.and_then(|it| self.times.span_before_last(it)) else {
+        let Some((first, last)) = order.and_then(|it| self.times.span_before_last(it)) else {
             return Ok(());
         };
-        if active.fold(first, Time::min) < schema.next_horizon(clock) {
+        if active.fold(first.max(clock), Time::min) < schema.next_horizon(last) {
             return invalid("a node may go idle part way through this sequence: split it".into());
         }
         Ok(())

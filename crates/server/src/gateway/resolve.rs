@@ -101,8 +101,8 @@ impl Gateway {
         if is_retry && may_wait(job) {
             self.refuse_if_ahead(job, answers.iter().map(active).min()).await?;
         }
-        write.check_none_goes_idle(schema, answers.iter().map(active))?;
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
+        write.check_none_goes_idle(schema, clock, answers.iter().map(active))?;
         // The catalog takes a listed node to be active either as before or at the clock. A backfill may make it
         // anything between, so it lists none, and `active_since` speaks for them all.
         let listable = if write.is_backfill { &[] } else { ids };
