@@ -18,7 +18,7 @@ use super::Clock;
 use super::feeds::Feed;
 
 /// When a feed of a copy counts as active, until that copy has its first write.
-const PAUSED: crate::Time = crate::Time(u64::MAX - 1);
+pub(super) const PAUSED: crate::Time = crate::Time(u64::MAX - 1);
 
 impl Clock {
     /// Goes on with the feeds of the graph that was exported. Their times count only if this has its clock.
