@@ -388,7 +388,8 @@ class Graph(Reader):
     ) -> None:
         """Declares writers that are each in order of time, so that none makes another late.
 
-        The graph's clock is then the least time that all of them have reached.
+        The graph's clock is then the least time that all of them have reached, and stands while
+        all are idle. Every row then needs a `row_time`, and every edge a `time` or a `known_at`.
 
         Args:
             names: The bookmark under which each feed writes. They replace any earlier feeds.

@@ -92,6 +92,10 @@ pub fn details(clock: &ClockStatus, unit: Option<TimeUnit>) -> Vec<(&'static str
         )
     };
     let mut lines = Vec::from_iter(clock.feeds.iter().map(feed));
+    if !lines.is_empty() && clock.feeds.iter().all(|it| it.state == FeedState::Idle) {
+        let remedy = "every feed is idle. If they are gone for good, run `shoal clock --set-feeds` without names";
+        lines.push(("stands", remedy.into()));
+    }
     if clock.late_writes > 0 {
         let lately = match clock.lateness.try_into().unwrap_or(i64::MAX) {
             0 => "none in the last minute".into(),

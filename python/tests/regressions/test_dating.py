@@ -67,6 +67,17 @@ def test_a_graph_with_feeds_takes_no_record_without_a_time(cluster):
     assert fast(edges=payment, create_missing=True).position == first.position + 1
 
 
+def test_the_clock_stands_while_all_feeds_are_idle_and_says_so(cluster):
+    graph = small(cluster, name="standing")
+    declare(graph, idle_after="100ms")
+    graph.write(ids=[1], x=[[1.0]], row_time=60)
+    place = ["--cluster", cluster.address, "--graph", "standing"]
+    eventually(lambda: "every feed is idle" in command("clock", *place).stdout)
+    assert graph.write(ids=[1], x=[[2.0]], row_time=70).clock == 0
+    graph.set_feeds([])
+    assert graph.write(src=[1], dst=[2], time=80).clock == 70
+
+
 def test_a_label_that_is_written_during_a_backlog_is_not_in_its_payments_batch(cluster):
     graph = small(cluster)
     payments, _ = declare(graph)

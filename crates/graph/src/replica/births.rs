@@ -173,15 +173,8 @@ impl<'a> Births<'a> {
     ) {
         let zeros = |slot, time| {
             let (given, role, bytes) = (None, Role::First(time), &group.zeros[..]);
-            (!group.is_sparse()).then_some(Arrival {
-                slot,
-                time,
-                given,
-                role,
-                follows_imported: false,
-                bytes,
-                write,
-            })
+            let row = Arrival { slot, time, given, role, follows_imported: false, bytes, write };
+            (!group.is_sparse()).then_some(row)
         };
         let creation = |&slot: &u32| Some((slot, self.open.get(&slot)?.creates_at?));
         let steps = fills_first_steps.then(|| group.schema.row_steps());
@@ -210,16 +203,13 @@ impl<'a> Births<'a> {
             let is_stored_twice = traits.contains(RowTraits::IS_ALSO_FIRST) && time > created;
             let may_be_first = !traits.contains(RowTraits::FOLLOWS)
                 && self.time_if_first(part, at, &self.open[&slot]) == created;
-            let is_first = (may_be_first || is_stored_twice) && owed.remove(&slot).is_some();
-            rows.extend(is_first.then_some(Arrival {
-                time: created,
-                role: Role::First(created),
-                ..row
-            }));
-            if is_first && !is_stored_twice {
-                let otherwise = Arrival { role: Role::IfOlder(created), ..row };
-                rows.extend((self.may_wait && !is_for_new).then_some(otherwise));
-                continue;
+            if (may_be_first || is_stored_twice) && owed.remove(&slot).is_some() {
+                rows.push(Arrival { time: created, role: Role::First(created), ..row });
+                if !is_stored_twice {
+                    let otherwise = Arrival { role: Role::IfOlder(created), ..row };
+                    rows.extend((self.may_wait && !is_for_new).then_some(otherwise));
+                    continue;
+                }
             }
             // Rows that may wait are put in order of time afterwards, so a later one may yet be the first.
             if (time == created || !self.may_wait) && owed.remove(&slot).is_some() {
