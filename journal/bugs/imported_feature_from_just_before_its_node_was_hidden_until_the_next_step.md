@@ -8,10 +8,12 @@
 
 **Cause.** Only a row with exactly the time of the creation counted as its node's first.
 
-**Fix.** From format 15 on, so does any earlier row from the same step.
+**Fix.** From format 15 on, a node's oldest row is its first if it is no later than the creation. A read in that step thus gets the last row from before the step, or else the oldest, as after an import.
+
+**What failed.** At first every row from the step counted, so that the read got the last one before the creation. The model read the manual that way. But an import does not, and `test_a_copy_places_early_rows_by_the_step_of_their_time` showed it.
 
 **What is left.** A node whose creation is still after the clock keeps the old rule, since a slower feed may yet create it sooner. It has zeros or an older row for the rest of that step, and never a later one.
 
-**Test.** `regressions/test_dating.py`: `test_imported_features_from_just_before_a_node_was_created_hold_at_once`.
+**Test.** `regressions/test_dating.py`: `test_a_node_begins_with_its_oldest_imported_features_if_those_are_older`.
 
 **Cost.** None.

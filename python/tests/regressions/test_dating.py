@@ -262,13 +262,13 @@ def test_imported_features_give_a_new_node_its_first_row_at_once(cluster):
     assert rows(graph, 3, [54, 55, 59, 60], "v") == [None, 4, 4, 4]
 
 
-def test_imported_features_from_just_before_a_node_was_created_hold_at_once(cluster):
+def test_a_node_begins_with_its_oldest_imported_features_if_those_are_older(cluster):
     nodes = {"id": [1, 2, 3, 4], "t": [0, 55, 55, 55], "x": [0.0] * 4}
     load(cluster, nodes, {"src": [1], "dst": [1], "t": [100]}, name="early", row_step=10)
     past = {"id": [2, 3, 3, 4, 4, 4], "t": [54, 3, 52, 51, 55, 56], "v": [9.0, 1, 9, 1, 9, 7]}
     graph = shoal.import_features(cluster.address, past, name="v", time="t", graph="early")
     found = [rows(graph, node, [54, 55, 59, 60], "v") for node in (2, 3, 4)]
-    assert found == [[None, 9, 9, 9], [None, 9, 9, 9], [None, 9, 9, 7]]
+    assert found == [[None, 9, 9, 9], [None, 1, 1, 9], [None, 1, 1, 7]]
 
 
 def test_rows_that_the_first_edge_would_make_idle_are_refused(cluster):

@@ -122,6 +122,7 @@ class Life:
         self.created = first.known
         self.first: dict[str, int] = {}
         self.versions: dict[str, list[tuple[int, int]]] = defaultdict(list)
+        self.backfilled: set[str] = set()
         self.superseded = 0
         latest: dict[str, int] = defaultdict(lambda: ALWAYS)
         # An imported row supersedes others even while it is ahead of the clock.
@@ -136,14 +137,19 @@ class Life:
                 if commit > IMPORT and row.time is not None:
                     latest[group] = row.time
                 self.versions[group].append((known, row.value))
-                if known < self.created or (commit == BACKFILL and known == self.created):
+                if commit == BACKFILL:
+                    self.backfilled.add(group)
+                    if known <= self.created:
+                        self.first.setdefault(group, row.value)
+                elif known < self.created:
                     self.first[group] = row.value
                 elif commit == first.commit and (known == self.created or row.time is None):
                     self.first.setdefault(group, row.value)
 
     def value(self, group: str, step_start: float) -> int:
         held = [value for known, value in self.versions[group] if known <= step_start]
-        return held[-1] if held and step_start >= self.created else self.first.get(group, 0)
+        is_past_first = step_start >= self.created or group in self.backfilled
+        return held[-1] if held and is_past_first else self.first.get(group, 0)
 
 
 def active_until(dated: Dated) -> float:

@@ -33,7 +33,7 @@ pub struct Part {
     /// Whether its rows are the past of a group that [nobody can read yet](Group::shown). They keep their times, and
     /// count as activity only through [`NodesPart::active_sources`].
     pub is_backfill: bool,
-    /// Whether such a row is its node's first if it is from the step in which that was created, as from format 15 on.
+    /// Whether a node begins with the oldest such row if that is no later than its creation, as from format 15 on.
     pub fills_first_steps: bool,
     /// Whether its edges with neither a time nor a `known_at` are known no earlier than the latest time that the graph has been given.
     pub edges_follow_latest: bool,

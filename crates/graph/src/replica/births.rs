@@ -16,7 +16,7 @@ use crate::part::{RowTraits, RowsPart};
 use crate::state::RowsState;
 use crate::time::tables::TimeTables;
 use crate::time::waitlist::{self, Item, Role};
-use crate::{Part, Position, RowSteps, Time};
+use crate::{Part, Position, Time};
 
 /// A row that an epoch commits.
 #[derive(Clone, Copy)]
@@ -177,13 +177,7 @@ impl<'a> Births<'a> {
             (!group.is_sparse()).then_some(row)
         };
         let creation = |&slot: &u32| Some((slot, self.open.get(&slot)?.creates_at?));
-        let steps = fills_first_steps.then(|| group.schema.row_steps());
-        // The past of a new group may have a row that its node had from the first moment.
-        let is_innate = |time, created| {
-            let is_in_first_step = |it: &RowSteps| it.floor(created) < time && time < created;
-            (time == created || steps.as_ref().is_some_and(is_in_first_step))
-                && created <= self.clock
-        };
+        let have_rows = group.store.has_rows(if fills_first_steps { slots } else { &[] });
         rows.reserve(slots.len());
         let mut owed = HashMap::from_iter(self.created.iter().filter_map(creation));
         for (at, &slot) in slots.iter().enumerate() {
@@ -194,7 +188,13 @@ impl<'a> Births<'a> {
                 Arrival { slot, time, given, role: Role::Plain, follows_imported, bytes, write };
             let is_for_new = traits.contains(RowTraits::ONLY_IF_NEW);
             let Some((_, created)) = creation(&slot) else {
-                let is_innate = is_backfill && self.may_wait && is_innate(time, self.of(slot));
+                // The past of a new group may have a row that its node had from the first moment.
+                let (created, last) = (self.of(slot), rows.last().map(|it| it.slot));
+                let is_innate = created <= self.clock
+                    && match have_rows.get(at) {
+                        Some(has_rows) => time <= created && !has_rows && last != Some(slot),
+                        None => is_backfill && self.may_wait && time == created,
+                    };
                 let time = if is_innate { Time::MIN } else { time };
                 let role = self.role_in_existing(slot, part.unless_created_at.get(at).copied());
                 rows.extend(role.filter(|_| !is_for_new).map(|role| Arrival { time, role, ..row }));
