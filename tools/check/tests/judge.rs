@@ -215,6 +215,18 @@ fn writes_out_of_order_or_acknowledged_twice() {
 }
 
 #[test]
+fn a_count_of_superseded_rows_may_be_absent_only_after_a_wait_and_never_differs() {
+    let again = |record: &mut Record, superseded, took: u64| {
+        let call = Call { ended: seconds(12 + took), ..call(0, 12) };
+        let outcome = Ok(Ack { superseded, ..ack(2) });
+        record.writes[0].attempts.push(Attempt { call, altered: false, outcome });
+    };
+    assert_breaks(&[], |record| again(record, None, 2));
+    assert_breaks(&[Promise::Ordered], |record| again(record, None, 1));
+    assert_breaks(&[Promise::Ordered], |record| again(record, Some(1), 1));
+}
+
+#[test]
 fn service_without_a_majority() {
     assert_breaks(&[Promise::WholeOrError], |record| {
         from_second(record, 22, Service::Without { lost: vec![ONLY], catalog: true, cut: false })

@@ -1,11 +1,16 @@
 //! The checks that need no oracle, only each call's times and the epoch and position that it returned:
 //! that reads go forward and are fresh (promise 3), and that writes have one order (promise 6).
 
+use std::time::Duration;
+
 use super::groups::life_throughout;
 use super::timeline::{HighWater, acknowledged};
 use super::{Case, Promise};
-use crate::record::{At, Kind, Write};
+use crate::record::{Ack, At, Call, Kind, Service, Write};
 use crate::typed::names_added_group;
+
+/// A gateway waits at least this long for a count, unless the call has less time.
+const LEAST_PATIENCE: Duration = Duration::from_secs(4);
 
 pub fn check(case: &mut Case) {
     for write in &case.record.writes {
@@ -30,11 +35,22 @@ fn one_outcome(case: &mut Case, write: &Write) {
             && names_added_group(&record.import, &write.contents)
             && life_throughout(record, call).is_none()
     };
+    // An acknowledgement may lack its count of superseded rows, but only if no replica could tell in time.
+    let count = write.attempts.iter().find_map(|it| it.outcome.as_ref().ok()?.superseded);
+    let whole = |ack: Ack| Ack { superseded: ack.superseded.or(count), ..ack };
     for attempt in &write.attempts {
+        let Call { began, ended, timeout, .. } = attempt.call;
+        let could_count = ended - began < LEAST_PATIENCE.min(timeout / 3)
+            && case.timeline.throughout(attempt.call).is_some_and(|it| it.service == Service::Full);
         let what = match &attempt.outcome {
             Ok(_) if write.dangling => "was acknowledged, though an edge leads to no node".into(),
             Ok(_) if attempt.altered => "was acknowledged again with other contents".into(),
-            Ok(ack) if Some(*ack) != first => format!("got {ack:?} after it got {first:?}"),
+            Ok(ack) if Some(whole(*ack)) != first.map(whole) => {
+                format!("got {ack:?} after it got {first:?}")
+            }
+            Ok(Ack { superseded: None, .. }) if could_count => {
+                "got no count of superseded rows".into()
+            }
             Ok(_) => continue,
             Err(failure) => match failure.kind {
                 Kind::Unavailable(_) | Kind::WriteInDoubt => continue,
