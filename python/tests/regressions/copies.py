@@ -26,6 +26,13 @@ def copy(cluster: Servers, *more: Any) -> shoal.Graph:
     return load(cluster, *export(cluster)[1], *more)
 
 
+def newest(cluster: Servers, name: str = "default") -> shoal.Graph:
+    """Connects, and sees every write so far. Reading a bookmark asks the catalog for its epoch."""
+    graph = cluster.connect(graph=name)
+    graph.bookmark("any")
+    return graph
+
+
 def refusal(cluster: Servers, *words: Any, **options: Any) -> str:
     done = cluster.command(*words, **options)
     assert done.returncode == 1, done.stdout + done.stderr

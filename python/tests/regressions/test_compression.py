@@ -4,6 +4,7 @@ import grpc
 import pytest
 
 from cluster import PATIENCE
+from copies import newest
 from test_outcomes import NO_PROXY, PROTOS
 
 
@@ -34,7 +35,7 @@ def test_compressed_calls_are_answered(connect):
         request = messages.WriteRequest(key=f"k{edges}", src=[1] * edges, dst=[2] * edges)
         acks = [stub.Write(request, timeout=PATIENCE) for _ in range(2)]
         assert acks[0].epoch == acks[1].epoch
-    assert cluster.connect().num_edges == 500 + 100_501
+    assert newest(cluster).num_edges == 500 + 100_501
     stub.ReadBookmark(messages.ReadBookmarkRequest(name="a" * 200), timeout=PATIENCE)
 
 
@@ -44,7 +45,7 @@ def test_a_message_counts_by_its_true_length(connect):
     assert "at most" in refused(
         stub.ReadBookmark, messages.ReadBookmarkRequest(name="a" * (1 << 20))
     )
-    assert cluster.connect().num_edges == 500
+    assert newest(cluster).num_edges == 500
 
 
 def test_another_compression_is_refused_for_certain(connect):

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import shoal
-from copies import copy, export, load, refusal
+from copies import copy, export, load, newest, refusal
 from test_random_copies import FEEDS
 
 PAYS = ("account", "pays", "account")
@@ -118,7 +118,7 @@ def test_an_ingest_of_a_typed_export_prints_the_import_and_takes_one_table(serve
     assert shlex.split(said.splitlines()[-1])[4:] == options
     one = ["--node-type", "account", "--nodes", out / "nodes/account"]
     cluster.must("ingest", "--name", "accounts", *one)
-    assert cluster.connect().features(("account", [1, 2])).x.tolist() == [[0], [2]]
+    assert newest(cluster).features(("account", [1, 2])).x.tolist() == [[0], [2]]
 
 
 def test_a_graph_that_an_earlier_release_left_waiting_for_an_export_takes_no_ingest(servers):

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 import shoal
-from copies import copy, export, load, refusal
+from copies import copy, export, load, newest, refusal
 from feeds import PAYS, USES, rows
 
 pytestmark = pytest.mark.filterwarnings("ignore::shoal.LateWarning")
@@ -52,7 +52,7 @@ def test_an_ingest_finds_the_imports_column_of_times(one, tmp_path, way, is_copy
         ingest(one, way, tmp_path, "nodes", records, "--graph", name)
     for record in {"ts": 110, "time": 7}, {"time": 120}:
         ingest(one, way, tmp_path, "edges", [{"src": 1, "dst": 2} | record], "--graph", name)
-    graph = one.connect(graph=name)
+    graph = newest(one, name)
     assert rows(graph, 1, [None]) + rows(graph, 2, [100, 101, 102, 103]) == [900, 0, 1, 2, 3]
     assert graph.sample([1], [-1]).time.tolist() == [100, 110, 120]
 
@@ -72,7 +72,7 @@ def test_each_table_and_group_keeps_its_own_column_of_times(one, tmp_path, way):
             ({"paid": 70, "x": 2}, ["--node-type", "shop"]),
         ]:
             ingest(one, way, tmp_path, "nodes", [{"id": 1} | record], "--graph", name, *more)
-        graph = one.connect(graph=name)
+        graph = newest(one, name)
         found = graph.features(("account", [1]), features=["x", "risk"]).features
         assert (found["x"].item(), found["risk"].item()) == (1, 1)
         assert graph.features(("shop", [1, 1]), input_time=[69, 70]).x.tolist() == [[1], [2]]
@@ -109,7 +109,7 @@ def test_a_row_holds_from_its_known_at_however_it_comes(one, tmp_path, way):
     elif not is_imported:
         ingest(one, way, tmp_path, "nodes", history[1:])
     one.must("clock", "--move-to", 90, "--graph", name := "next" if way == "copy" else "default")
-    graph = one.connect(graph=name)
+    graph = newest(one, name)
     assert rows(graph, 1, [49, 50, 69, 70, 79, 80], group) == [1, 2, 2, 5, 5, 6]
     # A later row is compared with the last one's own time.
     for time, superseded in (71, 1), (73, 0):
@@ -155,7 +155,7 @@ def test_a_feed_of_rows_may_go_on_ignoring_its_row_time(one, tmp_path):
         one.address, {"id": [1], "x": [1]}, {"src": [1], "dst": [1], "t": [9]}, time="t"
     )
     ingest(one, "files", tmp_path, "nodes", [{"id": 1, "x": 2, "row_time": 50}], "--time", "time")
-    assert rows(one.connect(), 1, [8, 9]) == [1, 2]
+    assert rows(newest(one), 1, [8, 9]) == [1, 2]
     assert graph.clock == 9
 
 
@@ -166,8 +166,8 @@ def test_known_at_alone_dates_a_row_unless_it_is_a_feature(one, tmp_path, way):
         nodes = {"id": [1], features: [0]}
         shoal.import_graph(one.address, nodes, edges, time="t", features=features, name=name)
         ingest(one, way, tmp_path, "nodes", [{"id": 1, "v": 7, "known_at": 50}], "--graph", name)
-    assert rows(one.connect(graph="dated"), 1, [49, 50]) == [0, 7]
-    assert rows(one.connect(graph="feature"), 1, [0]) == [50]
+    assert rows(newest(one, "dated"), 1, [49, 50]) == [0, 7]
+    assert rows(newest(one, "feature"), 1, [0]) == [50]
 
 
 LOGINS = {
@@ -209,7 +209,7 @@ def test_a_relation_with_unused_timestamps_needs_a_choice(one, tmp_path, kind):
     if kind == "arrays":
         assert devices("timed", time={PAYS: "ts", USES: "login_at"}) == [7]
         assert devices("listed", time="ts", timeless=[USES]) == [7, 8]
-        assert copy(one).edge_types == one.connect().edge_types
+        assert copy(one).edge_types == newest(one).edge_types
         with pytest.raises(shoal.InvalidArgument, match="not among the relations"):
             devices("refused", time="ts", timeless="pay")
 
@@ -284,7 +284,7 @@ def test_json_takes_the_integers_that_csv_does(one):
     lines = '{"src": "17", "dst": "18", "time": "1", "e_id": "9007199254740993"}\n'
     lines += '{"src": 17.0, "dst": 18.00, "time": 2.0, "e_id": 2.0, "src_near": "18"}\n'
     one.must("ingest", "--name", "feed", input=lines)
-    batch = one.connect().sample([17], [-1])
+    batch = newest(one).sample([17], [-1])
     assert (batch.time.tolist(), batch.e_id.tolist()) == ([0, 1, 2], [0, 9007199254740993, 2])
     for odd in "17.5", '"017"', '"a"', "9007199254740993.0", "true":
         line = f'{{"src": 17, "dst": 18, "time": 3, "e_id": {odd}}}\n'
