@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use shoal_types::{Time, mix};
 
 use crate::source::{NodeRun, Source};
-use crate::{Result, workers};
+use crate::{Result, threads};
 
 /// How many rows are compared in memory at once. A larger table is read several times, for some of its nodes each time.
 const ROWS_AT_ONCE: u64 = 1 << 24;
@@ -40,7 +40,7 @@ impl Overtaken {
             (vec![Vec::new(); shape.node_chunks], shape.nodes.div_ceil(ROWS_AT_ONCE));
         for pass in 0..passes {
             let parts =
-                workers::run(threads, shape.node_chunks, Vec::new, |rows, chunk| {
+                threads::run(threads, shape.node_chunks, Vec::new, |rows, chunk| {
                     source.read_nodes(chunk, &mut |run| {
                         let all = (0..run.ids.len()).map(|at| Row {
                             id: run.ids[at],

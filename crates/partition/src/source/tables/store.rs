@@ -11,6 +11,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::Runtime;
 use url::Url;
 
+use crate::source::confinement;
 use crate::{Error, Result};
 
 type Cause = Box<dyn StdError + Send + Sync>;
@@ -39,6 +40,8 @@ pub fn object_store_at(location: &str) -> Result<(Box<dyn ObjectStore>, Key), Ca
 pub(super) struct Store {
     pub objects: Box<dyn ObjectStore>,
     pub runtime: Runtime,
+    /// Its location up to the key, such as `s3://bucket`.
+    bucket: String,
 }
 
 /// The file system, or a store. Paths in either have `/` between their parts.
@@ -57,13 +60,27 @@ impl Medium {
         let open = || -> Result<_, Cause> {
             let (objects, key) = object_store_at(location)?;
             let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
-            Ok((Self::Store(Arc::new(Store { objects, runtime })), key.into()))
+            let bucket = Vec::from_iter(location.split('/').take(3)).join("/");
+            Ok((Self::Store(Arc::new(Store { objects, runtime, bucket })), key.into()))
         };
         open().map_err(|cause| Error::unreadable(location, cause))
     }
 
+    /// A worker finds nothing where it may not look. If that matters, its input then differs from the importer's.
+    fn is_hidden(&self, path: &str) -> bool {
+        match self {
+            Self::Disk => !confinement::allows(path),
+            Self::Store(it) => {
+                !confinement::allows(format!("{}/{}", it.bucket, path.trim_start_matches('/')))
+            }
+        }
+    }
+
     /// The contents of a small file, or `None` if there is no such file.
     pub fn read(&self, path: &str) -> Result<Option<Vec<u8>>, Cause> {
+        if self.is_hidden(path) {
+            return Ok(None);
+        }
         let Self::Store(store) = self else {
             return match fs::read(path) {
                 Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
@@ -80,6 +97,9 @@ impl Medium {
 
     /// The names of the files in a folder, or `None` if there is no such folder.
     pub fn names_in(&self, folder: &str) -> Result<Option<Vec<String>>, Cause> {
+        if self.is_hidden(folder) {
+            return Ok(None);
+        }
         let Self::Store(store) = self else {
             let name = |it: io::Result<fs::DirEntry>| Ok(it?.file_name().display().to_string());
             return match fs::read_dir(folder).and_then(|entries| entries.map(name).collect()) {
