@@ -77,7 +77,7 @@ def pytest_runtest_logreport(report: pytest.TestReport) -> None:
 
 
 def pytest_terminal_summary(terminalreporter: Any, config: pytest.Config) -> None:
-    if config.getoption("--record-long-tests"):
+    if config.getoption("--record-long-tests") and "PYTEST_XDIST_WORKER" not in os.environ:
         reports = itertools.chain(*terminalreporter.stats.values())
         calls = [it for it in reports if getattr(it, "when", None) == "call"]
         seconds = json.loads(RECORD.read_text()) | {it.nodeid: round(it.duration) for it in calls}
