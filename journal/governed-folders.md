@@ -23,4 +23,7 @@ But a stream's log is in order, and a run that found one file had all earlier on
 **Ids that stand for a missing value.** Without a table of nodes, 100 logins with the device `NULL` made one hub. Refusing the word everywhere would refuse Namibia's code and a
 surname. So a word is refused only at the ends of 20 edges or more, and never if a table lists it or `--string-ids` is given. An empty string is no name, and a write cannot create it either.
 
+**A tester then found two more.** A folder of symbolic links to a table's partitions escaped its log, so each link is now checked where it leads.
+And a feed that the last release had read as `my%20feed` took the now empty key for a folder whose files had been deleted. That is refused if the decoded key has files.
+
 **Not run.** Neither Spark nor Databricks. The tests write their logs by hand, from the vendors' descriptions.

@@ -127,6 +127,16 @@ def test_a_delta_table_is_refused_at_any_depth(put, read, given):
     assert read(f"{top}/lake/b/_own") == [2]
 
 
+def test_a_linked_partition_is_held_to_the_log_of_its_table(disk, read):
+    top = disk(stream("t") | {"t/day=2/failed.parquet": edge(9)})
+    (pick := top / "pick").mkdir()
+    (pick / "day=1").symlink_to(top / "t/day=1")
+    assert read(pick) == [1, 2]
+    (pick / "day=2").symlink_to(top / "t/day=2")
+    with pytest.raises(shoal.InvalidArgument, match="not listed"):
+        read(pick)
+
+
 def test_the_jobs_of_databricks_are_read_by_their_markers(put, read):
     files = {f"t/day=1/{name}.parquet": edge(src) for src, name in enumerate("abc", 1)}
     files["t/day=1/_started_7"] = files["t/day=1/_started_3"] = b""
@@ -164,6 +174,17 @@ def test_all_that_follows_the_bucket_is_the_key(store, read, folder):
         {"run/a.parquet": edge(1), "run2/a.parquet": edge(1), f"{folder}/a.parquet": edge(2)}
     )
     assert read(f"{top}/{folder}") == read(f"{top}/{folder}/a.parquet") == [2]
+
+
+def test_a_feed_does_not_take_an_escaped_key_for_an_emptied_folder(store, server):
+    shoal.import_graph(server.address, edges={"src": [1], "dst": [0]}, name=(name := next(NAMES)))
+    ingest = ["ingest", "--graph", name, "--name", "feed", "--edges", f"{bucket.URL}/a%20b"]
+    store({"a%20b/1.parquet": edge(1)})
+    server.must(*ingest)
+    store({})
+    server.must(*ingest)
+    store({"a b/2.parquet": edge(1)})
+    assert "without escapes" in server.command(*ingest).stderr
 
 
 def test_markers_of_folders_are_not_files(store, read):

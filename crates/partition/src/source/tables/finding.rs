@@ -4,6 +4,8 @@ use std::fs;
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use percent_encoding::percent_decode_str;
+
 use super::files::InputFile;
 use super::lakes;
 use super::listing::Listing;
@@ -38,11 +40,16 @@ pub(super) fn find_for_feed(location: &str, past: &dyn Past) -> Result<Vec<Input
         return Ok(Vec::new());
     }
     let files = find_at_rest(location, &|path| past.has_found(path))?;
-    // An object store cannot tell an empty folder from a mistyped one.
-    match files.is_empty() && is_remote && !past.has_read(location) {
-        true => Err(none_at(location)),
-        false => Ok(files),
+    if !files.is_empty() || !is_remote {
+        return Ok(files);
     }
+    // An object store cannot tell an empty folder from a mistyped one, or from one whose key is escaped.
+    let plain = percent_decode_str(location).decode_utf8_lossy();
+    if plain != location && !Listing::of(&plain)?.files.is_empty() {
+        let problem = format!("there are no files here, but there are in {plain}");
+        return Err(Error::input(location, problem, "Write the key as it is, without escapes"));
+    }
+    if past.has_read(location) { Ok(files) } else { Err(none_at(location)) }
 }
 
 pub(super) fn none_at(location: &str) -> Error {

@@ -42,7 +42,13 @@ pub(super) fn current(
     listing: Listing,
     has_found: &dyn Fn(&str) -> bool,
 ) -> Result<Result<Vec<InputFile>>> {
-    let Listing { medium, folder, mut files, asides } = listing;
+    let Listing { medium, folder, mut files, asides, links } = listing;
+    for link in links {
+        let linked = Listing { links: Vec::new(), ..Listing::of(&link)? };
+        if let Err(difference) = current(&link, linked, has_found)? {
+            return Ok(Err(difference));
+        }
+    }
     if let Some(folder) = &folder {
         let lake = Lake { location, medium, folder, asides };
         lake.refuse_tables(&files)?;

@@ -27,6 +27,8 @@ pub(super) struct Listing {
     pub files: Vec<(String, InputFile)>,
     /// The paths of the files and folders that were [set aside](is_aside).
     pub asides: BTreeSet<String>,
+    /// The folders that are symbolic links, as locations. Other logs may govern the places that they lead to.
+    pub links: Vec<String>,
 }
 
 /// Whether a name is one such as `_SUCCESS`, `_delta_log` or `.crc`, which writers leave beside the data. Every other
@@ -40,8 +42,8 @@ impl Listing {
     pub fn of(location: &str) -> Result<Self> {
         confinement::check(location)?;
         let (medium, path) = Medium::of(location)?;
-        let (files, asides) = Default::default();
-        let mut listing = Self { medium: medium.clone(), folder: None, files, asides };
+        let (files, asides, links) = Default::default();
+        let mut listing = Self { medium: medium.clone(), folder: None, files, asides, links };
         match medium {
             Medium::Disk => {
                 let whole =
@@ -68,6 +70,9 @@ impl Listing {
         }
         if depth == MAX_DEPTH {
             return Err(failed(io::Error::other("folders are nested too deeply")));
+        }
+        if depth > 0 && given.is_symlink() {
+            self.links.push(given.display().to_string());
         }
         for entry in fs::read_dir(given).map_err(failed)? {
             let entry = entry.map_err(failed)?;
