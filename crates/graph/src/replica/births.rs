@@ -16,7 +16,7 @@ use crate::part::{RowTraits, RowsPart};
 use crate::state::RowsState;
 use crate::time::tables::TimeTables;
 use crate::time::waitlist::{self, Item, Role};
-use crate::{Part, Position, RowSteps, Time};
+use crate::{Part, Position, Time};
 
 /// A row that an epoch commits.
 #[derive(Clone, Copy)]
@@ -173,24 +173,11 @@ impl<'a> Births<'a> {
     ) {
         let zeros = |slot, time| {
             let (given, role, bytes) = (None, Role::First(time), &group.zeros[..]);
-            (!group.is_sparse()).then_some(Arrival {
-                slot,
-                time,
-                given,
-                role,
-                follows_imported: false,
-                bytes,
-                write,
-            })
+            let row = Arrival { slot, time, given, role, follows_imported: false, bytes, write };
+            (!group.is_sparse()).then_some(row)
         };
         let creation = |&slot: &u32| Some((slot, self.open.get(&slot)?.creates_at?));
-        let steps = fills_first_steps.then(|| group.schema.row_steps());
-        // The past of a new group may have a row that its node had from the first moment.
-        let is_innate = |time, created| {
-            let is_in_first_step = |it: &RowSteps| it.floor(created) < time && time < created;
-            (time == created || steps.as_ref().is_some_and(is_in_first_step))
-                && created <= self.clock
-        };
+        let have_rows = group.store.has_rows(if fills_first_steps { slots } else { &[] });
         rows.reserve(slots.len());
         let mut owed = HashMap::from_iter(self.created.iter().filter_map(creation));
         for (at, &slot) in slots.iter().enumerate() {
@@ -201,7 +188,13 @@ impl<'a> Births<'a> {
                 Arrival { slot, time, given, role: Role::Plain, follows_imported, bytes, write };
             let is_for_new = traits.contains(RowTraits::ONLY_IF_NEW);
             let Some((_, created)) = creation(&slot) else {
-                let is_innate = is_backfill && self.may_wait && is_innate(time, self.of(slot));
+                // The past of a new group may have a row that its node had from the first moment.
+                let (created, last) = (self.of(slot), rows.last().map(|it| it.slot));
+                let is_innate = created <= self.clock
+                    && match have_rows.get(at) {
+                        Some(has_rows) => time <= created && !has_rows && last != Some(slot),
+                        None => is_backfill && self.may_wait && time == created,
+                    };
                 let time = if is_innate { Time::MIN } else { time };
                 let role = self.role_in_existing(slot, part.unless_created_at.get(at).copied());
                 rows.extend(role.filter(|_| !is_for_new).map(|role| Arrival { time, role, ..row }));
@@ -210,16 +203,13 @@ impl<'a> Births<'a> {
             let is_stored_twice = traits.contains(RowTraits::IS_ALSO_FIRST) && time > created;
             let may_be_first = !traits.contains(RowTraits::FOLLOWS)
                 && self.time_if_first(part, at, &self.open[&slot]) == created;
-            let is_first = (may_be_first || is_stored_twice) && owed.remove(&slot).is_some();
-            rows.extend(is_first.then_some(Arrival {
-                time: created,
-                role: Role::First(created),
-                ..row
-            }));
-            if is_first && !is_stored_twice {
-                let otherwise = Arrival { role: Role::IfOlder(created), ..row };
-                rows.extend((self.may_wait && !is_for_new).then_some(otherwise));
-                continue;
+            if (may_be_first || is_stored_twice) && owed.remove(&slot).is_some() {
+                rows.push(Arrival { time: created, role: Role::First(created), ..row });
+                if !is_stored_twice {
+                    let otherwise = Arrival { role: Role::IfOlder(created), ..row };
+                    rows.extend((self.may_wait && !is_for_new).then_some(otherwise));
+                    continue;
+                }
             }
             // Rows that may wait are put in order of time afterwards, so a later one may yet be the first.
             if (time == created || !self.may_wait) && owed.remove(&slot).is_some() {
