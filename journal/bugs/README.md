@@ -12,15 +12,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step (fixed in part) | no |
 | [copy_counts_fewer_superseded_rows](copy_counts_fewer_superseded_rows.md) | A copy does not count a hidden row that its original leaves out | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
-| [pair_sees_the_first_row_of_an_end_that_its_payment_created](pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
-| [ingested_copy_with_a_written_added_group_gets_no_proof](ingested_copy_with_a_written_added_group_gets_no_proof.md) | An ingested copy gets no proof if a group was added, or imported edges have no times | no |
-| [export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested](export_with_nodes_imported_ahead_of_the_clock_cannot_be_ingested.md) | An export with nodes that were imported ahead of the clock cannot be ingested whole | no |
-| [clock_passes_a_feed_that_begins_with_rows_without_times](clock_passes_a_feed_that_begins_with_rows_without_times.md) | A feed that begins with rows without times goes idle (fixed in part) | no |
-| [new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared](new_node_with_an_undated_row_outlives_the_window_if_feeds_are_declared.md) | With feeds, a new node with an undated row outlives the window | no |
-| [committed_write_is_not_acknowledged_again_while_a_partition_is_down](committed_write_is_not_acknowledged_again_while_a_partition_is_down.md) | A committed write is not acknowledged again while a partition is down (fixed in part) | no |
-| [key_sent_again_forgets_its_superseded_rows](key_sent_again_forgets_its_superseded_rows.md) | A key that is sent again can forget its superseded rows | no |
-| [failed_import_of_features_keeps_idle_nodes_alive](failed_import_of_features_keeps_idle_nodes_alive.md) | A failed `import_features` keeps idle nodes alive (fixed in part) | no |
-| [idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds](idle_node_keeps_or_loses_its_row_by_the_speed_of_feeds.md) | The speed of feeds decides whether an idle node is dropped | no |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
 | [checkpoint_of_expired_rows_never_fits](checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
 | [moved_cluster_waits_for_the_full_disk_with_the_longest_log](moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
@@ -35,6 +26,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [pair_sees_the_first_row_of_an_end_that_its_payment_created](pair_sees_the_first_row_of_an_end_that_its_payment_created.md) | A labelled pair sees the first row of an end that its own payment created | no |
 | [idle_feed_holds_back_the_clock_of_a_copy](idle_feed_holds_back_the_clock_of_a_copy.md) | A feed that was idle at the export holds back the copy's clock (fixed within one cluster) | no |
 | [loop_of_one_batch_counts_as_a_look](loop_of_one_batch_counts_as_a_look.md) | A loop that trains on one batch counts as a look | no |
 | [ingest_doubles_what_nothing_shows_to_be_old](ingest_doubles_what_nothing_shows_to_be_old.md) | An ingest writes old edges again if nothing shows that they are old | no |

@@ -1,6 +1,6 @@
 # A labelled pair sees the first row of an end that its own payment created
 
-**Status:** open
+**Status:** kept as the rule
 
 **Found by.** An independent review.
 
@@ -12,6 +12,8 @@
 
 Zeros only from some epoch or upgrade on would make a batch as of a past time differ between epochs. Zeros only for rows that were dated by their edges need a mark that no stored row or export has. Until then, give such a row a `row_time` before the payment if it is sound, and otherwise write it after the payment, with `create_missing`.
 
-**Test.** `regressions/test_first_rows.py::test_a_pair_does_not_see_the_row_that_its_payment_gave_a_new_node` is an expected failure.
+**Decision.** The new end keeps its first row. That row is no later than the pair, a scorer sees it too, and zeros would tell the model which ends are new. No server can know how a row was computed.
+
+**Test.** `regressions/test_first_rows.py::test_only_a_new_end_of_a_pair_has_the_row_of_its_payment`, which was an expected failure that wanted zeros.
 
 **Cost.** None.

@@ -126,19 +126,11 @@ def test_every_group_of_a_typed_graph_has_zeros_until_then(
             assert batch["card"].features[group][order, 0].tolist() == [old, 0, old, 100]
 
 
-class SeesItsOwnPayment(AssertionError):
-    """A labelled pair was read with a row that was written together with it."""
-
-
-@pytest.mark.xfail(raises=SeesItsOwnPayment, strict=True, reason="the node has no earlier row")
-def test_a_pair_does_not_see_the_row_that_its_payment_gave_a_new_node(start_cluster: Any) -> None:
+def test_only_a_new_end_of_a_pair_has_the_row_of_its_payment(start_cluster: Any) -> None:
     tables = {"id": [1, 2], "x": np.float32([0, 0])}, {"src": [1], "dst": [2], "t": [5]}
     graph = shoal.import_graph(start_cluster(1).address, *tables, time="t")
     graph.write(src=[2, 3], dst=[1, 1], time=10, ids=[2, 3], x=np.float32([[99], [99]]))
     pairs = np.array([[2, 3], [1, 1]])
     (batch,) = LinkNeighborLoader(graph, [-1], pairs, edge_label_time=[10, 10], batch_size=2)
     of_old, of_new = batch.x[batch.edge_label_index[0], 0].tolist()
-    assert of_old == 0
-    if of_new == 99:
-        raise SeesItsOwnPayment
-    assert of_new == 0
+    assert (of_old, of_new) == (0, 99)
