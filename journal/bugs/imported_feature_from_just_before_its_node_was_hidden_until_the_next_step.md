@@ -12,7 +12,9 @@
 
 **What failed.** At first every row from the step counted, so that the read got the last one before the creation. The model read the manual that way. But an import does not, and `test_a_copy_places_early_rows_by_the_step_of_their_time` showed it.
 
-**What is left.** A node whose creation is still after the clock keeps the old rule, since a slower feed may yet create it sooner. It has zeros or an older row for the rest of that step, and never a later one.
+A new seed of the model then showed that a copy took every old node to be created at its horizon, and so gave such a row sooner than its original.
+
+**What is left.** A node that was created at or before the horizon therefore keeps the old rule. So does one whose creation is still after the clock, since a slower feed may yet create it sooner. It has zeros or an older row for the rest of that step, and never a later one.
 
 **Test.** `regressions/test_dating.py`: `test_a_node_begins_with_its_oldest_imported_features_if_those_are_older`.
 

@@ -54,6 +54,17 @@ def test_a_slower_feed_replaces_no_imported_feature_of_a_node_that_it_creates_so
         assert rows(graph, 9, [19, 20, 100, None], "v") == [None, 0, 7, 7]
 
 
+def test_a_copy_takes_imported_features_from_before_its_horizon_as_its_original_does(servers):
+    cluster = servers(1).up()
+    old = small(cluster, name="default", window=12, row_step=7, max_jump=200)
+    old.write(src=[1], dst=[2], time=130)
+    new, past = copy(cluster), {"id": [1], "t": [117], "v": [7.0]}
+    for name, graph in ("default", old), ("next", new):
+        shoal.import_features(cluster.address, past, name="v", time="t", graph=name)
+        graph.write(src=[1], dst=[2], time=130)
+        assert rows(graph, 1, [118, 119], "v") == [0, 7]
+
+
 def test_an_export_that_pandas_has_read_is_still_whole(servers):
     cluster = servers(1).up()
     fast, _ = declare(small(cluster, name="default"))

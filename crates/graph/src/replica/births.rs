@@ -190,9 +190,11 @@ impl<'a> Births<'a> {
             let Some((_, created)) = creation(&slot) else {
                 // The past of a new group may have a row that its node had from the first moment.
                 let (created, last) = (self.of(slot), rows.last().map(|it| it.slot));
+                // A copy knows of an earlier creation only that it was no later than the horizon.
+                let is_older = time == created || (time < created && created > self.before.horizon);
                 let is_innate = created <= self.clock
                     && match have_rows.get(at) {
-                        Some(has_rows) => time <= created && !has_rows && last != Some(slot),
+                        Some(has_rows) => is_older && !has_rows && last != Some(slot),
                         None => is_backfill && self.may_wait && time == created,
                     };
                 let time = if is_innate { Time::MIN } else { time };
