@@ -56,7 +56,7 @@ def test_a_slower_feed_replaces_no_imported_feature_of_a_node_that_it_creates_so
 
 def test_a_copy_takes_imported_features_from_before_its_horizon_as_its_original_does(servers):
     cluster = servers(1).up()
-    old = small(cluster, name="default", window=12, row_step=7, max_jump=200)
+    old = small(cluster, name="default", window=12, drop_idle=True, row_step=7, max_jump=200)
     old.write(src=[1], dst=[2], time=130)
     new, past = copy(cluster), {"id": [1], "t": [117], "v": [7.0]}
     for name, graph in ("default", old), ("next", new):
