@@ -9,6 +9,7 @@ Where the documents leave room, the model chooses:
 - Whether a node was idle is decided once for a plain write, and for each record of a sequence. For
   a writer that is no feed, it is decided by the clock.
 - A row without a `row_time` supersedes nothing. An imported row that is later supersedes it.
+- Where such a row follows its node's imported rows, each of its groups follows its own.
 - `ack.superseded` counts a row once for each of its groups, and `ack.late` counts it once.
 - Of two rows with one `row_time`, the one that became known later wins.
 - In the step in which it is created, a node has the rows that it had at its creation. Those are
@@ -21,7 +22,7 @@ Where the documents leave room, the model chooses:
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 Node = tuple[str, int]
@@ -183,9 +184,12 @@ class Model:
         horizon = self.horizon(at=self.time_of(writer))
         for record in records:
             time = known.get(record, max(of_edges, default=latest))
-            if isinstance(record, Row) and record.time is None and not of_edges:
-                time = max([time, *self._imported_times(record)])
-            self._add(Dated(record, time, horizon, self.commits, self.era))
+            dated = Dated(record, time, horizon, self.commits, self.era)
+            if isinstance(record, Edge) or record.time is not None or of_edges:
+                self._add(dated)
+                continue
+            for row in (replace(record, groups=(it,)) for it in record.groups):
+                self._add(dated._replace(record=row, known=max([time, *self._imported_times(row)])))
         if writer in self.reached:
             self.reached[writer] = max(self.reached[writer], latest)
         self.move_clock(min(self.reached.values(), default=latest))

@@ -194,7 +194,7 @@ class Play:
         arguments, may_wait = self.arguments(write), self.model.may_wait(write)
         first, *others = [self.send(it.graph, arguments, may_wait) for it in self.services]
         for other in others:
-            self.demand(agree(first, other), "the copy takes a write differently", (first, other))
+            self.demand(agree(first, other), "the copy takes a write differently", (first, other, self.message))
         if isinstance(first, Refusal):
             self.check_refusal(write, first)
             return first
