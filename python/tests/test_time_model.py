@@ -25,6 +25,7 @@ MUST_OCCUR = [
 ]
 
 
+@pytest.mark.timeout(600 + len(SEEDS))
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 @pytest.mark.parametrize("share", range(SHARES))
 def test_a_graph_and_its_copy_answer_as_the_model_does(

@@ -7,7 +7,7 @@ from functools import cached_property, partial
 from time import monotonic, sleep
 from typing import Any
 
-from checker import Checker, Highest
+from checker import Checker, Highest, overlap
 from clients import Client
 from model import digest
 from timed_model import FIELDS, NEVER, PAST, TimedModel, attributes, row_digest
@@ -414,13 +414,21 @@ class TimedChecker(Checker):
                     self.note(self.wrong, "6 an edge was committed without its end", write, missing)
                 self.counts["superseded rows"] += model.superseded
                 self.counts["edges ahead"] += sum(time > model.clock for time in intent["time"])
-                if write["superseded"] not in (None, model.superseded):
+                if write["superseded"] is None and self.may_lack_count(write):
+                    self.counts["acks without a count"] += 1
+                elif write["superseded"] != model.superseded:
                     what = "10 an ack counts the superseded wrongly"
                     self.note(self.wrong, what, write, model.superseded)
         self.counts["neighbors before their first row"] += model.unborn
         self.counts["windows turned over"] += (
             self.spec.window and model.clock // self.spec.window - 1
         )
+
+    def may_lack_count(self, write: dict) -> bool:
+        """Whether a fault, or the end of the call's time, may have kept replicas from telling."""
+        is_hurried = write["t1"] - write["t0"] > write["timeout"] / 2
+        faults = [e for e in self.of["fault"] if e["name"] != "rest"]
+        return is_hurried or any(overlap(write, e) for e in faults)
 
     def fact(self, model, read):
         horizon = model.horizon if self.spec.window else None

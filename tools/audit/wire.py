@@ -2,6 +2,7 @@
 
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import grpc
 
@@ -29,10 +30,13 @@ class Gateways:
             parts["edge_attr"] = parts["edge_attr"].tobytes()
         request = messages.WriteRequest(x=b"" if x is None else x.tobytes(), **parts)
         try:
-            return self.rng.choice(self.stubs).Write(request, timeout=timeout)
+            ack = self.rng.choice(self.stubs).Write(request, timeout=timeout)
         except grpc.RpcError as error:
             details = dict(error.trailing_metadata() or ()).get("grpc-status-details-bin", b"")
             failure = messages.Failure.FromString(details)
             name = KINDS.get(failure.kind, "WriteInDoubt")
             fields = {"ids": list(failure.ids), "partitions": list(failure.partitions)}
             raise type(name, (shoal.Error,), fields)(error.details()) from None
+        fields = {name: getattr(ack, name) for name in ("epoch", "position", "clock", "late")}
+        superseded = ack.superseded if ack.HasField("superseded") else None
+        return SimpleNamespace(**fields, superseded=superseded)

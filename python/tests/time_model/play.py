@@ -194,7 +194,11 @@ class Play:
         arguments, may_wait = self.arguments(write), self.model.may_wait(write)
         first, *others = [self.send(it.graph, arguments, may_wait) for it in self.services]
         for other in others:
-            self.demand(agree(first, other), "the copy takes a write differently", (first, other, self.message))
+            self.demand(
+                agree(first, other),
+                "the copy takes a write differently",
+                (first, other, self.message),
+            )
         if isinstance(first, Refusal):
             self.check_refusal(write, first)
             return first
@@ -220,6 +224,8 @@ class Play:
         while True:
             try:
                 ack = graph.write(**arguments, timeout=timeout)
+                had_time = monotonic() - began < timeout / 4
+                self.demand(ack.superseded is not None or not had_time, "an ack lacks its count")
                 return Ack(ack.clock, ack.late, ack.superseded)
             except shoal.UnknownNode as error:
                 self.message = str(error)
