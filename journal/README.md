@@ -93,6 +93,7 @@ in the history, at the commit that its entry names.
 | [dating](dating.md) | Writes, imports and ingests share the rules that date a record. |
 | [time-rules](time-rules.md) | Feeds give every record a time, a write waits while idleness is in doubt, and an acknowledgement needs only the catalog. |
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
+| [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |
 | [ingest-by-rule](ingest-by-rule.md) | An ingest refuses what it would have to guess, and only an import makes a graph of an export. |
 | [sorted-ingest](sorted-ingest.md) | An ingest sorts each run's new files, and remembers each file by its digest so that it may be deleted. |
@@ -120,6 +121,7 @@ in the history, at the commit that its entry names.
 | [history](history.md) | A restore begins a new history, and clients, caches and replicas all check which one they are in. |
 | [write-keys](write-keys.md) | The keys of an hour's writes, in segments that are saved once. |
 | [named-graphs](named-graphs.md) | Each graph has a whole catalog of its own. |
+| [backups](backups.md) | A backup is a checkpoint now and then and the writes between, and a restore is an import. |
 | [upgrades](upgrades.md) | One version for all formats, raised only by an operator. |
 | [last-release-only](last-release-only.md) | Programs need format 14, an older cluster is raised to it, and frozen folders stand in for old releases. |
 | [security](security.md) | One certificate, random tokens, and what was fuzzed. |
