@@ -19,7 +19,15 @@ SHARES = 3
 # A seed mostly waits for its writes, so several are played at once.
 THREADS = 8
 MUST_OCCUR = [
-    *["writes ahead of the clock", "late", "superseded", "undated", "sequences", "copies"],
+    *[
+        "writes ahead of the clock",
+        "late",
+        "superseded",
+        "undated",
+        "sequences",
+        "copies",
+        "restores",
+    ],
     *["idle nodes", "nodes made anew", "waits in doubt", "sequences in doubt", "unknown ends"],
     *["seeds with one graph", "refusals of records without times"],
 ]

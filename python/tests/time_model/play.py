@@ -43,6 +43,7 @@ class Chore(Enum):
     CHECK = "check"
     PIN = "pin"
     COPY = "copy"
+    RESTORE = "restore a backup"
     ADD_GROUP = "add a group"
     CHANGE = "make any change"
     TRY_UNDATED = "try records without times"
@@ -145,6 +146,11 @@ class Play:
                 self.services.append(self.services[-1].copy(self.scratch))
                 self.counts["copies"] += 1
                 self.check()
+            case Chore.RESTORE:
+                self.services.append(original.restore(self.scratch))
+                self.counts["restores"] += 1
+                self.check()
+                self.check_past(self.services[-1].graph)
             case Chore.ADD_GROUP if ADDED not in self.groups:
                 self.groups = [*self.groups, ADDED]
                 for service in self.services:
@@ -293,14 +299,17 @@ class Play:
         self.counts["ingests"] += len(records)
         return in_any_order(self.read(service.graph.snapshot(), self.groups))
 
-    def finish(self) -> Answers:
-        """Also checks that the past has not changed: neither pins nor acknowledgements."""
-        answers, graph = self.check(), self.services[0].graph
+    def check_past(self, graph: shoal.Graph) -> None:
+        """Neither pins nor acknowledgements ever change."""
         for name, (groups, held) in self.pins.items():
             self.compare("a pin has changed", self.read(graph.snapshot(name), groups), held)
         for arguments, ack in [it for it in self.acks if it[1].superseded][:2] + self.acks[:1]:
             again = self.send(graph, arguments, may_wait=False)
             self.demand(agree(again, ack), "a key got another ack", f"{again}, not {ack}")
+
+    def finish(self) -> Answers:
+        answers = self.check()
+        self.check_past(self.services[0].graph)
         lives = [self.model.lives(it) for it in list(self.model.of_node)]
         self.counts["nodes made anew"] += sum(len(it) - 1 for it in lives if it)
         self.counts["idle nodes"] += sum(map(bool, lives)) - len(self.model.nodes())
@@ -394,6 +403,8 @@ def play_seed(address: str, scratch: Path, seed: int, counts: Counter[str]) -> N
         chores = [Chore.CHECK, *[Chore.TRY_UNDATED] * (rng.random() < 0.1)]
         if order == copied:
             chores = [Chore.PIN, Chore.COPY, Chore.CHECK, *[Chore.COPY] * (rng.random() < 0.15)]
+        elif rng.random() < 0.2:
+            chores += [Chore.PIN, Chore.RESTORE]
         if not given.has_one_graph:
             chores += [Chore.CHANGE] * rng.choice([0, 1, 2, 4])
         with closing(Play(address, scratch, given, counts)) as play:

@@ -127,6 +127,14 @@ class Service:
         shutil.rmtree(scratch / name)
         return Service(self.address, self.scenario, name)
 
+    def restore(self, scratch: Path) -> "Service":
+        """Makes another graph from a backup of this one."""
+        name, cluster = next(NAMES), ["--cluster", self.address]
+        run(BIN / "shoal", "backup", *cluster, "--graph", self.name, "--to", scratch / name)
+        run(BIN / "shoal", "restore", *cluster, "--graph", name, "--from", scratch / name)
+        shutil.rmtree(scratch / name)
+        return Service(self.address, self.scenario, name)
+
     def move_clock(self, to: int) -> None:
         options = ["--cluster", self.address, "--graph", self.name, "--move-to", to, "--force"]
         run(BIN / "shoal", "clock", *options)
