@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 import shoal
-from copies import copy, export, load, refusal
+from copies import copy, export, load, newest, refusal
 from feeds import PAYS, USES, rows
 
 pytestmark = pytest.mark.filterwarnings("ignore::shoal.LateWarning")
@@ -52,7 +52,7 @@ def test_an_ingest_finds_the_imports_column_of_times(one, tmp_path, way, is_copy
         ingest(one, way, tmp_path, "nodes", records, "--graph", name)
     for record in {"ts": 110, "time": 7}, {"time": 120}:
         ingest(one, way, tmp_path, "edges", [{"src": 1, "dst": 2} | record], "--graph", name)
-    graph = one.connect(graph=name)
+    graph = newest(one, name)
     assert rows(graph, 1, [None]) + rows(graph, 2, [100, 101, 102, 103]) == [900, 0, 1, 2, 3]
     assert graph.sample([1], [-1]).time.tolist() == [100, 110, 120]
 
@@ -72,7 +72,7 @@ def test_each_table_and_group_keeps_its_own_column_of_times(one, tmp_path, way):
             ({"paid": 70, "x": 2}, ["--node-type", "shop"]),
         ]:
             ingest(one, way, tmp_path, "nodes", [{"id": 1} | record], "--graph", name, *more)
-        graph = one.connect(graph=name)
+        graph = newest(one, name)
         found = graph.features(("account", [1]), features=["x", "risk"]).features
         assert (found["x"].item(), found["risk"].item()) == (1, 1)
         assert graph.features(("shop", [1, 1]), input_time=[69, 70]).x.tolist() == [[1], [2]]
@@ -96,6 +96,9 @@ def test_a_row_holds_from_its_known_at_however_it_comes(one, tmp_path, way):
     else:
         graph = shoal.import_graph(one.address, nodes, edges, time="t", features="v")
     if way == "import_features":
+        with pytest.raises(shoal.InvalidArgument, match="after the graph's clock"):
+            shoal.import_features(one.address, pd.DataFrame(history), name="v", time="t")
+        one.must("clock", "--move-to", 80)
         with left_out:
             shoal.import_features(one.address, pd.DataFrame(history), name=(group := "v"), time="t")
     elif way == "write":
@@ -106,11 +109,54 @@ def test_a_row_holds_from_its_known_at_however_it_comes(one, tmp_path, way):
     elif not is_imported:
         ingest(one, way, tmp_path, "nodes", history[1:])
     one.must("clock", "--move-to", 90, "--graph", name := "next" if way == "copy" else "default")
-    graph = one.connect(graph=name)
+    graph = newest(one, name)
     assert rows(graph, 1, [49, 50, 69, 70, 79, 80], group) == [1, 2, 2, 5, 5, 6]
     # A later row is compared with the last one's own time.
     for time, superseded in (71, 1), (73, 0):
         assert graph.write(ids=[1], features={group: [[7]]}, row_time=time).superseded == superseded
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+@pytest.mark.parametrize("has_feeds", [False, True])
+def test_an_imported_row_that_is_known_after_the_clock_gives_way_to_a_newer_one(
+    one, has_feeds, is_copy
+):
+    nodes = {"id": [1, 1, 2, 2, 3, 4], "t": [0, 18] * 2 + [0, 0], "x": [1, 2] * 2 + [5, 6]}
+    nodes["known_at"] = [0, 28] * 2 + [9, 28]
+    graph = shoal.import_graph(
+        one.address, nodes, {"src": [3, 1], "dst": [1, 4], "t": [5, 20]}, time="t"
+    )
+    graph.set_feeds(["feed"] * has_feeds, "1h")
+    graph, feed = copy(one) if is_copy else graph, {"bookmark": ("feed", "", "")}
+    assert rows(graph, 1, [27, 28, None]) == [1, 2, 2]
+    graph.write(ids=[1], x=[[3]], row_time=25, **feed)
+    assert graph.write(ids=[2], x=[[3]], row_time=26, src=[1], dst=[1], time=26, **feed).late == 0
+    graph.write(src=[1], dst=[1], time=40, **feed)
+    assert rows(graph, 1, [24, 25, 28, None]) == [1, 3, 3, 3]
+    # The nodes 3 and 4 have an edge before their first rows are known.
+    found = [graph.sample([1], [-1], input_time=it) for it in (5, 20, 28)]
+    found = [dict(zip(it.n_id.tolist(), it.x.ravel().tolist(), strict=True)) for it in found]
+    assert [(it[3], it.get(4)) for it in found] == [(0, None), (5, 0), (5, 6)]
+
+
+def test_a_copy_that_has_forgotten_the_column_of_times_is_not_swapped_in(one):
+    old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "ts": [0]}, time="ts")
+    old.write(src=[1], dst=[2], time=5)
+    out, options = export(one)
+    about = json.loads((out / "export.json").read_text())
+    del about["time_columns"]  # The release of format 14 writes none.
+    (out / "export.json").write_text(json.dumps(about))
+    load(one, *options)
+    assert "columns of times" in refusal(one, "swap", "default", "next")
+
+
+def test_a_feed_of_rows_may_go_on_ignoring_its_row_time(one, tmp_path):
+    graph = shoal.import_graph(
+        one.address, {"id": [1], "x": [1]}, {"src": [1], "dst": [1], "t": [9]}, time="t"
+    )
+    ingest(one, "files", tmp_path, "nodes", [{"id": 1, "x": 2, "row_time": 50}], "--time", "time")
+    assert rows(newest(one), 1, [8, 9]) == [1, 2]
+    assert graph.clock == 9
 
 
 @pytest.mark.parametrize("way", ["lines", "files"])
@@ -120,8 +166,8 @@ def test_known_at_alone_dates_a_row_unless_it_is_a_feature(one, tmp_path, way):
         nodes = {"id": [1], features: [0]}
         shoal.import_graph(one.address, nodes, edges, time="t", features=features, name=name)
         ingest(one, way, tmp_path, "nodes", [{"id": 1, "v": 7, "known_at": 50}], "--graph", name)
-    assert rows(one.connect(graph="dated"), 1, [49, 50]) == [0, 7]
-    assert rows(one.connect(graph="feature"), 1, [0]) == [50]
+    assert rows(newest(one, "dated"), 1, [49, 50]) == [0, 7]
+    assert rows(newest(one, "feature"), 1, [0]) == [50]
 
 
 LOGINS = {
@@ -129,6 +175,8 @@ LOGINS = {
     "datetimes": lambda: [JANUARY, JUNE],
     "dates": lambda: [JANUARY.date(), JUNE.date()],
     "text": lambda: [None, str(JUNE)],
+    "blank text": lambda: ["", str(JUNE)],
+    "odd text": lambda: ["never", str(JUNE)],
     "categories": lambda: pd.Series([JANUARY, JUNE], dtype="category"),
 }
 
@@ -161,7 +209,7 @@ def test_a_relation_with_unused_timestamps_needs_a_choice(one, tmp_path, kind):
     if kind == "arrays":
         assert devices("timed", time={PAYS: "ts", USES: "login_at"}) == [7]
         assert devices("listed", time="ts", timeless=[USES]) == [7, 8]
-        assert copy(one).edge_types == one.connect().edge_types
+        assert copy(one).edge_types == newest(one).edge_types
         with pytest.raises(shoal.InvalidArgument, match="not among the relations"):
             devices("refused", time="ts", timeless="pay")
 
@@ -236,7 +284,7 @@ def test_json_takes_the_integers_that_csv_does(one):
     lines = '{"src": "17", "dst": "18", "time": "1", "e_id": "9007199254740993"}\n'
     lines += '{"src": 17.0, "dst": 18.00, "time": 2.0, "e_id": 2.0, "src_near": "18"}\n'
     one.must("ingest", "--name", "feed", input=lines)
-    batch = one.connect().sample([17], [-1])
+    batch = newest(one).sample([17], [-1])
     assert (batch.time.tolist(), batch.e_id.tolist()) == ([0, 1, 2], [0, 9007199254740993, 2])
     for odd in "17.5", '"017"', '"a"', "9007199254740993.0", "true":
         line = f'{{"src": 17, "dst": 18, "time": 3, "e_id": {odd}}}\n'
