@@ -140,5 +140,6 @@ in the history, at the commit that its entry names.
 | [checker](checker.md) | How faults are inflicted and judged, and the bugs that this found. |
 | [typed-check](typed-check.md) | Types and groups are checked by the same load and judge, and the three bugs that this found. |
 | [audit](audit.md) | What independent audits of the promises found. |
+| [time-model](time-model.md) | A model of time from the documents alone, and what it found. |
 | [promises](promises.md) | How each place was settled where the documents promised less than the brief, or disagreed. |
 | [bugs](bugs/README.md) | Every known bug, as fixed, open or shown impossible, with a file for each that has been worked on. |
