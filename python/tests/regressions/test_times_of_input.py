@@ -139,9 +139,11 @@ def test_an_imported_row_that_is_known_after_the_clock_gives_way_to_a_newer_one(
     assert [(it[3], it.get(4)) for it in found] == [(0, None), (5, 0), (5, 6)]
 
 
-def test_a_copy_that_has_forgotten_the_column_of_times_is_not_swapped_in(one):
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_copy_that_has_forgotten_the_column_of_times_is_not_swapped_in(one, is_written):
     old = shoal.import_graph(one.address, edges={"src": [1], "dst": [2], "ts": [0]}, time="ts")
-    old.write(src=[1], dst=[2], time=5)
+    if is_written:
+        old.write(src=[1], dst=[2], time=5)
     out, options = export(one)
     about = json.loads((out / "export.json").read_text())
     del about["time_columns"]  # The release of format 14 writes none.

@@ -162,7 +162,10 @@ impl Catalog {
     ) -> Result<(), Refusal> {
         let lacks: Option<Vec<_>> =
             heirs.into_iter().map(|(name, heir)| Some((name, self.lacked_by(heir)?))).collect();
-        if let Some(lacks) = lacks.filter(|_| self.needs_heir()) {
+        // Any graph may replace one that has had no write, but a copy of it must not lose what it knew.
+        let forgets =
+            |lacks: &[(_, Lack<'_>)]| lacks.iter().any(|it| matches!(it.1, Lack::TimeColumns));
+        if let Some(lacks) = lacks.filter(|it| self.needs_heir() || forgets(it)) {
             let problem =
                 match lacks.iter().find(|it| !matches!(it.1, Lack::Origin) || lacks.len() == 1) {
                     Some((heir, lack)) => lack.explain(name, heir),
