@@ -93,6 +93,7 @@ in the history, at the commit that its entry names.
 | [dating](dating.md) | Writes, imports and ingests share the rules that date a record. |
 | [time-rules](time-rules.md) | Feeds give every record a time, a write waits while idleness is in doubt, and an acknowledgement needs only the catalog. |
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
+| [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |
 | [ingest-by-rule](ingest-by-rule.md) | An ingest refuses what it would have to guess, and only an import makes a graph of an export. |
 | [sorted-ingest](sorted-ingest.md) | An ingest sorts each run's new files, and remembers each file by its digest so that it may be deleted. |
@@ -111,6 +112,7 @@ in the history, at the commit that its entry names.
 | [import](import.md) | Every step of an import is a pure function, so that it can be resumed and split. |
 | [types](types.md) | Many types in one partition, one call for a hop along all relations, and edges without times in a graph that has them. |
 | [feature-groups](feature-groups.md) | Groups that are added to a live graph, cost nothing until written, and can be given their past. |
+| [staged-import](staged-import.md) | An import is stages of tasks on shards of the nodes, so that the servers' machines can share it. |
 | [typed-import](typed-import.md) | Types and groups on the way in and out: one partitioning, a table for each group, and one form of batch in Python. |
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |

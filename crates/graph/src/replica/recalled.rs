@@ -48,7 +48,10 @@ impl Recalled {
                 }
             }
         }
-        for tables in &state.times {
+        // What lingers in memory is in the files too.
+        let mut rest = state.clone();
+        rest.forget_waited(state.waited.clock);
+        for tables in &rest.times {
             for (table, ahead) in tables.ahead.iter() {
                 entries.extend(ahead.runs_at(epoch, clock).map(|run| (table, run)));
             }

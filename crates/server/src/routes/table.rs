@@ -80,6 +80,8 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Import/Commit", Admin, Small),
     route("/shoal.v1.Import/SetBookmarks", Admin, Bulk),
     route("/shoal.v1.Import/Abort", Admin, Small),
+    route("/shoal.v1.Import/Work", Admin, Bulk),
+    route("/shoal.v1.Import/Fetch", Admin, Bulk),
     route("/shoal.v1.Backup/Ask", Admin, Bulk),
     route("/shoal.v1.Backup/Lend", Admin, Bulk),
     route("/shoal.v1.Backup/ReadSpan", Admin, Bulk),

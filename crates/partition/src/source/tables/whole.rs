@@ -13,7 +13,7 @@ use super::columns::KNOWN_AT;
 use super::naming::{self, IdColumn, Naming};
 use super::{Tables, ids, placeholders, times};
 use crate::source::{Names, Source};
-use crate::{Error, Result, workers};
+use crate::{Error, Result, threads};
 
 /// The tables of a graph, and what each stands for. Without types, one [`Tables`] has both parts.
 pub(super) struct Whole<'a> {
@@ -56,6 +56,10 @@ impl Whole<'_> {
         self.tables
             .iter_mut()
             .for_each(|it| (it.columns.time_unit, it.has_zone) = (unit, has_zone));
+        let rows_have_known_at = self.tables.iter().any(|it| it.nodes.has_known_at);
+        for Tables { edges, .. } in &mut *self.tables {
+            edges.may_precede_rows = rows_have_known_at && edges.time.is_some();
+        }
         self.settle_ids()?;
         for (nodes, title) in &self.node_types {
             let times = self.times_of_first_edges(*nodes).map_err(|error| error.within(title))?;
@@ -218,7 +222,7 @@ impl Whole<'_> {
                 })
             };
             let chunks = edges.edges.table.chunks();
-            workers::run(rayon::current_num_threads(), chunks, || (), read_chunk)?;
+            threads::run(rayon::current_num_threads(), chunks, || (), read_chunk)?;
         }
         Ok(firsts.into_iter().map(AtomicI64::into_inner).collect())
     }
