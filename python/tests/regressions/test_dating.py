@@ -67,6 +67,17 @@ def test_a_graph_with_feeds_takes_no_record_without_a_time(cluster):
     assert fast(edges=payment, create_missing=True).position == first.position + 1
 
 
+def test_the_clock_stands_while_all_feeds_are_idle_and_says_so(cluster):
+    graph = small(cluster, name="standing")
+    declare(graph, idle_after="100ms")
+    graph.write(ids=[1], x=[[1.0]], row_time=60)
+    place = ["--cluster", cluster.address, "--graph", "standing"]
+    eventually(lambda: "every feed is idle" in command("clock", *place).stdout)
+    assert graph.write(ids=[1], x=[[2.0]], row_time=70).clock == 0
+    graph.set_feeds([])
+    assert graph.write(src=[1], dst=[2], time=80).clock == 70
+
+
 def test_a_label_that_is_written_during_a_backlog_is_not_in_its_payments_batch(cluster):
     graph = small(cluster)
     payments, _ = declare(graph)
@@ -108,6 +119,13 @@ def test_a_sequence_is_refused_if_a_node_goes_idle_before_its_last_row_without_a
     graph = small(cluster, window=100, drop_idle=True, max_jump=200)
     with pytest.raises(shoal.InvalidArgument, match="may go idle part way"):
         graph.write(src=[1], dst=[2], time=101, ids=[3], x=[[7.0]], edges_before=[1])
+
+
+def test_a_sequence_that_is_wholly_late_is_taken_after_a_change_of_the_rules(cluster):
+    graph = small(cluster, window=100, drop_idle=True, max_jump=200)
+    graph.write(src=[1], dst=[2], time=150)
+    graph.set_row_step(5)
+    assert graph.write(src=[1, 1], dst=[2, 2], time=[10, 20], edges_before=[]).late == 2
 
 
 def test_a_feed_that_leads_by_more_than_a_window_waits_to_create_a_node(cluster):
@@ -244,13 +262,13 @@ def test_imported_features_give_a_new_node_its_first_row_at_once(cluster):
     assert rows(graph, 3, [54, 55, 59, 60], "v") == [None, 4, 4, 4]
 
 
-def test_imported_features_from_just_before_a_node_was_created_hold_at_once(cluster):
+def test_a_node_begins_with_its_oldest_imported_features_if_those_are_older(cluster):
     nodes = {"id": [1, 2, 3, 4], "t": [0, 55, 55, 55], "x": [0.0] * 4}
     load(cluster, nodes, {"src": [1], "dst": [1], "t": [100]}, name="early", row_step=10)
     past = {"id": [2, 3, 3, 4, 4, 4], "t": [54, 3, 52, 51, 55, 56], "v": [9.0, 1, 9, 1, 9, 7]}
     graph = shoal.import_features(cluster.address, past, name="v", time="t", graph="early")
     found = [rows(graph, node, [54, 55, 59, 60], "v") for node in (2, 3, 4)]
-    assert found == [[None, 9, 9, 9], [None, 9, 9, 9], [None, 9, 9, 7]]
+    assert found == [[None, 9, 9, 9], [None, 1, 1, 9], [None, 1, 1, 7]]
 
 
 def test_rows_that_the_first_edge_would_make_idle_are_refused(cluster):
