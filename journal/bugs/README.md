@@ -9,8 +9,8 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step (fixed in part) | no |
 | [copy_counts_fewer_superseded_rows](copy_counts_fewer_superseded_rows.md) | A copy does not count a hidden row that its original leaves out | no |
+| [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step (fixed in part) | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
 | [checkpoint_of_expired_rows_never_fits](checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |

@@ -19,12 +19,21 @@ SHARES = 3
 # A seed mostly waits for its writes, so several are played at once.
 THREADS = 8
 MUST_OCCUR = [
-    *["writes ahead of the clock", "late", "superseded", "undated", "sequences", "copies"],
+    *[
+        "writes ahead of the clock",
+        "late",
+        "superseded",
+        "undated",
+        "sequences",
+        "copies",
+        "restores",
+    ],
     *["idle nodes", "nodes made anew", "waits in doubt", "sequences in doubt", "unknown ends"],
     *["seeds with one graph", "refusals of records without times"],
 ]
 
 
+@pytest.mark.timeout(600 + len(SEEDS))
 @pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 @pytest.mark.parametrize("share", range(SHARES))
 def test_a_graph_and_its_copy_answer_as_the_model_does(
