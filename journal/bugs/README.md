@@ -37,6 +37,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [follower_reports_a_backup_that_is_gone](follower_reports_a_backup_that_is_gone.md) | A follower reported a backup whose folder had been moved away | no |
 | [compressed_write_is_in_doubt_for_ever](compressed_write_is_in_doubt_for_ever.md) | A compressed write was in doubt for ever | no |
 | [grpc_write_after_a_renewal_stops_every_backup](grpc_write_after_a_renewal_stops_every_backup.md) | One gRPC write after a renewal stopped every export | no |
 | [reader_of_a_swapped_out_graph_reports_no_lag](reader_of_a_swapped_out_graph_reports_no_lag.md) | The reader of a swapped-out graph reported no lag | no |

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::Refused;
-use crate::objects::{LOG, LogPiece, Section, Stretch};
+use crate::objects::{BASES, LOG, LogPiece, Section, Stretch};
 use crate::session::Session;
 
 const PERIOD: Duration = Duration::from_secs(2);
@@ -85,6 +85,11 @@ impl Session<'_> {
                 bytes += self.store.put_message(&stretch.name_in(LOG), piece).await?;
             }
             stored_serials = serials;
+            // The folder may have been moved away or unmounted. A log by itself is no backup.
+            let has_base = self.stored.borrow().has_base;
+            if has_base && self.store.list(BASES, "").await?.is_empty() {
+                bail!("the backup's bases are gone, so it begins anew");
+            }
             self.stored.send_modify(|it| {
                 (it.marks, it.revision, it.at) = (marks, stretch.revision, at);
                 it.bytes += bytes;

@@ -100,6 +100,16 @@ def test_what_changes_between_epochs_is_restored(start_cluster: Any, tmp_path: P
         assert copy.clock == clock
 
 
+def test_a_follower_whose_folder_is_moved_begins_anew(start_cluster: Any, tmp_path: Path) -> None:
+    cluster, folder = start_cluster(1), tmp_path / "backup"
+    graph = small_graph(cluster)
+    with following(cluster, folder):
+        wait_for_backup(cluster, 1)
+        folder.rename(tmp_path / "rotated")
+        wait_for_backup(cluster, graph.write(src=[0], dst=[7]).epoch)
+    assert restore(cluster, folder, "copy").degree([0]).item() == 1
+
+
 def test_damage_is_named_and_old_backups_expire(start_cluster: Any, tmp_path: Path) -> None:
     cluster = start_cluster(1)
     graph = small_graph(cluster, partitions=2)
