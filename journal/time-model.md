@@ -38,7 +38,7 @@ And of several imported rows that are older than their node, the manual did not 
 
 ## Runs
 
-All ran on three cores of a machine whose load was about 100 on 32 cores. There a seed took about half a second.
+All ran on three cores of a machine whose load was about 100 on 32 cores. There a seed took 0.4 to 0.6 s, so 2,000 took 20 minutes, against a target of ten.
 
 | build | seeds | disagreements |
 | --- | --- | --- |
@@ -47,3 +47,9 @@ All ran on three cores of a machine whose load was about 100 on 32 cores. There 
 | fdc62183 | 1,000 to 1,999 | 17: 12 of `import_features`, 2 refused late sequences, 1 count in a copy, and 2 errors of the model. |
 | 6ba431eb | 10,000 to 11,999 | No result: the run outlasted pytest's limit of ten minutes, which now grows with the seeds. |
 | 6ba431eb | 10,000 to 10,449 | 2, which were not reduced. 130 more stopped at `shoal backup`, which that build lacked. |
+| fec99f58 | 10,000 to 11,999 | 2 (10,055 and 10,898), both the open bug of `import_features` ahead of the clock. |
+
+In that last run, 980 seeds had to give one graph in every order, and did. There were 113,391 writes, 11,875 waits, 21,226 nodes that were dropped and made anew, 300 ingests, 2,257 copies and 631 restores.
+No feed goes idle in these seeds, and no server fails.
+
+The audit's scenarios `feeds`, `idle` and `races` passed on the same build with seed 71, after its model had been brought to the new rules.
