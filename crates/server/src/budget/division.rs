@@ -29,7 +29,10 @@ pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
     let mut division = Division { left: budget, wishes, given: vec![0; wishes.len()] };
     let all = |it: &Wish| it.newest_bytes + it.past_bytes;
     let by_size = |_: &Wish, lacking: u64| lacking as f64;
-    division.raise(|at, it| it.newest_bytes * u64::from(at % 2 == 0), by_size);
+    // A batch reads about as often from lists as from rows, so a byte spares the disk more in the smaller of the two.
+    let newest = |kind: usize| replicas.iter().map(|it| it[kind].newest_bytes).sum::<u64>();
+    let first = usize::from(newest(1) < newest(0));
+    division.raise(|at, it| it.newest_bytes * u64::from(at % 2 == first), by_size);
     division.raise(|_, it| it.newest_bytes, by_size);
     let slice = |it: &Wish| it.newest_bytes + it.focus_bytes.min(it.past_bytes);
     division.raise(|at, it| slice(it) * u64::from(is_read(at) && at % 2 == 0), by_size);
@@ -88,6 +91,13 @@ mod tests {
         assert_eq!(divide(560), [10, 510, 40]);
         assert_eq!(divide(1560), [510, 1010, 40]);
         assert_eq!(divide(2090), [1020, 1020, 50]);
+    }
+
+    #[test]
+    fn the_smaller_of_the_newest_rows_and_the_newest_lists_comes_first() {
+        let wish = |newest_bytes| Wish { newest_bytes, ..Wish::default() };
+        assert_eq!(divide(500, &[[wish(1000), wish(100)]]), [[400, 100]]);
+        assert_eq!(divide(500, &[[wish(100), wish(1000)]]), [[100, 400]]);
     }
 
     #[test]
