@@ -5,7 +5,7 @@ Each epoch's first read sorted all the entries that [waited for the clock](waiti
 
 **The decision.** Each table has one index of what waits, which is updated as epochs are applied and serves all of them (`graph/src/time/index.rs`). Entries, rows, creations and dates share it, and the code for their runs (`runs.rs`).
 
-**The result.** While a feed is stopped for a minute no batch fails, and no server outgrows its memory. On servers that rows fill, batches can still fail once it catches up, for a cause that needs no feeds. Whether trainers keep 90% of their rate at a lag of 4 s is **not shown**: see the last section.
+**The result.** With a feed stopped for a minute no batch fails, and no server outgrows its memory. Whether trainers keep 90% of their rate at a lag of 4 s is **not shown**: see the last section.
 
 ## The index
 
@@ -56,8 +56,8 @@ that it overtook *recalled* its epoch, which indexes all that waited again. That
 
 The sorting left the profile, but the rate rose only to 5 or 10 a second, and batches still failed.
 
-**Sealed lists.** They also failed without any feeds, which showed the last cause. A server gives its memory to the newest rows before the newest sealed lists, so once lists are sealed, nearly every draw reads the disk.
-Putting the smaller of the two first (`server/src/budget/division.rs`) was tried, and is yet to be adopted. Batches then ran at 19 to 45 a second while the feed caught up, and none failed. These trainers read no features. What the change costs or gains
+**Sealed lists.** They also failed without any feeds, which showed the last cause. The server gave its memory to the newest rows before the newest sealed lists, so once lists were sealed, nearly every draw read the disk.
+Now the smaller of the two comes first (`server/src/budget/division.rs`). Batches ran at 19 to 45 a second while the feed caught up, and none failed. These trainers read no features. What the change costs or gains
 trainers that do, on a server that holds neither rows nor lists whole, was not measured.
 
 What remains in that profile is compaction: checking the tails (`LiveStripe::is_intact`) takes 6 to 10% of the servers' time, with feeds or without.

@@ -10,7 +10,6 @@
 Waiting rows were in a tree behind a filter of a fixed size, which over half of all nodes passed.
 
 **Fix.** [One index](../lagging-feeds.md) for all that waits, which is kept up to date as epochs are applied, serves every epoch, and is charged to the budget.
-On servers that rows fill, batches can still fail under these writes, with feeds or without. That page has the cause.
 
 **Test.** crates/graph/tests/lagging_feed.rs counts what reads and epochs allocate, and compares it with what is charged. `shoal check` has the faults `feed-lags` and `feed-stops`.
 
