@@ -82,3 +82,11 @@ Each of these failed once, at a load of about 180 on 32 cores.
 
 - `amnesia::a_read_does_not_begin_again_for_a_server_that_it_can_do_without`: one of twelve reads began again. It gives another replica half a second to answer. It then passed 96 times of 96, with 24 at once on ten cores. With 20 at once on two cores, its clusters did not even start.
 - `small_disks`, `writes_are_refused_before_the_disks_are_full_and_go_on_once_old_rows_expire`: a write with a brief timeout ran out of time. The test then passed three times on a quiet machine.
+
+## Cores of their own for tests that race a deadline
+
+Of five runs in a row, two passed. The tests that failed now and then all wait for a real deadline: `test_deadlines`, `test_stalled_trainer`, a handshake in `test_security`, the large writes and `faults::`.
+They shared 32 cores with 25 other tests, some of which start a dozen servers. They now run after the pool, four at a time, and each worker and all that it starts are confined to eight cores (`python/tests/pool.py`). No limit, load or seed changed.
+That also lessens the contention that those tests meet, so a bug that needs a starved process is less likely to show there. `make faults` and the audit still starve servers on purpose.
+
+CI built six earlier releases, one after the other and after the tests. It now builds the last one, beside the other builds. Frozen folders stand in for the rest.

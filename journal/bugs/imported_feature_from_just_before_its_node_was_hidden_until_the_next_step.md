@@ -16,6 +16,6 @@ A new seed of the model then showed that a copy took every old node to be create
 
 **What is left.** A node that was created at or before the horizon therefore keeps the old rule. So does one whose creation is still after the clock, since a slower feed may yet create it sooner. It has zeros or an older row for the rest of that step, and never a later one.
 
-**Test.** `regressions/test_dating.py`: `test_a_node_begins_with_its_oldest_imported_features_if_those_are_older`.
+**Test.** `regressions/test_dating.py`: `test_a_node_begins_with_its_oldest_imported_features_if_those_are_older`. The test after it is an expected failure for what is left.
 
 **Cost.** None.

@@ -271,6 +271,28 @@ def test_a_node_begins_with_its_oldest_imported_features_if_those_are_older(clus
     assert found == [[None, 9, 9, 9], [None, 1, 1, 9], [None, 1, 1, 7]]
 
 
+class HiddenUntilTheNextStep(Exception):
+    """A node has zeros in its first step, although an imported row is older than the node."""
+
+
+@pytest.mark.xfail(raises=HiddenUntilTheNextStep, strict=True, reason="a feed may create it sooner")
+def test_so_does_a_node_that_was_created_ahead_of_the_clock(cluster):
+    nodes, edges = {"id": [1], "t": [0], "x": [0.0]}, {"src": [1], "dst": [1], "t": [40]}
+    graph = load(cluster, nodes, edges, name="ahead", row_step=10)
+    fast, slow = declare(graph)
+    fast(ids=[2], x=[[1.0]], row_time=55)
+    past = {"id": [2], "t": [54], "v": [9.0]}
+    graph = shoal.import_features(cluster.address, past, name="v", time="t", graph="ahead")
+    for write in fast, slow:
+        write(src=[1], dst=[1], time=100)
+    graph.bookmark("any")
+    before, first, later = rows(graph, 2, [54, 55, 60], "v")
+    assert (before, later) == (None, 9)
+    if first == 0:
+        raise HiddenUntilTheNextStep
+    assert first == 9
+
+
 def test_rows_that_the_first_edge_would_make_idle_are_refused(cluster):
     edges = dict.fromkeys(["src", "dst", "t"], np.zeros(0, int))
     graph = load(cluster, {"id": [1], "x": [1.0]}, edges, window=100, drop_idle=True)
