@@ -148,6 +148,25 @@ def test_damage_is_named_and_old_backups_expire(start_cluster: Any, tmp_path: Pa
     assert restore(cluster, tmp_path, "last").num_edges == 5
 
 
+@pytest.mark.parametrize("last", [3, 5])
+def test_a_restore_that_met_damage_is_resumed(
+    start_cluster: Any, tmp_path: Path, last: int
+) -> None:
+    cluster = start_cluster(1)
+    graph = small_graph(cluster, partitions=2)
+    with following(cluster, tmp_path):
+        wait_for_backup(cluster, 1)
+        for node in range(3, 7):
+            wait_for_backup(cluster, graph.write(src=[1], dst=[node]).epoch)
+    path = max(tmp_path.glob("partitions/*/*_rows.*"))
+    sound = path.read_bytes()
+    path.write_bytes(b"")
+    assert "is damaged" in failure(restore, cluster, tmp_path, "copy", "--jobs", 1)
+    path.write_bytes(sound)
+    copy = restore(cluster, tmp_path, "copy", "--epoch", last)
+    assert sorted(copy.sample([1], [-1]).n_id) == list(range(1, last + 2))
+
+
 def test_writes_go_on_while_the_store_takes_nothing(start_cluster: Any, tmp_path: Path) -> None:
     """The servers wait a minute for a backup. After that it starts again from their files."""
     cluster, store = start_cluster(1), tmp_path / "store"

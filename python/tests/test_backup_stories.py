@@ -132,8 +132,6 @@ class Life:
             for victim in victims:
                 take(36 // len(victims), 2.5, lambda: harm_soon(victim))  # noqa: B023
             take(8, 3, self.wait_for_backup)
-            # After an outage of the store, the first wait is for what was written before it ended.
-            self.wait_for_backup()
             take(self.random.randint(5, 15), self.random.uniform(1, 3))
             self.may_take.release(5)
             time.sleep(self.random.uniform(0, 0.05))

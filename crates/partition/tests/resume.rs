@@ -22,10 +22,10 @@ fn steps_of<'a>(source: &'a dyn Source, options: &'a Options) -> (Plan<'a>, Vec<
     (Plan::new(source, 3, options, &steps).unwrap(), steps.0.into_inner())
 }
 
-fn flip_a_bit(path: PathBuf) {
+fn flip_a_bit(path: PathBuf, is_last: bool) {
     let mut bytes = std::fs::read(&path).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
+    let at = if is_last { bytes.len() - 1 } else { bytes.len() / 2 };
+    bytes[at] ^= 1;
     std::fs::write(path, bytes).unwrap();
 }
 
@@ -54,9 +54,10 @@ fn a_damaged_file_is_reported_as_lost_and_a_new_start_makes_it_again() {
     let options = within(scratch.path());
     let (mut plan, _) = steps_of(&source, &options);
     let expected = manifests(&plan);
-    for file in ["stage-3", "stage-9", "Members/0", "PlainLists/1", "Directory/2", "RowHandles-0/3"]
-    {
-        flip_a_bit(plan.suspend().unwrap().join(file));
+    let files =
+        ["stage-3", "stage-9", "Members/0", "PlainLists/1", "Directory/2", "RowHandles-0/3"];
+    for (file, is_last) in files.into_iter().flat_map(|file| [(file, false), (file, true)]) {
+        flip_a_bit(plan.suspend().unwrap().join(file), is_last);
         let resumed =
             Plan::new(&source, 3, &options, &Silent).and_then(|it| build(&it, &Silent, |_| {}));
         assert!(matches!(resumed, Err(Error::Lost(_))), "{file}");
@@ -65,7 +66,7 @@ fn a_damaged_file_is_reported_as_lost_and_a_new_start_makes_it_again() {
         assert_eq!((&steps[..], &manifests(&plan)), (&ALL[..], &expected), "{file}");
     }
     // The stage that read the nodes needs no other's files, and so is just run again.
-    flip_a_bit(plan.suspend().unwrap().join("stage-2"));
+    flip_a_bit(plan.suspend().unwrap().join("stage-2"), true);
     let (plan, steps) = steps_of(&source, &options);
     assert_eq!((&steps[..], &manifests(&plan)), (&ALL[..1], &expected));
 }
