@@ -21,6 +21,7 @@ mod generator;
 mod graphs;
 mod import;
 mod import_features;
+mod import_worker;
 mod ingest;
 mod keys;
 pub mod logging;
@@ -63,6 +64,9 @@ enum Command {
     Down(down::Args),
     /// Load a graph into a cluster.
     Import(import::Args),
+    /// Run some of an import's tasks. Only a server starts this.
+    #[command(hide = true)]
+    ImportWorker(import_worker::Args),
     /// Give a live graph a new group of features, with its past.
     ImportFeatures(import_features::Args),
     /// Stream files or standard input into a live graph, each record exactly once.
@@ -111,6 +115,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Import(args) => import::run(args),
+            Self::ImportWorker(args) => import_worker::run(args),
             Self::ImportFeatures(args) => import_features::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Backup(args) => backup::run(args),
@@ -164,6 +169,9 @@ pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitC
         let after = args.iter().position(|arg| arg == "import").map_or(args.len(), |at| at + 1);
         args.splice(after..after, flags.into_iter().map(OsString::from));
         parsed = parse(&args);
+        if let Ok(Cli { command: Command::Import(import), .. }) = &mut parsed {
+            import.words = args.split_off(after);
+        }
     }
     let cli = match parsed {
         Ok(cli) => cli,

@@ -12,6 +12,7 @@ use object_store::{ObjectMeta, ObjectStoreExt};
 
 use super::files::InputFile;
 use super::store::{Medium, Store};
+use crate::source::confinement;
 use crate::{Error, Result};
 
 /// The deepest nesting of folders that is searched. It ends the search if symbolic links form a loop.
@@ -37,6 +38,7 @@ pub(super) fn is_aside(name: &str, is_folder: bool) -> bool {
 
 impl Listing {
     pub fn of(location: &str) -> Result<Self> {
+        confinement::check(location)?;
         let (medium, path) = Medium::of(location)?;
         let (files, asides) = Default::default();
         let mut listing = Self { medium: medium.clone(), folder: None, files, asides };
@@ -58,6 +60,7 @@ impl Listing {
     /// `given` is the path as the user would write it.
     fn add_local(&mut self, given: &Path, path: String, depth: usize) -> Result<()> {
         let failed = |cause: io::Error| Error::unreadable(given.display(), cause);
+        confinement::check(given)?;
         let about = fs::metadata(given).map_err(failed)?;
         if !about.is_dir() {
             self.files.push((path, InputFile::local(given, about).map_err(failed)?));
