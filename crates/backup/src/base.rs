@@ -7,6 +7,7 @@ use shoal_catalog::{Command, Outcome};
 use shoal_graph::{Epoch, PartitionId, Position};
 use shoal_protocol::history::Mark;
 
+use crate::crew::Task;
 use crate::objects::{BASES, Base, BaseGraph, Checkpoint, Folder, KEYS, Stretch, whole_note};
 use crate::session::Session;
 
@@ -61,12 +62,24 @@ impl Session<'_> {
         page: &Page,
     ) -> Result<(Vec<Checkpoint>, Vec<Mark>)> {
         let copy = async |partition| {
-            let place =
-                ((self.graphs[graph], partition), Folder { graph: graph as u32, partition });
-            anyhow::Ok((partition, self.copier.copy_checkpoint(place, page.through).await?))
+            let (place, through) = ((self.graphs[graph], partition), page.through);
+            let folder = Folder { graph: graph as u32, partition };
+            let servers = self.copier.cluster.replicas(place);
+            let task = Task::Checkpoint {
+                graph: place.0,
+                source: (partition, servers.clone()),
+                folder,
+                through,
+            };
+            if let Some(copied) = self.crew.run(&servers, &task).await {
+                return Ok((partition, copied));
+            }
+            let _turn = self.own_jobs.acquire().await?;
+            anyhow::Ok((partition, self.copier.copy_checkpoint((place, folder), through).await?))
         };
         let partitions = stream::iter(0..whole_note(page)?.1.partitions).map(PartitionId);
-        let copies = partitions.map(copy).buffer_unordered(self.options.jobs);
+        let copies =
+            partitions.map(copy).buffer_unordered(self.options.jobs * self.crew.size().max(1));
         Ok(copies.try_collect::<std::collections::BTreeMap<_, _>>().await?.into_values().unzip())
     }
 }

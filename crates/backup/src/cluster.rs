@@ -36,6 +36,8 @@ pub struct Cluster {
     dialer: Dialer,
     patience: Duration,
     maps: Mutex<HashMap<GraphId, Arc<ClusterMap>>>,
+    /// A worker has no maps, and is told the servers of each partition.
+    sources: Mutex<HashMap<Place, Vec<String>>>,
     channels: Mutex<HashMap<String, Channel>>,
     /// When each server last left a call to another. It is asked last for a while.
     passed_over: Mutex<HashMap<String, Instant>>,
@@ -44,8 +46,8 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(addresses: &str, dialer: Dialer, patience: Duration) -> Self {
         let given = addresses.split(',').map(|it| it.trim().to_owned()).collect();
-        let (maps, channels, passed_over) = Default::default();
-        Self { given, dialer, patience, maps, channels, passed_over }
+        let (maps, sources, channels, passed_over) = Default::default();
+        Self { given, dialer, patience, maps, sources, channels, passed_over }
     }
 
     /// Gives a command to the catalog of the graph with this id, or else with this name.
@@ -120,7 +122,26 @@ impl Cluster {
         Ok(parts)
     }
 
-    fn replicas(&self, (graph, partition): Place) -> Vec<String> {
+    /// Has a partition read from these servers from now on, in this order.
+    pub fn read_from(&self, place: Place, servers: Vec<String>) {
+        self.sources.lock().insert(place, servers);
+    }
+
+    /// The servers of the cluster that has this graph.
+    pub fn servers(&self, graph: GraphId) -> Vec<String> {
+        self.maps
+            .lock()
+            .get(&graph)
+            .into_iter()
+            .flat_map(|it| it.servers.values().cloned())
+            .collect()
+    }
+
+    /// The servers that hold a partition. Each comes first for about as many.
+    pub fn replicas(&self, (graph, partition): Place) -> Vec<String> {
+        if let Some(servers) = self.sources.lock().get(&(graph, partition)) {
+            return servers.clone();
+        }
         let map = self.maps.lock().get(&graph).cloned().unwrap_or_default();
         let mut all = Vec::from_iter(
             map.replicas(partition).iter().filter_map(|it| map.servers.get(it).cloned()),
@@ -186,7 +207,7 @@ impl Cluster {
         }
     }
 
-    fn client(&self, address: &str) -> Result<BackupClient<Channel>> {
+    pub fn client(&self, address: &str) -> Result<BackupClient<Channel>> {
         let mut channels = self.channels.lock();
         if !channels.contains_key(address) {
             let channel =

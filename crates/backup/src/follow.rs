@@ -1,21 +1,29 @@
 //! Copies the log of committed writes to the store, a piece every few seconds.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use shoal_catalog::EpochRecord;
 use shoal_catalog::backups::Page;
-use shoal_graph::PartitionId;
+use shoal_graph::{GraphId, PartitionId};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::cluster::Refused;
-use crate::objects::{LOG, LogPiece, Section, Stretch};
+use crate::crew::{Source, Task};
+use crate::objects::{Bundle, LOG, LogPiece, Section, Stretch};
+use crate::parts::narrowed;
 use crate::session::Session;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// The parts of this many pieces may be on their way to the store at once.
 const PIECES_AT_ONCE: usize = 3;
+/// If a worker has not stored its parts of a piece by now, the command copies them too.
+const HEDGE: Duration = Duration::from_secs(3);
 
 /// The pages of one piece, each with its graph's place in the base.
 type Pages = Vec<(usize, Page)>;
@@ -58,12 +66,48 @@ impl Session<'_> {
         let (revision, mut sections) = (pages[pages.len() - 1].1.revision, Vec::new());
         for (graph, mut page) in pages {
             let records = std::mem::take(&mut page.records);
-            let partitions = Vec::from_iter((0..self.partitions[graph]).map(PartitionId));
-            let of = (self.graphs[graph], &partitions[..]);
-            let bundles = self.copier.copy_parts(of, &records, revision).await?;
+            // Each partition goes to one of its own servers, if that has a worker.
+            let (id, mut shares) = (self.graphs[graph], BTreeMap::<_, Vec<Source>>::new());
+            let all = (0..self.partitions[graph]).map(PartitionId);
+            for partition in all.filter(|&it| records.iter().any(|own| own.changes(it))) {
+                let servers = self.copier.cluster.replicas((id, partition));
+                shares.entry(self.crew.among(&servers)).or_default().push((partition, servers));
+            }
+            let shares = shares.into_iter().map(|it| self.copy_share(id, it, &records, revision));
+            let bundles = try_join_all(shares).await?.into_iter().flatten().collect();
             sections.push(Section { graph: graph as u32, page, bundles });
         }
         Ok(sections)
+    }
+
+    /// Has the worker on a server copy the parts of some partitions. If there is none, or it is slow, this process does.
+    async fn copy_share(
+        &self,
+        graph: GraphId,
+        (server, sources): (Option<String>, Vec<Source>),
+        records: &[Arc<EpochRecord>],
+        revision: u64,
+    ) -> Result<Vec<Bundle>> {
+        let partitions = Vec::from_iter(sources.iter().map(|&(partition, _)| partition));
+        let here = self.copier.copy_parts((graph, &partitions), records, revision);
+        let Some(server) = server else { return here.await };
+        let there = async {
+            let records =
+                records.iter().filter_map(|it| narrowed(it, &partitions)).map(Arc::new).collect();
+            let task = Task::Parts { graph, sources, records, revision };
+            let bundles: Vec<Bundle> = self.crew.run(&[server], &task).await?;
+            // A shared folder may no longer be mounted on that server.
+            let are_there = join_all(bundles.iter().map(|it| self.store.has(&it.name))).await;
+            are_there.into_iter().all(|it| it).then_some(bundles)
+        };
+        let mut there = std::pin::pin!(there);
+        match timeout(HEDGE, &mut there).await {
+            Ok(Some(bundles)) => Ok(bundles),
+            Ok(None) => here.await,
+            Err(_) => {
+                tokio::select! { Some(bundles) = there => Ok(bundles), bundles = here => bundles }
+            }
+        }
     }
 
     async fn store_pieces(&self, mut pieces: mpsc::Receiver<Vec<Section>>) -> Result<()> {

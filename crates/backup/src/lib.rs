@@ -14,6 +14,7 @@
 //! | `cluster` | the calls to the servers |
 //! | `session`, `base`, `follow` | make a backup: its bases, and its log |
 //! | `checkpoints`, `parts` | copy a partition's files, and its parts of the writes |
+//! | `crew` | has the servers' workers do that, and rebuild partitions |
 //! | `upkeep` | verifies a backup, and deletes what has expired |
 //! | `restore`, `plan`, `replay` | make a graph of one: what to read, and how to rebuild each partition |
 
@@ -21,6 +22,7 @@ mod base;
 mod chain;
 mod checkpoints;
 mod cluster;
+mod crew;
 mod follow;
 mod objects;
 mod parts;
@@ -31,6 +33,7 @@ mod session;
 mod store;
 mod upkeep;
 
+pub use crew::work;
 pub use restore::{RestoreOptions, restore};
 pub use session::{BackupOptions, Event, back_up};
 pub use store::Store;

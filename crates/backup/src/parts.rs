@@ -55,12 +55,18 @@ impl Copier {
         let partition = place.1;
         let writes = Vec::from_iter(records.iter().flat_map(|it| it.writes_to(partition)));
         let mut parts = self.cluster.read_parts(place, &writes).await?.into_iter();
-        let step = |record: &Arc<EpochRecord>| {
-            let own = record.writes.iter().filter(|it| it.partitions.contains(partition));
-            let writes = Vec::from_iter(own.cloned());
-            let parts = parts.by_ref().take(writes.len()).collect();
-            Step { record: EpochRecord { writes, ..**record }, parts }
+        let step = |record: EpochRecord| Step {
+            parts: parts.by_ref().take(record.writes.len()).collect(),
+            record,
         };
-        Ok(records.iter().filter(|it| it.changes(partition)).map(step).collect())
+        Ok(records.iter().filter_map(|it| narrowed(it, &[partition])).map(step).collect())
     }
+}
+
+/// An epoch with only its writes to some partitions, if it changes any of those.
+pub fn narrowed(record: &EpochRecord, partitions: &[PartitionId]) -> Option<EpochRecord> {
+    let own =
+        record.writes.iter().filter(|it| partitions.iter().any(|&own| it.partitions.contains(own)));
+    let narrow = EpochRecord { writes: own.cloned().collect(), ..*record };
+    partitions.iter().any(|&it| narrow.changes(it)).then_some(narrow)
 }

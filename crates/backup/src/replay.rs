@@ -41,6 +41,11 @@ pub struct Goal {
     pub archives_names: bool,
 }
 
+shoal_wire::message! {
+    Recipe { 1: folder, 2: checkpoint, 3: extents }
+    Goal { 1: schema, 2: epoch, 3: horizon, 4: pins, 5: archives_names }
+}
+
 impl Recipe {
     /// Puts the partition's files in the empty folder `dir`, and returns their manifest. Blocks.
     pub fn rebuild(

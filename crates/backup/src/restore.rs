@@ -1,9 +1,11 @@
 //! Makes a new graph of a backup. To the cluster this is an import, whose files happen to be at a later epoch.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use shoal_catalog::Command;
 use shoal_catalog::backups::Resume;
@@ -14,12 +16,17 @@ use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::version::Versions;
 use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
+use crate::crew::{Crew, Task};
 use crate::plan::{self, Plan};
 use crate::replay::Goal;
 use crate::store::Store;
+
+/// How many partitions a server's worker rebuilds at once. Each takes as much of its disk as a replica.
+const JOBS_OF_A_SERVER: usize = 2;
 
 /// How to restore.
 pub struct RestoreOptions {
@@ -58,14 +65,11 @@ pub fn restore(
     );
     let scratch = tempfile::Builder::new().prefix("shoal-restore-").tempdir_in(&options.scratch);
     let scratch = scratch.with_context(|| format!("cannot use {}", options.scratch.display()))?;
-    let tools = Tools {
-        store,
-        cluster: Cluster::new(addresses, options.dialer.clone(), options.patience),
-        runtime: Runtime::new()?,
-        pool: rayon::ThreadPoolBuilder::new().num_threads(options.jobs).build()?,
-        scratch: scratch.path(),
-    };
-    let mut plans = tools.runtime.block_on(plan::read(store, options.epoch))?;
+    let cluster = Arc::new(Cluster::new(addresses, options.dialer.clone(), options.patience));
+    let warn = |error| progress.note(&format!("warning: {error:#}"));
+    let runtime = Runtime::new()?;
+    let crew = Crew::new(cluster.clone(), store.clone(), JOBS_OF_A_SERVER, &warn);
+    let (mut plans, base) = runtime.block_on(plan::read(store, options.epoch))?;
     let format = plans.iter().map(|it| it.note.format()).max().unwrap_or_default();
     ensure!(
         Versions::own().newest >= format && survey.format >= format.into(),
@@ -74,10 +78,15 @@ pub fn restore(
     for plan in &mut plans {
         plan.keys.make_contiguous();
     }
+    runtime.block_on(crew.hire(survey.workers, Some(&base)))?;
+    let threads = options.jobs.max(JOBS_OF_A_SERVER * crew.size());
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+    let (own_jobs, scratch) = (Semaphore::new(options.jobs), scratch.path());
+    let tools = Tools { store, cluster, crew, own_jobs, runtime, pool, scratch };
     // The string ids must be there before the graph appears.
     for (at, plan) in plans.iter().enumerate().rev() {
         let archives_names = at > 0 && plans[0].schema().drops_idle();
-        let graph = Graph { tools: &tools, plan, archives_names };
+        let graph = Graph { tools: &tools, plan, archives_names, targets: Mutex::default() };
         shoal_import::install(addresses, &graph, &import(at), progress)?;
     }
     Ok(plans[0].note.epoch)
@@ -85,7 +94,10 @@ pub fn restore(
 
 struct Tools<'a> {
     store: &'a Store,
-    cluster: Cluster,
+    cluster: Arc<Cluster>,
+    crew: Crew<'a>,
+    /// The turns of the partitions that this process rebuilds itself.
+    own_jobs: Semaphore,
     runtime: Runtime,
     pool: rayon::ThreadPool,
     scratch: &'a Path,
@@ -96,6 +108,8 @@ struct Graph<'a> {
     tools: &'a Tools<'a>,
     plan: &'a Plan,
     archives_names: bool,
+    /// The servers of each partition.
+    targets: Mutex<Vec<Vec<String>>>,
 }
 
 impl Graph<'_> {
@@ -130,6 +144,10 @@ impl Partitions for Graph<'_> {
         self.plan.recipes[partition.index()].checkpoint.bytes
     }
 
+    fn place(&self, targets: Vec<Vec<String>>) {
+        *self.targets.lock() = targets;
+    }
+
     fn build(
         &self,
         graph: GraphId,
@@ -150,10 +168,16 @@ impl Partitions for Graph<'_> {
             archives_names: self.archives_names,
         };
         let send = |&partition: &PartitionId| {
-            let dir = tempfile::tempdir_in(tools.scratch).context("cannot write to --scratch")?;
             let (recipe, runtime) = (&recipes[partition.index()], tools.runtime.handle());
-            let manifest = recipe.rebuild(&goal, tools.store, dir.path(), runtime)?;
-            deliver(Built { dir: dir.path(), manifest: &manifest })?;
+            let targets = self.targets.lock()[partition.index()].clone();
+            let task = Task::Rebuild { recipe: recipe.clone(), goal: goal.clone().into(), targets };
+            if runtime.block_on(tools.crew.run::<()>(&[], &task)).is_none() {
+                let _turn = runtime.block_on(tools.own_jobs.acquire())?;
+                let dir =
+                    tempfile::tempdir_in(tools.scratch).context("cannot write to --scratch")?;
+                let manifest = recipe.rebuild(&goal, tools.store, dir.path(), runtime)?;
+                deliver(Built { dir: dir.path(), manifest: &manifest })?;
+            }
             progress.advance(self.bytes(partition));
             Ok(())
         };

@@ -11,11 +11,12 @@ use shoal_protocol::Dialer;
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::version::Versions;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::chain::Chain;
 use crate::checkpoints::Copier;
 use crate::cluster::{Cluster, Refused};
+use crate::crew::Crew;
 use crate::objects::{Base, LOG, LogPiece, PARTS, Stretch, whole_note};
 use crate::store::{Broken, Store};
 use crate::upkeep;
@@ -26,6 +27,8 @@ const LOG_PER_BASE: u64 = 2;
 const LEAST_LOG_BYTES: u64 = 64 << 20;
 /// A backup that does not follow gives up after this many gaps.
 const MOST_GAPS: usize = 3;
+/// This often, the servers that have no worker are asked for one.
+const HIRING_AGAIN: Duration = Duration::from_secs(30);
 
 /// How to back up.
 pub struct BackupOptions {
@@ -53,6 +56,8 @@ pub enum Event {
     Deleted(usize),
     /// The backup tries again after this failure.
     Retrying(anyhow::Error),
+    /// A server does not do its share, which another process does instead.
+    Warning(anyhow::Error),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +81,9 @@ pub(crate) struct Stored {
 
 pub(crate) struct Session<'a> {
     pub copier: Copier,
+    pub crew: Crew<'a>,
+    /// The turns of the partitions that this process copies itself.
+    pub own_jobs: Semaphore,
     pub store: &'a Store,
     pub options: &'a BackupOptions,
     report: &'a dyn Fn(Event),
@@ -92,13 +100,18 @@ pub fn back_up(
     addresses: &str,
     store: &Store,
     options: &BackupOptions,
-    report: &dyn Fn(Event),
+    report: &(dyn Fn(Event) + Sync),
 ) -> Result<()> {
     let cluster = Cluster::new(addresses, options.dialer.clone(), options.patience).into();
     let copier = Copier { cluster, store: store.clone() };
+    let warn = |error| report(Event::Warning(error));
+    let crew = Crew::new(copier.cluster.clone(), store.clone(), options.jobs, &warn);
+    let own_jobs = Semaphore::new(options.jobs);
     let (graphs, partitions, stored) = Default::default();
     let mut session = Session {
         copier,
+        crew,
+        own_jobs,
         store,
         options,
         report,
@@ -121,6 +134,7 @@ pub fn back_up(
 
 impl Session<'_> {
     async fn run(&mut self) -> Result<()> {
+        self.crew.dismiss();
         let earlier = self.earlier().await?;
         self.stored.send_replace(earlier.as_ref().map(|it| it.0.clone()).unwrap_or_default());
         let pages = self.whole_pages().await?;
@@ -148,7 +162,17 @@ impl Session<'_> {
                 }
             }
         });
+        let hire = || self.crew.hire(self.copier.cluster.servers(self.graphs[0]), None);
+        hire().await?;
+        let hire_again = async {
+            loop {
+                tokio::time::sleep(HIRING_AGAIN).await;
+                // If the store is down, the rest of the session reports that.
+                hire().await.ok();
+            }
+        };
         tokio::select! {
+            outcome = hire_again => outcome,
             outcome = self.follow() => outcome,
             outcome = self.take_bases(pages, last) => outcome,
         }

@@ -38,7 +38,11 @@ pub struct Store {
     /// Set for a folder, whose files the library would not sync.
     folder: Option<PathBuf>,
     patience: Duration,
+    /// The URL, or the folder's absolute path.
+    location: Arc<str>,
     moved_bytes: Arc<AtomicU64>,
+    /// What the servers' workers have moved for it.
+    moved_elsewhere: Arc<AtomicU64>,
 }
 
 /// One object of a listing.
@@ -67,15 +71,44 @@ impl Store {
         };
         Ok(Self {
             objects: Arc::new(PrefixStore::new(objects, path)),
+            location: folder.as_ref().map_or(location.into(), |it| it.to_string_lossy()).into(),
             folder,
             patience,
             moved_bytes: Arc::default(),
+            moved_elsewhere: Arc::default(),
         })
     }
 
-    /// How much has been read and written.
+    /// How much this process has read and written.
     pub fn moved_bytes(&self) -> u64 {
         self.moved_bytes.load(Relaxed)
+    }
+
+    /// The same for the servers.
+    pub fn moved_elsewhere(&self) -> u64 {
+        self.moved_elsewhere.load(Relaxed)
+    }
+
+    pub(crate) fn count_elsewhere(&self, bytes: u64) {
+        self.moved_elsewhere.fetch_add(bytes, Relaxed);
+    }
+
+    /// The same store, with a count of its own.
+    pub(crate) fn counting_anew(&self) -> Self {
+        Self { moved_bytes: Arc::default(), ..self.clone() }
+    }
+
+    pub(crate) fn location(&self) -> &str {
+        &self.location
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    /// Whether an object is known to be there.
+    pub(crate) async fn has(&self, name: &str) -> bool {
+        self.objects.head(&name.into()).await.is_ok()
     }
 
     /// Writes an object durably. It appears whole or not at all.

@@ -29,6 +29,11 @@ struct Import {
     logging: logging::Args,
 }
 
+/// `shoal backup-worker`, which is lent the same. Its server watches what it takes.
+pub fn run_for_backup(Args { folder, keys, inputs, .. }: Args) -> anyhow::Result<()> {
+    shoal_backup::work(&folder, &inputs, shoal_server::become_import_worker(keys.as_deref())?)
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     work(args).inspect_err(|error| Session::decline(format!("{error:#}")))
 }
