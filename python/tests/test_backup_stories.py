@@ -208,7 +208,12 @@ def pool() -> Iterator[ThreadPoolExecutor]:
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("has_faults", [False, True], ids=["folder", "faults"])
 def test_a_destroyed_cluster_is_restored_and_goes_on(
-    seed: int, has_faults: bool, start_cluster: Any, pool: ThreadPoolExecutor, tmp_path: Path
+    seed: int,
+    has_faults: bool,
+    start_cluster: Any,
+    pool: ThreadPoolExecutor,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     chance = random.Random(f"{seed} {has_faults}")
     story = Story(
@@ -221,10 +226,17 @@ def test_a_destroyed_cluster_is_restored_and_goes_on(
     sizes = chance.choice([(3, 1), (3, 4), (4, 2)] if has_faults else [(1, 3), (3, 2), (2, 1)])
     # With a short retention, compaction drops nodes and moves what has waited while the story runs.
     forgets_soon = chance.random() < 0.5
-    old = start_cluster(sizes[0], "--retention", "3s" if forgets_soon else "10m")
-    new = start_cluster(sizes[1])
-    twin: Future[list[Any]] = pool.submit(live_twin, story, new)
     with running_s3(tmp_path / "s3", is_needed=has_faults) as s3:
+        # For every other pair of seeds, the servers carry their shares.
+        if (seed // 2 + has_faults) % 2:
+            monkeypatch.setenv("SHOAL_BACKUP_TO", f"{tmp_path},s3://bucket")
+            for name in [it for it in os.environ if "AWS_" in it]:
+                monkeypatch.delenv(name)
+            for name, value in s3.env.items() if s3 else ():
+                monkeypatch.setenv(name, value)
+        old = start_cluster(sizes[0], "--retention", "3s" if forgets_soon else "10m")
+        new = start_cluster(sizes[1])
+        twin: Future[list[Any]] = pool.submit(live_twin, story, new)
         life = Life(story, old, "s3://bucket/one graph#1" if s3 else tmp_path / "backup", s3)
         life.forgets_soon = forgets_soon
         died = life.live(pool, ["uploader", "leader", "store"] if has_faults else ["nobody"])
