@@ -86,7 +86,7 @@ impl From<Error> for Failure {
             Error::Build(Lost(why)) => Self::Lost(why),
             Error::Build(error @ Input { .. }) => Self::Refused(error.to_string()),
             Error::Unavailable(why) => Self::Unavailable(why),
-            Error::Refused(why) | Error::Failed(why) => Self::Refused(why),
+            Error::Refused(why) => Self::Refused(why),
             Error::Full(why) => Self::Full(why),
             Error::Build(_) | Error::Failed(_) | Error::Unauthorized(_) => {
                 Self::Unfit(error.to_string())
