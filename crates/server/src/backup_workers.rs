@@ -39,6 +39,7 @@ impl BackupWorkers {
     /// Starts a worker, which ends with `inputs`. `reserve` tells the disk that the server keeps free.
     pub fn start(
         &self,
+        first: WorkerInput,
         inputs: Streaming<WorkerInput>,
         reserve: impl Fn() -> u64 + Send + Sync + 'static,
     ) -> Result<Replies<WorkerOutput>, Error> {
@@ -52,7 +53,7 @@ impl BackupWorkers {
         let (worker, (sender, replies)) = (child.id().map(|id| (id, lent_bytes)), channel());
         tokio::spawn(async move {
             tokio::select! {
-                _ = relay(child, WorkerInput::default(), inputs, &sender) => {}
+                _ = relay(child, first, inputs, &sender) => {}
                 why = shortage(&folder, &reserve, worker) => {
                     tracing::warn!("ended a backup's worker, since {why}");
                 }

@@ -36,6 +36,8 @@ pub struct Link {
 impl Link {
     pub async fn open(cluster: &Cluster, address: String, jobs: usize) -> Result<Arc<Self>> {
         let (inputs, mut receiver) = mpsc::unbounded_channel();
+        // The server answers once it has a first message.
+        inputs.send(WorkerInput::default()).ok();
         let requests = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
         let outputs = cluster.client(&address)?.work(requests).await?.into_inner();
         let (waiting, mut listener) = (Arc::new(Mutex::new(Some(HashMap::new()))), JoinSet::new());

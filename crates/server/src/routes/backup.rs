@@ -62,7 +62,10 @@ impl Backup for Server {
         &self,
         request: Request<Streaming<WorkerInput>>,
     ) -> Result<Response<Self::WorkStream>, Status> {
-        Ok(Response::new(self.backup_workers.start(request.into_inner(), self.disk_reserve()?)?))
+        let mut inputs = request.into_inner();
+        let first = inputs.message().await?;
+        let first = first.ok_or_else(|| Error::InvalidArgument("the call is empty".into()))?;
+        Ok(Response::new(self.backup_workers.start(first, inputs, self.disk_reserve()?)?))
     }
 
     async fn lend(&self, request: Request<LendRequest>) -> Result<Response<LendReply>, Status> {
