@@ -21,6 +21,8 @@ A base is due when the log is twice the unsealed files, so copying those again a
 | Each partition's replica | It scales with the cluster, and was the first plan. But every server needs credentials and a spool, a folder must be shared by all, and the catalog must choose uploaders and replace them. |
 | **One process outside** | It borrows files and fetches parts as a repairing peer does, so servers gain four small calls and cannot be held up. Its link limits the first backup and a restore, which is **the design's weak point** for tens of terabytes. |
 
+A share for each server, through the import's workers, is built but not adopted, since it has had no independent test and no measurement. `git diff f45a7461 3580a4a1` is that change.
+
 ## The catalog's share
 
 The log that mirrors get has no keys or bookmarks, and adding them would send them to every server. Replaying Raft entries would tie a backup to one release's rules.

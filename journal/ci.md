@@ -90,3 +90,19 @@ They shared 32 cores with 25 other tests, some of which start a dozen servers. T
 That also lessens the contention that those tests meet, so a bug that needs a starved process is less likely to show there. `make faults` and the audit still starve servers on purpose.
 
 CI built six earlier releases, one after the other and after the tests. It now builds the last one, beside the other builds. Frozen folders stand in for the rest.
+
+## A member that was short of memory no longer
+
+`a_member_that_is_short_of_memory_falls_behind_until_it_is_needed` hung for its 60 s in one run of CI, in code that had not changed. By itself, 32 at a time, it hung in 10 runs of 160.
+In all ten the small member's log had 29 kB, beside a snapshot. It had taken all the large commands, probably as the first leader, and had rightly dropped its log. It was then no longer short, and kept up with the empty commands that the test sent while it waited for it to fall behind.
+The test now sends large commands whenever that log is small. Its limit and its assertions are the same.
+
+## Runs at format 15
+
+Each was a clean clone on 32 cores. The first two had a load of about 100 from other work beside them, and the third a recorder and some tests.
+
+| commit | builds | the pool | outcome |
+| --- | --- | --- | --- |
+| 8153861b | 379 s | 685 s | Two failures: a test that read another client's write too soon, and the export of format 11. Recording the long tests then crashed. |
+| 09f56f6f | 382 s | 552 s | Two test files had one name. The later stages, run by hand, passed in 341 s. |
+| 69acaa45 | 342 s | 499 s | The hang above. |

@@ -103,11 +103,14 @@ fn start() -> (Members, TempDir, [Group; 3]) {
 /// Commits this many large commands, and returns the size of the small member's log once it has caught up.
 async fn fall_behind_and_catch_up(commands: usize) -> u64 {
     let (members, folder, [small, second, third]) = start();
+    let log_bytes = || folder.path().join("small/log").metadata().unwrap().len();
     let story = async {
         for _ in 0..12 {
             members.commit(500_000).await;
         }
-        while members.commit(0).await.0 < small.last_entry().map_or(0, |it| it.1.0) + 50 {
+        // If the small member took all those, it replaces its log by a snapshot, and must be made short again.
+        let filling = || if log_bytes() < 2_200_000 { 500_000 } else { 0 };
+        while members.commit(filling()).await.0 < small.last_entry().map_or(0, |it| it.1.0) + 50 {
             sleep(Duration::from_millis(20)).await;
         }
         for _ in 12..commands {
@@ -122,5 +125,5 @@ async fn fall_behind_and_catch_up(commands: usize) -> u64 {
         assert!(small.last_entry().unwrap().1 >= index);
     };
     timeout(Duration::from_secs(60), story).await.unwrap();
-    folder.path().join("small/log").metadata().unwrap().len()
+    log_bytes()
 }
