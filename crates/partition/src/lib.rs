@@ -25,6 +25,7 @@ mod budget;
 mod build;
 mod contents;
 mod edge_data;
+mod effort;
 mod error;
 mod job;
 mod layout;
@@ -50,6 +51,7 @@ mod worker;
 
 pub use build::segment::Built;
 pub use contents::Contents;
+pub use effort::{Effort, StageTime};
 pub use error::{Error, Result};
 pub use job::Job;
 pub use options::{Balanced, Options, Partitioner};

@@ -180,7 +180,8 @@ impl<'a> Plan<'a> {
     /// If the plan was made by a crew, or its files are damaged.
     pub fn members(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
         let (Site { job, scratch }, number) = (&*self.site, partition.0);
-        let task = Task { job, number, folder: scratch.path(), peers: None, buffer_bytes: 0 };
+        let task =
+            Task { job, number, folder: scratch.path(), peers: None, buffer_bytes: 0, buffers: 1 };
         let of_type = move |at| Members::load(&task, at).expect("this process has the files").ids;
         (0..job.types()).flat_map(of_type).map(NodeId)
     }

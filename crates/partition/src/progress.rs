@@ -46,6 +46,8 @@ pub trait Progress: Sync {
     fn begin_pass(&self, _number: usize, _total: usize, _partitions: usize) {}
     /// This much more of the step's work is done.
     fn advance(&self, work: u64);
+    /// Reports how one of the stages that make up the steps has gone.
+    fn stage_ended(&self, _time: crate::StageTime) {}
     /// Something that the user would want to know, such as a server that is being waited for.
     fn note(&self, text: &str);
 }

@@ -13,12 +13,14 @@ use zerocopy::IntoBytes;
 
 use crate::budget::Need;
 use crate::build::segment::Built;
+use crate::effort::StageClock;
 use crate::job::Job;
 use crate::task::{Set, decode, encode};
 use crate::worker::{Order, Stage, Worker};
 use crate::{Error, Progress, Result, Scratch, Site, Step};
 
-/// Workers in other processes. Task `n` of every stage must run on the same one.
+/// Workers in other processes. Task `n` of every stage must run on the same one, unless the order
+/// [builds](Order::builds) partitions.
 pub trait Crew: Sync {
     /// As [`Worker::run`], on all workers at once. They deliver the partitions that they build by themselves.
     fn run(&self, order: &Order, tasks: &[u32], done: &(dyn Fn(u32, Vec<u8>) + Sync))
@@ -27,6 +29,10 @@ pub trait Crew: Sync {
     fn room_bytes(&self) -> u64;
     /// How many cores they have together.
     fn cores(&self) -> usize;
+    /// Which of them runs a task of this order, for the report.
+    fn worker_of(&self, _order: &Order, _task: u32) -> usize {
+        0
+    }
 }
 
 pub(crate) struct Runner<'a> {
@@ -162,14 +168,19 @@ impl<'a> Runner<'a> {
             self.progress.begin(step, tasks as u64);
         }
         let order = Order { spent: std::mem::take(&mut self.spent), stage, need };
-        let done = |task, result| {
-            done(task, result);
+        let clock = Mutex::new(StageClock::start(order.stage.name(), tasks.len()));
+        let done = |task, outcome: Vec<u8>| {
+            let (effort, result) = postcard::take_from_bytes(&outcome).unwrap_or_default();
+            clock.lock().add(crew.map_or(0, |it| it.worker_of(&order, task)), effort);
+            done(task, result.to_vec());
             self.progress.advance(1);
         };
         match crew {
-            Some(crew) => Ok(crew.run(&order, tasks, &done)?),
+            Some(crew) => crew.run(&order, tasks, &done)?,
             None => Worker { job, folder: scratch.path(), peers: None }
-                .run(&order, tasks, deliver, &done),
+                .run(&order, tasks, deliver, &done)?,
         }
+        clock.into_inner().stop().into_iter().for_each(|it| self.progress.stage_ended(it));
+        Ok(())
     }
 }

@@ -13,10 +13,14 @@ impl Shards {
     /// with fewer the messages would be too small to be worth a read each. Thus both the number of shards
     /// and their size grow as the square root of the graph's.
     const ENDS_BETWEEN: u64 = 8192;
+    /// But a shard has at most this many rows and ends, so that a few fit in the usual limit on memory together.
+    const MAX_SIZE: u64 = 24 << 20;
 
     pub fn new([rows, edges]: [u64; 2]) -> Self {
-        let most = ((rows + 2 * edges) / Self::ENDS_BETWEEN).isqrt();
-        Self(1 << most.clamp(1, 1 << u16::BITS).ilog2())
+        let size = rows + 2 * edges;
+        let by_messages = 1 << (size / Self::ENDS_BETWEEN).isqrt().max(1).ilog2();
+        let by_memory = size.div_ceil(Self::MAX_SIZE).next_power_of_two();
+        Self(by_memory.max(by_messages).min(1 << u16::BITS) as u32)
     }
 
     pub fn count(self) -> usize {

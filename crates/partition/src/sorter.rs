@@ -22,7 +22,7 @@ impl<'a> KeySorter<'a> {
     pub fn new(task: &'a Task<'a>, expected: u64) -> Self {
         let most = task.buffer_bytes / size_of::<u128>() / 4 * 3;
         let keys = Vec::with_capacity(most.min(2 * expected as usize));
-        Self { keys, most, runs: Runs::new(task, size_of::<u128>()) }
+        Self { keys, most, runs: Runs::new(*task, size_of::<u128>()) }
     }
 
     #[inline]
@@ -68,14 +68,14 @@ pub(crate) struct RowSorter<'a> {
 impl<'a> RowSorter<'a> {
     pub const ROW_BYTES: usize = size_of::<u32>();
 
-    pub fn new(task: &'a Task<'a>, record_bytes: usize) -> Self {
+    pub fn new(task: Task<'a>, record_bytes: usize) -> Self {
         let runs = Runs::new(task, record_bytes);
         let (records, order) = Default::default();
         Self { record_bytes, only_groups: false, rows: 0..0, records, order, taken: 0, runs }
     }
 
     /// A sorter that sorts by the row number alone.
-    pub fn grouping(task: &'a Task<'a>, record_bytes: usize) -> Self {
+    pub fn grouping(task: Task<'a>, record_bytes: usize) -> Self {
         Self { only_groups: true, ..Self::new(task, record_bytes) }
     }
 
@@ -150,7 +150,7 @@ impl<'a> RowSorter<'a> {
 
 /// Sorted runs of records on disk, which are merged as they are read.
 struct Runs<'a> {
-    task: &'a Task<'a>,
+    task: Task<'a>,
     record_bytes: usize,
     /// Each run's file, its present frame, and how much of that has been read.
     runs: Vec<(Reader, Vec<u8>, usize)>,
@@ -160,7 +160,7 @@ struct Runs<'a> {
 }
 
 impl<'a> Runs<'a> {
-    fn new(task: &'a Task<'a>, record_bytes: usize) -> Self {
+    fn new(task: Task<'a>, record_bytes: usize) -> Self {
         Self { task, record_bytes, runs: Vec::new(), heads: BinaryHeap::new(), last: Vec::new() }
     }
 

@@ -83,6 +83,7 @@ pub trait Peers: Sync {
 }
 
 /// One task. Its number is that of its slice, shard or partition.
+#[derive(Clone, Copy)]
 pub(crate) struct Task<'a> {
     pub job: &'a Job<'a>,
     pub number: u32,
@@ -91,9 +92,25 @@ pub(crate) struct Task<'a> {
     pub peers: Option<&'a dyn Peers>,
     /// What it may fill with the records that it sorts or writes.
     pub buffer_bytes: usize,
+    /// Into how many parts it may divide that, each with a thread to fill it.
+    pub buffers: usize,
 }
 
-impl Task<'_> {
+impl<'a> Task<'a> {
+    /// Hands each of the `items` to `each` in turn, with a buffer that `fill` has filled for it. If there are cores
+    /// and memory to spare, the next buffers are filled meanwhile. `new` makes a buffer for a part of this task.
+    pub fn in_turn<I: Sync, B: Send>(
+        &self,
+        items: &[I],
+        new: impl Fn(Self) -> B,
+        fill: impl Fn(&mut B, &I) -> Result<()> + Sync,
+        each: impl FnMut(&mut B, &I) -> Result<()>,
+    ) -> Result<()> {
+        let part = Self { buffer_bytes: self.buffer_bytes / self.buffers, buffers: 1, ..*self };
+        let buffers = Vec::from_iter((0..self.buffers.min(items.len())).map(|_| new(part)));
+        crate::threads::in_turn(items, buffers, fill, each)
+    }
+
     /// Starts this task's file of a set.
     pub fn create(&self, set: Set, buckets: usize) -> Output {
         let path = shoal_spill::path(self.folder, &set.name(), self.number);

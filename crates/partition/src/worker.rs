@@ -1,16 +1,19 @@
 //! A worker, which runs its share of each stage's tasks.
 
+use std::cell::Cell;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Instant;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::assign::{Weights, cluster, coarse, given, merge, refine};
-use crate::budget::{FIXED_BYTES, Need};
+use crate::budget::{FIXED_BYTES, Need, Share};
 use crate::build::segment::{Blueprint, Built};
 use crate::build::{entries, plain_lists, rows};
+use crate::effort::{CpuClock, Effort, Metered};
 use crate::job::Job;
 use crate::layout::buckets::Layout;
 use crate::layout::enlist::{self, Homes};
@@ -55,6 +58,13 @@ pub struct Order {
     pub(crate) need: Need,
 }
 
+impl Order {
+    /// Whether its tasks build partitions. They leave no files, and so may run on any worker.
+    pub fn builds(&self) -> bool {
+        matches!(self.stage, Stage::Build(_))
+    }
+}
+
 /// One process that runs tasks.
 #[derive(Clone, Copy)]
 pub struct Worker<'a> {
@@ -83,17 +93,34 @@ impl Worker<'_> {
         if peers.is_some() && job.options.memory_bytes < needed_bytes {
             return Err(Error::Memory { nodes: job.outline.input.size()[0], needed_bytes }.into());
         }
-        let (threads, buffer_bytes) = order.need.divide(job.options.memory_bytes, tasks.len());
+        let (share, cpu) = (
+            order.need.divide(job.options.memory_bytes, tasks.len(), peers.is_some()),
+            CpuClock::start(),
+        );
         let run = |(): &mut (), at: usize| {
-            let task = Task { job, number: tasks[at], folder, peers, buffer_bytes };
+            let (start, metered, delivering) =
+                (Instant::now(), peers.map(Metered::new), Cell::new(0.0));
+            let (peers, Share { buffer_bytes, buffers, .. }) =
+                (metered.as_ref().map(|it| it as &dyn Peers), share);
+            let task = Task { job, number: tasks[at], folder, peers, buffer_bytes, buffers };
+            let deliver = |built: Built<'_>| {
+                let start = Instant::now();
+                deliver(built).map(|()| delivering.set(start.elapsed().as_secs_f64()))
+            };
             let result = match &order.stage {
                 Stage::Build(blueprint) => blueprint.build(&task, deliver).map(|()| Vec::new())?,
                 stage => stage.run(&task)?,
             };
-            done(task.number, result);
+            let effort = Effort {
+                cpu: cpu.lap(),
+                running: start.elapsed().as_secs_f64(),
+                delivering: delivering.get(),
+                ..metered.map(Metered::effort).unwrap_or_default()
+            };
+            done(tasks[at], [encode(&effort), result].concat());
             Ok(())
         };
-        threads::run(threads, tasks.len(), || (), run).map(drop)
+        threads::run(share.tasks, tasks.len(), || (), run).map(drop)
     }
 
     /// Freeing a large file's pages takes a while, so this uses all cores. A file that cannot be deleted now goes
@@ -106,6 +133,32 @@ impl Worker<'_> {
 }
 
 impl Stage {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::ReadRows { .. } => "read_rows",
+            Self::CountNodes { .. } => "count_nodes",
+            Self::ReadEdges { .. } => "read_edges",
+            Self::SortEdges { .. } => "sort_edges",
+            Self::Seed { .. } => "seed",
+            Self::Cluster { .. } => "cluster",
+            Self::Bid { .. } => "bid",
+            Self::Judge { .. } => "judge",
+            Self::Follow { .. } => "follow",
+            Self::Sample { .. } => "sample",
+            Self::Place { .. } => "place",
+            Self::Refine { .. } => "refine",
+            Self::ReadAssignment { .. } => "read_assignment",
+            Self::Enlist { .. } => "enlist",
+            Self::Number { .. } => "number",
+            Self::SpreadHandles { .. } => "spread_handles",
+            Self::ScatterLists { .. } => "scatter_lists",
+            Self::ScatterRows { .. } => "scatter_rows",
+            Self::ScatterEntries { .. } => "scatter_entries",
+            Self::Build { .. } => "build",
+            Self::DigestEdges { .. } => "digest_edges",
+        }
+    }
+
     fn run(&self, task: &Task<'_>) -> Result<Vec<u8>, Error> {
         Ok(match self {
             Self::ReadRows { table } => encode(&nodes::read(task, *table)?),

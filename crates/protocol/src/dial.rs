@@ -160,6 +160,7 @@ impl Dialer {
             .keep_alive_timeout(Duration::from_secs(5))
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(32 << 20)
+            .max_frame_size((!is_prompt).then_some(1 << 20))
             .connect_with_connector_lazy(Connector { plain: connector(names), is_prompt });
         Ok(Channel { connection, is_prompt, bearer: self.token().map(bearer) })
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
-use shoal_import::partition::{Progress, Step};
+use shoal_import::partition::{Progress, StageTime, Step};
 
 const TEMPLATE: &str = "{msg:<36} {bar:28} {percent:>3}%  {eta} left";
 /// The time between progress lines when standard error is not a terminal.
@@ -19,6 +19,7 @@ pub struct Bars {
 struct State {
     current: Option<(Step, Instant)>,
     ended: Vec<(Step, Duration)>,
+    stages: Vec<StageTime>,
     last_line: Instant,
     /// Such as ", pass 2 of 5". It is empty if all partitions are built in one pass.
     pass: String,
@@ -29,6 +30,8 @@ pub struct Timing {
     pub total: Duration,
     /// In order. A step may come more than once.
     pub steps: Vec<(Step, Duration)>,
+    /// The stages that those steps were made of.
+    pub stages: Vec<StageTime>,
 }
 
 impl Bars {
@@ -36,15 +39,16 @@ impl Bars {
         let style = ProgressStyle::with_template(TEMPLATE);
         let style = style.unwrap_or_else(|_| ProgressStyle::default_bar());
         let (bar, start) = (ProgressBar::new(0).with_style(style), Instant::now());
-        let state =
-            State { current: None, ended: Vec::new(), last_line: start, pass: String::new() };
+        let (current, ended, stages, pass) = Default::default();
+        let state = State { current, ended, stages, last_line: start, pass };
         Self { bar, start, state: Mutex::new(state) }
     }
 
     pub fn finish(self) -> Timing {
         self.end_step(&mut self.state.lock());
         self.bar.finish_and_clear();
-        Timing { total: self.start.elapsed(), steps: self.state.into_inner().ended }
+        let State { ended, stages, .. } = self.state.into_inner();
+        Timing { total: self.start.elapsed(), steps: ended, stages }
     }
 
     fn end_step(&self, state: &mut State) {
@@ -101,6 +105,11 @@ impl Progress for Bars {
             let (step, left) = (self.bar.message(), HumanDuration(self.bar.eta()));
             eprintln!("{step:<18} {percent}%, about {left} left");
         }
+    }
+
+    fn stage_ended(&self, time: StageTime) {
+        tracing::debug!("{time:?}");
+        self.state.lock().stages.push(time);
     }
 
     fn note(&self, text: &str) {

@@ -20,6 +20,7 @@ pub fn json(imported: &Imported, timing: &Timing) -> serde_json::Result<Value> {
     report["cut"] = imported.report.cut().into();
     report["seconds"] = timing.total.as_secs_f64().into();
     report["steps"] = timing.steps.iter().map(step).collect();
+    report["stages"] = serde_json::to_value(&timing.stages)?;
     Ok(report)
 }
 

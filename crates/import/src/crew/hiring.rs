@@ -172,15 +172,17 @@ impl<'a> Hiring<'a> {
         refusal.iter().for_each(|it| cluster.progress.note(it));
 
         let addresses = Vec::from_iter(links.iter().map(|it| it.address.clone()));
-        let (cores, (targets, unfit)) =
+        let (cores, (targets, builders, unfit)) =
             (offers.iter().map(|it| it.cores).sum(), Default::default());
         let mut servers = Servers {
             cluster,
             job,
+            addresses: addresses.clone(),
             links: Mutex::new(links),
             cores,
             room_bytes: 0,
             targets,
+            builders,
             unfit,
         };
         // The disks of workers that are taken up again hold some of the import already.

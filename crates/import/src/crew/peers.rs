@@ -13,7 +13,7 @@ use crate::Error;
 use crate::cluster::{CALL_TIMEOUT, Cluster, RETRY_PAUSE, answer};
 
 /// How many servers one task fetches from at once.
-const AT_ONCE: usize = 8;
+const AT_ONCE: usize = 16;
 
 pub(super) struct Fetcher<'a> {
     pub cluster: &'a Cluster<'a>,

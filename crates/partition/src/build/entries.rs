@@ -61,27 +61,32 @@ pub(super) fn write(
     let outline = &task.job.outline;
     for (number, (relation, route)) in outline.relations().enumerate() {
         let format = EntryFormat::of(relation.edges.shape().edge_data, layout.handles);
-        let mut sorter = RowSorter::new(task, RowSorter::ROW_BYTES + format.bytes());
+        let slices = task.job.edge_slices(number).all();
         for at in route.lists() {
             let relation = &outline.schema.relations[at];
             let mut lists = ListWriter::new(segment, relation.table, format.bytes());
-            for (bucket, rows) in layout.types[outline.target_of(at)].lists.of(task.number) {
-                let slices = task.job.edge_slices(number).all();
-                sorter.sort(rows.clone(), |each| {
-                    task.gather(Set::Entries(at), slices, bucket, each)
-                })?;
-                for row in rows {
-                    let mut neighbors = Seen::default();
-                    while let Some(entry) = sorter.next_of(row)? {
-                        if relation.repeats == Repeats::Merge && neighbors.has(format, entry) {
-                            continue;
+            task.in_turn(
+                &layout.types[outline.target_of(at)].lists.of(task.number),
+                |part| RowSorter::new(part, RowSorter::ROW_BYTES + format.bytes()),
+                |sorter, (bucket, rows)| {
+                    sorter.sort(rows.clone(), |each| {
+                        task.gather(Set::Entries(at), slices.clone(), *bucket, each)
+                    })
+                },
+                |sorter, (_, rows)| {
+                    rows.clone().try_for_each(|row| {
+                        let mut neighbors = Seen::default();
+                        while let Some(entry) = sorter.next_of(row)? {
+                            if relation.repeats == Repeats::Merge && neighbors.has(format, entry) {
+                                continue;
+                            }
+                            let neighbor = format.take(entry, &mut lists.data);
+                            lists.add(neighbor).map_err(failed)?;
                         }
-                        let neighbor = format.take(entry, &mut lists.data);
-                        lists.add(neighbor).map_err(failed)?;
-                    }
-                    lists.end_list().map_err(failed)?;
-                }
-            }
+                        lists.end_list().map_err(failed)
+                    })
+                },
+            )?;
         }
     }
     Ok(())

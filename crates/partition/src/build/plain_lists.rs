@@ -8,6 +8,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::list_writer::ListWriter;
 use crate::layout::buckets::Layout;
+use crate::packed::Width;
 use crate::sort::lists::Lists;
 use crate::task::{Set, Task};
 use crate::{Error, Result};
@@ -50,9 +51,37 @@ pub(super) fn write(
     segment: &mut SegmentWriter,
     failed: &impl Fn(io::Error) -> Error,
 ) -> Result<()> {
-    let (mut bytes, mut records) = (Vec::new(), Vec::new());
     let mut lists = ListWriter::new(segment, task.job.outline.schema.relation().table, 0);
-    for (bucket, rows) in layout.types[0].lists.of(task.number) {
+    let fill = |own: &mut Bucket, &(bucket, _): &_| own.fill(task, bucket, layout.handles);
+    let buckets = layout.types[0].lists.of(task.number);
+    task.in_turn(
+        &buckets,
+        |_| Bucket::default(),
+        fill,
+        |Bucket { bytes, records }, (_, rows)| {
+            let mut records = records.drain(..).peekable();
+            rows.clone().try_for_each(|row| {
+                while let Some((_, entries, at)) = records.next_if(|record| record.0 == row) {
+                    let mut neighbors = layout.handles.numbers(&bytes[at..]).take(entries as usize);
+                    neighbors.try_for_each(|it| lists.add(Handle(it))).map_err(failed)?;
+                }
+                lists.end_list().map_err(failed)
+            })
+        },
+    )
+}
+
+/// The lists of a range of rows.
+#[derive(Default)]
+struct Bucket {
+    bytes: Vec<u8>,
+    /// Each record's row number, its length and where its entries are in `bytes`, in order of row number.
+    records: Vec<(u32, u32, usize)>,
+}
+
+impl Bucket {
+    fn fill(&mut self, task: &Task<'_>, bucket: usize, handles: Width) -> Result<()> {
+        let Self { bytes, records } = self;
         bytes.clear();
         task.gather(Set::PlainLists, task.job.shards.all(), bucket, |_, frame| {
             bytes.extend_from_slice(frame);
@@ -62,18 +91,10 @@ pub(super) fn write(
         while let Ok((head @ [row, entries], _)) = <[u32; 2]>::read_from_prefix(&bytes[at..]) {
             at += size_of_val(&head);
             records.push((row, entries, at));
-            at += entries as usize * layout.handles.bytes();
+            at += entries as usize * handles.bytes();
         }
         // The records of one list come from one shard, and so have arrived in order.
         records.sort_unstable_by_key(|&(row, _, at)| u128::from(row) << 64 | at as u128);
-        let mut records = records.drain(..).peekable();
-        for row in rows {
-            while let Some((_, entries, at)) = records.next_if(|record| record.0 == row) {
-                let mut neighbors = layout.handles.numbers(&bytes[at..]).take(entries as usize);
-                neighbors.try_for_each(|it| lists.add(Handle(it))).map_err(failed)?;
-            }
-            lists.end_list().map_err(failed)?;
-        }
+        Ok(())
     }
-    Ok(())
 }

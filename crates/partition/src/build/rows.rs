@@ -104,23 +104,29 @@ impl<'a> RowWriter<'a> {
         let Self { task, table, .. } = *self;
         let (job, node_type) = (task.job, task.job.row_tables[table].node_type);
         let has_more = self.is_first && !job.outline.input.node_types[node_type].more.is_empty();
-        let mut sorter = RowSorter::grouping(task, record_bytes(self.zeros.len(), self.has_times));
-        let mut records = Vec::new();
-        for (bucket, rows) in layout.types[node_type].rows.of(task.number) {
-            let slices = job.row_slices(table).all();
-            sorter
-                .sort(rows.clone(), |each| task.gather(Set::Rows(table), slices, bucket, each))?;
-            for row in rows {
-                records.clear();
-                while let Some(record) = sorter.next_of(row)? {
-                    records.extend_from_slice(record);
+        let (slices, mut records) = (job.row_slices(table).all(), Vec::new());
+        task.in_turn(
+            &layout.types[node_type].rows.of(task.number),
+            |part| RowSorter::grouping(part, record_bytes(self.zeros.len(), self.has_times)),
+            |sorter, (bucket, rows)| {
+                sorter.sort(rows.clone(), |each| {
+                    task.gather(Set::Rows(table), slices.clone(), *bucket, each)
+                })
+            },
+            |sorter, (_, rows)| {
+                for row in rows.clone() {
+                    records.clear();
+                    while let Some(record) = sorter.next_of(row)? {
+                        records.extend_from_slice(record);
+                    }
+                    let (id, known) =
+                        (NodeId(ids[row as usize]), creations.get(row as usize).copied());
+                    let creation = self.push(segment, (id, known), &records).map_err(failed)?;
+                    creations.extend(has_more.then_some(creation));
                 }
-                let (id, known) = (NodeId(ids[row as usize]), creations.get(row as usize).copied());
-                let creation = self.push(segment, (id, known), &records).map_err(failed)?;
-                creations.extend(has_more.then_some(creation));
-            }
-        }
-        Ok(())
+                Ok(())
+            },
+        )
     }
 
     /// Writes one node's rows, given their `records` and what an earlier table has said of its creation.

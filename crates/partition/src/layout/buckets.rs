@@ -41,9 +41,10 @@ impl Buckets {
     }
 
     /// Each bucket of a partition, with its row numbers.
-    pub fn of(&self, partition: u32) -> impl Iterator<Item = (usize, Range<u32>)> {
+    pub fn of(&self, partition: u32) -> Vec<(usize, Range<u32>)> {
         let own = self.firsts[partition as usize]..self.firsts[partition as usize + 1];
         own.scan(0, |start, at| Some((at, std::mem::replace(start, self.ends[at])..self.ends[at])))
+            .collect()
     }
 }
 
