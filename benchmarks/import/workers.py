@@ -85,7 +85,7 @@ def main(shoal: str, workers: int, cores_each: int, options: list[str]) -> None:
             own = ",".join(map(str, cores[at * cores_each : (at + 1) * cores_each]))
             argv = ["taskset", "-c", own] if at < workers else ["prlimit", "--rss=300000000"]
             argv += [shoal, "serve", *cluster, "--listen", address, "--data", f"{folder}/{at}"]
-            argv += ["--import-from", os.getcwd()] * (at < workers)
+            argv += ["--import-from", str(Path.cwd())] * (at < workers)
             server = stack.enter_context(subprocess.Popen(argv, stderr=subprocess.DEVNULL))
             stack.callback(server.kill)
             servers.append(server.pid)
