@@ -12,7 +12,7 @@ use shoal_import::partition::{Built, Progress, Step};
 use shoal_import::{Error, Partitions};
 use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -70,6 +70,11 @@ pub fn restore(
     ensure!(
         Versions::own().newest >= format && survey.format >= format.into(),
         "the backup needs format version {format}: upgrade Shoal here and on the servers, and run `shoal upgrade`"
+    );
+    let level = plans.iter().map(|it| it.note.level()).max().unwrap_or_default();
+    ensure!(
+        Level::own().min(Level::from_proto(survey.level)) >= level,
+        "the backup needs {level}: upgrade Shoal here and on the servers, and run `shoal upgrade`"
     );
     for plan in &mut plans {
         plan.keys.make_contiguous();

@@ -10,7 +10,7 @@ use shoal_graph::{Epoch, GraphId};
 use shoal_protocol::Dialer;
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::COMPANION_PREFIX;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use tokio::sync::watch;
 
 use crate::chain::Chain;
@@ -263,7 +263,7 @@ impl Session<'_> {
                     .into()
             )),
             Outcome::Page(page)
-                if page.notes.iter().all(|it| Versions::own().contains(it.format())) =>
+                if page.notes.iter().all(|it| Versions::own().contains(it.format()) && it.level() <= Level::own()) =>
             {
                 Ok(*page)
             }

@@ -36,6 +36,7 @@ fn main() {
         after: Incarnation(0),
         zone: None,
         versions: shoal_protocol::version::Versions::own(),
+        level: shoal_protocol::version::Level::own(),
         memory_bytes: 0,
     };
     let found =

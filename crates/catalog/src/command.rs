@@ -10,7 +10,7 @@ use std::time::Duration;
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
 use shoal_protocol::status::ClockStatus;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, PartitionId, Position, Schema, TableId};
 
 use crate::backups::{Key, Page, PageRequest, Resume};
@@ -71,9 +71,19 @@ pub enum Command {
         versions: Versions,
         /// The memory that its process can have.
         memory_bytes: u64,
+        /// The level of its program, which must be at least the one in use. Members of level 0 can read only a zero, so see
+        /// [`Layout::level_to_declare`](crate::Layout::level_to_declare).
+        level: Level,
     },
     /// Begins to use the newest format version that every server on the roster supports.
     Upgrade,
+    /// Begins to use a level.
+    RaiseLevel {
+        /// The level.
+        level: Level,
+        /// The starts that have been seen to have it. They must include the latest of every server on the roster.
+        runs: Vec<Receipt>,
+    },
     /// The leader has stopped hearing from a server, or hears from it again.
     SetSilent {
         /// The server.
@@ -356,7 +366,8 @@ pub enum Command {
 shoal_wire::oneof! {
     Command {
         1: Found { 1: cluster, 2: addresses }, 2: Restore { 1: cluster, 2: overruled },
-        3: Add { 1: address }, 4: Start { 1: server, 2: after, 3: zone, 4: versions, 5: memory_bytes }, 5: Upgrade,
+        3: Add { 1: address }, 4: Start { 1: server, 2: after, 3: zone, 4: versions, 5: memory_bytes, 1360: level },
+        5: Upgrade, 360: RaiseLevel { 1: level, 2: runs },
         6: SetSilent { 1: server, 2: silent }, 7: SetShortOfSpace { 1: by, 2: short },
         8: SetStanding { 1: server, 2: standing }, 9: BeginImport { 1: schema, 2: fingerprint, 3: width },
         10: CommitImport { 1: graph, 2: partitions, 3: edges }, 11: AbortImport(1: it),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Lineage;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 
 use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
@@ -19,6 +19,8 @@ pub struct Layout {
     /// The format version that the cluster uses for its files and messages. It is set when the first
     /// server starts, and only rises.
     pub format: Option<u8>,
+    /// For each [`Level`] in use, from 1 on, the graph's first epoch that has it.
+    pub levels: Vec<Epoch>,
     /// The graph's first epoch after the cluster left format 11 or 12. An upgrade to format 13 did not record it.
     pub dated_from: Epoch,
     /// The identities that the cluster had before each restore, oldest first.
@@ -51,7 +53,7 @@ shoal_wire::message! {
     Layout {
         1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
         8: servers, 9: graph, 10: pins, 15: overruled, 80: dated_from, 220: swapped_out_at,
-        1250: restored_epoch
+        1250: restored_epoch, 1360: levels
     }
 }
 
@@ -111,6 +113,26 @@ impl Layout {
     /// Whether the cluster uses this format version, or a later one.
     pub fn uses(&self, format: u8) -> bool {
         self.format >= Some(format)
+    }
+
+    /// The level in use. Every server has it, and so has any that starts later.
+    pub fn level(&self) -> Level {
+        Level(self.levels.len() as u8)
+    }
+
+    /// Whether the cluster uses this level, or a higher one.
+    pub fn has(&self, level: Level) -> bool {
+        self.level() >= level
+    }
+
+    /// Whether an epoch of the graph has this level. Every state that has the epoch gives the same answer.
+    pub fn has_at(&self, level: Level, epoch: Epoch) -> bool {
+        self.has(level) && self.levels[..level.0.into()].iter().all(|&from| from <= epoch)
+    }
+
+    /// What a program of the level `own` says when it starts. That is zero if the catalog may have members of level 0.
+    pub fn level_to_declare(&self, own: Level) -> Level {
+        if self.format.is_some() && self.levels.is_empty() { Level(0) } else { own }
     }
 
     /// The random tag of the latest term of leadership.

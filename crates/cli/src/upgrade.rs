@@ -1,8 +1,9 @@
 //! `shoal upgrade`: the last step of an upgrade, after every server runs the new release.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use shoal_client::admin::{Admin, ServerStatus};
 use shoal_protocol::Dialer;
+use shoal_protocol::version::Level;
 
 use crate::cluster::Cluster;
 
@@ -26,16 +27,34 @@ pub fn run(args: Args) -> Result<()> {
          Restart them with the new release first",
         older.join(", ")
     );
+    let level = status.servers.iter().filter_map(|it| it.format_level).max().unwrap_or_default();
+    let addresses_with = |wanted: &dyn Fn(Option<Level>) -> bool| {
+        let started = status.servers.iter().filter(|it| it.format_versions.is_some());
+        let found = started.filter(|it| level > status.format_level && wanted(it.format_level));
+        Vec::from_iter(found.map(|it| it.address.as_str())).join(", ")
+    };
+    let older = addresses_with(&|own| own.is_some_and(|it| it < level));
+    ensure!(
+        older.is_empty(),
+        "nothing was changed, because these servers do not support {level} yet: {older}. \
+         Restart them with the new release first"
+    );
     admin.upgrade()?;
-    let now = admin.status()?.format_version.context("the catalog does not answer")?;
-    if status.format_version == Some(now) {
-        println!(
-            "The cluster uses format version {now} already, and its servers support no newer one."
+    let after = admin.status()?;
+    let now = after.format_version.context("the catalog does not answer")?;
+    let in_use = format!("format version {now}, level {}", after.format_level.0);
+    if after.format_level < level {
+        let away = addresses_with(&|own| own.is_none());
+        let away = if away.is_empty() { "some".into() } else { away };
+        bail!(
+            "the cluster uses {in_use}. For {level} every server must answer, and {away} did not. \
+             Start or remove them, and run this again"
         );
+    }
+    if (status.format_version, status.format_level) == (Some(now), after.format_level) {
+        println!("The cluster uses {in_use} already, and its servers support no newer one.");
     } else {
-        println!(
-            "The cluster now uses format version {now}. Releases without it can no longer join."
-        );
+        println!("The cluster now uses {in_use}. Releases without it can no longer join.");
     }
     Ok(())
 }

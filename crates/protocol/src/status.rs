@@ -48,6 +48,9 @@ pub struct ClusterStatus {
     pub backup: Option<BackupStatus>,
     /// The version of the formats that the cluster uses, if the server that was asked knows it.
     pub format_version: Option<u8>,
+    /// How many of that version's features it uses.
+    #[serde(default)]
+    pub format_level: crate::version::Level,
     /// The catalog's members.
     pub catalog: CatalogStatus,
     /// Every server that has not been removed.
@@ -259,6 +262,9 @@ pub struct ServerStatus {
     pub lag: f64,
     /// The format versions that its program supports, as of its latest start.
     pub format_versions: Option<crate::version::Versions>,
+    /// The format level of its program, if it is up.
+    #[serde(default)]
+    pub format_level: Option<crate::version::Level>,
 }
 
 /// The days until a server is full, if it goes on growing as it has for up to a day. None if it is not

@@ -15,6 +15,13 @@
 //! Only the last release talks to this one. So each release raises `oldest`, and deletes what only older *programs*
 //! need. Whatever reads or replays older *data* stays, including the catalog's own uses of `Layout::uses`.
 //!
+//! # Levels
+//!
+//! The features of version 15 arrive in several releases, and each such release has a higher [`Level`]. The catalog holds the
+//! level in use. A new cluster has that of its first server, and `shoal upgrade` raises it to what every server has. From then
+//! on, servers and data folders refuse programs of a lower level. To add a feature, name a constant of `Level` for it,
+//! and store or send the new thing only when `Layout::has` that. Replicas ask `Layout::has_at`, so that all switch at one epoch.
+//!
 //! # The tags of version 15
 //!
 //! Each feature has a block of ten tags, which is the same in every message, enum and `.proto` file. So
@@ -31,7 +38,7 @@
 //! | 240 | the import's workers | 320 | handles of 40 bits |
 //! | 250, 260 | backups, and the catalog's notes for them | 330 | priorities, and reads through gRPC |
 //! | 270 | removals, and the holes that they leave | 340 | the slices that loaders will read next |
-//! | 350 | replicas whose origin is in doubt | | |
+//! | 350 | replicas whose origin is in doubt | 360 | levels |
 
 use std::fmt;
 use std::sync::LazyLock;
@@ -49,6 +56,50 @@ const OLDEST_READABLE: u8 = 11;
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";
+
+/// The same for the [`Level`], which is a number.
+const POSE_AS_LEVEL: &str = "SHOAL_POSE_AS_LEVEL";
+
+/// How many of the features of version 15 a program has, or a cluster uses. The first release of that version has level 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Level(pub u8);
+shoal_wire::newtype! { Level(u8) }
+
+impl Level {
+    /// Edges can be removed.
+    pub const REMOVALS: Self = Self(1);
+    /// Nodes are saved by range.
+    pub const NODE_RANGES: Self = Self(1);
+    /// Handles may have 40 bits.
+    pub const WIDE_HANDLES: Self = Self(1);
+    /// The level of this release.
+    const SUPPORTED: Self = Self(1);
+
+    /// The level of this program.
+    pub fn own() -> Self {
+        static OWN: LazyLock<Level> = LazyLock::new(|| {
+            let pose = std::env::var(POSE_AS_LEVEL).ok().filter(|_| cfg!(debug_assertions));
+            pose.and_then(|it| it.parse().ok()).map_or(Level::SUPPORTED, Level)
+        });
+        *OWN
+    }
+
+    /// Reads the field of a gRPC message.
+    pub fn from_proto(level: u32) -> Self {
+        Self(level.try_into().unwrap_or(u8::MAX))
+    }
+
+    /// What a cluster below this level says when it is asked for `what`.
+    pub fn refuse(self, what: &str) -> String {
+        format!("{what} needs {self}: run this release on every server, and then `shoal upgrade`")
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "format level {}", self.0)
+    }
+}
 
 /// A range of versions, with both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

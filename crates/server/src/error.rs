@@ -21,6 +21,8 @@ pub enum StartError {
     FolderInUse { path: PathBuf },
     #[error("the data folder {} has format version {found}, and this program supports {known}; run a release of Shoal that supports it", path.display())]
     FolderVersion { path: PathBuf, found: u8, known: shoal_protocol::version::Versions },
+    #[error("the data folder {} has {found}, which this program lacks; run a release of Shoal that supports it", path.display())]
+    FolderLevel { path: PathBuf, found: shoal_protocol::version::Level },
     #[error(
         "the data folder {} belongs to another server, the one at {owner} in cluster {cluster}; \
          keep it as it is, and give this server its own folder, or a new one",

@@ -3,7 +3,7 @@
 //! The file `identity` says which server and cluster the folder belongs to. It is written when the
 //! server learns that, and at a restore. It only guards against an operator giving a server the wrong
 //! folder, so a damaged one is treated as missing and made again. The file `version` has the format
-//! version that the cluster uses, so that a program which does not support it refuses the folder. The
+//! version and level that the cluster uses, so that a program which lacks them refuses the folder. The
 //! file `roster` lists the servers to ask for the catalog, in case those on the command line have all
 //! been replaced.
 
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shoal_catalog::ClusterId;
 use shoal_catalog::histories::Side;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_replication::durable::{is_folder, replace_file};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -101,6 +101,14 @@ struct Roster {
 #[derive(Deserialize)]
 struct Versioned {
     version: Option<u8>,
+    within: Option<Leveled>,
+}
+
+/// Programs of level 0 read only [`Versioned::version`]. So above that level it is one that none supports, and the true one is here.
+#[derive(Deserialize, Serialize)]
+struct Leveled {
+    level: Level,
+    version: u8,
 }
 
 /// A folder that this process has locked.
@@ -141,27 +149,37 @@ impl DataFolder {
         &self.path
     }
 
-    /// The format version of the folder's files, if it says. It fails if this program lacks that version.
-    pub fn version(&self) -> Result<Option<u8>, StartError> {
+    /// The format version and level of the folder's files, if it says. It fails if this program lacks them.
+    pub fn version(&self) -> Result<Option<(u8, Level)>, StartError> {
         let read = |name| match read_sealed(&self.path.join(name)) {
-            Ok(found) => Ok(found.and_then(|Versioned { version }| version)),
+            Ok(found) => Ok(found.and_then(|Versioned { version, within }| match within {
+                Some(Leveled { level, version }) => Some((version, level)),
+                None => Some((version?, Level(0))),
+            })),
             Err(cause) => Err(StartError::Folder { path: self.path.clone(), cause }),
         };
         // Older builds kept the number in `identity`.
         match read(VERSION)?.or(read(IDENTITY)?) {
-            Some(found) if !Versions::readable().contains(found) => {
+            Some((found, _)) if !Versions::readable().contains(found) => {
                 Err(StartError::FolderVersion {
                     path: self.path.clone(),
                     found,
                     known: Versions::readable(),
                 })
             }
+            Some((_, found)) if found > Level::own() => {
+                Err(StartError::FolderLevel { path: self.path.clone(), found })
+            }
             version => Ok(version),
         }
     }
 
-    pub fn remember_version(&self, version: u8) -> io::Result<()> {
-        self.write(VERSION, json!({ "version": version }))
+    pub fn remember_version(&self, (version, level): (u8, Level)) -> io::Result<()> {
+        let json = match level {
+            Level(0) => json!({ "version": version }),
+            _ => json!({ "version": u8::MAX, "within": Leveled { level, version } }),
+        };
+        self.write(VERSION, json)
     }
 
     /// Forgets the format version, which was that of a cluster that this server leaves.
@@ -352,6 +370,19 @@ mod tests {
         folder.write(IDENTITY, json!({ "version": 1 })).unwrap();
         let refusal = folder.version();
         assert!(matches!(refusal, Err(StartError::FolderVersion { found: 1, .. })));
+    }
+
+    #[test]
+    fn a_folder_with_a_level_is_refused_by_programs_that_know_no_levels() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = DataFolder::open(dir.path()).unwrap();
+        for level in [Level(0), Level::own()] {
+            folder.remember_version((15, level)).unwrap();
+            assert_eq!(folder.version().unwrap(), Some((15, level)));
+            let Versioned { version, .. } =
+                read_sealed(&dir.path().join(VERSION)).unwrap().unwrap();
+            assert_eq!(Versions::readable().contains(version.unwrap()), level == Level(0));
+        }
     }
 
     #[test]

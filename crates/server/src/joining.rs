@@ -16,7 +16,7 @@ use rand::seq::IteratorRandom;
 use shoal_catalog::repair::SEATS;
 use shoal_catalog::{ClusterId, Command, Layout, Outcome, Receipt, Refusal, Standing};
 use shoal_graph::Memory;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_replication::{Role, Waiting};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -266,7 +266,9 @@ impl Server {
             Some(server) => {
                 let after = state.layout.servers[&server].incarnation;
                 let (zone, memory_bytes) = (self.zone.clone(), Memory::now().total_bytes);
-                Command::Start { server, after, zone, versions: Versions::own(), memory_bytes }
+                let (versions, level) =
+                    (Versions::own(), state.layout.level_to_declare(Level::own()));
+                Command::Start { server, after, zone, versions, memory_bytes, level }
             }
             None => Command::Add { address: self.address.clone() },
         };
@@ -305,12 +307,13 @@ impl Server {
         }
     }
 
-    /// Follows the format version that the cluster uses, and keeps it in the folder.
+    /// Follows the format version and the level that the cluster uses, and keeps them in the folder.
     pub(crate) async fn remember_version(self: Arc<Self>) {
         let mut remembered = self.folder.version().ok().flatten();
         loop {
-            let state = self.mirror.wait_for(|state| state.layout.format > remembered).await;
-            let version = state.layout.format.unwrap_or_default();
+            let in_use = |layout: &Layout| Some((layout.format?, layout.level()));
+            let state = self.mirror.wait_for(|state| in_use(&state.layout) > remembered).await;
+            let version = in_use(&state.layout).unwrap_or_default();
             self.peers.require_version(version);
             let server = self.clone();
             match spawn_blocking(move || server.folder.remember_version(version)).await {

@@ -59,6 +59,7 @@ fn record_start(layout: &Layout, server: ServerId, needed: u8, is_away: bool) ->
         zone: known.zone.clone(),
         versions: Versions { oldest: layout.format.unwrap_or(needed), newest: needed },
         memory_bytes: known.memory_bytes,
+        level: layout.level(),
     }];
     if is_away {
         commands.push(Command::SetSilent { server, silent: true });

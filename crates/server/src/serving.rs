@@ -35,6 +35,7 @@ pub(crate) struct Context {
 }
 
 pub(crate) struct Serving {
+    pub me: Receipt,
     pub graphs: Arc<Graphs>,
     pub intake: Intake,
     reads: Reads,
@@ -56,7 +57,7 @@ impl Serving {
         let answering = Answering(Arc::new(move |id| Some(asked.get(id)?.replicas.clone())));
         let routes = answering.routes(intake.clone());
         let reads = Reads::start(graphs.clone(), keys, budget, Memory::now().total_bytes)?;
-        Ok((Self { graphs, intake, reads, routes }, working))
+        Ok((Self { me, graphs, intake, reads, routes }, working))
     }
 
     /// The gRPC service through which other servers reach the replicas.

@@ -5,6 +5,7 @@
 
 use shoal_protocol::bookmarks::{PARENT, writes_of};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
+use shoal_protocol::version::Level;
 use shoal_types::{Epoch, Position, Schema};
 
 use super::Changes;
@@ -47,8 +48,11 @@ pub(crate) struct Counters {
     pub nodes: u64,
     pub edges: u64,
     pub dated_from: Epoch,
+    pub level: Level,
 }
-shoal_wire::message! { Counters { 1: format, 2: position, 3: horizon, 4: nodes, 5: edges, 6: dated_from } }
+shoal_wire::message! {
+    Counters { 1: format, 2: position, 3: horizon, 4: nodes, 5: edges, 6: dated_from, 1360: level }
+}
 
 impl Note {
     /// Adds a note of the same epoch or the next, unless this has all that it says.
@@ -100,6 +104,11 @@ impl Note {
     /// The format version that the cluster used.
     pub fn format(&self) -> u8 {
         self.counters.format
+    }
+
+    /// The level that the cluster used.
+    pub fn level(&self) -> Level {
+        self.counters.level
     }
 
     /// The oldest retained epoch.

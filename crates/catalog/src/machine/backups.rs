@@ -64,6 +64,8 @@ impl Catalog {
             dated_from,
             ref graph,
             ref pins,
+            // A restored graph has its level from the first epoch on.
+            levels: _,
             // So are these.
             version: _,
             cluster: _,
@@ -80,12 +82,13 @@ impl Catalog {
             .as_ref()
             .map(|Graph { schema, fingerprint: _, placements: _, manifests: _ }| schema);
         let (format, position) = (format.unwrap_or_default(), *position);
+        let level = layout.level();
         let no_clock = Default::default();
         Note {
             serial: sum.serial,
             epoch: state.newest(),
             is_whole: false,
-            counters: Counters { format, position, horizon, nodes, edges, dated_from },
+            counters: Counters { format, position, horizon, nodes, edges, dated_from, level },
             schema: schema.filter(|&it| Some(it) != sum.schema()).cloned(),
             clock: clock.as_ref().map(|it| sum.clock.as_ref().unwrap_or(&no_clock).until(it)),
             pins: sum.pins.until(pins),
@@ -101,7 +104,7 @@ impl Catalog {
             serial: _,
             epoch,
             is_whole: _,
-            counters: Counters { format: _, position, horizon, nodes, edges, dated_from },
+            counters: Counters { format: _, level: _, position, horizon, nodes, edges, dated_from },
             // The import was begun with it.
             schema: _,
             clock,
@@ -213,7 +216,8 @@ impl Catalog {
             && note.clock.is_some() == own.timed.is_some()
             && note.rows.clone().into_entries().count()
                 == own.node_types.len() * own.partitions as usize
-            && self.state.layout.uses(note.format());
+            && self.state.layout.uses(note.format())
+            && self.state.layout.has(note.level());
         match fits {
             true => Ok(Some(note)),
             false => invalid("the backup does not fit the graph that is being restored"),

@@ -522,6 +522,7 @@ fn is_for_cluster(command: &Command) -> bool {
             | Command::Add { .. }
             | Command::Start { .. }
             | Command::Upgrade
+            | Command::RaiseLevel { .. }
             | Command::SetSilent { .. }
             | Command::SetStanding { .. }
     )

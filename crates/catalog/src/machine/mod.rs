@@ -187,10 +187,11 @@ impl Catalog {
                 self.once(cluster.0, |this| this.restore(*cluster, overruled))
             }
             Command::Add { address } => self.add(address),
-            Command::Start { server, after, zone, versions, memory_bytes } => {
-                self.start(*server, *after, zone.as_deref(), *versions, *memory_bytes)
+            Command::Start { server, after, zone, versions, memory_bytes, level } => {
+                self.start(*server, *after, zone.as_deref(), (*versions, *level), *memory_bytes)
             }
             Command::Upgrade => self.upgrade(),
+            Command::RaiseLevel { level, runs } => self.raise_level(*level, runs),
             Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
             Command::SetShortOfSpace { by, short } => self.set_short_of_space(*by, *short),
             Command::SetMemory { by, bytes } => self.set_memory(*by, *bytes),

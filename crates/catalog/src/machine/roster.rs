@@ -2,7 +2,7 @@
 
 use shoal_protocol::ServerId;
 use shoal_protocol::limits::MAX_NAME_BYTES;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_types::Epoch;
 
 use super::{Catalog, invalid};
@@ -51,7 +51,7 @@ impl Catalog {
         id: ServerId,
         after: Incarnation,
         zone: Option<&str>,
-        versions: Versions,
+        (versions, level): (Versions, Level),
         memory_bytes: u64,
     ) -> Verdict {
         if zone.is_some_and(|zone| zone.is_empty() || zone.len() > MAX_NAME_BYTES) {
@@ -71,7 +71,15 @@ impl Catalog {
                 "the cluster uses format version {format}, and this program supports {versions}; run a release that supports it"
             ));
         }
-        self.edit().format = Some(format);
+        let in_use = self.state.layout.level();
+        if level < in_use {
+            return invalid(format!(
+                "the cluster uses {in_use}, and this program has {level}; run a release that supports it"
+            ));
+        }
+        if self.edit().format.replace(format).is_none() && self.state.layout.uses(15) {
+            self.use_level(level);
+        }
         let incarnation = Incarnation(after.0 + 1);
         self.edit_server(id, |server| {
             server.incarnation = incarnation;
@@ -95,6 +103,30 @@ impl Catalog {
             self.edit().format = newest;
         }
         Ok(Outcome::Done)
+    }
+
+    pub(super) fn raise_level(&mut self, level: Level, runs: &[Receipt]) -> Verdict {
+        let layout = &self.state.layout;
+        let is_unseen = |&(server, it): &(ServerId, &Server)| {
+            it.versions.is_some()
+                && !runs.contains(&Receipt { server, incarnation: it.incarnation })
+        };
+        if let Some((_, Server { address, .. })) = layout.roster().find(is_unseen) {
+            return invalid(format!("{address} has just restarted; run `shoal upgrade` again"));
+        }
+        if layout.uses(15) {
+            self.use_level(level);
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Uses a level from the next epoch on, unless it is in use already.
+    fn use_level(&mut self, level: Level) {
+        if level > self.state.layout.level() {
+            let newest = self.state.newest();
+            let from = if newest < Epoch::IMPORT { newest } else { Epoch(newest.0 + 1) };
+            self.edit().levels.resize(level.0.into(), from);
+        }
     }
 
     pub(super) fn set_silent(&mut self, id: ServerId, silent: bool) -> Verdict {
@@ -172,8 +204,8 @@ impl Catalog {
         Ok(true)
     }
 
-    /// Copies the roster and the format version into this graph's catalog. Each graph has a catalog of
-    /// its own, but those two are decided in one further catalog for the whole cluster, the `root`.
+    /// Copies the roster, the format version and the level into this graph's catalog. Each graph has a catalog of
+    /// its own, but those are decided in one further catalog for the whole cluster, the `root`.
     pub(super) fn follow_roster(&mut self, root: &Layout) {
         if self.state.layout.format != root.format {
             if root.uses(14) && !self.state.layout.uses(13) && self.state.newest() >= Epoch::IMPORT
@@ -186,6 +218,7 @@ impl Catalog {
             }
             self.edit().format = root.format;
         }
+        self.use_level(root.level());
         for (&id, server) in &root.servers {
             let own = self.state.layout.servers.get(&id);
             let same_run = own.filter(|own| own.incarnation == server.incarnation);

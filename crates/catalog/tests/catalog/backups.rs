@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_catalog::backups::{Key, Note, PATIENCE, Page, PageRequest, Resume};
 use shoal_catalog::*;
 use shoal_protocol::ServerId;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
 use crate::rig::*;
@@ -26,7 +26,14 @@ impl Cluster {
         for server in (0..3).map(ServerId) {
             let (after, versions) = (Incarnation::default(), Versions::own());
             cluster
-                .send(Command::Start { server, after, zone: None, versions, memory_bytes: 0 })
+                .send(Command::Start {
+                    server,
+                    after,
+                    zone: None,
+                    versions,
+                    memory_bytes: 0,
+                    level: Level::own(),
+                })
                 .unwrap();
         }
         let (name, schema) = ("a".into(), Box::new(schema(GRAPH.0, 3)));
@@ -174,4 +181,25 @@ fn a_restore_is_committed_only_with_all_its_bookmarks_and_keys() {
     assert!(matches!(again, Ok(Outcome::Committed(ack)) if ack.epoch == first), "{again:?}");
     new.rig = old.rig;
     assert_eq!(new.write("c").1, note.epoch.next());
+}
+
+#[test]
+fn a_level_needs_every_run_begins_with_the_next_epoch_and_keeps_lower_programs_out() {
+    let mut cluster = Cluster::imported();
+    let (level, versions) = (Level(Level::own().0 + 1), Versions::own());
+    let layout = |it: &Cluster| it.state().layout;
+    assert!(layout(&cluster).has_at(Level::own(), Epoch::IMPORT));
+    let runs = cluster.rig.receipts(&[0, 1, 2]);
+    assert!(cluster.send(Command::RaiseLevel { level, runs: runs[..2].to_vec() }).is_err());
+    assert!(!layout(&cluster).has(level));
+
+    cluster.send(Command::RaiseLevel { level, runs: runs.clone() }).unwrap();
+    let next = Epoch(Epoch::IMPORT.0 + 1);
+    assert!(!layout(&cluster).has_at(level, Epoch::IMPORT) && layout(&cluster).has_at(level, next));
+    let (server, after) = (runs[0].server, runs[0].incarnation);
+    let start =
+        |level| Command::Start { server, after, zone: None, versions, memory_bytes: 0, level };
+    assert!(cluster.send(start(Level::own())).is_err());
+    cluster.send(start(level)).unwrap();
+    assert!(cluster.send(Command::RaiseLevel { level: Level(level.0 + 1), runs }).is_err());
 }

@@ -50,6 +50,7 @@ fn a_restart_in_the_same_entry_comes_first() {
                 after,
                 zone: None,
                 versions: shoal_protocol::version::Versions::own(),
+                level: shoal_protocol::version::Level::own(),
                 memory_bytes: 0,
             },
         ],
@@ -69,6 +70,7 @@ fn a_dead_process_cannot_start_again() {
             after,
             zone: None,
             versions: shoal_protocol::version::Versions::own(),
+            level: shoal_protocol::version::Level::own(),
             memory_bytes: 0
         }),
         Err(Refusal::Superseded(living.incarnation))

@@ -60,6 +60,7 @@ impl Cluster {
                 after,
                 zone: None,
                 versions: shoal_protocol::version::Versions::own(),
+                level: shoal_protocol::version::Level::own(),
                 memory_bytes: 0,
             },
         )

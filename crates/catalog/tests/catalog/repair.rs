@@ -156,6 +156,7 @@ fn a_server_is_removed_only_when_empty_and_stays_out_until_added() {
             after,
             zone: None,
             versions: shoal_protocol::version::Versions::own(),
+            level: shoal_protocol::version::Level::own(),
             memory_bytes: 0
         })
         .is_err()

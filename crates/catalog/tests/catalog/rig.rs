@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_catalog::*;
 use shoal_protocol::ServerId;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_types::{Dtype, Epoch, GraphId, PartitionId, Schema};
 
 pub const RETENTION: Duration = Duration::from_secs(600);
@@ -99,7 +99,15 @@ impl Rig {
 
     fn start_as(&mut self, server: u32, zone: Option<String>, versions: Versions) {
         let Receipt { server, incarnation } = self.receipt(server);
-        self.must(Command::Start { server, after: incarnation, zone, versions, memory_bytes: 0 });
+        let level = Level::own();
+        self.must(Command::Start {
+            server,
+            after: incarnation,
+            zone,
+            versions,
+            memory_bytes: 0,
+            level,
+        });
     }
 
     /// A new write to these partitions, which these servers have just stored.

@@ -7,9 +7,10 @@
 use std::process::{Command, Output};
 
 use crate::common::*;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";
+const POSE_AS_LEVEL: &str = "SHOAL_POSE_AS_LEVEL";
 
 /// The versions of a release whose range begins and ends so much later than this one's newest.
 fn release(oldest: u8, newest: u8) -> String {
@@ -99,6 +100,60 @@ fn a_release_raises_a_format_that_it_lacks_once_no_older_server_runs() {
     (0..5).for_each(|id| restart_as(&mut service, id, &release(0, 1)));
     service.wait_until_healthy();
     service.assert_nothing_is_lost(&service.client());
+}
+
+#[test]
+fn a_level_is_used_once_every_server_has_it_and_then_keeps_other_programs_out() {
+    let (mut service, folder) = (Service::start(3), tempfile::TempDir::new().unwrap());
+    let (old, new) = (Level::own(), Level(Level::own().0 + 1));
+    let restart_with = |service: &mut Service, id: usize, level: Level| {
+        service.cluster.terminate(id);
+        let mut environments = Vec::from_iter(service.machines.iter().map(|it| it.environment()));
+        environments[id].push((POSE_AS_LEVEL.into(), level.0.to_string().into()));
+        service.cluster.set_environments(environments);
+        service.cluster.restart(id).unwrap();
+    };
+    let refusal = |output: Output| String::from_utf8(output.stderr).unwrap();
+    let (client, last) = (service.client(), service.cluster.servers()[2].address.clone());
+    for (step, (id, level)) in [(0, new), (1, new), (0, old), (0, new)].into_iter().enumerate() {
+        restart_with(&mut service, id, level);
+        service.write(&client, service.nth_write(step));
+        service.wait_until_healthy();
+        assert!(refusal(upgrade(&service)).contains(&last));
+    }
+    service.cluster.terminate(2);
+    assert!(refusal(upgrade(&service)).contains(&last));
+    restart_with(&mut service, 2, new);
+    service.wait_until_healthy();
+    assert_eq!(service.status().unwrap().format_level, old);
+
+    assert!(upgrade(&service).status.success());
+    assert_eq!(service.status().unwrap().format_level, new);
+    service.write(&client, service.nth_write(10));
+    let noted = service.cluster.servers()[0].data.join("version");
+    eventually("the folder has the new level", || {
+        std::fs::read_to_string(&noted).unwrap().contains(&format!("\"level\":{}", new.0))
+    });
+    for saying in ["run a release of Shoal that supports it", "upgrade the older one"] {
+        restart_with(&mut service, 0, old);
+        eventually(saying, || service.cluster.servers()[0].log_tail().contains(saying));
+        service.machines[0].wipe().unwrap();
+    }
+    restart_with(&mut service, 0, new);
+    service.wait_until_healthy();
+    service.assert_nothing_is_lost(&service.client());
+
+    let run = |service: &Service, level: Level, words: &[&str]| {
+        let mut command = Command::new(SHOAL);
+        command.args(words).arg(folder.path()).args(["--cluster", service.cluster.address()]);
+        command.env(POSE_AS_LEVEL, level.0.to_string()).output().unwrap()
+    };
+    let (backup, restore) = (["backup", "--to"], ["restore", "--graph", "copy", "--from"]);
+    assert!(refusal(run(&service, old, &backup)).contains("the servers' release"));
+    assert!(run(&service, new, &backup).status.success());
+    assert!(refusal(run(&service, old, &restore)).contains(&format!("needs {new}")));
+    assert!(refusal(run(&Service::start(1), new, &restore)).contains(&format!("needs {new}")));
+    assert!(run(&service, new, &restore).status.success());
 }
 
 #[test]

@@ -87,10 +87,11 @@ impl Admin for Server {
         &self,
         request: Request<UpgradeRequest>,
     ) -> Result<Response<UpgradeReply>, Status> {
-        self.proposer
-            .propose(Command::Upgrade, deadline(&request))
-            .await
-            .map_err(ProposeError::of_change)?;
+        let deadline = deadline(&request);
+        self.proposer.propose(Command::Upgrade, deadline).await.map_err(ProposeError::of_change)?;
+        if let Some(raise) = self.survey(|_| None).await.raise_of_level() {
+            self.proposer.propose(raise, deadline).await.map_err(ProposeError::of_change)?;
+        }
         Ok(Response::new(UpgradeReply {}))
     }
 

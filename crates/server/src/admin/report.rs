@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use shoal_catalog::Receipt;
+use shoal_protocol::version::Level;
 use shoal_replication::Role;
 use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, sleep};
@@ -35,11 +37,15 @@ pub(crate) struct Report {
     /// Writes are refused once the disk has no more than this many bytes free.
     pub reserve_bytes: u64,
     pub vitals: Vitals,
+    /// The level of its program.
+    pub level: Level,
+    /// The start that this process is, once the catalog has recorded it. Programs of level 0 do not say.
+    pub run: Option<Receipt>,
 }
 shoal_wire::message! {
     Report {
         1: started, 2: waiting, 3: seats, 4: replicas, 5: memory_bytes, 6: memory_limit_bytes,
-        7: free_bytes, 8: reserve_bytes, 9: vitals
+        7: free_bytes, 8: reserve_bytes, 9: vitals, 360: level, 361: run
     }
 }
 
@@ -73,6 +79,8 @@ impl Server {
             free_bytes: self.folder.free_bytes(),
             reserve_bytes,
             vitals,
+            level: Level::own(),
+            run: self.serving.get().map(|it| it.me),
         }
     }
 

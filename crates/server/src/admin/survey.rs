@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shoal_catalog::{Layout, Placement, Standing, State, readers, repair};
+use shoal_catalog::{Command, Layout, Placement, Standing, State, readers, repair};
 use shoal_protocol::status::{
     CatalogStatus, ClusterStatus, PartitionStatus, RelationStatus, ReplicaState, ReplicaStatus,
     ServerState, ServerStatus, TypeStatus,
@@ -208,6 +208,7 @@ impl Survey {
             clock: None,
             backup: state.backup_status(),
             format_version: state.layout.format,
+            format_level: state.layout.level(),
             catalog: CatalogStatus {
                 leader: self.leader.as_deref().and_then(|leader| self.server_at(leader)),
                 members: seats.keys().copied().collect(),
@@ -222,6 +223,19 @@ impl Survey {
             graph: None,
             graphs: Vec::new(),
         }
+    }
+
+    /// The command that raises the level to what every server has, if all have answered and that is higher.
+    ///
+    /// The servers are asked, because members of level 0 would not keep what a start said of its level. They cannot
+    /// read this command either, so it is not proposed while one of them runs.
+    pub fn raise_of_level(&self) -> Option<Command> {
+        let started = self.state.layout.roster().filter(|(_, it)| it.versions.is_some());
+        let reports: Vec<_> =
+            started.map(|(id, _)| self.reports.get(&id)).collect::<Option<_>>()?;
+        let runs = reports.iter().map(|it| it.run).collect::<Option<_>>()?;
+        let level = reports.iter().map(|it| it.level).min()?;
+        (level > self.state.layout.level()).then_some(Command::RaiseLevel { level, runs })
     }
 
     /// The members, and whether each is up, votes and keeps up.
@@ -318,6 +332,7 @@ impl Survey {
             replicas: self.state.layout.held_by(id).count(),
             readers: self.state.layout.kept_by(id).count() - self.state.layout.held_by(id).count(),
             format_versions: self.state.layout.servers.get(&id).and_then(|it| it.versions),
+            format_level: report.filter(|it| it.started).map(|it| it.level),
             cores_busy: report.map_or(0.0, |report| report.vitals.cores_busy),
             reads_per_s: report.map_or(0.0, |report| report.vitals.reads_per_s),
             memory_bytes: report.map_or(0, |report| report.memory_bytes),

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use shoal_catalog::{ClusterId, Cursors};
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_client::CatalogClient;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_protocol::{Channel, Dialer};
 use shoal_wire::Wire;
 use tokio::sync::watch;
@@ -44,6 +44,7 @@ pub(crate) struct Peers {
     name: String,
     /// The format version that the cluster is known to use, or zero.
     version_in_use: Arc<AtomicU8>,
+    level_in_use: Arc<AtomicU8>,
     charter: Arc<OnceLock<ClusterIdentity>>,
     /// The cluster that this server must leave its own for.
     successor: watch::Sender<Option<ClusterIdentity>>,
@@ -94,6 +95,7 @@ impl Peers {
             own,
             name,
             version_in_use,
+            level_in_use: Arc::default(),
             charter,
             successor,
             known,
@@ -287,9 +289,10 @@ impl Peers {
         Ok(messages.scan((), move |(), message| ready(open(message))).boxed())
     }
 
-    /// From now on, talks only to servers that support this format version, which the cluster uses, or
-    /// a later one.
-    pub fn require_version(&self, version: u8) {
+    /// From now on, talks only to servers that support this format version and this level, which the cluster uses, or
+    /// later ones.
+    pub fn require_version(&self, (version, level): (u8, Level)) {
+        self.level_in_use.fetch_max(level.0, Ordering::Relaxed);
         self.version_in_use.fetch_max(version, Ordering::Relaxed);
     }
 
@@ -308,6 +311,7 @@ impl Peers {
             name: self.name.clone(),
             past: self.known.encode(u64::MAX),
             claim: Bytes::new(),
+            level: Level::own().0.into(),
         }
     }
 
@@ -316,11 +320,18 @@ impl Peers {
     /// `greeting`.
     pub fn unseal(&self, envelope: Envelope, greeting: bool) -> Result<Bytes, Status> {
         let past = Past::of(&envelope);
-        let Envelope { oldest_version, newest_version, cluster, body, name, .. } = envelope;
+        let Envelope { oldest_version, newest_version, cluster, body, name, level, .. } = envelope;
         let [oldest, newest] =
             [oldest_version, newest_version].map(|it| it.try_into().unwrap_or(u8::MAX));
         let (theirs, own) = (Versions { oldest, newest }, self.versions());
         if !theirs.overlaps(own) {
+            let message =
+                format!("a server with {theirs} met one that needs {own}; upgrade the older one");
+            return Err(Status::failed_precondition(message));
+        }
+        let (theirs, own) =
+            (Level::from_proto(level), Level(self.level_in_use.load(Ordering::Relaxed)));
+        if theirs < own {
             let message =
                 format!("a server with {theirs} met one that needs {own}; upgrade the older one");
             return Err(Status::failed_precondition(message));

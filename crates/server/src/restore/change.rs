@@ -303,7 +303,7 @@ mod tests {
             let dir = tempfile::tempdir().unwrap();
             let (folder, mut new, _) = changing(dir.path(), Pending::Discard);
             new.predecessors.retain(|_| is_restore);
-            folder.remember_version(Versions::own().newest).unwrap();
+            folder.remember_version((Versions::own().newest, Default::default())).unwrap();
             complete(&folder, ADDRESS, &new).unwrap();
             assert_eq!(folder.version().unwrap().is_some(), is_restore);
         }

@@ -44,6 +44,7 @@ impl Import for Server {
             servers: root.layout.roster().count() as u32,
             memory_bytes: self.memory_for_readers(&root.layout),
             format: root.layout.format.unwrap_or_default().into(),
+            level: root.layout.level().0.into(),
             fingerprint: state.as_ref().and_then(|it| Some(it.layout.graph.as_ref()?.fingerprint)),
             partitions: state.as_ref().and_then(|it| Some(it.schema()?.partitions)),
             committed: state.is_some_and(|state| state.newest() >= Epoch::IMPORT),

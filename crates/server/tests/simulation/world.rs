@@ -247,6 +247,7 @@ impl Process {
                             after,
                             zone: None,
                             versions: shoal_protocol::version::Versions::own(),
+                            level: shoal_protocol::version::Level::own(),
                             memory_bytes: shoal_graph::Memory::AMPLE.total_bytes,
                         },
                         deadline,
