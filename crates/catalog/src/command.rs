@@ -366,8 +366,8 @@ pub enum Command {
 shoal_wire::oneof! {
     Command {
         1: Found { 1: cluster, 2: addresses }, 2: Restore { 1: cluster, 2: overruled },
-        3: Add { 1: address }, 4: Start { 1: server, 2: after, 3: zone, 4: versions, 5: memory_bytes, 1360: level },
-        5: Upgrade, 360: RaiseLevel { 1: level, 2: runs },
+        3: Add { 1: address }, 4: Start { 1: server, 2: after, 3: zone, 4: versions, 5: memory_bytes, 1390: level },
+        5: Upgrade, 390: RaiseLevel { 1: level, 2: runs },
         6: SetSilent { 1: server, 2: silent }, 7: SetShortOfSpace { 1: by, 2: short },
         8: SetStanding { 1: server, 2: standing }, 9: BeginImport { 1: schema, 2: fingerprint, 3: width },
         10: CommitImport { 1: graph, 2: partitions, 3: edges }, 11: AbortImport(1: it),

@@ -53,7 +53,7 @@ shoal_wire::message! {
     Layout {
         1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
         8: servers, 9: graph, 10: pins, 15: overruled, 80: dated_from, 220: swapped_out_at,
-        1250: restored_epoch, 1360: levels
+        1250: restored_epoch, 1390: levels
     }
 }
 

@@ -51,7 +51,7 @@ pub(crate) struct Counters {
     pub level: Level,
 }
 shoal_wire::message! {
-    Counters { 1: format, 2: position, 3: horizon, 4: nodes, 5: edges, 6: dated_from, 1360: level }
+    Counters { 1: format, 2: position, 3: horizon, 4: nodes, 5: edges, 6: dated_from, 1390: level }
 }
 
 impl Note {

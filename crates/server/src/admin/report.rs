@@ -45,7 +45,7 @@ pub(crate) struct Report {
 shoal_wire::message! {
     Report {
         1: started, 2: waiting, 3: seats, 4: replicas, 5: memory_bytes, 6: memory_limit_bytes,
-        7: free_bytes, 8: reserve_bytes, 9: vitals, 360: level, 361: run
+        7: free_bytes, 8: reserve_bytes, 9: vitals, 390: level, 391: run
     }
 }
 
