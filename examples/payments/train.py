@@ -74,7 +74,7 @@ def batches(model, graph, payments, with_time, **options):
         yield model(x[payer][src], x[payee][dst], amount), data[pays].edge_label
 
 
-def train(graph, payments, with_time, passes, seed):
+def train(graph, payments, with_time, passes, seed, **order):
     torch.manual_seed(seed)
     model = Model(graph)
     optimizer = torch.optim.Adam(model.parameters(), lr=0.005)
@@ -82,7 +82,8 @@ def train(graph, payments, with_time, passes, seed):
         # Each pass takes all the frauds, and a fifth of the honest payments.
         honest = payments[~payments["fraud"]].sample(frac=0.2, random_state=number)
         some = payments[payments["fraud"] | payments.index.isin(honest.index)]
-        for scores, labels in batches(model, graph, some, with_time, shuffle=True, seed=number):
+        options = {"shuffle": True, "seed": number, **order}
+        for scores, labels in batches(model, graph, some, with_time, **options):
             optimizer.zero_grad()
             F.binary_cross_entropy_with_logits(scores, labels).backward()
             optimizer.step()

@@ -9,7 +9,7 @@ and not `Generator`.
 import hashlib
 import struct
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -52,36 +52,33 @@ def deal_by_owner(
     ranks: Sequence[int],
     hosts: Sequence[Sequence[int]],
     slices: NDArray[np.int64] | None = None,
+    cursors: NDArray[np.integer] | None = None,
 ) -> list[Share]:
     """Gives each of `ranks` a share of `order` whose seeds come from few partitions.
 
     Partitions that have a replica on the rank's own host are preferred.
 
     `owners` is the partition of each seed, and `hosts` lists the partitions on each rank's host.
-    A share keeps the order of `order`. If that is `by_slice`, each slice is dealt evenly.
+    A share keeps the order of `order`. If that is `by_slice`, each slice is dealt evenly. If
+    `cursors` has a cursor for each place of `order`, all this is done within each cursor's places.
     """
-    world_size = len(hosts)
-    by_owner = np.argsort(owners[order], kind="stable")
-    counts = np.bincount(owners[order], minlength=max(max(h, default=0) for h in hosts) + 1)
-    wanted = [len(range(other, len(order), world_size)) for other in range(world_size)]
-    runs = _take_runs(counts.tolist(), wanted, hosts)
-
-    takers = np.empty(len(order), np.int32)
-    for rank, taken in enumerate(runs):
-        for run in taken:
-            takers[by_owner[run]] = rank
-    if slices is not None:
-        # In each slice, a rank that has too many seeds passes some on to the ranks beside it.
-        in_order, evenly = slices[order], np.arange(len(order)) % world_size
-        takers[np.lexsort((takers, in_order))] = evenly[np.lexsort((evenly, in_order))]
-
-    def share_of(rank: int) -> NDArray[np.int64]:
-        return order[np.flatnonzero(takers == rank)]
+    world_size, dealt = len(hosts), np.empty_like(order)
+    cursors = np.zeros(len(order), np.int8) if cursors is None else cursors
+    groups = [np.flatnonzero(cursors == it) for it in np.flatnonzero(np.bincount(cursors))]
+    for places in groups:
+        own, evenly = order[places], (places % world_size).astype(np.int32)
+        # A rank that keeps to another cursor must not claim this one's partitions.
+        among = np.unique(evenly).tolist() if len(groups) > 1 else list(range(world_size))
+        takers = _takers(owners[own], np.bincount(evenly, minlength=world_size), hosts, among)
+        if slices is not None:
+            # In each slice, a rank that has too many seeds passes some on to the ranks beside it.
+            takers[np.lexsort((takers, slices[own]))] = evenly[np.lexsort((evenly, slices[own]))]
+        dealt[places[np.argsort(evenly, kind="stable")]] = own[np.argsort(takers, kind="stable")]
 
     # A rank that is one seed short is padded with one of rank 0's. Rank 0 itself is never short, so
     # no rank is padded with a seed that it already has.
-    spare = share_of(0)
-    return [_padded(share_of(rank), order, rank, world_size, spare) for rank in ranks]
+    spare = dealt[::world_size]
+    return [_padded(dealt[rank::world_size], order, rank, world_size, spare) for rank in ranks]
 
 
 def is_whole(order: NDArray[np.int64], count: int) -> bool:
@@ -89,12 +86,11 @@ def is_whole(order: NDArray[np.int64], count: int) -> bool:
     return len(order) == count and bool(np.bincount(order, minlength=count).all())
 
 
-def arranged(shares: list[Share], order: NDArray[np.int64]) -> list[Share]:
-    """The shares, each in the order of `order`, which has no repeats. The padding stays last."""
+def arranger(order: NDArray[np.int64]) -> Callable[[NDArray[np.int64]], NDArray[np.int64]]:
+    """A function that puts some of the seeds in the order of `order`, which has no repeats."""
     place = np.empty(order.max(initial=-1) + 1, np.int64)
     place[order] = np.arange(len(order))
-    split = [np.split(it.positions, [len(it.positions) - it.padding]) for it in shares]
-    return [Share(np.append(order[np.sort(place[own])], last), len(last)) for own, last in split]
+    return lambda own: order[np.sort(place[own])]
 
 
 def extended(share: Share, count: int, added: NDArray[np.int64], rank: int, ranks: int) -> Share:
@@ -153,6 +149,23 @@ def _padded(
         return Share(mine, 0)
     spare = order if spare is None else spare
     return Share(np.append(mine, spare[(rank - full_shares) % len(spare)]), 1)
+
+
+def _takers(
+    owners: NDArray[np.integer],
+    wanted: NDArray[np.integer],
+    hosts: Sequence[Sequence[int]],
+    among: list[int],
+) -> NDArray[np.int32]:
+    """For the seeds of these partitions, a rank `among` some. Each takes as many as it `wanted`."""
+    by_owner = np.argsort(owners, kind="stable")
+    counts = np.bincount(owners, minlength=max(max(h, default=0) for h in hosts) + 1)
+    runs = _take_runs(counts.tolist(), wanted[among].tolist(), [hosts[it] for it in among])
+    takers = np.empty(len(owners), np.int32)
+    for rank, taken in zip(among, runs, strict=True):
+        for run in taken:
+            takers[by_owner[run]] = rank
+    return takers
 
 
 def _take_runs(

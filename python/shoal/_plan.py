@@ -15,7 +15,7 @@ from typing import Any, Literal, NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _checks, _dealing, _native, _seeds, _times
+from . import _checks, _cursors, _dealing, _native, _seeds, _times
 from ._checks import Ids
 from ._course import Course, Place, Progress
 from ._inputs import Nodes, digest
@@ -95,6 +95,7 @@ class Plan:
         seed: int,
         locality: bool | Literal["community"],
         time_slice: Any = None,
+        time_cursors: int | None = None,
     ) -> None:
         self.inputs, self.course = inputs, Course()
         self.batch_size = _checks.integer("batch_size", batch_size, 1)
@@ -112,6 +113,11 @@ class Plan:
         self.time_slice = _times.slice_length(
             time_slice, inputs.times is not None, inputs.graph.time_unit
         )
+        has_slices = self.time_slice is not None
+        self.time_cursors = _cursors.number(time_cursors, has_slices, self.shuffle)
+        self._are_cursors_chosen = time_cursors is not None
+        # Whether it has resumed a job that began before there were cursors, and so keeps to one.
+        self._is_before_cursors = False
         self._read_communities(inputs.graph)
         self.join(job)
         if self.is_shared:
@@ -197,6 +203,7 @@ class Plan:
             "hosts": self._hosts_at(start),
             "drawn": drawn,
             "managed_epoch": self._managed_epoch,
+            "time_cursors": None if self._is_before_cursors else self.time_cursors,
         }
 
     def restore(self, state: Mapping[str, Any]) -> None:
@@ -223,9 +230,22 @@ class Plan:
                     f"the state is of a loader with other {name} ({theirs}, not"
                     f" {own}): build this one alike, or start a whole pass with set_epoch(){advice}"
                 )
+        self._restore_cursors(state.get("time_cursors"))
         self.seed, self._resumed = state["seed"], dict(state) if place.step else {}
         self._listings = listings
         self.course.resume(place, state.get("is_sure", True))
+
+    def _restore_cursors(self, saved: int | None) -> None:
+        """A state that names no number of cursors has one, and a default gives way to that."""
+        own, has_slices = self.time_cursors, self.time_slice is not None
+        if not self._are_cursors_chosen:
+            own = 1 if saved is None else _cursors.number(None, has_slices, self.shuffle)
+        if has_slices and own != (theirs := saved or 1):
+            raise InvalidArgument(
+                f"the state is of a loader with other time_cursors ({theirs}, not {own}): pass"
+                f" time_cursors={theirs}, or start a whole pass with set_epoch()"
+            )
+        self.time_cursors, self._is_before_cursors = own, saved is None
 
     def layout(self) -> list[str | None]:
         """Digests of what the graph has said that the deal depends on."""
@@ -270,23 +290,34 @@ class Plan:
             first = _dealing.shuffled(len(order), _dealing.derive(self.seed, 0))
             first = first if len(order) == len(self.inputs) else np.sort(order)[first]
             dealt = _dealing.by_slice(first, slices)
+        size = job.world_size if job.shares_inputs else 1
+        cursors = _cursors.of_places(len(order), self.time_cursors, size)
+        dealt = dealt if self.time_cursors == 1 else _cursors.woven(dealt, cursors)
         if not job.shares_inputs:
-            shares = [_dealing.Share(order, 0)]
+            shares = [_dealing.Share(dealt, 0)]
         elif communities is None:
-            shares = [_dealing.deal(dealt, rank, job.world_size) for rank in ranks]
+            shares = [_dealing.deal(dealt, rank, size) for rank in ranks]
         else:
-            hosts = self._hosts_at(start) or [[]] * job.world_size
-            shares = _dealing.deal_by_owner(dealt, self._owners(communities), ranks, hosts, slices)
-        if is_fixed:
-            shares = _dealing.arranged(shares, order)
-        if communities is None or self.locality != "community":
-            return shares
+            hosts, owners = self._hosts_at(start) or [[]] * size, self._owners(communities)
+            shares = _dealing.deal_by_owner(dealt, owners, ranks, hosts, slices, cursors)
+        arrange = _dealing.arranger(order) if is_fixed else None
         is_random = self.shuffle or self.sampler is not None
-        seeds = [_dealing.derive(self.seed, number, rank) if is_random else None for rank in ranks]
-        return [
-            _dealing.by_community(share, communities, self.batch_size, seed, slices)
-            for share, seed in zip(shares, seeds, strict=True)
-        ]
+
+        def in_order(share: _dealing.Share, rank: int) -> _dealing.Share:
+            places = cursors[rank % size :: size]
+            share = _cursors.reordered(share, places, arrange) if arrange else share
+            if communities is None or self.locality != "community":
+                return share
+            seed = _dealing.derive(self.seed, number, rank) if is_random else None
+
+            def by_community(own: Ids) -> Ids:
+                part = max(round(self.batch_size * len(own) / len(places)), 1)
+                whole = _dealing.Share(own, 0)
+                return _dealing.by_community(whole, communities, part, seed, slices).positions
+
+            return _cursors.reordered(share, places, by_community)
+
+        return [in_order(share, rank) for share, rank in zip(shares, ranks, strict=True)]
 
     def _home(self, share: _dealing.Share) -> int | None:
         """The partition that most of a share belongs to, if the inputs are dealt by partition."""
@@ -382,9 +413,8 @@ class Plan:
         drawn = of.drawn if of.is_coupled or _seeds.is_constant(self.sampler) else None
         order = (drawn, is_reordered and self.seed, of.is_coupled and of.start.number)
         sizes = (len(self.inputs), self.job.world_size, of.start.step)
-        facts = repr(
-            [order, sizes, self.layout(), self._hosts_at(of.start), self._describe_slices()]
-        )
+        slices = (self._describe_slices(), self.time_cursors)
+        facts = repr([order, sizes, self.layout(), self._hosts_at(of.start), slices])
         return int(digest(np.frombuffer(facts.encode(), np.uint8)), 16)
 
     def _describe_listing(self, resumed: Mapping[str, Any]) -> dict[str, Any] | None:

@@ -51,6 +51,9 @@ class Loader:
             PyTorch's `WeightedRandomSampler` does.
         time_slice: A length of time, such as `"1d"`. Each pass then takes the seeds slice by
             slice, in order of `input_time`, and `shuffle` or `sampler` orders each slice.
+        time_cursors: With `time_slice`, cuts the slices into this many runs with equal numbers of
+            seeds. Each run moves forward, and every step has an equal share of each, counted over
+            all ranks. The default is 4 with `shuffle`, since one makes a worse model, and else 1.
         drop_last: Whether to leave out a last batch that is not full.
         seed: Fixes the order and the draws of every pass. All ranks must pass the same.
         rank, world_size: This trainer's place among those that share the seeds. Each gets the same
@@ -98,6 +101,7 @@ class Loader:
         # It is off because a batch is then no longer a random sample of all seeds. Turn it on if
         # `batch.stats["disk_reads"]` is high. journal/time-slices.md has the gain.
         time_slice: Any = None,
+        time_cursors: int | None = None,
         # This gives every batch the same number of seeds. The gain was not measured. It is off, as
         # in PyTorch, because it leaves seeds out. Turn it on if a small batch upsets the model. It
         # has no journal entry of its own: journal/loader.md covers passes.
@@ -173,6 +177,7 @@ class Loader:
             seed=seed,
             locality=locality,
             time_slice=time_slice,
+            time_cursors=time_cursors,
         )
         depth = _prefetch.Depth(prefetch)
         self.fetcher = Fetcher(inputs, sampling, features, groups, dtype, depth, retry_for)

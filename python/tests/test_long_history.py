@@ -63,7 +63,7 @@ def graph(tmp_path_factory):
 def test_ranks_take_each_slice_together_and_each_seed_once(graph, locality):
     times = np.random.default_rng(0).integers(DAYS * DAY, size=NODES - 1)
     options = {"input_time": times, "time_slice": DAY, "shuffle": True, "batch_size": 16}
-    options |= {"locality": locality, "world_size": 3}
+    options |= {"locality": locality, "world_size": 3, "time_cursors": 1}
     loaders = [shoal.Loader(graph, [2], IDS[1:], rank=rank, **options) for rank in range(3)]
     orders = []
     for _ in range(2):
@@ -90,10 +90,10 @@ def test_a_sliced_pass_resumes_and_other_slices_are_refused(graph):
         options = {"input_time": IDS[::-1] // 10, "shuffle": True, "batch_size": 100} | more
         return shoal.Loader(graph, [], IDS, features=False, **options)
 
-    first = loader(time_slice=DAY)
+    first = loader(time_slice=DAY, time_cursors=1)
     batches = iter(first)
     assert set(next(batches).input_id) == set(IDS[-100:])
-    state, resumed = first.state_dict(), loader(time_slice=DAY)
+    state, resumed = first.state_dict(), loader(time_slice=DAY, time_cursors=1)
     resumed.load_state_dict(state)
     assert [it.input_id.tolist() for it in resumed] == [it.input_id.tolist() for it in batches]
     for other in loader(time_slice=2 * DAY), loader():

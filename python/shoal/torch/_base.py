@@ -213,6 +213,7 @@ class BaseLoader:
         inputs, settings = _describe_inputs(plan, self._may_list_again)
         names = ("batch_size", "shuffle", "drop_last", "locality", "seed", "time_slice")
         settings |= {"balance": self._is_balanced, **{name: getattr(plan, name) for name in names}}
+        settings["time_cursors"] = plan.time_cursors
         settings["their graphs"] = str(graph.history)
         settings["split"] = _seeds.splits(plan.sampler)
         local = graph.local_partitions() if plan.locality else []
