@@ -60,6 +60,18 @@ pub fn prefetch_all<'a, T>(
     prefetcher.fetch();
 }
 
+/// The items, each given once `fetch` has been called for a few dozen later ones.
+///
+/// Where a short loop uses each line, this overlaps that work with the misses, which [`prefetch_all`] does not.
+#[inline(always)]
+pub fn prefetched<T: Copy>(items: &[T], fetch: impl Fn(T)) -> impl ExactSizeIterator<Item = T> {
+    items.iter().take(IN_FLIGHT).for_each(|&item| fetch(item));
+    items.iter().enumerate().map(move |(at, &item)| {
+        items.get(at + IN_FLIGHT).inspect(|&&later| fetch(later));
+        item
+    })
+}
+
 /// # Safety
 /// A byte must be readable at each address.
 #[inline(never)]

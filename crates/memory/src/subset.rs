@@ -27,10 +27,47 @@ impl<const N: usize> Subset<N> {
     /// Keeps only the numbers for which `keep` returns true.
     #[inline(always)]
     pub fn retain(&mut self, mut keep: impl FnMut(usize) -> bool) {
-        for at in 0..std::mem::take(&mut self.len) {
-            let number = self.members[at].into();
-            self.add_if(keep(number), number);
+        let (members, mut kept) = (&mut self.members[..self.len], 0);
+        for at in 0..members.len() {
+            let number = members[at];
+            members[kept] = number;
+            kept += usize::from(keep(number.into()));
         }
+        self.len = kept;
+    }
+
+    /// Takes one step of each of the `searches` that it has, and keeps those that go on. A step has two halves:
+    /// `aim` prefetches a few cache lines, and `read` uses them. Other searches' halves lie between the two.
+    #[inline(always)]
+    pub fn step<T>(
+        &mut self,
+        searches: &mut [T],
+        aim: impl Fn(&mut T),
+        read: impl Fn(&mut T) -> bool,
+    ) {
+        const LEAD: usize = 12;
+        let (members, mut kept) = (&mut self.members[..self.len], 0);
+        for at in 0..members.len() + LEAD {
+            if let Some(&number) = members.get(at) {
+                aim(&mut searches[usize::from(number)]);
+            }
+            if let Some(&number) = members.get(at.wrapping_sub(LEAD)) {
+                members[kept] = number;
+                kept += usize::from(read(&mut searches[usize::from(number)]));
+            }
+        }
+        self.len = kept;
+    }
+
+    /// The indices of the items that pass a test, and those of the others.
+    #[inline(always)]
+    pub fn partition<T>(items: &[T], test: impl Fn(&T) -> bool) -> [Self; 2] {
+        let ([mut passed, mut failed], mut count) = ([[0; N]; 2], 0);
+        for (at, item) in items.iter().enumerate() {
+            (passed[count], failed[at - count]) = (at as u16, at as u16);
+            count += usize::from(test(item));
+        }
+        [Self { members: passed, len: count }, Self { members: failed, len: items.len() - count }]
     }
 
     /// Whether it has no number.
@@ -40,7 +77,7 @@ impl<const N: usize> Subset<N> {
 
     /// Its numbers.
     #[inline(always)]
-    pub fn iter(&self) -> impl Iterator<Item = usize> {
+    pub fn iter(&self) -> impl Iterator<Item = usize> + Clone {
         self.members[..self.len].iter().map(|&number| number.into())
     }
 }

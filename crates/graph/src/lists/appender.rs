@@ -162,7 +162,7 @@ impl Appender {
                 let (live, node) = lists.find(slot);
                 live.tails.push(
                     &mut self.written[lists.index_of(slot)].filled,
-                    (node, live.place(node).bounds),
+                    (slot, node, live.place(node).bounds),
                     (record.epoch, new.neighbors[index]),
                     (&new.edges, index, &self.schema),
                 );

@@ -16,15 +16,11 @@ use super::sealed::shelf::Shelves;
 use super::stripe::{NARROW_BYTES, data_bytes};
 use super::writer::{ListsWriter, Plan};
 use crate::disk::folder::FileSet;
-use crate::machine::prefetch;
 use crate::nodes::life::Readable;
 use crate::{EdgeData, Epoch, Handle, Repeats, StoreError};
 
 /// A long list is copied this many entries at a time.
 const PIECE_ENTRIES: u64 = 1 << 14;
-
-/// How many slots ahead the tails are prefetched.
-const AHEAD: u32 = 8;
 
 /// The bytes needed to store a neighbor, given the bitwise OR of all the handles.
 pub(crate) fn width_for(neighbor_bits: u64) -> u8 {
@@ -76,7 +72,7 @@ pub(crate) fn most_kept(
         });
         list.len - expired + held.sum::<u64>().min(expired)
     };
-    (0..nodes).map(kept).sum()
+    old.walk(0..nodes).map(kept).sum()
 }
 
 impl<'a> Merge<'a> {
@@ -103,9 +99,7 @@ impl<'a> Merge<'a> {
         merger: &mut impl Merger,
     ) -> Result<(), StoreError> {
         let first = old.stripe.layout.first;
-        for node in 0..end - first {
-            prefetch(old.place(node + 2 * AHEAD).record());
-            old.place(node + AHEAD).tail().entry_word(0).inspect(|&first| prefetch(first));
+        for node in old.walk(0..end - first) {
             self.add_list(old, node, &old.list(node, self.epoch), writer, merger)?;
         }
         Ok(())
@@ -206,7 +200,7 @@ impl<'a> Merge<'a> {
                 self.neighbors.clear();
                 self.edges.clear();
                 for position in range.start..end {
-                    let address = list.tail.address(position - list.in_stripe);
+                    let address = list.tail.address_in_order(position - list.in_stripe);
                     self.neighbors.push(tails.neighbor(address));
                     if schema.timed.is_some() {
                         self.edges.push_time(tails.own_time(address), tails.time(address));

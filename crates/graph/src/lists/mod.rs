@@ -50,6 +50,7 @@ use self::list::Place;
 use self::stripe::Stripe;
 use self::tails::{Filled, Tails};
 use crate::Schema;
+use crate::machine::prefetch_all;
 use crate::price::Owed;
 
 /// Between one power of two and the next, the slots fall into `1 << BUCKET_BITS` buckets.
@@ -82,6 +83,8 @@ pub(crate) struct Lists {
     pub stripes: Vec<LiveStripe>,
     /// Whether any stripe has a late entry.
     pub has_late: bool,
+    /// Whether any stripe leaves some of its nodes [unlisted](starts).
+    has_ranks: bool,
     stripe_of_bucket: Box<[u16; BUCKETS]>,
 }
 
@@ -93,7 +96,8 @@ impl Lists {
             stripe_of_bucket[bucket_of(live.stripe.layout.first)..].fill(index as u16);
         }
         let has_late = stripes.iter().any(|live| live.stripe.late.count() > 0);
-        Self { stripes, has_late, stripe_of_bucket }
+        let has_ranks = stripes.iter().any(|live| live.stripe.starts.rank_word(0).is_some());
+        Self { stripes, has_late, has_ranks, stripe_of_bucket }
     }
 
     /// The same lists, with a run of stripes replaced by others for the same slots.
@@ -118,6 +122,35 @@ impl Lists {
     pub fn place(&self, slot: u32) -> Place<'_> {
         let (live, node) = self.find(slot);
         live.place(node)
+    }
+
+    /// The slots of a run of stripes. The last stripe has all that may yet be used.
+    pub fn slots_of(&self, Range { start, end }: Range<usize>) -> Range<u32> {
+        let first = |at: usize| self.stripes.get(at).map_or(u32::MAX, |it| it.stripe.layout.first);
+        first(start)..first(end)
+    }
+
+    /// As [`LiveStripe::walk`], for the slots of any stripes.
+    pub fn walk(&self, Range { start, end }: Range<u32>) -> impl Iterator<Item = u32> {
+        (self.index_of(start)..=self.index_of(end.saturating_sub(1))).flat_map(move |index| {
+            let (live, next) = (&self.stripes[index], self.stripes.get(index + 1));
+            let first = live.stripe.layout.first;
+            let end = next.map_or(end, |next| end.min(next.stripe.layout.first));
+            live.walk(start.max(first) - first..end - first).map(move |node| first + node)
+        })
+    }
+
+    /// Prefetches what [`Lists::place`] reads for a few hundred slots. That is nothing, unless most lists of some stripe
+    /// are empty, as they are once they have been sealed.
+    pub fn prefetch_places(&self, slots: impl Iterator<Item = u32>) {
+        if !self.has_ranks {
+            return;
+        }
+        prefetch_all(slots, |slot, fetch| {
+            let (live, node) = self.find(slot);
+            fetch.add(live.stripe.starts.rank_word(node));
+            fetch.add(live.tails.line_word(node));
+        });
     }
 
     /// What they have yet to take, if their tails are so `filled` and the table has this many `slots`.

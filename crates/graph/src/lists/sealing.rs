@@ -3,6 +3,7 @@
 //! Like a merge, it reads the lists at one epoch while later ones are being applied. One step writes one segment at
 //! most, which may take in the small ones just before it.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use super::Lists;
@@ -70,6 +71,24 @@ impl Needs<'_> {
     }
 }
 
+/// The clocks of the epochs that were last asked about. Sealing asks for each entry, and the timeline is slow to search.
+pub(crate) struct Clocks(Vec<Cell<Option<(Epoch, Time)>>>);
+
+impl Clocks {
+    const MOST: usize = 1 << 14;
+
+    pub fn new(timeline: &Timeline) -> Self {
+        Self(vec![Cell::new(None); (2 * timeline.moments().len()).min(Self::MOST)])
+    }
+
+    fn get(&self, epoch: Epoch, search: impl FnOnce() -> Time) -> Time {
+        let cell = &self.0[epoch.0 as usize % self.0.len()];
+        let clock = cell.get().filter(|it| it.0 == epoch).map_or_else(search, |it| it.1);
+        cell.set(Some((epoch, clock)));
+        clock
+    }
+}
+
 /// One step of sealing.
 pub(crate) struct Sealing<'a> {
     pub schema: &'a Schema,
@@ -77,6 +96,7 @@ pub(crate) struct Sealing<'a> {
     pub lists: &'a Lists,
     pub epoch: Epoch,
     pub needs: Needs<'a>,
+    pub clocks: Clocks,
     /// The shelf's slots, and the shelf as it is.
     pub slots: Range<u32>,
     pub old: Option<&'a Shelf>,
@@ -135,11 +155,12 @@ impl<'a> Sealing<'a> {
         // The entries of retained epochs may be tied, which widens all others. So they wait, unless they are many.
         let settled = self.needs.clock(self.needs.readable.epochs.horizon());
         let count = |before| {
-            self.slots.clone().map(|it| self.unsealed(it, before).1.count()).sum::<usize>()
+            let slots = self.lists.walk(self.slots.clone());
+            slots.map(|it| self.unsealed(it, before).1.count()).sum::<usize>()
         };
         let before = if 4 * count(settled) >= 3 * count(clock) { settled } else { clock };
         let (mut survey, mut scratch) = (Survey::default(), Default::default());
-        for slot in self.slots.clone() {
+        for slot in self.lists.walk(self.slots.clone()) {
             let (list, positions) = self.unsealed(slot, before);
             merger.pace(16);
             self.for_each((slot, &list), positions, &mut scratch, |edge| {
@@ -178,7 +199,7 @@ impl<'a> Sealing<'a> {
         let mut scans =
             Vec::from_iter(absorbed.iter().map(|&(shelf, at)| Scan::new(&shelf.segments[at])));
         let (mut moved, mut times, mut scratch) = <(EntryCount, [Vec<_>; 2], _)>::default();
-        for (node, slot) in (0..).zip(self.slots.clone()) {
+        for (node, slot) in (0..).zip(self.lists.walk(self.slots.clone())) {
             let own = merger.handle(slot);
             let mut push = |edge: Edge| {
                 merger.pace(8 + edge.data.len());
@@ -240,7 +261,7 @@ impl<'a> Sealing<'a> {
             each(Edge { neighbor: entry.neighbor(), known_at, delay, tied_until: Epoch(0), data })?;
         }
         for position in start.max(list.in_stripe)..end {
-            let address = list.tail.address(position - list.in_stripe);
+            let address = list.tail.address_in_order(position - list.in_stripe);
             edges.clear();
             edges.push_time(tails.own_time(address), tails.time(address));
             tails.values(address, self.schema, edges);
@@ -268,7 +289,7 @@ impl<'a> Sealing<'a> {
             let pin =
                 std::iter::from_fn(|| pins.next_if(|it| it.1 <= position)).last().map(|it| it.0);
             if let Some(epoch) = retained.or(pin).filter(|&it| it != lacking.0) {
-                lacking = (epoch, self.needs.clock(epoch));
+                lacking = (epoch, self.clocks.get(epoch, || self.needs.clock(epoch)));
             }
             if lacking.1 == time { lacking.0 } else { Epoch(0) }
         }

@@ -130,6 +130,12 @@ impl Starts {
         if word & bit == 0 { UNLISTED } else { rank }
     }
 
+    /// What [`Starts::rank`] reads. This does not read it.
+    #[inline(always)]
+    pub fn rank_word(&self, node: u32) -> Option<&u64> {
+        self.ranks.get(node as usize / 32)
+    }
+
     /// The bounds of a listed list.
     #[inline(always)]
     pub fn bounds(&self, rank: u32) -> Option<Bounds<'_>> {

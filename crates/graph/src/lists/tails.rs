@@ -12,12 +12,14 @@
 //! A list that the stripe does not list has its link here, in a cache line that is made for eight nodes when
 //! the first of them needs it.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use super::sealed::layout::{NARROW_SHELVES, shelf_of, slots_of};
 use super::starts::Bounds;
 use super::stripe::data_bytes;
-use crate::machine::Words;
+use crate::machine::{Words, prefetch_far};
 use crate::{EdgeData, Epoch, Handle, Schema, Time, mix};
 
 /// The entries in the first block, and the unit in which the places of blocks are counted.
@@ -44,6 +46,9 @@ pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
 /// As long as the tails have no more entries than this, the next epoch's entries are sure to fit,
 /// however they fall into tails and blocks.
 pub(crate) const MOST_ENTRIES: u64 = 1 << 29;
+
+/// A loop over a tail prefetches this many entries ahead.
+const AHEAD: u64 = 16;
 
 /// The links in a cache line.
 const LINE_LINKS: u32 = 8;
@@ -80,8 +85,9 @@ pub(crate) struct Filled {
     pub late: u64,
     /// The bitwise OR of all the neighbors, from which compaction learns how many bytes each needs.
     pub neighbor_bits: u64,
-    /// The sum of the [`digest`] of every entry.
-    checksum: u64,
+    /// The sum of the [`digest`] of every entry, for each of the first shelves and then for all the rest. The first
+    /// are sealed most often, and that checks only their own lists.
+    checksums: [u64; NARROW_SHELVES as usize],
     units: u64,
     spines: u64,
     tails: u64,
@@ -93,14 +99,27 @@ pub(crate) struct Filled {
 impl Filled {
     /// Makes every later [check](Tails::is_intact) of the tails fail.
     pub fn spoil(&mut self) {
-        self.checksum = mix(self.checksum ^ 1);
+        self.checksums = self.checksums.map(|it| mix(it ^ 1));
     }
+
+    /// All the slots that share a checksum with any of these.
+    pub fn checked_with(slots: Range<u32>) -> Range<u32> {
+        let [first, last] = [slots.start, slots.end.saturating_sub(1)].map(checksum_of);
+        let of = |checksum: usize| slots_of(checksum as u32, u32::MAX);
+        of(first).start..if last == checksum_of(u32::MAX) { u32::MAX } else { of(last).end }
+    }
+}
+
+/// Which of the checksums covers a slot.
+#[inline(always)]
+fn checksum_of(slot: u32) -> usize {
+    shelf_of(slot).min(NARROW_SHELVES - 1) as usize
 }
 
 /// Begins the digest of an entry with its place and its epoch. Its words are then mixed in.
 #[inline(always)]
-fn digest(node: u32, position: u64, epoch: Epoch) -> u64 {
-    mix(u64::from(node) << 32 ^ position) ^ mix(!epoch.0)
+fn digest(slot: u32, position: u64, epoch: Epoch) -> u64 {
+    mix(u64::from(slot) << 32 ^ position) ^ mix(!epoch.0)
 }
 
 /// The block that holds a position, and how far into it.
@@ -156,6 +175,12 @@ impl Tails {
         let line = (self.lines.get((group / 2).into()) >> (group % 2 * 32)) as u32;
         let link = u64::from(line) * u64::from(LINE_LINKS) + u64::from(node % LINE_LINKS);
         Bounds::empty(self.links.word(link).filter(|_| line > 0).unwrap_or(&NO_LINK))
+    }
+
+    /// What [`Tails::unlisted`] reads. This does not read it.
+    #[inline(always)]
+    pub fn line_word(&self, node: u32) -> Option<&AtomicU64> {
+        self.lines.word((node / LINE_LINKS / 2).into())
     }
 
     /// Where the record of a list's tail is. This reads the list's link, but not the record.
@@ -219,13 +244,13 @@ impl Tails {
         out.attrs.truncate(end);
     }
 
-    /// Appends an entry, whose other values are the `index`th of `edges`. The count is stored last,
-    /// so whoever sees it sees the entry and its block.
+    /// Appends an entry to the `list` of a slot, which is the stripe's `node`th. Its other values are the `index`th of
+    /// `edges`. The count is stored last, so whoever sees it sees the entry and its block.
     #[inline]
     pub fn push(
         &self,
         filled: &mut Filled,
-        (node, list): (u32, Bounds),
+        (slot, node, list): (u32, u32, Bounds),
         (epoch, neighbor): (Epoch, Handle),
         (edges, index, schema): (&EdgeData, usize, &Schema),
     ) {
@@ -248,7 +273,7 @@ impl Tails {
             }
             filled.late += 1;
         }
-        let mut digest = digest(node, tail.count(), epoch) ^ delay;
+        let mut digest = digest(slot, tail.count(), epoch) ^ delay;
         let mut set = |at, word| {
             self.entries.set(at, word);
             digest = mix(digest ^ word);
@@ -269,23 +294,29 @@ impl Tails {
         }
         filled.entries += 1;
         filled.neighbor_bits |= neighbor.0;
-        filled.checksum = filled.checksum.wrapping_add(digest);
+        let checksum = &mut filled.checksums[checksum_of(slot)];
+        *checksum = checksum.wrapping_add(digest);
     }
 
-    /// Whether a reader of `epoch` finds, in the tails of all the stripe's `lists`, exactly what was
-    /// appended. `filled` must be as it was at that epoch. Appending may go on meanwhile.
+    /// Whether a reader of `epoch` finds exactly what was appended, in the tails of the `lists` of some slots. Those
+    /// must include all of the stripe's that are [checked with](Filled::checked_with) them. `filled` must be as it was at
+    /// that epoch. Appending may go on meanwhile.
     pub fn is_intact<'a>(
         &self,
-        lists: impl Iterator<Item = Bounds<'a>>,
+        lists: impl Iterator<Item = (u32, Bounds<'a>)>,
         epoch: Epoch,
         filled: &Filled,
     ) -> bool {
-        let (mut entries, mut checksum) = (0, 0_u64);
-        for (node, list) in (0..).zip(lists) {
-            let (has_tail, tail) = (list.tail() > 0, self.of(list));
+        let (mut entries, mut checksums) = (0, filled.checksums.map(|_| None));
+        for (slot, list) in lists {
+            let checksum: &mut u64 = checksums[checksum_of(slot)].get_or_insert(0);
+            if list.tail() == 0 {
+                continue;
+            }
+            let tail = self.of(list);
             let last = tail.last_word().map_or(0, |word| word.load(Acquire));
             let count = || tail.count_at(epoch);
-            if (has_tail && tail.count() == 0)
+            if tail.count() == 0
                 || last >> STAMP_SHIFT != tail.head >> STAMP_SHIFT
                 || count() > filled.entries - entries
             {
@@ -293,13 +324,15 @@ impl Tails {
             }
             entries += count();
             for position in 0..count() {
-                let address = tail.address(position);
+                let address = tail.address_in_order(position);
                 let words = (0..self.entry_words).map(|at| self.entries.get(address + at));
-                let first = digest(node, position, self.epoch(address)) ^ self.delay(address);
-                checksum = checksum.wrapping_add(words.fold(first, |it, word| mix(it ^ word)));
+                let first = digest(slot, position, self.epoch(address)) ^ self.delay(address);
+                *checksum = checksum.wrapping_add(words.fold(first, |it, word| mix(it ^ word)));
             }
         }
-        (entries, checksum) == (filled.entries, filled.checksum)
+        let mut pairs = checksums.iter().zip(filled.checksums);
+        // Every list without a tail has the record with the number zero.
+        self.records.get(0) == 0 && pairs.all(|(found, own)| found.is_none_or(|it| it == own))
     }
 
     /// Makes the line that has the link of an unlisted list.
@@ -372,6 +405,13 @@ impl<'a> Tail<'a> {
         (place * UNIT + offset) * self.tails.entry_words
     }
 
+    /// The same, for a loop over the entries. It prefetches a later one, which may be in another block.
+    #[inline(always)]
+    pub fn address_in_order(&self, position: u64) -> u64 {
+        self.entry_word(position + AHEAD).inspect(|&later| prefetch_far(later));
+        self.address(position)
+    }
+
     /// Whether it is long enough to have a spine.
     #[inline(always)]
     pub fn has_spine(&self) -> bool {
@@ -411,6 +451,9 @@ impl<'a> Tail<'a> {
     /// Counts the entries up to a stamp. It searches back from the end in doubling steps, so the cost
     /// depends on how many entries are newer than the reader, and not on the degree.
     fn search(&self, stamp: u64) -> u64 {
+        if stamp == 0 {
+            return 0;
+        }
         let is_later = |at| self.tails.entries.get(self.address(at)) >> STAMP_SHIFT > stamp;
         // The entries from `high` on are later than the reader, and those before `low` are not.
         let (mut low, mut high, mut step) = (0, self.count() - 1, 1_u64);

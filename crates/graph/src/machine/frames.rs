@@ -5,8 +5,12 @@
 //! moves a frame.
 
 use std::collections::BTreeSet;
+use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
+use std::ptr::{NonNull, null_mut};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
@@ -38,6 +42,8 @@ pub(crate) struct Frames {
     first: u64,
     /// The mapping at `k` holds `2^k` frames.
     mappings: [OnceLock<MmapRaw>; 32],
+    /// Where each of those starts, which a reader can load without a branch.
+    starts: [AtomicPtr<u8>; 32],
     huge_pages: HugePages,
     vacancies: Mutex<Vacancies>,
 }
@@ -71,8 +77,8 @@ impl Vacant<'_> {
 impl Frames {
     pub fn new(row_bytes: usize) -> Self {
         let first = 1 << (FIRST_BYTES / row_bytes.max(1)).max(1).ilog2();
-        let (mappings, huge_pages, vacancies) = Default::default();
-        Self { row_bytes, first, mappings, huge_pages, vacancies }
+        let (mappings, starts, huge_pages, vacancies) = Default::default();
+        Self { row_bytes, first, mappings, starts, huge_pages, vacancies }
     }
 
     /// Takes up to `count` frames, the lowest first, and none with a number over `limit`.
@@ -102,6 +108,22 @@ impl Frames {
     pub unsafe fn get(&self, frame: Frame) -> &[u8] {
         // SAFETY: the frame is mapped, and is not written again until it has been freed.
         unsafe { std::slice::from_raw_parts(self.address(frame.number()), self.row_bytes) }
+    }
+
+    /// The row in a frame, if there is a frame. This does not branch on that.
+    ///
+    /// # Safety
+    /// As for [`Frames::get`].
+    #[inline(always)]
+    pub unsafe fn get_if(&self, frame: Option<Frame>) -> Option<&[u8]> {
+        let number = frame.map_or(0, Frame::number);
+        let (size, offset) = self.place(number.max(1));
+        let start = self.starts[size].load(Acquire);
+        let is_there = (number > 0) & !start.is_null();
+        let start = select_unpredictable(is_there, start.wrapping_add(offset), null_mut());
+        let row = NonNull::new(std::ptr::slice_from_raw_parts_mut(start, self.row_bytes));
+        // SAFETY: as in `get`.
+        row.map(|row| unsafe { row.as_ref() })
     }
 
     /// Makes frames available again. Whole pages above the last one in use go back to the kernel.
@@ -147,14 +169,16 @@ impl Frames {
     #[inline(always)]
     fn place(&self, number: u32) -> (usize, usize) {
         let shifted = u64::from(number) - 1 + self.first;
-        let size = shifted.ilog2();
+        let size = (shifted | 1).ilog2();
         (size as usize % 32, (shifted - (1 << size)) as usize * self.row_bytes)
     }
 
     #[inline(always)]
     fn address(&self, number: u32) -> *mut u8 {
         let (size, offset) = self.place(number);
-        self.mappings[size].get().expect("the frame was taken").as_mut_ptr().wrapping_add(offset)
+        let start = self.starts[size].load(Acquire);
+        assert!(!start.is_null(), "the frame was taken");
+        start.wrapping_add(offset)
     }
 
     #[cold]
@@ -171,7 +195,9 @@ impl Frames {
         // memory and stops at once.
         let memory = memory.unwrap_or_else(|error| panic!("cannot map memory for rows: {error}"));
         self.huge_pages.advise(&memory);
-        memory.into()
+        let memory = MmapRaw::from(memory);
+        self.starts[size].store(memory.as_mut_ptr(), Release);
+        memory
     }
 }
 

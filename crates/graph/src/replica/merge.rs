@@ -216,8 +216,8 @@ impl Replica {
         let work = &mut Writing { saver, table, nodes: &source.nodes, epoch, pacer };
         // The first check keeps the merge from following damaged positions. The second finds what was
         // damaged while it ran.
-        let check =
-            || self.check_lists(&source.lists, stripes.clone(), &source.filled, epoch, slots);
+        let own = source.lists.slots_of(stripes.clone());
+        let check = || self.check_lists(&source.lists, own.clone(), &source.filled, epoch, slots);
         check()?;
         let (layouts, expired) =
             self.write_stripes(source, stripes.clone(), readable, work, &mut files)?;

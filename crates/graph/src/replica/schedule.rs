@@ -31,6 +31,8 @@ const LARGE_SHARE: u64 = 14;
 /// A small partition grows by its size divided by this, but by no more than `SMALL_TAIL_BYTES` on disk.
 const SMALL_SHARE: u64 = 4;
 const SMALL_TAIL_BYTES: u64 = 64 << 20;
+/// Within those bytes, it also grows by this many entries for each sealed list, which has at least 16 on average.
+const SEALED_LIST_GROWTH: u64 = 6;
 
 /// A round lasts for at least this many written entries, since a shorter one would not be worth its
 /// fsyncs.
@@ -40,6 +42,9 @@ const LEAST_ROUND: u64 = 1 << 19;
 /// grown by its size divided by this, and by at least `LEAST_EARLY_BYTES` on disk.
 const EARLY_SHARE: u64 = 32;
 const LEAST_EARLY_BYTES: u64 = 1 << 20;
+
+/// A merge spends about as long on a list, even an empty one, as on this many entries.
+const LIST_COST: u64 = 2;
 
 /// If compaction falls this many rounds behind, applying waits until it has taken a step.
 const MOST_ROUNDS: u64 = 3;
@@ -160,7 +165,8 @@ impl<'a> Schedule<'a> {
             .then(|| self.step(oldest.stripe))
     }
 
-    /// A step for a stripe with copies of sealed entries, if those may be a quarter of all the stripes of its shelves.
+    /// A step for a stripe with copies of sealed entries, if those may be a quarter of what merging all the stripes of
+    /// its shelves costs.
     pub fn mostly_sealed(&self, is_disk_short: bool) -> Option<Work> {
         self.find_stripe(|ListsState { lists, shelves, filled, of_type, .. }| {
             let slots = self.state.nodes[*of_type].slot_count;
@@ -172,7 +178,8 @@ impl<'a> Schedule<'a> {
                     let all = lists.index_of(first.start)..=lists.index_of(last.end - 1);
                     let entries =
                         all.map(|at| lists.stripes[at].stripe.entries.count() + filled[at].entries);
-                    is_disk_short || 4 * copies >= entries.sum()
+                    let cost = entries.sum::<u64>() + LIST_COST * u64::from(end - own.first);
+                    is_disk_short || 4 * copies >= cost
                 })
             })
         })
@@ -279,7 +286,10 @@ impl<'a> Schedule<'a> {
     fn round(&self) -> u64 {
         let size: u64 = self.turns().map(|turn| turn.size).sum();
         let small = SMALL_TAIL_BYTES / entry_bytes(&self.state.schema, 4);
-        (size / LARGE_SHARE).max((size / SMALL_SHARE).min(small)).max(LEAST_ROUND)
+        // Sealed entries are not rewritten, but every round still visits their lists.
+        let sealed = self.state.lists.iter().flat_map(|it| it.shelves.iter());
+        let sealed: u64 = sealed.map(|it| u64::from(it.layout.nodes) * SEALED_LIST_GROWTH).sum();
+        (size / LARGE_SHARE).max((size / SMALL_SHARE + sealed).min(small)).max(LEAST_ROUND)
     }
 
     fn since(&self, progress: Progress) -> u64 {

@@ -98,7 +98,13 @@ impl Replica {
             let state = self.state.load_full();
             let ListsState { lists, filled, of_type, .. } = &state.lists[relation];
             let (index, slots) = (lists.index_of(slot), state.nodes[*of_type].slot_count);
-            self.check_lists(lists, index..index + 1, filled, state.applied, slots)?;
+            self.check_lists(
+                lists,
+                lists.slots_of(index..index + 1),
+                filled,
+                state.applied,
+                slots,
+            )?;
             let live = &lists.stripes[index];
             live.forget_wrong_cuts();
             let bytes = live.stripe.memory_bytes() + live.tails.bytes(&filled[index]);
@@ -139,20 +145,23 @@ impl Replica {
         times.is_intact().then_some(()).ok_or_else(|| Damage::new(&self.folder.dir, problem))
     }
 
-    /// Checks a run of stripes, and their tails up to `epoch`. At that epoch the tails were filled as
+    /// Checks the stripes of the `wanted` slots, and their tails up to `epoch`. At that epoch the tails were filled as
     /// `filled` says, and the partition had this many `slots`.
     pub(super) fn check_lists(
         &self,
         lists: &Lists,
-        mut run: Range<usize>,
+        wanted: Range<u32>,
         filled: &[Filled],
         epoch: Epoch,
         slots: u32,
     ) -> Result<(), Damage> {
+        let mut run = lists.index_of(wanted.start)..=lists.index_of(wanted.end - 1);
+        let wanted = Filled::checked_with(wanted);
         let is_intact = run.all(|index| {
             let live = &lists.stripes[index];
             let end = lists.stripes.get(index + 1).map_or(slots, |next| next.stripe.layout.first);
-            live.is_intact(end - live.stripe.layout.first, epoch, &filled[index])
+            let own = wanted.start.max(live.stripe.layout.first)..wanted.end.min(end);
+            live.is_intact(own, epoch, &filled[index])
         });
         is_intact.then_some(()).ok_or_else(|| changed_in_memory(&self.folder.dir))
     }

@@ -11,7 +11,7 @@ use super::saver::{Pacer, Saver};
 use super::work::Work;
 use crate::lists::sealed::layout::{ShelfLayout, slots_of};
 use crate::lists::sealed::shelf::Shelf;
-use crate::lists::sealing::{Needs, Sealed, Sealing, rule};
+use crate::lists::sealing::{Clocks, Needs, Sealed, Sealing, rule};
 use crate::nodes::life::Readable;
 use crate::state::{ListsState, State};
 use crate::{Damage, Epoch, StoreError, TableId, Time};
@@ -96,16 +96,17 @@ impl Replica {
         else {
             return self.commit(saver, manifest);
         };
-        let stripes = lists.index_of(slots.start)..lists.index_of(slots.end - 1) + 1;
-        let check = || {
-            self.check_lists(&lists, stripes.clone(), &order.filled[at], epoch, nodes.slot_count)
-        };
+        let own = slots.clone();
+        let check =
+            || self.check_lists(&lists, own.clone(), &order.filled[at], epoch, nodes.slot_count);
         let needs = Needs {
             readable: Readable::new(manifest.layout.kept.clone(), timeline, &schema),
             timeline,
         };
         let (old, count) = (shelves.get(number).map(|it| &**it), slots.len() as u32);
-        let sealing = Sealing { schema: &schema, rule, lists: &lists, epoch, needs, slots, old };
+        let clocks = Clocks::new(timeline);
+        let sealing =
+            Sealing { schema: &schema, rule, lists: &lists, epoch, needs, clocks, slots, old };
         let (work, mut files) = (&mut Writing { saver, table, nodes, epoch, pacer }, Vec::new());
 
         // As in a merge, the lists are checked before they are followed, and again once they have been copied.

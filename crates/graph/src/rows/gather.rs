@@ -1,15 +1,11 @@
 //! Finds many rows at once, and passes them to a reader without copying them.
 //!
-//! A row costs two cache misses in a chain: its node's entry in the index of row versions (its *head*),
-//! and then the row itself. Usually the head leads straight to a row in memory. The rows then go
-//! through a pipeline, a small group at a time. While the reader gets one group, the rows of the next
-//! are being prefetched, and so are the heads of the group after that. The heads have a short loop of
-//! their own, so that their TLB misses overlap. The reader prefetches the rows, so that memory
-//! works while the reader does.
+//! A row costs at least two cache misses in a chain: its node's entry in the index of row versions (its *head*), and then
+//! the row itself. So a few thousand rows are found first, in short loops whose misses overlap. Usually the head leads
+//! straight to a row in memory, but as of a time that may take a [search](super::search). The reader then gets the rows in
+//! turn, and prefetches a later one with each, so that memory works while it does.
 //!
-//! Rows as of a time need a [search](super::search), and rows that are only on disk are best read together. Those are
-//! all found first, and the pipeline then only prefetches them and passes them on. The rows on disk are
-//! read a few hundred at a time, as the reader reaches them, so that it needs little memory. On a slow
+//! The rows on disk are read a few hundred at a time, as the reader reaches them, so that it needs little memory. On a slow
 //! disk a few readers at a time get more, for a [plan](super::plan) that needs fewer reads.
 //!
 //! A reader holds a [`Lease`], which fixes the epoch that it reads and keeps the rows that it finds
@@ -19,18 +15,19 @@ use std::ops::Range;
 
 use super::file::{RowFile, Shape, read_cells};
 use super::files::file_at;
-use super::index::History;
+use super::index::Head;
 use super::lease::Lease;
 use super::past::PastRow;
 use super::plan::Plan;
+use super::sealed::Near;
 use super::search::BLOCK;
 use super::version::{Location, Stamp, Version};
 use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
-use crate::machine::{Frame, LINE_BYTES, LaterRow, prefetch, prefetch_all};
-use crate::{Damage, NodeId, ReadError};
+use crate::machine::{LINE_BYTES, LaterRow, Subset, prefetched};
+use crate::{Damage, NodeId, ReadError, Time};
 
-/// How many rows go through each stage of the pipeline together.
-const GROUP: usize = 16;
+/// How many rows lie between the prefetch of one and its use.
+const AHEAD: usize = 16;
 /// The most rows that are found at a time, and the most bytes that they may have.
 const MAX_ROWS: usize = 4096;
 const MAX_BYTES: usize = 4 << 20;
@@ -49,14 +46,16 @@ pub(crate) fn gathering_bytes(rows: usize, row_bytes: usize) -> usize {
         + (rows * (cell_bytes + SLOW_GAP_BYTES as usize)).min(2 * FETCH_BYTES)
 }
 
+/// A row that is not in the store, with its place among the rows and the id of its node.
+pub(crate) type Unstored<'a> = (usize, NodeId, &'a [u8]);
+
 /// The rows of some slots, in the order in which they were asked for.
 #[derive(Default)]
 pub(crate) struct Gathered<'a> {
-    slots: Vec<u32>,
-    /// The rows that have been found so far. One that is missing here is the next one in `fetched`.
+    lease: Option<&'a Lease>,
+    /// A row that is missing here is the next one in `fetched`.
     found: Vec<(NodeId, Option<&'a [u8]>)>,
-    /// How many have entered the pipeline, and how many have been handed over.
-    prefetched: usize,
+    /// How many have been handed over.
     next: usize,
     misses: Vec<Miss>,
     /// How many of the misses have been read from disk.
@@ -100,62 +99,82 @@ impl Miss {
 }
 
 impl<'a> Gathered<'a> {
-    /// How many slots it was given.
-    pub fn len(&self) -> usize {
-        self.slots.len()
-    }
-
     /// How many rows have not been handed over.
     pub fn left(&self) -> usize {
-        self.slots.len() - self.next
+        self.found.len() - self.next
     }
 
-    /// Forgets its rows, and begins on those of these slots: the newest, or those as of a time for each.
-    pub fn begin(
+    /// Forgets its rows.
+    pub fn clear(&mut self) {
+        self.found.clear();
+        self.misses.clear();
+        (self.next, self.next_miss, self.window) = (0, 0, 0..0);
+    }
+
+    /// Finds the rows of these slots, once it has been cleared: the newest, or those as of a time for each.
+    pub fn find(
         &mut self,
         lease: &'a Lease,
         slots: &[u32],
-        as_of: Option<&[i64]>,
+        as_of: Option<&[Time]>,
     ) -> Result<(), ReadError> {
-        self.reset(slots);
-        let store = &*lease.store;
-        if let Some(times) = as_of {
-            return self.find_as_of(lease, times).inspect_err(|_| self.reset(&[]));
+        self.lease = Some(lease);
+        self.found.reserve(slots.len());
+        for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
+            let first_miss = self.misses.len();
+            let outcome = match as_of {
+                Some(times) => self.find_as_of(lease, slots, &times[first..][..slots.len()]),
+                None => self.find_newest(lease, slots),
+            };
+            outcome.map_err(|error| error.after(first)).inspect_err(|_| self.clear())?;
+            self.misses[first_miss..].sort_unstable_by_key(|miss| miss.at);
         }
-        store.heat.count_reads(slots.iter().map(|&slot| store.index.place(slot)));
-        if store.heat.is_crowded() {
-            return self.find_rest(lease).inspect_err(|_| self.reset(&[]));
-        }
-        slots.iter().take(GROUP).for_each(|&slot| store.index.prefetch_head(slot));
         Ok(())
+    }
+
+    /// Puts rows that are not in the store between those that were found. They must be in order of place.
+    pub fn insert(&mut self, rows: &[Unstored<'a>]) {
+        let mut end = self.found.len();
+        self.found.resize(end + rows.len(), (NodeId(0), None));
+        for (before, &(at, id, row)) in rows.iter().enumerate().rev() {
+            self.found.copy_within(at - before..end, at + 1);
+            (self.found[at], end) = ((id, Some(row)), at - before);
+        }
+        let mut before = 0;
+        for miss in &mut self.misses {
+            while rows.get(before).is_some_and(|it| it.0 <= miss.at + before) {
+                before += 1;
+            }
+            miss.at += before;
+        }
     }
 
     /// Hands over the next `count` rows, which must be left, each with a later one to prefetch.
     #[inline(always)]
     pub fn for_each(
         &mut self,
-        lease: &'a Lease,
         count: usize,
         each: &mut impl FnMut(NodeId, &[u8], LaterRow),
-    ) -> Result<(), ReadError> {
-        let (end, cell_bytes) = (self.next + count, lease.store.shape.cell_bytes);
+    ) -> Result<(), Damage> {
+        let (end, cell_bytes) =
+            (self.next + count, self.lease.map_or(0, |it| it.store.shape.cell_bytes));
+        if self.next == 0 {
+            let first = self.found.iter().take(AHEAD).filter_map(|it| it.1);
+            first.for_each(|row| LaterRow::default().fetch_all(row));
+        }
         while self.next < end {
-            let mut group = self.next..end.min(self.next + GROUP);
-            while self.prefetched < self.slots.len().min(group.end + GROUP) {
-                self.advance(lease)?;
+            if self.first_unread() == Some(self.next) {
+                self.fetch(self.lease.expect("only a lease finds rows on disk"))?;
             }
-            if self.first_unread() == Some(group.start) {
-                self.fetch(lease)?;
-            }
-            group.end = self.first_unread().map_or(group.end, |at| at.min(group.end));
-            self.next = group.end;
-            for at in group {
+            let some = self.next..self.first_unread().map_or(end, |at| at.min(end));
+            self.next = some.end;
+            for at in some {
                 let (id, row) = self.found[at];
                 let row = row.unwrap_or_else(|| {
                     self.next_fetched += cell_bytes;
                     &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
                 });
-                let later = self.found.get(at + GROUP).and_then(|it| it.1).unwrap_or(row);
+                let later = self.found.get(at + AHEAD).and_then(|it| it.1).unwrap_or(row);
                 let later = LaterRow::new(row, later);
                 // A row that is not a whole number of cache lines may straddle one more.
                 if !row.len().is_multiple_of(LINE_BYTES) {
@@ -173,106 +192,81 @@ impl<'a> Gathered<'a> {
         self.misses.get(self.next_miss).map(|miss| miss.at)
     }
 
-    fn reset(&mut self, slots: &[u32]) {
-        slots.clone_into(&mut self.slots);
-        self.found.clear();
-        self.found.reserve(slots.len());
-        self.misses.clear();
-        (self.prefetched, self.next, self.next_miss, self.window) = (0, 0, 0, 0..0);
+    /// Finds the newest rows of one more block, and notes those that are only on disk.
+    #[inline(never)]
+    fn find_newest(&mut self, lease: &'a Lease, slots: &[u32]) -> Result<(), ReadError> {
+        let (store, first, mut others) = (&*lease.store, self.found.len(), Subset::default());
+        store.heat.count_reads(slots.iter().map(|&slot| store.index.place(slot)));
+        let heads = lease.heads(slots);
+        self.found.extend(prefetched(&heads[..slots.len()], Head::prefetch).enumerate().map(
+            |(at, head)| {
+                let (id, frame) = head.newest_at(lease.epoch);
+                others.add_if(frame.is_none(), at);
+                (id, lease.row_if(frame))
+            },
+        ));
+        self.search(lease, (first, slots), None, &others)
     }
 
-    /// Finds the rows of one more group, if that has not been done. Only the first group is prefetched here.
+    /// The same as of a time for each.
     #[inline(never)]
-    fn advance(&mut self, lease: &'a Lease) -> Result<(), ReadError> {
-        let group = self.prefetched..self.slots.len().min(self.prefetched + GROUP);
-        if self.found.len() < group.end {
-            let (index, mut heads) = (&lease.store.index, [std::ptr::null(); GROUP]);
-            for (head, &later) in heads.iter_mut().zip(&self.slots[group.end..]) {
-                *head = index.head_address(later);
+    fn find_as_of(
+        &mut self,
+        lease: &'a Lease,
+        slots: &[u32],
+        times: &[Time],
+    ) -> Result<(), ReadError> {
+        let (Self { found, misses, .. }, store, sealed) =
+            (&mut *self, &*lease.store, lease.sealed());
+        let (first, is_counted, heads) = (found.len(), store.past.is_short(), lease.heads(slots));
+        let mut rows = lease.divide(slots, times)?;
+        let count = rows.sealed.iter().count();
+        if count > 0 {
+            store.past.count_reads(sealed, count, times[0]);
+        }
+        store.heat.count_reads(rows.unsealed.iter().map(|at| store.index.place(slots[at])));
+        found.extend(prefetched(&heads[..slots.len()], Head::prefetch).map(|head| {
+            let (id, frame) = head.only_at(lease.epoch);
+            (id, lease.row_if(frame))
+        }));
+        let (found, steps, keys) = (&mut found[first..], &rows.steps, &rows.keys);
+        rows.unsealed.retain(|at| found[at].1.is_none());
+
+        let table = |at: usize| &sealed.tables[steps[at] as usize];
+        let mut homes = [Near::none(); BLOCK];
+        let sought = homes.iter_mut().zip(rows.sealed.iter());
+        sought.for_each(|(home, at)| *home = table(at).near(keys[at]));
+        for (home, at) in prefetched(&homes[..count], Near::prefetch).zip(rows.sealed.iter()) {
+            let (slot, step) = (slots[at], steps[at]);
+            let near = home.get(keys[at]).filter(|_| !is_counted);
+            if let Some(frame) = near.or_else(|| table(at).get(keys[at], is_counted)) {
+                found[at] = (heads[at].id(), Some(lease.past_row(frame)));
+            } else {
+                found[at].1 = None;
+                let location = sealed.steps[step as usize].location_of(keys[at]);
+                misses.push(Miss { at: first + at, slot, home: Home::Step(step), location });
             }
-            heads.into_iter().for_each(prefetch);
-            for &slot in &self.slots[self.found.len()..group.end] {
-                let newest = index.newest_at(slot, lease.epoch);
-                let Some((id, frame)) = newest.or_else(|| lease.older_in_memory(slot)) else {
-                    break;
-                };
-                self.found.push((id, Some(lease.row(frame))));
-            }
         }
-        if self.found.len() < group.end {
-            self.find_rest(lease)?;
-        }
-        self.prefetched = group.end;
-        if group.start == 0 {
-            let rows = self.found[group].iter().filter_map(|it| it.1);
-            rows.for_each(|row| LaterRow::default().fetch_all(row));
-        }
-        Ok(())
+        self.search(lease, (first, slots), Some(times), &rows.unsealed)
     }
 
-    /// Finds all the rows that have not been found yet, and notes those that are only on disk.
+    /// Looks in their histories for `some` rows of the block that begins at `first`.
     #[inline(never)]
-    fn find_rest(&mut self, lease: &'a Lease) -> Result<(), ReadError> {
-        let Self { slots, found, misses, .. } = self;
-        let first = found.len();
-        let mut put = |slot: u32, version: Version| match version.frame {
-            Some(frame) => found.push((lease.store.index.id(slot), Some(lease.row(frame)))),
-            None => {
-                misses.push(Miss::unsealed(found.len(), slot, version));
-                found.push((NodeId(0), None));
-            }
-        };
-        let slots = &slots[first..];
-        let time = None::<fn(usize) -> i64>;
-        let searched = lease.search(slots, time, |at, version, _| put(slots[at], version));
-        searched.map_err(|error| error.after(first)).inspect_err(|_| {
-            self.found.truncate(first);
-            self.misses.clear();
+    fn search(
+        &mut self,
+        lease: &'a Lease,
+        (first, slots): (usize, &[u32]),
+        times: Option<&[Time]>,
+        some: &Subset<BLOCK>,
+    ) -> Result<(), ReadError> {
+        if some.is_empty() {
+            return Ok(());
+        }
+        let (found, index) = (&mut self.found[first..], &lease.store.index);
+        lease.search_some(slots, times, some, |at, version, _| match version.frame {
+            Some(frame) => found[at] = (index.id(slots[at]), Some(lease.row(frame))),
+            None => self.misses.push(Miss::unsealed(first + at, slots[at], version)),
         })
-    }
-
-    /// Finds all the rows as of their times, and notes those that are only on disk.
-    #[inline(never)]
-    fn find_as_of(&mut self, lease: &'a Lease, times: &[i64]) -> Result<(), ReadError> {
-        let (Self { slots, found, misses, .. }, store, sealed) =
-            (self, &*lease.store, lease.sealed());
-        let (index, is_counted) = (&store.index, store.past.is_short());
-        found.resize(slots.len(), (NodeId(0), None));
-        let blocks = slots.chunks(BLOCK).zip(times.chunks(BLOCK)).zip(found.chunks_mut(BLOCK));
-        for (first, ((slots, times), found)) in (0..).step_by(BLOCK).zip(blocks) {
-            prefetch_all(slots, |&slot, fetch| index.prefetch_head_with(slot, fetch));
-            let mut rows = lease.divide(slots, times).map_err(|error| error.after(first))?;
-            if let count @ 1.. = rows.sealed.iter().count() {
-                store.past.count_reads(sealed, count, times[0]);
-            }
-            let (steps, keys, first_miss) = (&rows.steps, &rows.keys, misses.len());
-            let table = |at: usize| &sealed.tables[steps[at] as usize];
-            prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(keys[at])));
-            if store.heat.is_crowded() {
-                store.heat.count_reads(rows.unsealed.iter().map(|at| store.index.place(slots[at])));
-            }
-            rows.unsealed.retain(|at| {
-                let only = index.only_at(slots[at], lease.epoch);
-                only.map(|(id, frame)| found[at] = (id, Some(lease.row(frame)))).is_none()
-            });
-            for at in rows.sealed.iter() {
-                let (slot, step) = (slots[at], steps[at]);
-                if let Some(frame) = table(at).get(keys[at], is_counted) {
-                    found[at] = (index.id(slot), Some(lease.past_row(frame)));
-                } else {
-                    let location = sealed.steps[step as usize].location_of(keys[at]);
-                    misses.push(Miss { at: first + at, slot, home: Home::Step(step), location });
-                }
-            }
-            let put = |at: usize, version: Version, _: (History, u32)| match version.frame {
-                Some(frame) => found[at] = (index.id(slots[at]), Some(lease.row(frame))),
-                None => misses.push(Miss::unsealed(first + at, slots[at], version)),
-            };
-            let searched = lease.search_some(slots, Some(times), &rows.unsealed, put);
-            searched.map_err(|error| error.after(first))?;
-            misses[first_miss..].sort_unstable_by_key(|miss| miss.at);
-        }
-        Ok(())
     }
 
     /// Reads from disk the next of the rows that were not in memory.
@@ -342,7 +336,7 @@ impl<'a> Gathered<'a> {
 }
 
 impl Lease {
-    /// How many rows to give to [`Gathered::begin`] at a time.
+    /// How many rows to give to [`Gathered::find`] at a time.
     pub fn rows_at_a_time(&self) -> usize {
         (MAX_BYTES / self.store.shape.cell_bytes).clamp(1, MAX_ROWS)
     }
@@ -352,11 +346,11 @@ impl Lease {
         self.store.index.history(slot).count_at(self.epoch) > 0
     }
 
-    /// A node's id and row, if it has been rewritten since the epoch and the earlier row is in memory.
-    #[cold]
-    fn older_in_memory(&self, slot: u32) -> Option<(NodeId, Frame)> {
-        let history = self.store.index.history(slot);
-        let frame = history.get(history.count_at(self.epoch).checked_sub(1)?).frame?;
-        Some((self.store.index.id(slot), frame))
+    /// The heads of up to [`BLOCK`] slots.
+    #[inline(always)]
+    fn heads(&self, slots: &[u32]) -> [Head<'_>; BLOCK] {
+        let (index, mut heads) = (&self.store.index, [Head::none(); BLOCK]);
+        heads.iter_mut().zip(slots).for_each(|(head, &slot)| *head = index.head(slot));
+        heads
     }
 }

@@ -6,6 +6,7 @@
 //!
 //! One thread at a time changes the index, and any number read it without a lock.
 
+use std::hint::select_unpredictable;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
@@ -13,7 +14,7 @@ use super::heap::{Heap, PAGE_BITS, Page};
 use super::history::{Pages, Root, TimeSearch, frame_of};
 use super::places::{PLACE_BYTES, Places};
 use super::version::{Stamp, Version};
-use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
+use crate::machine::{Frame, Prefetcher, Words, prefetch_all, prefetch_far};
 use crate::{Epoch, NodeId};
 
 /// A head has room for epochs below this. A row that is written later is found through its history.
@@ -35,6 +36,49 @@ pub(super) struct Index {
     /// For each place, the [`Root`] of its history.
     roots: Words,
     pub pages: Pages,
+}
+
+/// The address of a node's head. Making one does not read it, so it can be prefetched first.
+#[derive(Clone, Copy)]
+pub(super) struct Head<'a>(&'a [AtomicU64; 2]);
+
+impl Head<'_> {
+    /// The head of a slot that has never had a row.
+    pub fn none() -> Self {
+        static NONE: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+        Self(&NONE)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(self) {
+        prefetch_far(self.0);
+    }
+
+    /// The node's id, and its newest row if that is in memory and was written by `epoch`.
+    #[inline(always)]
+    pub fn newest_at(self, epoch: Epoch) -> (NodeId, Option<Frame>) {
+        self.at(epoch, 0)
+    }
+
+    /// The same, if the index has no other version of the node.
+    #[inline(always)]
+    pub fn only_at(self, epoch: Epoch) -> (NodeId, Option<Frame>) {
+        self.at(epoch, IS_ONLY)
+    }
+
+    #[inline(always)]
+    fn at(self, epoch: Epoch, flags: u64) -> (NodeId, Option<Frame>) {
+        let head = self.0[1].load(Acquire);
+        let is_wanted =
+            (head >> EPOCH_SHIFT <= epoch.0.min(HEAD_EPOCHS - 1)) & (head & flags == flags);
+        (self.id(), frame_of(select_unpredictable(is_wanted, head, 0)))
+    }
+
+    /// It is right only if it is read after one of the node's rows has been found in memory.
+    #[inline(always)]
+    pub fn id(self) -> NodeId {
+        NodeId(self.0[0].load(Acquire) as i64)
+    }
 }
 
 /// One node's versions, oldest first.
@@ -231,44 +275,16 @@ impl Index {
         });
     }
 
-    /// Where a node's head is, for a prefetch.
     #[inline(always)]
-    pub fn head_address(&self, slot: u32) -> *const AtomicU64 {
-        self.heads.word(2 * self.place(slot)).map_or(std::ptr::null(), std::ptr::from_ref)
-    }
-
-    #[inline(always)]
-    pub fn prefetch_head_with<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(self.heads.word(2 * self.place(slot)));
+    pub fn head(&self, slot: u32) -> Head<'_> {
+        self.heads.group(self.place(slot)).map_or(Head::none(), Head)
     }
 
     /// Prefetches what [`Index::history`] reads.
     #[inline(always)]
     pub fn prefetch_node<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        self.prefetch_head_with(slot, fetch);
+        fetch.add(Some(self.head(slot).0));
         fetch.add(self.roots.word(self.place(slot)));
-    }
-
-    /// A node's id and its newest row, if that is in memory and was written by `epoch`.
-    #[inline(always)]
-    pub fn newest_at(&self, slot: u32, epoch: Epoch) -> Option<(NodeId, Frame)> {
-        self.head_at(slot, epoch, 0)
-    }
-
-    /// The same, if the index has no other version of the node.
-    #[inline(always)]
-    pub fn only_at(&self, slot: u32, epoch: Epoch) -> Option<(NodeId, Frame)> {
-        self.head_at(slot, epoch, IS_ONLY)
-    }
-
-    #[inline(always)]
-    fn head_at(&self, slot: u32, epoch: Epoch, flags: u64) -> Option<(NodeId, Frame)> {
-        let [id, head] = self.heads.group(self.place(slot))?;
-        let head = head.load(Acquire);
-        let is_wanted =
-            head >> EPOCH_SHIFT <= epoch.0.min(HEAD_EPOCHS - 1) && head & flags == flags;
-        let frame = frame_of(head).filter(|_| is_wanted)?;
-        Some((NodeId(id.load(Acquire) as i64), frame))
     }
 
     /// The id of a node that has had a row in memory.

@@ -47,6 +47,13 @@ impl Lease {
         unsafe { self.store.arena.frames.get(frame) }
     }
 
+    /// As [`Lease::row`], where it is unpredictable whether there is a frame.
+    #[inline(always)]
+    pub(super) fn row_if(&self, frame: Option<Frame>) -> Option<&[u8]> {
+        // SAFETY: as in `row`.
+        unsafe { self.store.arena.frames.get_if(frame) }
+    }
+
     /// The sealed steps as they were when the lease began.
     #[inline(always)]
     pub(super) fn sealed(&self) -> &Sealed {

@@ -68,7 +68,7 @@ mod search;
 mod store;
 mod version;
 
-pub(crate) use gather::{Gathered, gathering_bytes};
+pub(crate) use gather::{Gathered, Unstored, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;
 pub(crate) use output::file_bytes;

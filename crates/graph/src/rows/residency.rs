@@ -368,7 +368,8 @@ impl RowStore {
     /// all counts when that is due.
     fn cold_heat(&self) -> u8 {
         let (nodes, slots) = self.sample_slots();
-        let resident = slots.filter(|&slot| self.index.newest_at(slot, Stamp::MAX_EPOCH).is_some());
+        let resident =
+            slots.filter(|&slot| self.index.head(slot).newest_at(Stamp::MAX_EPOCH).1.is_some());
         let mut heats: Vec<_> = resident.map(|slot| self.heat.of(self.index.place(slot))).collect();
         heats.sort_unstable();
         let cutoff = heats.get(heats.len() * 2 / SLACK as usize).copied().unwrap_or(0);

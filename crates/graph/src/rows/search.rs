@@ -32,11 +32,11 @@ impl Lease {
     pub(super) fn divide(&self, slots: &[u32], times: &[Time]) -> Result<Division, ReadError> {
         let sealed = self.sealed();
         let [steps, keys] = sealed.find(slots, times);
-        let mut found =
-            Division { sealed: Subset::default(), unsealed: Subset::default(), steps, keys };
-        for (at, &step) in steps[..slots.len()].iter().enumerate() {
-            found.sealed.add_if((step as usize) < sealed.len(), at);
-            found.unsealed.add_if(step as usize >= sealed.len(), at);
+        let [is_sealed, unsealed] =
+            Subset::partition(&steps[..slots.len()], |&step| (step as usize) < sealed.len());
+        let mut found = Division { sealed: is_sealed, unsealed, steps, keys };
+        if sealed.is_all_certain(times, self.epoch) {
+            return Ok(found);
         }
         let mut doubtful = Subset::<BLOCK>::default();
         for at in found.sealed.iter() {

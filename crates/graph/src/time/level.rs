@@ -42,6 +42,11 @@ pub(crate) fn key_of(slot: u32) -> u32 {
     slot.wrapping_mul(0x9E37_79B9)
 }
 
+/// The inverse of [`key_of`].
+fn slot_of(key: u32) -> u32 {
+    key.wrapping_mul(0x144C_BC89)
+}
+
 /// One of the equal ranges into which a level divides the keys.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Bucket {
@@ -62,6 +67,7 @@ pub(crate) struct Level {
     /// The same for all pointers.
     pub runs: [u32; 2],
     pub latest: Time,
+    pub least_slot: u32,
 }
 
 impl Level {
@@ -90,8 +96,9 @@ impl Level {
             bucket.end = end;
         }
         let runs = zones.iter().copied().reduce(cover)?;
+        let least_slot = pointers.iter().map(|it| slot_of(it.key)).min()?;
         let (pointers, buckets, zones) = (pointers.into(), buckets.into(), zones.into());
-        Some(Self { pointers, buckets, zones, runs, latest })
+        Some(Self { pointers, buckets, zones, runs, latest, least_slot })
     }
 
     /// The places of those of up to `N` keys that it may have. It brings their pointers into the cache.

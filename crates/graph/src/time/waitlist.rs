@@ -243,6 +243,11 @@ impl Waitlist {
         self.index().levels_after(clock).any(|level| level.may_have(key_of(slot)))
     }
 
+    /// No lower slot has an item that is later than `clock`.
+    pub fn least_slot(&self, clock: Time) -> u32 {
+        self.index().levels_after(clock).map(|level| level.least_slot).min().unwrap_or(u32::MAX)
+    }
+
     /// For up to `N` slots, calls `each` with the place of every one that has had an item committed by an epoch which is
     /// later than that epoch's clock. It also gets the last such item, unless that has been withdrawn.
     #[inline]

@@ -25,7 +25,8 @@ pub(super) struct WaitingEntries<'a> {
     levels: Vec<&'a Level>,
     /// The epoch has this many of the runs.
     runs: u32,
-    clock: Time,
+    /// They are all later than this.
+    pub clock: Time,
     found: RefCell<Found>,
 }
 
@@ -86,7 +87,7 @@ impl<'a> WaitingEntries<'a> {
     }
 
     /// Finds the entries of up to [`BLOCK`] slots that have one of `times(at)`, and calls `each(at, numbers)` for
-    /// each slot. Those numbers hold until the next call.
+    /// each slot that may have any. Those numbers hold until the next call.
     pub fn find(
         &self,
         slots: &[u32],
@@ -95,12 +96,14 @@ impl<'a> WaitingEntries<'a> {
     ) {
         let found = &mut *self.found.borrow_mut();
         let (mut keys, mut bounds) = ([0; BLOCK], [(0, 0); BLOCK]);
+        let (mut origins, mut count) = ([0; BLOCK], 0);
         for (at, &slot) in slots.iter().enumerate() {
             let (since, until) = times(at).into_inner();
-            (keys[at], bounds[at]) =
-                (key_of(slot), (self.clock.max(since.saturating_sub(1)), until));
+            (origins[count], keys[count], bounds[count]) =
+                (at as u16, key_of(slot), (self.clock.max(since.saturating_sub(1)), until));
+            count += usize::from(until > self.clock);
         }
-        let (keys, mut counts, mut is_long) = (&keys[..slots.len()], [0; BLOCK], [false; BLOCK]);
+        let (keys, mut counts, mut is_long) = (&keys[..count], [0; BLOCK], [false; BLOCK]);
         let mut total = 0;
         for level in &self.levels {
             for at in level.fetch::<BLOCK>(keys).iter() {
@@ -129,7 +132,8 @@ impl<'a> WaitingEntries<'a> {
         let ends = found.sort_out(total, &counts[..keys.len()]);
         for (at, &key) in keys.iter().enumerate() {
             let short = ends[at] - counts[at]..ends[at];
-            each(at, if is_long[at] { self.find_long(key, bounds[at], found) } else { short });
+            let numbers = if is_long[at] { self.find_long(key, bounds[at], found) } else { short };
+            each(origins[at].into(), numbers);
         }
     }
 

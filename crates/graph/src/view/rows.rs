@@ -2,21 +2,17 @@
 //!
 //! In a group that was added to a live graph, a node has no row until one is written, and reads as zeros.
 
-use std::iter::repeat;
 use std::ops::{Range, RangeInclusive};
 
 use super::View;
 use super::waiting::WaitingRows;
-use crate::machine::{LINE_BYTES, LaterRow, prefetch};
-use crate::rows::{Gathered, Lease, gathering_bytes};
+use crate::machine::LaterRow;
+use crate::rows::{Gathered, Lease, Unstored, gathering_bytes};
 use crate::time::waitlist::{Item, Wait};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
-/// How many such rows lie between the prefetch of an unstored row and its use.
-const UNSTORED_AHEAD: usize = 4;
-
-/// A row that is not in the store, with the place and the id of its node.
-type Unstored<'a> = (usize, NodeId, &'a [u8]);
+/// Without a group, this many nodes are looked up at a time.
+const EMPTY_ROWS: usize = 4096;
 
 /// The values of the other nodes.
 fn without<T: Copy>(all: &[T], unstored: &[Unstored]) -> Vec<T> {
@@ -29,6 +25,12 @@ fn without<T: Copy>(all: &[T], unstored: &[Unstored]) -> Vec<T> {
     rest
 }
 
+/// An error about one of the other nodes, with that node's place among all.
+fn among(error: ReadError, unstored: &[Unstored]) -> ReadError {
+    let ReadError::Unknown(at) = error else { return error };
+    ReadError::Unknown(unstored.iter().fold(at, |at, it| at + usize::from(it.0 <= at)))
+}
+
 /// The rows of some nodes, to be read in order, as few at a time as suits the reader.
 pub struct Rows<'a> {
     view: &'a View,
@@ -38,13 +40,12 @@ pub struct Rows<'a> {
     gathered: Gathered<'a>,
     /// How many of the nodes have been looked up.
     found: usize,
-    /// Whether a node has zeros before its creation, and the indices in `gathered` of the nodes that do, last first.
+    /// Whether a node has zeros before its creation.
     zeros_before_creation: bool,
-    unborn: Vec<usize>,
     waiting: Option<WaitingRows<'a>>,
 }
 
-impl Rows<'_> {
+impl<'a> Rows<'a> {
     /// The most memory that reading this many rows takes at a time, if they all come from disk.
     pub fn most_bytes(rows: usize, row_bytes: usize) -> usize {
         gathering_bytes(rows, row_bytes)
@@ -81,72 +82,16 @@ impl Rows<'_> {
         mut each: impl FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
         let view = self.view;
-        let is_all_stored = !view.is_sparse() && self.waiting.is_none();
-        if view.state.archive.nodes == 0 && is_all_stored {
+        if view.state.archive.nodes == 0 || view.is_sparse() || self.waiting.is_some() {
             return self.for_each_in_slots(count, each);
         }
         let wanted = self.found..self.nodes.len().min(self.found.saturating_add(count));
-        let (first, nodes) = (wanted.start, &self.nodes[wanted.clone()]);
         self.found = wanted.end;
-        let outcome = match is_all_stored {
-            true => view.rows_with_archive(nodes, &mut each),
-            false => self.for_each_anywhere(nodes, self.as_of.map(|it| &it[wanted]), &mut each),
-        };
-        outcome.map_err(|error| error.after(first))
+        let outcome = view.rows_with_archive(&self.nodes[wanted.clone()], &mut each);
+        outcome.map_err(|error| error.after(wanted.start))
     }
 
-    /// Calls `each` with the id and the row of every node, whether that is stored, waits for the clock or is zeros.
-    #[inline(always)]
-    fn for_each_anywhere(
-        &self,
-        nodes: &[Handle],
-        as_of: Option<&[Time]>,
-        each: &mut impl FnMut(NodeId, &[u8], LaterRow),
-    ) -> Result<(), ReadError> {
-        let unstored = self.find_unstored(nodes, as_of)?;
-        let (stored, times) = (without(nodes, &unstored), as_of.map(|it| without(it, &unstored)));
-        let (mut rows, mut next) = (self.view.stored_rows(&stored, times.as_deref()), 0);
-        for (number, &(at, id, row)) in unstored.iter().enumerate() {
-            let later = unstored.get(number + UNSTORED_AHEAD).map_or(&[][..], |it| it.2);
-            later.chunks(LINE_BYTES).take(4).for_each(|line| prefetch(line.as_ptr()));
-            rows.for_each_in_slots(at - next, &mut *each)?;
-            each(id, row, LaterRow::default());
-            next = at + 1;
-        }
-        rows.for_each_in_slots(nodes.len() - next, each)
-    }
-
-    /// The nodes whose rows wait for the clock or are zeros, in order.
-    #[inline(never)]
-    fn find_unstored(
-        &self,
-        nodes: &[Handle],
-        as_of: Option<&[Time]>,
-    ) -> Result<Vec<Unstored<'_>>, ReadError> {
-        let (view, mut all) = (self.view, Vec::new());
-        view.with_slots(nodes, |slots| {
-            // A node that is found twice keeps what it was given first.
-            let mut add = |at, row| all.push((at, NodeId(0), row));
-            if let Some(times) = as_of.filter(|_| self.zeros_before_creation) {
-                view.unborn(slots, times).for_each(|at| add(at, view.zeros()));
-            }
-            if let Some(waiting) = &self.waiting {
-                waiting.find_all(slots, as_of, |at, item| add(at, item.row(view.zeros())));
-            }
-            if view.is_sparse() {
-                (0..slots.len())
-                    .filter(|&at| !view.has_row(slots[at]))
-                    .for_each(|at| add(at, view.zeros()));
-            }
-            all.sort_by_key(|it| it.0);
-            all.dedup_by_key(|it| it.0);
-            all.iter_mut().for_each(|it| it.1 = view.nodes().slots.id(slots[it.0]));
-            Ok(())
-        })?;
-        Ok(all)
-    }
-
-    /// As [`Rows::for_each`], for nodes that have rows in the store.
+    /// As [`Rows::for_each`], for nodes that have slots.
     #[inline(always)]
     pub(super) fn for_each_in_slots(
         &mut self,
@@ -158,28 +103,11 @@ impl Rows<'_> {
             if self.gathered.left() == 0 {
                 self.find_more()?;
             }
-            let (first, gathered) = (self.found - self.gathered.len(), self.gathered.len());
-            let next = gathered - self.gathered.left();
-            let count = left.min(self.unborn.last().unwrap_or(&gathered) - next);
-            let lent = match count {
-                0 => self.pass_zeros(&mut each),
-                _ => self.gathered.for_each(self.view.lease(), count, &mut each),
-            };
-            lent.map_err(|error| error.after(first))?;
-            left -= count.max(1);
+            let count = left.min(self.gathered.left());
+            self.gathered.for_each(count, &mut each)?;
+            left -= count;
         }
         Ok(())
-    }
-
-    #[cold]
-    fn pass_zeros(
-        &mut self,
-        each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
-    ) -> Result<(), ReadError> {
-        self.unborn.pop();
-        self.gathered.for_each(self.view.lease(), 1, &mut |id, _, _| {
-            each(id, self.view.zeros(), LaterRow::default())
-        })
     }
 
     /// Appends the next `count` nodes, or all that are left: each one's id, as 8 little-endian bytes,
@@ -195,20 +123,52 @@ impl Rows<'_> {
         )
     }
 
+    #[inline(never)]
     fn find_more(&mut self) -> Result<(), ReadError> {
-        let (view, first) = (self.view, self.found);
-        let end = self.nodes.len().min(first + view.lease().rows_at_a_time());
+        let (view, nodes, first) = (self.view, self.nodes, self.found);
+        let most = view.group.as_ref().map_or(EMPTY_ROWS, |it| it.1.rows_at_a_time());
+        let end = self.nodes.len().min(first + most);
         let as_of = self.as_of.map(|times| &times[first..end]);
+        self.gathered.clear();
         let find = |slots: &[u32]| {
-            self.unborn.clear();
-            if let Some(times) = as_of.filter(|_| self.zeros_before_creation) {
-                self.unborn.extend(view.unborn(slots, times).rev());
+            let unstored = self.find_unstored(slots, as_of);
+            if unstored.is_empty() {
+                return self.gathered.find(view.lease(), slots, as_of);
             }
-            self.gathered.begin(view.lease(), slots, as_of)
+            if unstored.len() < slots.len() {
+                let times = as_of.map(|it| without(it, &unstored));
+                let stored = without(slots, &unstored);
+                let found = self.gathered.find(view.lease(), &stored, times.as_deref());
+                found.map_err(|error| among(error, &unstored))?;
+            }
+            self.gathered.insert(&unstored);
+            Ok(())
         };
-        view.with_slots(&self.nodes[first..end], find).map_err(|error| error.after(first))?;
+        view.with_slots(&nodes[first..end], find).map_err(|error| error.after(first))?;
         self.found = end;
         Ok(())
+    }
+
+    /// The rows of these slots that wait for the clock or are zeros, in order.
+    fn find_unstored(&self, slots: &[u32], as_of: Option<&[Time]>) -> Vec<Unstored<'a>> {
+        let (view, mut all) = (self.view, Vec::new());
+        // A node that is found twice keeps what it was given first.
+        let mut add = |at, row| all.push((at, NodeId(0), row));
+        if let Some(times) = as_of.filter(|_| self.zeros_before_creation) {
+            view.unborn(slots, times).for_each(|at| add(at, view.zeros()));
+        }
+        if let Some(waiting) = &self.waiting {
+            waiting.find_all(slots, as_of, |at, item| add(at, item.row(view.zeros())));
+        }
+        if view.is_sparse() {
+            (0..slots.len())
+                .filter(|&at| !view.has_row(slots[at]))
+                .for_each(|at| add(at, view.zeros()));
+        }
+        all.sort_by_key(|it| it.0);
+        all.dedup_by_key(|it| it.0);
+        all.iter_mut().for_each(|it| it.1 = view.nodes().slots.id(slots[it.0]));
+        all
     }
 }
 
@@ -232,15 +192,15 @@ impl View {
     }
 
     /// The indices of the slots whose nodes were created after their times.
-    fn unborn(&self, slots: &[u32], times: &[Time]) -> impl DoubleEndedIterator<Item = usize> {
-        let created = &self.nodes().slots.created;
-        let doubtful = (0..slots.len()).filter(|&at| created.may_be_after(slots[at], times[at]));
+    fn unborn(&self, slots: &[u32], times: &[Time]) -> impl Iterator<Item = usize> {
+        let may_be_unborn = self.may_be_unborn();
+        let doubtful = (0..slots.len()).filter(move |&at| may_be_unborn(slots[at], times[at]));
         doubtful.filter(|&at| self.created_at(slots[at]) > times[at])
     }
 
     fn stored_rows<'a>(&'a self, nodes: &'a [Handle], as_of: Option<&'a [Time]>) -> Rows<'a> {
-        let (gathered, found, zeros_before_creation, unborn, waiting) = Default::default();
-        Rows { view: self, nodes, as_of, gathered, found, zeros_before_creation, unborn, waiting }
+        let (gathered, found, zeros_before_creation, waiting) = Default::default();
+        Rows { view: self, nodes, as_of, gathered, found, zeros_before_creation, waiting }
     }
 
     /// The newest rows of these nodes at this epoch. None is read yet.
@@ -291,13 +251,7 @@ impl View {
             let first = ranges.len();
             ranges.resize(first + slots.len(), Time::MIN..=Time::MAX);
             places.into_iter().zip(found).for_each(|(at, range)| ranges[first + at] = range);
-            for (at, waiting) in waiting.iter().flat_map(|it| (0..slots.len()).zip(repeat(it))) {
-                let (range, end) = (&mut ranges[first + at], waiting.end(slots[at], times[at]));
-                *range = match waiting.find(slots[at], Some(times[at])) {
-                    Some(row) => waiting.start(row)..=end,
-                    None => *range.start()..=end.min(*range.end()),
-                };
-            }
+            waiting.inspect(|it| it.correct_ranges(slots, times, &mut ranges[first..]));
             self.unborn(slots, times)
                 .for_each(|at| ranges[first + at] = created(slots[at])..=Time::MAX);
             Ok(())

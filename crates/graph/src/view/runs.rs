@@ -221,22 +221,23 @@ impl<'a> Runs<'a> {
             on_disk.add_if(bracket.is_open() & segment.memory.is_none(), at);
         }
         while !open.is_empty() {
-            for at in open.iter() {
-                let Cutting { bracket, segment, bytes, count, .. } = &mut self.cuttings[at];
-                bracket.aim();
-                let (first, wanted) = bracket.window();
-                let (found, in_page) = segment.in_memory(first as u32).expect("it is in memory");
-                (*bytes, *count) = (found, wanted.min(in_page.into()) as u8);
-                let last =
-                    (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
-                [0, last / 2, last]
-                    .into_iter()
-                    .for_each(|at| prefetch_far(found.as_ptr().wrapping_add(at)));
-            }
-            open.retain(
+            open.step(
+                &mut self.cuttings,
                 #[inline(always)]
-                |at| {
-                    let Cutting { ref mut bracket, segment, bytes, count, .. } = self.cuttings[at];
+                |Cutting { bracket, segment, bytes, count, .. }| {
+                    bracket.aim();
+                    let (first, wanted) = bracket.window();
+                    let (found, in_page) =
+                        segment.in_memory(first as u32).expect("it is in memory");
+                    (*bytes, *count) = (found, wanted.min(in_page.into()) as u8);
+                    let last =
+                        (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
+                    [0, last / 2, last]
+                        .into_iter()
+                        .for_each(|at| prefetch_far(found.as_ptr().wrapping_add(at)));
+                },
+                #[inline(always)]
+                |&mut Cutting { ref mut bracket, segment, bytes, count, .. }| {
                     let (times, count) = (segment.format.times(bytes), count.into());
                     bracket.narrow(
                         bracket.window().0,

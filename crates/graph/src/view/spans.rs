@@ -140,6 +140,7 @@ impl<'a> Spans<'a> {
     fn find_lists(&mut self, slots: &[u32]) {
         let (lists, ids, epoch) = (self.lists, &*self.view.nodes().slots, self.view.when.epoch);
         let Self { places, records, found, .. } = self;
+        lists.prefetch_places(slots.iter().copied());
         places.clear();
         places.extend(slots.iter().map(|&it| (lists.place(it), ids.id_word(it))));
         prefetch_all(&*places, |(place, id), fetch| {
@@ -272,14 +273,16 @@ impl<'a> Spans<'a> {
 
 /// Takes the steps of some searches in turn, until none has any left.
 #[inline(always)]
-fn take_steps(searches: &mut [Search]) {
+pub(super) fn take_steps(searches: &mut [Search]) {
     let mut open = Subset::<{ 2 * BLOCK }>::default();
     searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.bracket.is_open(), at));
     while !open.is_empty() {
-        open.iter().for_each(|at| searches[at].aim());
-        open.retain(
+        open.step(
+            searches,
             #[inline(always)]
-            |at| searches[at].read(),
+            |it| it.aim(),
+            #[inline(always)]
+            |it| it.read(),
         );
     }
 }

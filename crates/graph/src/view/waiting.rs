@@ -1,5 +1,7 @@
 //! Finding the rows that [wait](crate::time::waitlist) for the clock. A node's waiting rows come after all its stored ones.
 
+use std::ops::RangeInclusive;
+
 use super::View;
 use super::spans::BLOCK;
 use crate::nodes::When;
@@ -30,6 +32,18 @@ impl View {
     fn has_unborn(&self) -> bool {
         self.times().creations().reaches_past(self.when.clock)
     }
+
+    /// Returns a test of whether the node in a slot may have been created after a time. It seldom misses the cache.
+    #[inline(always)]
+    pub(super) fn may_be_unborn(&self) -> impl Fn(u32, Time) -> bool {
+        let (created, clock) = (&self.nodes().slots.created, self.when.clock);
+        let waiting = self.times().waiting.get(self.nodes().of_type);
+        let least = waiting.map_or(u32::MAX, |it| it.least_slot(clock));
+        move |slot, time| {
+            created.may_be_after(slot, time)
+                || (slot >= least && waiting.is_some_and(|it| it.may_have(slot, clock)))
+        }
+    }
 }
 
 impl<'a> WaitingRows<'a> {
@@ -42,7 +56,7 @@ impl<'a> WaitingRows<'a> {
 
     /// The row that a read gets, if that is one of these. A node's first row answers for any earlier time too.
     #[inline]
-    pub fn find(&self, slot: u32, as_of: Option<Time>) -> Option<&'a Item> {
+    fn find(&self, slot: u32, as_of: Option<Time>) -> Option<&'a Item> {
         let until = as_of.map_or(Time::MAX, |time| self.steps.floor(time));
         let first = || self.of_slot(slot, Time::MAX).next().filter(|it| it.role.is_first());
         self.of_slot(slot, until).next_back().or_else(first)
@@ -55,6 +69,23 @@ impl<'a> WaitingRows<'a> {
         as_of: Option<&[Time]>,
         mut each: impl FnMut(usize, &'a Item),
     ) {
+        let Some(times) = as_of else { return self.search(slots, None, each) };
+        let places = self.doubtful(slots, times);
+        let (slots, times): (Vec<_>, Vec<_>) =
+            places.iter().map(|&at| (slots[at], times[at])).unzip();
+        self.search(&slots, Some(&times), |at, row| each(places[at], row));
+    }
+
+    /// The places of the slots for which [`WaitingRows::find`] may find a row. Those are read as of a step that
+    /// begins after the clock, or their nodes are not yet created.
+    fn doubtful(&self, slots: &[u32], times: &[Time]) -> Vec<usize> {
+        let (clock, may_be_unborn) = (self.view.when.clock, self.view.may_be_unborn());
+        let next_step = self.next_step();
+        let is_doubtful = |&at: &usize| times[at] >= next_step || may_be_unborn(slots[at], clock);
+        (0..slots.len()).filter(is_doubtful).collect()
+    }
+
+    fn search(&self, slots: &[u32], as_of: Option<&[Time]>, mut each: impl FnMut(usize, &'a Item)) {
         let When { epoch, clock, .. } = self.view.when;
         for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
             self.list.last_of_each::<BLOCK>(block, (epoch, clock), |at, last| {
@@ -70,13 +101,34 @@ impl<'a> WaitingRows<'a> {
         }
     }
 
+    /// Takes these rows into account in the [`ranges`](View::row_ranges) that the store has given.
+    pub fn correct_ranges(
+        &self,
+        slots: &[u32],
+        times: &[Time],
+        ranges: &mut [RangeInclusive<Time>],
+    ) {
+        let next_step = self.next_step();
+        for (at, range) in ranges.iter_mut().enumerate().filter(|it| *it.1.end() >= next_step) {
+            *range = *range.start()..=self.end(slots[at], times[at]).min(*range.end());
+        }
+        self.find_all(slots, Some(times), |at, row| {
+            ranges[at] = self.start(row)..=self.end(slots[at], times[at]);
+        });
+    }
+
+    /// The first step that begins after the clock. Before it, a read gets none of these rows but a node's first.
+    fn next_step(&self) -> Time {
+        self.steps.ceiling(self.view.when.clock.saturating_add(1))
+    }
+
     /// The earliest time as of which a read gets a row.
-    pub fn start(&self, row: &Item) -> Time {
+    fn start(&self, row: &Item) -> Time {
         if row.role.is_first() { row.time } else { self.steps.ceiling(row.time) }
     }
 
     /// The last time before a read gets another of these rows than as of `time`.
-    pub fn end(&self, slot: u32, time: Time) -> Time {
+    fn end(&self, slot: u32, time: Time) -> Time {
         let later = self.of_slot(slot, Time::MAX).filter(|it| !it.role.is_first());
         later.map(|it| self.start(it)).find(|&it| it > time).map_or(Time::MAX, |it| it - 1)
     }

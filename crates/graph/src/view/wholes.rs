@@ -74,13 +74,13 @@ impl<'a> Wholes<'a> {
             until.get(at).map_or((spans.horizon, Time::MAX), |&it| (spans.since(it), it))
         })?;
 
-        let mut count = 0;
+        let (mut count, waits_after) = (0, self.waiting.map_or(Time::MAX, |it| it.clock));
         unsealed.resize(BLOCK, 0);
         bounds.resize(BLOCK, 0);
         found.clear();
         found.extend(slots.iter().zip(&runs.found).enumerate().map(|(at, (&slot, reach))| {
             (unsealed[count], bounds[count]) = (slot, until.get(at).copied().unwrap_or(Time::MAX));
-            let has_span = self.waiting.is_some() | !reach.is_all;
+            let has_span = (bounds[count] > waits_after) | !reach.is_all;
             let span = select_unpredictable(has_span, count, usize::MAX);
             count += usize::from(has_span);
             Whole { id: NodeId(ids.id_word(slot).load(Acquire) as i64), len: reach.len, span }

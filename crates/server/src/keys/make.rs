@@ -11,11 +11,14 @@ use std::path::Path;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm,
 };
 use shoal_protocol::access::{Right, SERVER_NAME};
 
 use super::{AUTHORITY, CERTIFICATE, KEY, OWN_TOKEN, TOKENS, fingerprint};
+
+/// It is as strong as the cipher and the key exchange. With P-384, a handshake takes many times the CPU.
+static ALGORITHM: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 
 /// Writes new keys into `out`, which must not exist: `server/` for the servers, and for clients
 /// `ca.pem`, `read.token`, `write.token` and `admin.token`. Only this user can read them.
@@ -50,13 +53,13 @@ fn certificates() -> Result<[String; 3], rcgen::Error> {
     authority.distinguished_name.push(DnType::CommonName, name);
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate_for(ALGORITHM)?)?;
 
     let mut server = CertificateParams::new([SERVER_NAME.to_owned()])?;
     server.distinguished_name.push(DnType::CommonName, SERVER_NAME);
     server.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     server.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(ALGORITHM)?;
     Ok([authority.pem(), server.signed_by(&key, &authority)?.pem(), key.serialize_pem()])
 }
 

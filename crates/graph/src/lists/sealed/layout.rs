@@ -9,7 +9,7 @@ use crate::{Epoch, Time};
 /// The widest shelves have `1 << WIDE_BITS` slots. Before those come narrower ones, each eight times as wide as the
 /// last, since an import gives the first slots to the longest lists.
 const WIDE_BITS: u32 = 18;
-const NARROW_SHELVES: u32 = WIDE_BITS / 3;
+pub(crate) const NARROW_SHELVES: u32 = WIDE_BITS / 3;
 
 #[inline(always)]
 pub(crate) fn shelf_of(slot: u32) -> u32 {

@@ -35,4 +35,4 @@ pub(super) use memory::{Past, Work};
 pub(super) use span::Span;
 pub(super) use step::{Listing, NewSteps, SealedStep, StepWriter};
 pub(super) use steps::Sealed;
-pub(super) use table::FrameTable;
+pub(super) use table::{FrameTable, Near};

@@ -5,16 +5,19 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use super::bitmap::{Bitmap, bits, transpose};
 use super::step::{Listing, SealedStep};
 use super::table::FrameTable;
 use crate::disk::folder::Kind;
-use crate::machine::{Subset, Words, prefetch_all};
+use crate::machine::{Subset, Words, prefetch_all, prefetch_far, prefetched};
 use crate::{Epoch, Manifest, Time, mix};
 
 const PLANE_STEPS: usize = 64;
+
+/// The word of a slot that a plane lacks.
+static NO_STEPS: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 struct Plane {
@@ -211,9 +214,29 @@ impl Sealed {
     #[inline(always)]
     pub fn find<const N: usize>(&self, slots: &[u32], times: &[Time]) -> [[u32; N]; 2] {
         let (mut steps, mut keys, mut open) = ([0; N], [0; N], Subset::<N>::default());
-        steps.iter_mut().zip(times).for_each(|(step, &time)| *step = self.after(time) as u32);
+        // The nodes of one subgraph follow each other, and have the same time.
+        let (mut words, mut last) = ([&NO_STEPS; N], None::<(Time, _, _)>);
+        let all = steps.iter_mut().zip(&mut words).zip(slots.iter().zip(times));
+        for ((step, word), (&slot, &time)) in all {
+            let (_, from, plane) = match last {
+                Some(same @ (before, ..)) if before == time => same,
+                _ => {
+                    let from = self.after(time);
+                    *last.insert((
+                        time,
+                        from,
+                        self.planes.get(from / PLANE_STEPS).map(|it| &it.words),
+                    ))
+                }
+            };
+            *step = from as u32;
+            *word = plane.and_then(|it: &Words| it.word(slot.into())).unwrap_or(&NO_STEPS);
+        }
         keys[..slots.len()].copy_from_slice(slots);
-        (0..slots.len()).for_each(|at| open.add_if((steps[at] as usize) < self.len(), at));
+        let words = prefetched(&words[..slots.len()], |word| prefetch_far(word));
+        for (at, (step, word)) in steps.iter_mut().zip(words).enumerate() {
+            open.add_if(self.advance(step, word.load(Acquire)), at);
+        }
         self.find_steps(slots, &mut steps, open);
         if self.has_spans {
             self.find_in_spans((slots, times), &mut steps, &mut keys);
@@ -268,12 +291,26 @@ impl Sealed {
                 fetch.add(words(steps[at]).word(slots[at].into()))
             });
             open.retain(|at| {
-                let (from, bit) = (steps[at], steps[at] % 64);
-                let later = words(from).get(slots[at].into()) >> bit;
-                steps[at] = from + later.trailing_zeros().min(64 - bit);
-                (later == 0) & ((steps[at] as usize) < self.len())
+                let word = words(steps[at]).get(slots[at].into());
+                self.advance(&mut steps[at], word)
             });
         }
+    }
+
+    /// Moves on to the first step that a slot's `word` of its plane has, or else to the next plane. Returns whether the
+    /// search must go on there.
+    #[inline(always)]
+    fn advance(&self, step: &mut u32, word: u64) -> bool {
+        let (later, left) = (word >> (*step % 64), 64 - *step % 64);
+        *step += later.trailing_zeros().min(left);
+        (later == 0) & ((*step as usize) < self.len())
+    }
+
+    /// Whether every step [is certain](Sealed::is_certain) for these times.
+    #[inline(always)]
+    pub fn is_all_certain(&self, times: &[Time], epoch: Epoch) -> bool {
+        self.newest.iter().fold(true, |all, &newest| all & (newest <= epoch))
+            & times.iter().fold(true, |all, &time| all & (self.complete_from <= time))
     }
 
     /// Whether a step that [`Sealed::find`] gave for a time is right at an epoch, whatever the node. Otherwise

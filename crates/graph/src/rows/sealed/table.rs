@@ -6,11 +6,12 @@
 //! One thread at a time adds and removes entries, and any number read without a lock. A reader may miss an entry
 //! that is being moved, and then gets the row from disk. It never finds a wrong one.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use crate::machine::{Frame, SharedWords};
+use crate::machine::{Frame, SharedWords, prefetch_far};
 use crate::rows::history::frame_of;
 
 /// One degree of heat, and the most that an entry has.
@@ -28,6 +29,32 @@ const STRIDE: u64 = (1 << 31) - 1;
 pub(in crate::rows) struct FrameTable {
     entries: Option<SharedWords>,
     count: AtomicU32,
+}
+
+/// The first few entries that the search for a key reads. Nine searches in ten end there.
+#[derive(Clone, Copy)]
+pub(in crate::rows) struct Near<'a>(&'a [AtomicU64; 4]);
+
+impl Near<'_> {
+    /// Entries that hold nothing.
+    pub fn none() -> Self {
+        static NONE: [AtomicU64; 4] = [const { AtomicU64::new(0) }; 4];
+        Self(&NONE)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(self) {
+        let [first, .., last] = self.0;
+        prefetch_far(first);
+        prefetch_far(last);
+    }
+
+    /// The frame of a key's row, if it is here. This does not branch on where it is.
+    #[inline(always)]
+    pub fn get(self, key: u32) -> Option<Frame> {
+        let entries = self.0.iter().rev().map(|entry| entry.load(Acquire));
+        frame_of(entries.fold(0, |found, it| select_unpredictable(key_of(it) == key, it, found)))
+    }
 }
 
 impl FrameTable {
@@ -66,8 +93,11 @@ impl FrameTable {
 
     /// Where the search for a key begins. This does not read it.
     #[inline(always)]
-    pub fn home(&self, key: u32) -> Option<&AtomicU64> {
-        self.entries().get(self.place(key))
+    pub fn near(&self, key: u32) -> Near<'_> {
+        self.entries()
+            .get(self.place(key)..)
+            .and_then(<[_]>::first_chunk)
+            .map_or(Near::none(), Near)
     }
 
     /// The frame of a key's row. With `is_counted`, the row becomes hotter.
