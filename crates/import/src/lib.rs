@@ -25,8 +25,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Serialize;
-use shoal_partition::source::{Input, Names};
-use shoal_partition::{Crew, Partitioner, Plan, Progress, Report, Silent, Site};
+use shoal_partition::source::Input;
+use shoal_partition::{Crew, NamesPlan, Plan, Progress, Report, Silent, Site};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::SurveyReply;
 use shoal_protocol::version::Versions;
@@ -96,8 +96,6 @@ pub fn import_with_progress<'a>(
     }
     let chosen = options.partitions.or(survey.partitions.filter(|_| survey.committed));
     let partitions = chosen.unwrap_or_else(|| sizing::partitions(&survey, &input));
-    let names =
-        input.names().filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
     let build = shoal_partition::Options { format: survey.format, ..options.build.clone() };
     let site = Arc::new(Site::open(input.clone(), partitions, &build)?);
     let hiring =
@@ -106,7 +104,8 @@ pub fn import_with_progress<'a>(
         let mut plan = Plan::at(Arc::clone(&site), servers.map(|it| it as &dyn Crew), progress)?;
         options.past_rules.iter().try_for_each(|past| plan.inherit(past))?;
 
-        names.map_or(Ok(()), |names| import_names(addresses, names, options, progress))?;
+        let names = plan.names().filter(|_| !survey.committed);
+        names.map_or(Ok(()), |names| import_names(addresses, names, &cluster, servers))?;
         load(&cluster, &plan, servers)
     });
     if outcome.as_ref().is_err_and(Error::may_pass)
@@ -140,32 +139,22 @@ pub fn install(
 /// Imports the table of a graph's string ids, which must be there before the graph appears.
 fn import_names(
     addresses: &str,
-    names: &Names,
-    options: &Options,
-    progress: &dyn Progress,
+    names: NamesPlan<'_>,
+    &Cluster { options, progress, .. }: &Cluster<'_>,
+    servers: Option<&Servers<'_>>,
 ) -> Result<(), Error> {
-    let shoal_partition::Options { memory_bytes, disk_bytes, scratch, .. } = options.build.clone();
-    let partitioner = Partitioner::Hash;
-    let build = shoal_partition::Options {
-        may_be_empty: true,
-        partitioner,
-        memory_bytes,
-        disk_bytes,
-        scratch,
-        ..Default::default()
-    };
     let graph = format!("{COMPANION_PREFIX}{}", options.graph);
     progress.note("importing the string ids");
-    let own = Options {
-        graph: graph.clone(),
-        build,
-        bookmarks: BTreeMap::new(),
-        proof: None,
-        feeds: None,
-        invocation: None,
-        ..options.clone()
+    let own = Options { graph: graph.clone(), ..options.clone() };
+    let import = || {
+        let cluster = Cluster::new(addresses, &own, progress)?;
+        let survey = cluster.survey()?;
+        let chosen = options.partitions.or(survey.partitions.filter(|_| survey.committed));
+        let partitions = chosen.unwrap_or_else(|| sizing::partitions_of_names(&survey, &names));
+        let names = NamesPlan::with_partitions(names, partitions);
+        send(&cluster, &names, cluster.begin(&names)?, servers)
     };
-    match import(addresses, names, &own) {
+    match import() {
         Err(Error::Refused(why)) => Err(Error::Refused(format!(
             "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {}`, or `shoal drop {graph}` if there is no such graph",
             options.graph

@@ -1,6 +1,6 @@
 //! What an import sends: partitions that are planned from tables, or that come from a backup.
 
-use shoal_partition::{Built, Plan, Progress};
+use shoal_partition::{Built, NamesPlan, Plan, Progress};
 use shoal_types::{GraphId, PartitionId, Schema};
 
 use crate::Error;
@@ -34,6 +34,30 @@ impl Partitions for Plan<'_> {
 
     fn bytes(&self, partition: PartitionId) -> u64 {
         self.bytes(partition)
+    }
+
+    fn build(
+        &self,
+        graph: GraphId,
+        partitions: &[PartitionId],
+        progress: &dyn Progress,
+        deliver: &(dyn Fn(Built<'_>) -> Result<(), Error> + Sync),
+    ) -> Result<(), Error> {
+        self.build(graph, partitions, progress, deliver)
+    }
+}
+
+impl Partitions for NamesPlan<'_> {
+    fn schema(&self) -> Schema {
+        self.schema(GraphId::default())
+    }
+
+    fn fingerprint(&self) -> u64 {
+        self.fingerprint()
+    }
+
+    fn bytes(&self, _: PartitionId) -> u64 {
+        self.bytes()
     }
 
     fn build(

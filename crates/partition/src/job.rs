@@ -8,11 +8,11 @@ use shoal_types::Schema;
 
 use crate::outline::Outline;
 use crate::shards::Shards;
-use crate::source::{EdgeRun, Input, NodeRun, Source, Table};
+use crate::source::{EdgeRun, Input, Names, NodeRun, Source, Table};
 use crate::{Error, Options, Partitioner, Result};
 
 /// Change this with the meaning of any stage or the format of any temporary file.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// A table is read in this many slices or more, if it has that many chunks.
 const MIN_SLICES: usize = 64;
 
@@ -34,6 +34,8 @@ pub(crate) struct RowTable<'a> {
     pub node_type: usize,
     /// Whether it is the type's first table, which says which nodes there are.
     pub is_first: bool,
+    /// Whether it stands for the ends of the type's edges. Each shard then has one slice of it.
+    pub is_implied: bool,
 }
 
 /// How a table is read. A *slice* is a range of its chunks, which one task reads in order.
@@ -62,13 +64,22 @@ impl<'a> Job<'a> {
             let problem = format!("{partitions} is not from 1 to {}", Schema::MAX_PARTITIONS);
             return Err(Error::input("--partitions", problem, "Choose a number in that range"));
         }
-        if input.size()[0] == 0 && !options.may_be_empty {
+        let has_implied_nodes = input.relations.iter().any(|it| {
+            let mut ends = input.ends_of(it).into_iter().flatten();
+            it.edges.shape().edges > 0
+                && ends.any(|at| input.node_types[at].nodes.are_nodes_implied())
+        });
+        if input.size()[0] == 0 && !has_implied_nodes && !options.may_be_empty {
             let remedy = "Give at least one node or edge, or ask for an empty graph with --empty";
             return Err(Error::input("the nodes", "there are no rows", remedy));
         }
         let mut row_tables = Vec::new();
         for (node_type, of_type) in input.node_types.iter().enumerate() {
-            let table = |(at, source)| RowTable { source, node_type, is_first: at == 0 };
+            let table = |(at, source)| {
+                let (is_first, is_implied) =
+                    (at == 0, at == 0 && of_type.nodes.are_nodes_implied());
+                RowTable { source, node_type, is_first, is_implied }
+            };
             row_tables.extend(of_type.sources().enumerate().map(table));
         }
         let (shards, outline) =
@@ -106,6 +117,16 @@ impl<'a> Job<'a> {
         self.outline.input.node_types.len()
     }
 
+    /// Whether a type's nodes are the ends of its edges.
+    pub(crate) fn is_implied(&self, node_type: usize) -> bool {
+        self.outline.input.node_types[node_type].nodes.are_nodes_implied()
+    }
+
+    /// It is `None` for a type with integer ids.
+    pub(crate) fn names_of(&self, node_type: usize) -> Option<&'a Names> {
+        self.outline.input.node_types[node_type].nodes.names()
+    }
+
     pub(crate) fn is_timed(&self) -> bool {
         self.outline.schema.timed.is_some()
     }
@@ -121,14 +142,15 @@ impl<'a> Job<'a> {
     }
 
     pub(crate) fn row_slices(&self, table: usize) -> Slices {
-        self.slices(self.row_tables[table].source.shape().node_chunks)
+        let RowTable { source, is_implied, .. } = self.row_tables[table];
+        self.slices(if is_implied { self.shards.count() } else { source.shape().node_chunks })
     }
 
     pub(crate) fn edge_slices(&self, relation: usize) -> Slices {
         self.slices(self.outline.input.relations[relation].edges.shape().edge_chunks)
     }
 
-    /// Reads a slice of a table of rows. An error names the type.
+    /// Reads a slice of a table of rows that is not implied. An error names the type.
     pub(crate) fn read_rows(
         &self,
         table: usize,

@@ -2,9 +2,10 @@
 
 use std::ops::RangeInclusive;
 
+use shoal_types::names::NameTable;
 use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, Group, Relation, Repeats, Schema, Timed};
 
-use crate::source::{EdgeColumns, Features, Input, RelationInput, Source};
+use crate::source::{EdgeColumns, Features, Input, Names, RelationInput, Source};
 use crate::{Error, Options, Result};
 
 /// A graph's schema, and which part of the input fills which of its tables.
@@ -54,7 +55,8 @@ impl<'a> Outline<'a> {
             (Schema::empty(GraphId::default(), partitions), input.is_typed());
         for of_type in &input.node_types {
             let table = schema.add_node_type(of_type.name);
-            schema.type_mut(table).names = of_type.nodes.names().map(|names| names.table());
+            let unread = |names: &Names| names.width(0).map(|width| NameTable { digest: 0, width });
+            schema.type_mut(table).names = of_type.nodes.names().map(unread).transpose()?;
             let groups = Vec::from_iter(of_type.sources().flat_map(Source::groups));
             let has_x = groups.iter().any(|it| it.name == Group::DEFAULT && it.row_bytes() > 0);
             let has_dropped_x = !has_x && of_type.nodes.has_dropped_x();

@@ -9,7 +9,17 @@ pub(crate) struct Width(usize);
 impl Width {
     /// The width for the numbers below `end`.
     pub const fn below(end: u64) -> Self {
-        Self((end.saturating_sub(1) | 1).ilog2() as usize / 8 + 1)
+        Self::up_to(end.saturating_sub(1))
+    }
+
+    /// The width for the numbers up to and including `most`.
+    pub const fn up_to(most: u64) -> Self {
+        Self((most | 1).ilog2() as usize / 8 + 1)
+    }
+
+    /// There must be from one to eight.
+    pub fn of_bytes(bytes: usize) -> Self {
+        Self(bytes)
     }
 
     pub fn bytes(self) -> usize {

@@ -18,14 +18,15 @@ use crate::runner::Runner;
 use crate::sizes::Sizes;
 use crate::sort::nodes::RowsRead;
 use crate::source::Input;
+use crate::steps::census::names_of;
 use crate::steps::needs::Needs;
 use crate::steps::partitioning::find_homes;
 use crate::steps::sorting::Findings;
 use crate::task::{Set, Task};
 use crate::worker::Stage;
 use crate::{
-    Contents, Crew, Error, Options, Partitioner, Progress, Report, Result, Silent, Site, Step,
-    time_options,
+    Contents, Crew, Error, NamesPlan, Options, Partitioner, Progress, Report, Result, Silent, Site,
+    Step, time_options,
 };
 
 /// A community has at least about this many nodes, which is enough for the seeds of a few batches.
@@ -82,6 +83,10 @@ impl<'a> Plan<'a> {
             runner.spent.push(Set::Labels(pass));
         }
         let mut report = report(job, &found, enlisted);
+        let names = names_of(runner, report.hubs.iter().map(|it| it.id.0))?;
+        for hub in report.hubs.iter_mut().filter(|it| job.names_of(it.node_type).is_some()) {
+            hub.name = names.get(&hub.id.0).cloned();
+        }
 
         let stage = Stage::Number {
             communities: schema.communities as usize,
@@ -113,6 +118,12 @@ impl<'a> Plan<'a> {
     /// The graph's shape, under the id that a cluster has given it.
     pub fn schema(&self, graph: GraphId) -> Schema {
         Schema { graph, ..self.schema.clone() }
+    }
+
+    /// The table of its string ids, if it has any.
+    pub fn names(&self) -> Option<NamesPlan<'_>> {
+        let ((table, names), partitions) = (self.found.census.names?, self.schema.partitions);
+        Some(NamesPlan { site: &self.site, crew: self.crew, table, names, partitions })
     }
 
     /// A digest of every id, row and edge, and of each node's partition. Two plans with the same
@@ -286,7 +297,9 @@ fn complete_schema(job: &Job<'_>, found: &Findings) -> Result<Schema> {
         schema.timed.map(|it| time_options::complete(it, input, earliest, latest)).transpose()?;
     for at in 0..job.types() {
         let table = schema.node_types[at].table;
-        schema.type_mut(table).imported_nodes = found.nodes(at);
+        let nodes = schema.type_mut(table);
+        (nodes.imported_nodes, nodes.names) =
+            (found.nodes(at), nodes.names.and(found.census.names.map(|it| it.0)));
     }
     // Only the partitioner can tell which nodes are close.
     let types = (0..job.types()).filter(|_| job.options.partitioner == Partitioner::Locality);
@@ -315,7 +328,12 @@ fn report(job: &Job<'_>, found: &Findings, enlisted: Vec<Enlisted>) -> Report {
         cut_edges: 0,
         partitions,
         hubs: hubs
-            .map(|(entries, node_type, id)| Hub { id: NodeId(id), node_type, entries: entries.0 })
+            .map(|(entries, node_type, id)| Hub {
+                id: NodeId(id),
+                node_type,
+                name: None,
+                entries: entries.0,
+            })
             .collect(),
         node_types: types
             .map(|(at, it)| Count { name: it.name.into(), count: found.nodes(at) })

@@ -9,6 +9,8 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {
+    /// Giving string ids their integers, and finding the nodes that have no table. Other inputs skip it.
+    ReadIds,
     /// Checking and numbering the nodes.
     ReadNodes,
     /// Checking the edges and writing them to temporary files.
@@ -26,6 +28,7 @@ pub enum Step {
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
+            Self::ReadIds => "reading ids",
             Self::ReadNodes => "reading nodes",
             Self::ReadEdges => "reading edges",
             Self::SortEdges => "sorting edges",

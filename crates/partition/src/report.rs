@@ -58,13 +58,16 @@ impl AddAssign for PartitionReport {
 }
 
 /// A node with a long list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Hub {
     /// Which node.
     pub id: NodeId,
     /// The place of its type among the input's.
     #[serde(skip)]
     pub node_type: usize,
+    /// Its string id, if it has one.
+    #[serde(skip)]
+    pub name: Option<String>,
     /// The length of its list.
     pub entries: u64,
 }

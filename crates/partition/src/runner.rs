@@ -15,6 +15,7 @@ use crate::budget::Need;
 use crate::build::segment::Built;
 use crate::effort::StageClock;
 use crate::job::Job;
+use crate::source::Names;
 use crate::task::{Set, decode, encode};
 use crate::worker::{Order, Stage, Worker};
 use crate::{Error, Progress, Result, Scratch, Site, Step};
@@ -167,7 +168,9 @@ impl<'a> Runner<'a> {
         if let Some((step, tasks)) = self.step.take() {
             self.progress.begin(step, tasks as u64);
         }
-        let order = Order { spent: std::mem::take(&mut self.spent), stage, need };
+        let displaced = job.outline.input.names().and_then(Names::displaced);
+        let displaced = displaced.map(|it| it.clone().into_iter().collect());
+        let order = Order { spent: std::mem::take(&mut self.spent), stage, need, displaced };
         let clock = Mutex::new(StageClock::start(order.stage.name(), tasks.len()));
         let done = |task, outcome: Vec<u8>| {
             let (effort, result) = postcard::take_from_bytes(&outcome).unwrap_or_default();

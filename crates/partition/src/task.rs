@@ -18,6 +18,12 @@ use crate::{Error, Result};
 /// The sets of files, in the order in which they are written. A *place* is a node's position in its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Set {
+    /// From each slice of a [roll](crate::ids::mentions::Roll) to each shard of a range that begins at this one: its ids.
+    Ids(usize, u32),
+    /// Each shard's names.
+    Names,
+    /// Each shard's implied nodes, by type.
+    Implied,
     /// From each slice of a table of rows to each shard: the rows' keys.
     Keys(usize),
     /// Each shard's ids.
@@ -62,6 +68,8 @@ pub(crate) enum Set {
     Rows(usize),
     /// From each slice of edges to each range of a partition's rows, the entries of one of the schema's relations.
     Entries(usize),
+    /// From each shard to each range of ids in a partition of the table of names.
+    NameRows,
 }
 
 impl Set {
@@ -215,4 +223,25 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|cause| Error::Lost(cause.to_string()))
+}
+
+/// Appends a record of no fixed size to a frame.
+#[inline]
+pub(crate) fn append(frame: &mut Vec<u8>, record: &impl Serialize) {
+    postcard::to_io(record, frame).expect("plain data can be encoded");
+}
+
+/// Hands over the records that were [`append`]ed to a frame.
+#[inline]
+pub(crate) fn decode_each<'a, T: Deserialize<'a>>(
+    mut frame: &'a [u8],
+    mut each: impl FnMut(T),
+) -> Result<()> {
+    while !frame.is_empty() {
+        let record;
+        (record, frame) =
+            postcard::take_from_bytes(frame).map_err(|it| Error::Lost(it.to_string()))?;
+        each(record);
+    }
+    Ok(())
 }

@@ -11,9 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::assign::{Weights, cluster, coarse, given, merge, refine};
 use crate::budget::{FIXED_BYTES, Need, Share};
-use crate::build::segment::{Blueprint, Built};
+use crate::build::segment::{Blueprint, Built, build};
 use crate::build::{entries, plain_lists, rows};
 use crate::effort::{CpuClock, Effort, Metered};
+use crate::ids::table::{self, Division, NamesBlueprint};
+use crate::ids::{mentions, settle};
 use crate::job::Job;
 use crate::layout::buckets::Layout;
 use crate::layout::enlist::{self, Homes};
@@ -26,6 +28,9 @@ use crate::{Error, threads};
 /// The stages of an import, in order, each with what its tasks are told.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Stage {
+    ReadIds { roll: usize, shards: Range<u32> },
+    SettleIds { first_shard: u32 },
+    FindNames(Vec<i64>),
     ReadRows { table: usize },
     CountNodes,
     ReadEdges { relation: usize, shards: Range<u32> },
@@ -47,6 +52,8 @@ pub(crate) enum Stage {
     ScatterEntries { relation: usize, layout: Layout, wanted: Vec<bool> },
     Build(Blueprint),
     DigestEdges { relation: usize },
+    ScatterNames(Division),
+    BuildNames(NamesBlueprint),
 }
 
 /// What the workers are to do next.
@@ -56,12 +63,14 @@ pub struct Order {
     pub(crate) spent: Vec<Set>,
     pub(crate) stage: Stage,
     pub(crate) need: Need,
+    /// The names that do not get the integer that they claim, once those are known.
+    pub(crate) displaced: Option<Vec<(String, i64)>>,
 }
 
 impl Order {
     /// Whether its tasks build partitions. They leave no files, and so may run on any worker.
     pub fn builds(&self) -> bool {
-        matches!(self.stage, Stage::Build(_))
+        matches!(self.stage, Stage::Build(_) | Stage::BuildNames(_))
     }
 }
 
@@ -88,6 +97,9 @@ impl Worker<'_> {
     ) -> Result<(), E> {
         let Self { job, folder, peers } = self;
         self.delete(&order.spent);
+        if let Some((names, displaced)) = job.outline.input.names().zip(order.displaced.as_ref()) {
+            names.set_displaced(displaced.iter().cloned());
+        }
         // An importer has checked its own limit. A server may lend less.
         let needed_bytes = FIXED_BYTES + order.need.least_bytes() + order.need.hub_bytes;
         if peers.is_some() && job.options.memory_bytes < needed_bytes {
@@ -108,7 +120,12 @@ impl Worker<'_> {
                 deliver(built).map(|()| delivering.set(start.elapsed().as_secs_f64()))
             };
             let result = match &order.stage {
-                Stage::Build(blueprint) => blueprint.build(&task, deliver).map(|()| Vec::new())?,
+                Stage::Build(it) => {
+                    build(&task, |dir| it.write(&task, dir), deliver).map(|()| Vec::new())?
+                }
+                Stage::BuildNames(it) => {
+                    build(&task, |dir| it.write(&task, dir), deliver).map(|()| Vec::new())?
+                }
                 stage => stage.run(&task)?,
             };
             let effort = Effort {
@@ -135,6 +152,9 @@ impl Worker<'_> {
 impl Stage {
     pub fn name(&self) -> &'static str {
         match self {
+            Self::ReadIds { .. } => "read_ids",
+            Self::SettleIds { .. } => "settle_ids",
+            Self::FindNames { .. } => "find_names",
             Self::ReadRows { .. } => "read_rows",
             Self::CountNodes { .. } => "count_nodes",
             Self::ReadEdges { .. } => "read_edges",
@@ -156,11 +176,16 @@ impl Stage {
             Self::ScatterEntries { .. } => "scatter_entries",
             Self::Build { .. } => "build",
             Self::DigestEdges { .. } => "digest_edges",
+            Self::ScatterNames { .. } => "scatter_names",
+            Self::BuildNames { .. } => "build_names",
         }
     }
 
     fn run(&self, task: &Task<'_>) -> Result<Vec<u8>, Error> {
         Ok(match self {
+            Self::ReadIds { roll, shards } => encode(&mentions::send(task, *roll, shards)?),
+            Self::SettleIds { first_shard } => encode(&settle::settle(task, *first_shard)?),
+            Self::FindNames(ids) => encode(&settle::find_holders(task, ids)?),
             Self::ReadRows { table } => encode(&nodes::read(task, *table)?),
             Self::CountNodes => encode(&nodes::count(task)?),
             Self::ReadEdges { relation, shards } => encode(&edges::read(task, *relation, shards)?),
@@ -189,7 +214,8 @@ impl Stage {
                 encode(&entries::scatter(task, *relation, layout, wanted)?)
             }
             Self::DigestEdges { relation } => encode(&entries::digest(task, *relation)?),
-            Self::Build(_) => unreachable!("a partition must be delivered"),
+            Self::ScatterNames(division) => encode(&table::scatter(task, *division)?),
+            Self::Build(_) | Self::BuildNames(_) => unreachable!("a partition must be delivered"),
         })
     }
 }

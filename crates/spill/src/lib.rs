@@ -87,11 +87,14 @@ impl Writer {
 
     /// Appends bytes to a bucket. They may be split between frames anywhere.
     pub fn put(&mut self, bucket: usize, bytes: &[u8]) {
+        bytes.chunks(MAX_FRAME_BYTES).for_each(|frame| self.put_whole(bucket, frame));
+    }
+
+    /// Appends bytes to a bucket as one frame.
+    pub fn put_whole(&mut self, bucket: usize, frame: &[u8]) {
         self.make_room(bucket, 0);
-        for frame in bytes.chunks(MAX_FRAME_BYTES) {
-            let frame = self.append(frame);
-            self.frames[bucket].push(frame);
-        }
+        let frame = self.append(frame);
+        self.frames[bucket].push(frame);
     }
 
     #[cold]

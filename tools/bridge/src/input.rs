@@ -126,6 +126,7 @@ impl Source for NodeTable {
             x,
             time,
             is_first: &[],
+            strings: &[],
             near: &[],
             row_time: &[],
             last_active: &[],

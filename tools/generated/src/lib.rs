@@ -64,6 +64,7 @@ impl Source for Generated {
             x: &self.0.rows(&ids),
             time: &[],
             is_first: &[],
+            strings: &[],
             near: &[],
             row_time: &[],
             last_active: &[],
@@ -75,7 +76,14 @@ impl Source for Generated {
         let rows = range(chunk, CHUNK_EDGES, self.0.spec().edges);
         let place = Place::new("generated edges", rows.start);
         let (src, dst): (Vec<i64>, Vec<i64>) = self.0.edge_ids(rows).unzip();
-        each(EdgeRun { place, src: &src, dst: &dst, data: &EdgeData::default(), near: [&[]; 2] })
+        each(EdgeRun {
+            place,
+            src: &src,
+            dst: &dst,
+            data: &EdgeData::default(),
+            strings: [&[]; 2],
+            near: [&[]; 2],
+        })
     }
 }
 
@@ -160,6 +168,7 @@ impl Source for GeneratedWithTimes {
             x: &rows.x,
             time: &rows.time,
             is_first: &[],
+            strings: &[],
             near: &[],
             row_time: &[],
             last_active: &[],

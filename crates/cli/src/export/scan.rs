@@ -93,7 +93,8 @@ impl<'a> Scan<'a> {
             let Ok(EdgePage { src, dst, time, known_at, edge_attr, e_id }) = page else { return };
             let [times, known_at, ids] = [time, known_at, e_id].map(Vec::clone);
             let data = &EdgeData { times, attrs: edge_attr.clone(), ids, known_at };
-            let run = EdgeRun { place: self.place(), src, dst, data, near: [&[]; 2] };
+            let run =
+                EdgeRun { place: self.place(), src, dst, data, strings: [&[]; 2], near: [&[]; 2] };
             self.digest.fetch_add(
                 Contents::digest_edges(&run, self.own.client().schema().directed()),
                 Relaxed,

@@ -66,7 +66,7 @@ impl Progress for Bars {
         (state.current, state.last_line) = (Some((step, Instant::now())), Instant::now());
         self.bar.reset();
         self.bar.set_length(work);
-        let (number, steps) = (step as u8 + 1, Step::Build as u8 + 1);
+        let (number, steps) = ((step as u8).max(1), Step::Build as u8);
         self.bar.set_message(format!("{step} ({number}/{steps}){}", state.pass));
     }
 

@@ -69,7 +69,7 @@ impl fmt::Display for Summary<'_> {
         }
         writeln!(f, "Largest degrees:")?;
         for hub in &report.hubs {
-            let node = input.format_node(hub.node_type, hub.id.0);
+            let node = input.format_node(hub.node_type, hub.id.0, hub.name.as_deref());
             writeln!(f, "  {node:<24} {}", HumanCount(hub.entries))?;
         }
 

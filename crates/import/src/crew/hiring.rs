@@ -139,7 +139,6 @@ impl<'a> Hiring<'a> {
             partitions: self.partitions,
             format: self.survey.format,
             identity: self.site.job.identity().ok_or("only this process has the input")?,
-            held_bytes: self.input.held_bytes(),
             needed_bytes: self.site.job.least_memory_bytes(),
         };
         let job = saved.map(|it| it.job).filter(|&it| it != 0).unwrap_or_else(rand::random);

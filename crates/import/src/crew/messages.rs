@@ -20,8 +20,7 @@ pub(super) struct Hire {
     pub format: u32,
     /// The worker's own job must have this [identity](shoal_partition::Job::identity).
     pub identity: u64,
-    /// The memory that opening the input takes, and the least that the tasks need.
-    pub held_bytes: u64,
+    /// The least memory that the tasks need.
     pub needed_bytes: u64,
 }
 

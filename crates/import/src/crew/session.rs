@@ -58,8 +58,7 @@ impl Session {
         });
         let hire = messages.recv().ok().and_then(|it| postcard::from_bytes::<Hire>(&it).ok());
         let hire = hire.ok_or_else(|| Error::Refused("it runs another release".into()))?;
-        let [needed, spare] =
-            [hire.held_bytes + hire.needed_bytes, loan.memory_bytes].map(ByteSize);
+        let [needed, spare] = [hire.needed_bytes, loan.memory_bytes].map(ByteSize);
         if spare < needed {
             return Err(Error::Refused(format!(
                 "a worker needs {needed} of memory, and {spare} is spare"
@@ -84,7 +83,7 @@ impl Session {
     pub fn serve(self, input: Input<'_>, mut options: Options) -> Result<(), Error> {
         let Self { loan: Loan { folder, memory_bytes, disk_bytes, .. }, hire, messages } = self;
         (options.graph, options.build.format) = (hire.graph, hire.format);
-        options.build.memory_bytes = options.build.memory_bytes.min(memory_bytes - hire.held_bytes);
+        options.build.memory_bytes = options.build.memory_bytes.min(memory_bytes);
         let job = Job::new(input, hire.partitions, &options.build)?;
         if job.identity() != Some(hire.identity) {
             return Err(Error::Refused(

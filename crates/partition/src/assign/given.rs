@@ -68,9 +68,7 @@ pub(crate) fn labels(task: &Task<'_>, nodes: &Nodes) -> Result<(Vec<u32>, Flaws)
         for [of_type, id, partition] in records::<[i64; 3]>(frame) {
             let node @ (node_type, _) = (of_type as usize, id);
             match labels.get_mut(known[node_type].of(id) as usize) {
-                None => {
-                    Stray { at: (0, slice), node_type, id, created: None }.note(&mut flaws.stray)
-                }
+                None => Stray::new((0, slice), node_type, id).note(&mut flaws.stray),
                 Some(label @ &mut UNASSIGNED) => *label = partition as u32,
                 Some(_) => flaws.twice = Some(flaws.twice.map_or(node, |it| it.min(node))),
             }
@@ -90,10 +88,10 @@ pub(crate) fn labels(task: &Task<'_>, nodes: &Nodes) -> Result<(Vec<u32>, Flaws)
 
 /// Fails if any shard has found a flaw in the table of this `name`.
 pub(crate) fn check(job: &Job<'_>, name: &str, shards: &[Flaws]) -> Result<()> {
-    let format = |(of_type, id)| job.outline.input.format_node(of_type, id);
+    let format = |(of_type, id)| job.outline.input.format_node(of_type, id, None);
     if let Some(strays) = Strays::first(shards.iter().filter_map(|it| it.stray)) {
         return Err(found(rows(job, strays.slice, |place, node, _| {
-            if !strays.nodes.contains_key(&node) {
+            if !strays.nodes.contains_key(&(node.0, node.1, 0)) {
                 return Ok(());
             }
             let problem = format!("{} is not among the nodes", node.1);

@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 use super::versions::{Head, Versions};
 use crate::job::RowTable;
 use crate::layout::buckets::Layout;
-use crate::sort::nodes::RowsRead;
+use crate::sort::nodes::{RowsRead, read_slice};
 use crate::sorter::RowSorter;
 use crate::task::{Set, Task};
 use crate::{Error, Result};
@@ -32,7 +32,7 @@ pub(crate) fn scatter(
     let mut handles =
         task.receive(layout.handles, &[(Set::RowHandles(table), job.shards.all())])?;
     let (mut file, mut read) = (task.create(Set::Rows(table), buckets.len()), RowsRead::default());
-    job.read_rows(table, task.number, |run| {
+    read_slice(task, table, |run| {
         read.add(&run, row_bytes);
         for (at, &id) in run.ids.iter().enumerate() {
             let node = Handle(handles.take(job.shards.of(id)).ok_or_else(Error::changed)?);
@@ -73,7 +73,7 @@ pub(super) struct RowWriter<'a> {
 
 impl<'a> RowWriter<'a> {
     pub fn new(task: &'a Task<'a>, schema: &'a Schema, (table, has_times): (usize, bool)) -> Self {
-        let RowTable { source, node_type, is_first } = task.job.row_tables[table];
+        let RowTable { source, node_type, is_first, .. } = task.job.row_tables[table];
         let (of_type, own) = (&schema.node_types[node_type], source.groups());
         let is_own = |group: &&Group| match group.row_bytes() {
             0 => is_first,

@@ -36,23 +36,22 @@ pub(crate) struct Blueprint {
     pub have_times: Vec<bool>,
 }
 
-impl Blueprint {
-    /// Builds the task's partition, hands it to `deliver`, and deletes it.
-    pub fn build<E: From<Error>>(
-        &self,
-        task: &Task<'_>,
-        deliver: impl Fn(Built<'_>) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let dir = task.folder.join(format!("partition-{}", task.number));
-        // A worker that was killed may have left it.
-        let _ = fs::remove_dir_all(&dir);
-        let written = self.write(task, &dir).map_err(E::from);
-        let delivered =
-            written.and_then(|manifest| deliver(Built { dir: &dir, manifest: &manifest }));
-        delivered.and(fs::remove_dir_all(&dir).map_err(|it| Error::scratch(&dir)(it).into()))
-    }
+/// Has the task's partition written into a folder, hands it to `deliver`, and deletes it.
+pub(crate) fn build<E: From<Error>>(
+    task: &Task<'_>,
+    write: impl FnOnce(&Path) -> Result<Manifest>,
+    deliver: impl Fn(Built<'_>) -> Result<(), E>,
+) -> Result<(), E> {
+    let dir = task.folder.join(format!("partition-{}", task.number));
+    // A worker that was killed may have left it.
+    let _ = fs::remove_dir_all(&dir);
+    let written = write(&dir).map_err(E::from);
+    let delivered = written.and_then(|manifest| deliver(Built { dir: &dir, manifest: &manifest }));
+    delivered.and(fs::remove_dir_all(&dir).map_err(|it| Error::scratch(&dir)(it).into()))
+}
 
-    fn write(&self, task: &Task<'_>, dir: &Path) -> Result<Manifest> {
+impl Blueprint {
+    pub fn write(&self, task: &Task<'_>, dir: &Path) -> Result<Manifest> {
         let (job, layout, failed) = (task.job, &self.layout, Error::scratch(dir));
         let schema: Schema =
             shoal_wire::decode(&self.schema).map_err(|it| Error::Lost(it.to_string()))?;

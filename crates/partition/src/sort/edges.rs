@@ -4,23 +4,20 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shoal_types::dating::TIMELESS;
-use shoal_types::{Repeats, Time, mix};
-use zerocopy::IntoBytes;
+use shoal_types::{Repeats, mix};
 
-use super::flaws::{Stray, Strays, no_such_end};
+use super::ends::{End, EndWriter, Ends};
+use super::flaws::{Stray, Strays, end_mark, marked_names, no_such_end};
 use super::lists::{Degree, Lists};
 use super::mirroring::Mirroring;
 use super::nodes::{Life, Nodes};
 use super::places::Places;
 use crate::edge_data::Summary;
+use crate::ids::settle::each_name;
 use crate::job::Job;
 use crate::sorter::KeySorter;
-use crate::task::{Set, Task, records};
+use crate::task::{Set, Task};
 use crate::{Error, Result};
-
-/// An end is sent as its id, the other end's id and, if edges have times, when it became known. This bit is set in the second
-/// of those if the end is the edge's `dst`.
-const IS_DST: i64 = i64::MIN;
 
 /// What a task says of a slice of edges.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -42,7 +39,10 @@ pub(crate) fn read(task: &Task<'_>, relation: usize, shards: &Range<u32>) -> Res
     let (job, mut read) = (task.job, EdgesRead::default());
     let (input, route) = (&job.outline.input, job.outline.routes[relation]);
     let columns = input.relations[relation].edges.shape().edge_data;
-    let mut file = task.create(Set::Ends(relation, shards.start), job.shards.count());
+    let (set, names) =
+        (Set::Ends(relation, shards.start), route.ends.map(|it| marked_names(job, it)));
+    let mut file =
+        EndWriter::new(task, (set, shards.len()), columns.time, names.iter().any(Option::is_some));
     job.read_edges(relation, task.number, |run| {
         if !job.has_plain_lists() {
             read.summary.add(&run, columns, route.forward as u64)?;
@@ -52,16 +52,14 @@ pub(crate) fn read(task: &Task<'_>, relation: usize, shards: &Range<u32>) -> Res
         }
         for (at, (&src, &dst)) in run.src.iter().zip(run.dst).enumerate() {
             if src | dst < 0 {
-                return Err(no_such_end(input, route.ends, &run, (at, usize::from(src >= 0))));
+                return Err(no_such_end(job, relation, &run, (at, usize::from(src >= 0))));
             }
-            for end in [[src, dst], [dst, src | IS_DST]] {
-                let shard = job.shards.of(end[0]);
+            let time = if columns.time { run.data.known()[at] } else { 0 };
+            for (end, id, other) in [(0, src, dst), (1, dst, src)] {
+                let shard = job.shards.of(id);
                 if shards.contains(&(shard as u32)) {
-                    let out = file.room(shard, size_of_val(&end) + size_of::<Time>());
-                    out.extend_from_slice(end.as_bytes());
-                    if columns.time {
-                        out.extend_from_slice(run.data.known()[at].as_bytes());
-                    }
+                    let mark = end_mark(names[end], run.strings[end].get(at).copied());
+                    file.push(shard, End { id, other, is_dst: end == 1, time, mark });
                 }
             }
         }
@@ -92,7 +90,7 @@ impl Sorted {
         strays.map_or(Ok(()), |strays| Err(strays.among_edges(job)))?;
         let crowded = shards.iter().map(|it| it.longest).find(|it| it.0 > u32::MAX.into());
         crowded.map_or(Ok(()), |(_, node_type, id)| {
-            let (node, most) = (job.outline.input.format_node(node_type, id), u32::MAX);
+            let (node, most) = (job.outline.input.format_node(node_type, id, None), u32::MAX);
             Err(Error::input(node, format!("it has more than {most} edges"), "Drop some of them"))
         })
     }
@@ -133,15 +131,16 @@ impl Neighbor {
 pub(crate) fn sort(task: &Task<'_>, first_shard: u32) -> Result<Sorted> {
     let (job, nodes) = (task.job, Nodes::load(task)?);
     let expected = 2 * job.outline.input.size()[1] / job.shards.count() as u64;
+    let places = Vec::from_iter((0..job.types()).map(|at| nodes.places(at)));
     let mut shard = Shard {
         task,
         nodes: &nodes,
+        marks: marks(task, &nodes, &places)?,
         lives: Nodes::load_lives(task)?,
         sorter: KeySorter::new(task, expected),
         counts: vec![0; 2 * nodes.ids.len()],
         sorted: Sorted::default(),
     };
-    let places = Vec::from_iter((0..job.types()).map(|at| nodes.places(at)));
     for relation in 0..job.outline.routes.len() {
         shard.gather(relation, Set::Ends(relation, first_shard), &places)?;
     }
@@ -149,9 +148,27 @@ pub(crate) fn sort(task: &Task<'_>, first_shard: u32) -> Result<Sorted> {
     shard.write()
 }
 
+/// The [`end_mark`] of each node. There are none if no end has one.
+fn marks(task: &Task<'_>, nodes: &Nodes, known: &[Places<'_>]) -> Result<Vec<u32>> {
+    let names = |at| marked_names(task.job, at).map(|it| (it, &known[at]));
+    let (types, mut marks) = (Vec::from_iter((0..known.len()).filter_map(names)), Vec::new());
+    if !types.is_empty() {
+        marks.resize(nodes.ids.len(), 0);
+        each_name(task, |id, name| {
+            for &(names, places) in &types {
+                if let Some(mark) = marks.get_mut(places.of(id) as usize) {
+                    *mark = end_mark(Some(names), Some(name));
+                }
+            }
+        })?;
+    }
+    Ok(marks)
+}
+
 struct Shard<'a> {
     task: &'a Task<'a>,
     nodes: &'a Nodes,
+    marks: Vec<u32>,
     lives: Vec<Life>,
     sorter: KeySorter<'a>,
     /// How many neighbors each [slot](Neighbor::slot) has, with repeats.
@@ -161,36 +178,35 @@ struct Shard<'a> {
 
 impl Shard<'_> {
     fn gather(&mut self, relation: usize, set: Set, known: &[Places<'_>]) -> Result<()> {
-        let Self { task, nodes, lives, sorter, counts, sorted } = self;
+        let Self { task, nodes, marks, lives, sorter, counts, sorted } = self;
         let (job, route) = (task.job, task.job.outline.routes[relation]);
         let columns = job.outline.input.relations[relation].edges.shape().edge_data;
-        let (slices, end_words) = (job.edge_slices(relation).all(), 2 + usize::from(columns.time));
+        let slices = job.edge_slices(relation).all();
         let mut file =
             (!job.has_plain_lists()).then(|| task.create(Set::EndPlaces(relation), slices.len()));
-        let (mut words, mut ids, mut places, mut of_dst) = (vec![], vec![], vec![], vec![]);
+        let (mut ends, mut places, mut of_dst) = (Ends::default(), vec![], vec![]);
         let is_one_type = route.ends[0] == route.ends[1];
         task.gather(set, slices, task.number as usize, |slice, frame| {
-            words.clear();
-            words.extend(records::<i64>(frame));
-            ids.clear();
-            ids.extend(words.iter().step_by(end_words));
-            known[route.ends[0]].find(&ids, &mut places);
+            ends.read(frame);
+            known[route.ends[0]].find(&ends.ids, &mut places);
             if !is_one_type {
-                known[route.ends[1]].find(&ids, &mut of_dst);
+                known[route.ends[1]].find(&ends.ids, &mut of_dst);
             }
-            for (at, (end, place)) in words.chunks_exact(end_words).zip(&mut places).enumerate() {
-                let (id, other, is_dst) = (end[0], end[1] & !IS_DST, end[1] & IS_DST != 0);
+            for (at, place) in places.iter_mut().enumerate() {
+                let End { id, other, is_dst, time, mark } = ends.get(at);
                 if !is_one_type && is_dst {
                     *place = of_dst[at];
                 }
                 let node_type = route.ends[usize::from(is_dst)];
-                let stray = |created| Stray { at: (relation, slice), node_type, id, created };
-                if *place == Places::NONE {
+                let stray = |created| Stray { at: (relation, slice), node_type, id, mark, created };
+                if *place == Places::NONE
+                    || (mark != 0 && ![0, mark].contains(&marks[*place as usize]))
+                {
                     stray(None).note(&mut sorted.stray);
                     continue;
                 }
                 if let Some(life) = lives.get_mut(*place as usize) {
-                    let time = end.get(2).copied().unwrap_or(TIMELESS);
+                    let time = if columns.time { time } else { TIMELESS };
                     life.active = life.active.max(time);
                     // An export, which has `known_at`, may hold an edge that a slow feed wrote before its
                     // node's first row.
@@ -218,7 +234,7 @@ impl Shard<'_> {
     }
 
     fn write(self) -> Result<Sorted> {
-        let Self { task, nodes, lives, sorter, counts, mut sorted } = self;
+        let Self { task, nodes, lives, sorter, counts, mut sorted, .. } = self;
         let Job { outline, shards: all, .. } = task.job;
         // With types, a node's neighbors here are of all relations, so equal ones are not repeats.
         let merges = !outline.schema.is_typed() && outline.schema.repeats() == Repeats::Merge;

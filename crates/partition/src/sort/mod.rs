@@ -5,6 +5,7 @@
 //! reads a slice of the input again to name the file and the row.
 
 pub(crate) mod edges;
+mod ends;
 pub(crate) mod flaws;
 mod keys;
 pub(crate) mod lists;

@@ -11,6 +11,7 @@ use super::keys::RowKey;
 use super::places::Places;
 use crate::Result;
 use crate::contents::digest_each_row;
+use crate::ids::settle::read_implied;
 use crate::job::{Job, RowTable};
 use crate::packed::Width;
 use crate::sorter::KeySorter;
@@ -41,6 +42,18 @@ impl RowsRead {
     }
 }
 
+/// Reads the task's slice of a table of rows.
+pub(crate) fn read_slice(
+    task: &Task<'_>,
+    table: usize,
+    each: impl FnMut(NodeRun<'_>) -> Result<()>,
+) -> Result<()> {
+    match task.job.row_tables[table] {
+        RowTable { is_implied: true, node_type, .. } => read_implied(task, node_type, each),
+        _ => task.job.read_rows(table, task.number, each),
+    }
+}
+
 /// Reads a slice of a table of rows, and sends each row's key to its shard. Without times that is the id alone. If
 /// idle nodes are dropped, the time until which the row keeps its node active follows.
 pub(crate) fn read(task: &Task<'_>, table: usize) -> Result<RowsRead> {
@@ -48,7 +61,7 @@ pub(crate) fn read(task: &Task<'_>, table: usize) -> Result<RowsRead> {
     let (mut read, row_bytes) = (RowsRead::default(), source.row_bytes());
     let (is_timed, drops_idle) = (job.is_timed(), job.outline.schema.drops_idle());
     let mut keys = task.create(Set::Keys(table), job.shards.count());
-    job.read_rows(table, task.number, |run| {
+    read_slice(task, table, |run| {
         flaws::check_ids(&run)?;
         for (at, &id) in run.ids.iter().enumerate() {
             let out = keys.room(job.shards.of(id), size_of::<RowKey>() + size_of::<Time>());
@@ -116,6 +129,7 @@ pub(crate) struct Counted {
     pub nodes: Vec<u64>,
     /// The earliest time of a node's first row.
     pub earliest_time: Option<Time>,
+    pub largest_id: i64,
     /// A table that has some key twice.
     twice: Option<(usize, RowKey)>,
     stray: Option<Stray>,
@@ -148,6 +162,7 @@ pub(crate) fn count(task: &Task<'_>) -> Result<Counted> {
     Ok(Counted {
         nodes: nodes.types.iter().map(|places| places.len() as u64).collect(),
         earliest_time: lives.iter().map(|it| it.created).filter(|&it| it != Time::MIN).min(),
+        largest_id: nodes.ids.iter().copied().max().unwrap_or(0),
         ..counted
     })
 }
@@ -200,8 +215,7 @@ impl Shard<'_> {
             known.find(&ids, &mut places);
             for (&(key, active), &place) in keys.iter().zip(&places) {
                 if place == Places::NONE {
-                    let stray =
-                        Stray { at: (table, slice), node_type, id: key.id(), created: None };
+                    let stray = Stray::new((table, slice), node_type, key.id());
                     stray.note(&mut counted.stray);
                 } else if let Some(life) = lives.get_mut(place as usize) {
                     life.active = life.active.max(active);

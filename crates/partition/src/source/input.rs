@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shoal_types::{Repeats, Schema, Time, TimeUnit, mix};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Names, Source, Span};
+use super::{Names, Source, Span, format_id};
 use crate::{Error, Result};
 
 /// The nodes and edges of a graph. A single [`Source`] converts to a graph without types, which has one
@@ -89,13 +89,13 @@ impl<'a> Input<'a> {
         self.node_types.iter().find_map(|it| it.nodes.names())
     }
 
-    /// Formats a node for a message, with its type if it has one.
-    pub fn format_node(&self, node_type: usize, id: i64) -> String {
-        let NodeInput { name, nodes, .. } = self.node_types[node_type];
-        format!("{} {}", if name.is_empty() { "node" } else { name }, nodes.format_id(id))
+    /// Formats a node for a message, with its type if it has one. `name` is its string id.
+    pub fn format_node(&self, node_type: usize, id: i64, name: Option<&str>) -> String {
+        let of = self.node_types[node_type].name;
+        format!("{} {}", if of.is_empty() { "node" } else { of }, format_id(id, name))
     }
 
-    /// How many rows of nodes it has, and how many edges.
+    /// How many rows its tables of nodes have, and how many edges.
     pub(crate) fn size(&self) -> [u64; 2] {
         let nodes = self.node_types.iter().map(|it| it.nodes.shape().nodes).sum();
         [nodes, self.relations.iter().map(|it| it.edges.shape().edges).sum()]
@@ -117,11 +117,6 @@ impl<'a> Input<'a> {
             .iter()
             .flat_map(NodeInput::sources)
             .chain(self.relations.iter().map(|it| it.edges))
-    }
-
-    /// See [`Source::held_bytes`].
-    pub fn held_bytes(&self) -> u64 {
-        self.node_types.iter().map(|it| it.nodes.held_bytes()).sum()
     }
 
     /// See [`Source::identity`].

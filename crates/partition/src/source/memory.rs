@@ -60,6 +60,7 @@ impl Source for Memory {
             ids: &self.ids[rows],
             time: &[],
             is_first: &[],
+            strings: &[],
             near: &[],
             row_time: &[],
             last_active: &[],
@@ -79,6 +80,7 @@ impl Source for Memory {
             src: &self.src[rows.clone()],
             dst: &self.dst[rows],
             data: &EdgeData::default(),
+            strings: [&[]; 2],
             near: [&[]; 2],
         })
     }

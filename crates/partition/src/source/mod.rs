@@ -79,24 +79,31 @@ pub trait Source: Sync {
     fn clock(&self) -> Option<Time> {
         None
     }
-    /// About the most memory that opening it has taken, for what it holds of every node.
-    fn held_bytes(&self) -> u64 {
-        0
+    /// Whether it has no table of nodes, so that its nodes are the ends of the edges.
+    fn are_nodes_implied(&self) -> bool {
+        false
     }
-    /// The nodes' string ids, if they have any.
+    /// How the nodes' string ids become integers, if they have any.
     fn names(&self) -> Option<&Names> {
         None
     }
-    /// Formats a node's id for an error message: its string id in quotes if it has one, and otherwise
-    /// the integer.
-    fn format_id(&self, id: i64) -> String {
-        let name = self.names().and_then(|names| names.name_of(id));
-        name.map_or_else(|| id.to_string(), |name| format!("{name:?}"))
+    /// Whether the user has said that every id is a string, whatever it looks like.
+    fn are_strings_declared(&self) -> bool {
+        false
+    }
+    /// The names of the columns that the edges' ends are read from.
+    fn columns_of_ends(&self) -> [&str; 2] {
+        ["src", "dst"]
     }
     /// Hands over one chunk's nodes, a run at a time, and stops at the first error.
     fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()>;
     /// Hands over one chunk's edges, a run at a time, and stops at the first error.
     fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()>;
+}
+
+/// Formats a node's id for a message: its string id in quotes if it has one, and otherwise the integer.
+pub(crate) fn format_id(id: i64, name: Option<&str>) -> String {
+    name.map_or_else(|| id.to_string(), |name| format!("{name:?}"))
 }
 
 /// Receives a source's nodes, a run at a time.
@@ -170,6 +177,8 @@ pub struct NodeRun<'a> {
     pub place: Place<'a>,
     /// Their ids.
     pub ids: &'a [i64],
+    /// The strings that those stand for, if the source has [names](Source::names). Otherwise it is empty.
+    pub strings: &'a [&'a str],
     /// Their rows of all groups, one node after another.
     pub x: &'a [u8],
     /// The time from which each row is valid. Empty if rows have no times.
@@ -195,6 +204,7 @@ impl<'a> NodeRun<'a> {
         Self {
             place,
             ids,
+            strings: &[],
             x,
             time: &[],
             is_first: &[],
@@ -214,6 +224,7 @@ impl<'a> NodeRun<'a> {
         Self {
             place: self.place.after(rows.start),
             ids: of(self.ids, &rows),
+            strings: of(self.strings, &rows),
             x: &self.x[rows.start * row_bytes..rows.end * row_bytes],
             time: of(self.time, &rows),
             is_first: of(self.is_first, &rows),
@@ -259,6 +270,8 @@ pub struct EdgeRun<'a> {
     pub src: &'a [i64],
     /// The other end of each.
     pub dst: &'a [i64],
+    /// The strings that `src` and `dst` stand for. Each is empty unless its nodes have [names](Source::names).
+    pub strings: [&'a [&'a str]; 2],
     /// Their times, attributes and ids.
     pub data: &'a EdgeData,
     /// Placement hints for `src` and for `dst`: the id of a node in whose partition that end should be

@@ -2,6 +2,7 @@
 //!
 //! Nothing here grows with the graph faster than the number of shards does.
 
+pub(crate) mod census;
 pub(crate) mod needs;
 pub(crate) mod partitioning;
 pub(crate) mod sorting;

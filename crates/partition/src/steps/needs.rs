@@ -14,7 +14,7 @@ const SCATTER_BUFFER_BYTES: u64 = 32 << 20;
 pub(crate) struct Needs {
     shards: u64,
     /// The rows of all tables of nodes and features.
-    rows: u64,
+    pub rows: u64,
     /// Until the nodes are counted, this is the most that there can be.
     pub nodes: u64,
     /// The sum of all nodes' degrees, and the greatest.
@@ -29,7 +29,7 @@ pub(crate) struct Needs {
 impl Job<'_> {
     /// The least memory that a worker needs, as far as that is known before the nodes have been counted.
     pub fn least_memory_bytes(&self) -> u64 {
-        Needs::new(self).of_tasks(self, self.least_nodes())
+        Needs::new(self, 0).of_tasks(self, self.least_nodes())
     }
 
     /// With times, a few nodes may have all the rows.
@@ -39,12 +39,13 @@ impl Job<'_> {
 }
 
 impl Needs {
-    pub fn new(job: &Job<'_>) -> Self {
+    /// The graph has so many `implied` nodes, besides those of its tables.
+    pub fn new(job: &Job<'_>, implied: u64) -> Self {
         let [nodes, edges] = job.outline.input.size();
         Self {
             shards: job.shards.count() as u64,
-            rows: job.row_tables.iter().map(|it| it.source.shape().nodes).sum(),
-            nodes,
+            rows: job.row_tables.iter().map(|it| it.source.shape().nodes).sum::<u64>() + implied,
+            nodes: nodes + implied,
             neighbors: 2 * edges,
             longest: 0,
             entry_bytes: if job.has_plain_lists() { 8 } else { 0 },
@@ -78,13 +79,23 @@ impl Needs {
         Need { table_bytes: 6 * handles, buffer_bytes: SCATTER_BUFFER_BYTES, hub_bytes: 0 }
     }
 
+    /// For settling this many distinct ids, whose names have `name_bytes` on average. Fails if that does not fit.
+    pub fn settling(self, job: &Job<'_>, ids: u64, name_bytes: u64) -> Result<Need> {
+        let each = if name_bytes > 0 { 160 + name_bytes } else { 80 };
+        let need = Need { table_bytes: ids * each / self.shards, ..Need::default() };
+        let needed_bytes = FIXED_BYTES + need.least_bytes();
+        (needed_bytes <= job.options.memory_bytes)
+            .then_some(need)
+            .ok_or(Error::Memory { nodes: ids, needed_bytes })
+    }
+
     pub fn counting(self) -> Need {
         let table_bytes = self.nodes * (32 + self.life_bytes) / self.shards;
         Need { table_bytes, buffer_bytes: 24 * self.rows / self.shards, hub_bytes: 0 }
     }
 
     pub fn sorting(self) -> Need {
-        let table_bytes = (self.nodes * (80 + self.life_bytes) + 6 * self.neighbors) / self.shards;
+        let table_bytes = (self.nodes * (84 + self.life_bytes) + 6 * self.neighbors) / self.shards;
         Need { table_bytes, buffer_bytes: 24 * self.neighbors / self.shards, hub_bytes: 0 }
     }
 

@@ -2,8 +2,10 @@
 
 use shoal_types::Time;
 
+use super::census::Census;
 use super::needs::Needs;
 use crate::edge_data::Summary;
+use crate::packed::Width;
 use crate::runner::Runner;
 use crate::sort::edges::{EdgesRead, Sorted};
 use crate::sort::nodes::{Counted, RowsRead};
@@ -13,6 +15,7 @@ use crate::{Result, Step};
 
 /// What the tasks have found in the input.
 pub(crate) struct Findings {
+    pub census: Census,
     /// For each slice of each table of rows, and of each relation.
     pub rows: Vec<Vec<RowsRead>>,
     pub edges: Vec<Vec<Summary>>,
@@ -25,10 +28,11 @@ pub(crate) struct Findings {
 impl Findings {
     /// Fails if anything is wrong with the input.
     pub fn gather(runner: &mut Runner<'_>) -> Result<Self> {
-        let (rows, edges, counted, sorted) = Default::default();
-        let (job, mut found) =
-            (runner.job, Self { rows, edges, counted, sorted, needs: Needs::new(runner.job) });
-        found.needs.check(job, job.least_nodes())?;
+        let job = runner.job;
+        Needs::new(job, 0).check(job, job.least_nodes())?;
+        let (census, (rows, edges, counted, sorted)) = (Census::take(runner)?, Default::default());
+        let needs = Needs::new(job, census.implied);
+        let mut found = Self { census, rows, edges, counted, sorted, needs };
         found.read_nodes(runner)?;
         found.needs.nodes = (0..job.types()).map(|at| found.nodes(at)).sum();
         found.needs.check(job, found.needs.nodes)?;
@@ -41,7 +45,7 @@ impl Findings {
     fn read_nodes(&mut self, runner: &mut Runner<'_>) -> Result<()> {
         let (job, tables) = (runner.job, 0..runner.job.row_tables.len());
         let slices: usize = tables.clone().map(|table| job.row_slices(table).all().len()).sum();
-        let rows: u64 = job.row_tables.iter().map(|it| it.source.shape().nodes).sum();
+        let rows = self.needs.rows;
         let key_bytes = if job.is_timed() { 16 } else { 8 };
         runner.once(|it| it.require_disk(&format!("sorting {rows} rows"), rows * key_bytes))?;
         runner.begin(Step::ReadNodes, slices + job.shards.count());
@@ -58,7 +62,10 @@ impl Findings {
     fn read_edges(&mut self, runner: &mut Runner<'_>) -> Result<()> {
         let (job, relations) = (runner.job, 0..runner.job.outline.routes.len());
         let slices = relations.clone().map(|relation| job.edge_slices(relation).all().len()).sum();
-        let bytes = self.needs.neighbors * if job.is_timed() { 24 } else { 16 };
+        let largest_id = self.counted.iter().map(|it| it.largest_id as u64).max().unwrap_or(0);
+        let ids = Width::up_to(largest_id).bytes() + Width::up_to(2 * largest_id + 1).bytes();
+        let others = 8 * usize::from(job.is_timed()) + 4 * usize::from(self.census.names.is_some());
+        let bytes = self.needs.neighbors * (ids + others) as u64;
         // With more passes, the ends would take less disk than the partitioner's files do anyway.
         let passes = runner.once(|it| Ok(bytes.div_ceil(it.room_bytes()?.max(1)).min(4)))?;
         for shards in job.shards.ranges(passes) {

@@ -105,7 +105,21 @@ impl EdgeTable {
             let src_near = &of_src.hints(src_near.as_ref(), &mut rest, place)?;
             let dst_near = &of_dst.hints(dst_near.as_ref(), &mut rest, place)?;
             data.attrs = self.attributes.read(&mut rest, place)?.into();
-            each(EdgeRun { place, src: &src, dst: &dst, data: &data, near: [src_near, dst_near] })
+            let strings = [
+                of_src.strings(&read[0], &columns.src, place)?,
+                of_dst.strings(&read[1], &columns.dst, place)?,
+            ];
+            let strings =
+                strings.each_ref().map(|it| Vec::from_iter(it.iter().flatten().flatten()));
+            let strings = strings.each_ref().map(Vec::as_slice);
+            each(EdgeRun {
+                place,
+                src: &src,
+                dst: &dst,
+                strings,
+                data: &data,
+                near: [src_near, dst_near],
+            })
         })
     }
 }

@@ -25,7 +25,6 @@ mod nodes;
 mod numbers;
 mod overtaken;
 mod parquet;
-mod placeholders;
 mod store;
 mod table;
 mod times;
@@ -162,8 +161,8 @@ impl Tables {
     }
 
     /// Opens the tables of a whole graph. Without a table of nodes, its nodes are the ends of its
-    /// edges, and have no features. Collecting those ends, or collecting string ids, reads a table one
-    /// extra time.
+    /// edges, and have no features. A column of ids that is text, and is not declared to hold strings, is read once
+    /// to tell whether it does.
     pub fn open_graph(nodes: Option<&str>, edges: &str, columns: Columns) -> Result<Self> {
         Self::open_whole(nodes, edges, columns, false)
     }
@@ -346,11 +345,16 @@ impl Source for Tables {
         self.description.in_unit(self.description.last_row_ahead?, self.columns.time_unit)
     }
 
-    fn held_bytes(&self) -> u64 {
-        match self.names() {
-            Some(_) => 150 * self.nodes.rows(),
-            None => 40 * self.nodes.implied.len() as u64,
-        }
+    fn are_nodes_implied(&self) -> bool {
+        !self.nodes.table.is_given()
+    }
+
+    fn are_strings_declared(&self) -> bool {
+        self.columns.string_ids
+    }
+
+    fn columns_of_ends(&self) -> [&str; 2] {
+        [&self.columns.src, &self.columns.dst]
     }
 
     fn names(&self) -> Option<&Names> {

@@ -1,21 +1,20 @@
-//! Finds the ids of a type of node, and turns them into the graph's integers.
+//! Tells whether the ids of a type of node are strings, and turns them into the graph's integers.
 //!
 //! CSV has no types, so one odd value makes text of a column of integers. Taking all of them for strings
 //! would then part `7` from `7.5` or `007` without a word, and make a node of `NULL`.
 
 use std::borrow::Cow;
-use std::hash::{BuildHasher, Hash};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::{ArrayRef, StringArray};
 use arrow_schema::DataType;
-use foldhash::HashSet;
-use foldhash::quality::FixedState;
-use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::ids::{self, whole_number};
 use super::table::{RUN_BYTES, Table};
+use crate::sample::Distinct;
 use crate::source::{Names, Place};
 use crate::{Error, Result, threads};
 
@@ -42,17 +41,11 @@ impl Naming {
     ) -> Result<Cow<'a, [i64]>> {
         match self {
             Self::Integers => ids::integers(column, title, place),
-            Self::Imported(names) => {
-                let id_at = |(at, name): (usize, &str)| {
-                    names.id_of(name).ok_or_else(|| {
-                        let problem = format!("{title} is {name:?}, which is not among the nodes");
-                        let remedy = "Give that node a row, or drop the edge";
-                        Error::input(place.after(at), problem, remedy)
-                    })
-                };
-                let names = ids::strings(column, title, place)?;
-                names.iter().flatten().enumerate().map(id_at).collect()
-            }
+            Self::Imported(names) => Ok(ids::strings(column, title, place)?
+                .iter()
+                .flatten()
+                .map(|it| names.id_of(it))
+                .collect()),
             Self::LookedUp(look_up) => {
                 let names = ids::strings(column, title, place)?;
                 let found = look_up(&Vec::from_iter(names.iter().flatten()));
@@ -61,6 +54,16 @@ impl Naming {
                     .map_err(|cause| Error::input(place, cause, "Then run the command again"))
             }
         }
+    }
+
+    /// The column as strings, if it holds the names of an import.
+    pub fn strings(
+        &self,
+        column: &ArrayRef,
+        title: &str,
+        place: Place<'_>,
+    ) -> Result<Option<StringArray>> {
+        matches!(self, Self::Imported(_)).then(|| ids::strings(column, title, place)).transpose()
     }
 
     /// Reads placement hints from the next of `columns`, with -1 where a row has none. `title` is the
@@ -93,52 +96,67 @@ pub(super) struct IdColumn<'a> {
     pub title: &'a str,
 }
 
-/// The distinct ids of these columns, if they are strings. If they are not `wanted`, the columns are read
-/// only if that is the only way to tell.
-pub(super) fn strings_of(
-    columns: &[IdColumn<'_>],
-    are_declared: bool,
-    wanted: bool,
-) -> Result<Option<Vec<Box<str>>>> {
+/// Whether the ids in these columns are strings. The columns are read only if that is the only way to tell.
+pub(super) fn hold_strings(columns: &[IdColumn<'_>], are_declared: bool) -> Result<bool> {
     let has_text = |it: &IdColumn<'_>| it.table.types_of(it.title).any(|it| *it == DataType::Utf8);
     if !are_declared && !columns.iter().any(has_text) {
-        return Ok(None);
+        return Ok(false);
     }
     let declared = || columns.iter().flat_map(|it| it.table.declared_types_of(it.title));
     let are_declared = are_declared
         || (declared().any(|it| *it == DataType::Utf8) && !declared().any(ids::holds_integers));
-    if are_declared && !wanted {
-        return Ok(Some(Vec::new()));
-    }
-    let texts = distinct(columns, |column, title, place| {
-        Ok(ids::strings(column, title, place)?.iter().flatten().map(Box::from).collect())
-    })?;
-    let are_strings = are_declared || are_strings(&texts, columns)?;
-    Ok(are_strings.then(|| if wanted { texts } else { Vec::new() }))
+    Ok(are_declared || are_strings(&Looks::of(columns)?, columns)?)
 }
 
-/// The distinct values of some columns, in no order. `values` reads them from one column.
-pub(super) fn distinct<T: Hash + Eq + Send>(
-    columns: &[IdColumn<'_>],
-    values: impl Fn(&ArrayRef, &str, Place<'_>) -> Result<Vec<T>> + Sync,
-) -> Result<Vec<T>> {
-    const SHARDS: usize = 1024;
-    let shards: Vec<Mutex<HashSet<T>>> = (0..SHARDS).map(|_| Mutex::default()).collect();
-    for (table, columns) in by_table(columns) {
-        let read_chunk = |(): &mut (), chunk| {
-            table.read(chunk, RUN_BYTES / 64, |place, read| {
-                for column in columns {
-                    for value in values(&read[column.at], column.title, place)? {
-                        let shard = FixedState::default().hash_one(&value) as usize % SHARDS;
-                        shards[shard].lock().insert(value);
-                    }
-                }
-                Ok(())
-            })
-        };
-        threads::run(rayon::current_num_threads(), table.chunks(), || (), read_chunk)?;
+/// What the values of some columns of text look like.
+#[derive(Default)]
+struct Looks {
+    sample: Distinct<Box<str>, 4096>,
+    has_odd: bool,
+    /// Whether one is not all digits, and the lengths of the others, up to two.
+    has_letters: bool,
+    lengths: BTreeSet<usize>,
+}
+
+impl Looks {
+    fn of(columns: &[IdColumn<'_>]) -> Result<Self> {
+        let mut all = Self::default();
+        for (table, columns) in by_table(columns) {
+            let read_chunk = |looks: &mut Self, chunk| {
+                table.read(chunk, RUN_BYTES / 64, |place, read| {
+                    columns.iter().try_for_each(|it| {
+                        ids::strings(&read[it.at], it.title, place)
+                            .map(|ids| ids.iter().flatten().for_each(|id| looks.add(id)))
+                    })
+                })
+            };
+            for own in threads::run(
+                rayon::current_num_threads(),
+                table.chunks(),
+                Self::default,
+                read_chunk,
+            )? {
+                all.sample.merge(own.sample);
+                all.has_odd |= own.has_odd;
+                all.has_letters |= own.has_letters;
+                all.lengths.extend(own.lengths);
+            }
+        }
+        Ok(all)
     }
-    Ok(shards.into_iter().flat_map(Mutex::into_inner).collect())
+
+    fn add(&mut self, id: &str) {
+        self.sample.add(xxh3_64(id.as_bytes()), || id.into());
+        self.has_odd = self.has_odd || is_odd(id);
+        self.has_letters = self.has_letters || !id.bytes().all(|it| it.is_ascii_digit());
+        if !self.has_letters && self.lengths.len() < 2 {
+            self.lengths.insert(id.len());
+        }
+    }
+}
+
+fn is_odd(id: &str) -> bool {
+    whole_number(id.as_bytes()).is_none()
 }
 
 fn by_table<'a>(
@@ -147,16 +165,15 @@ fn by_table<'a>(
     columns.chunk_by(|a, b| std::ptr::eq(a.table, b.table)).map(|same| (same[0].table, same))
 }
 
-/// Whether `ids`, the distinct values of some columns, are strings. It is an error if they
-/// are mostly numbers and not all integers, unless they are digits that are padded to one width.
-fn are_strings(ids: &[Box<str>], columns: &[IdColumn<'_>]) -> Result<bool> {
-    let is_odd = |id: &str| whole_number(id.as_bytes()).is_none();
-    let is_padded = |id: &str| id.len() == ids[0].len() && id.bytes().all(|it| it.is_ascii_digit());
-    if !ids.iter().any(|id| is_odd(id)) {
+/// Whether the values of some columns are strings. It is an error if the distinct ones are mostly numbers and not
+/// all integers, unless they are digits that are padded to one width.
+fn are_strings(looks: &Looks, columns: &[IdColumn<'_>]) -> Result<bool> {
+    if !looks.has_odd {
         return Ok(false);
     }
-    let numbers = ids.iter().filter(|id| is_number(id)).count();
-    if 2 * numbers < ids.len() || ids.iter().all(|id| is_padded(id)) {
+    let numbers = looks.sample.values().filter(|id| is_number(id)).count();
+    if 2 * numbers < looks.sample.values().len() || (!looks.has_letters && looks.lengths.len() == 1)
+    {
         return Ok(true);
     }
     let chunks = by_table(columns).flat_map(|it| (0..it.0.chunks()).map(move |chunk| (it, chunk)));

@@ -15,11 +15,7 @@ use super::overtaken::Overtaken;
 use super::table::{RUN_BYTES, Table, folder_value};
 use super::times::{optional_times, times};
 use crate::Result;
-use crate::source::{NodeRun, NodeSink, Place};
-
-/// How many nodes make a chunk when there is no table of nodes, and the nodes are the ends of the
-/// edges.
-const IMPLIED_CHUNK_NODES: usize = 1 << 16;
+use crate::source::{NodeRun, NodeSink};
 
 pub(super) struct NodeTable {
     /// Its columns are read in this order: the id, the time and [`KNOWN_AT`] if rows have them, its `marks` and its
@@ -37,10 +33,6 @@ pub(super) struct NodeTable {
     /// The name and the columns of each group. The first is `x`, which may have no columns.
     pub groups: Vec<(String, Numbers)>,
     pub naming: Naming,
-    /// If no table was given, the distinct ends of the edges, in ascending order.
-    pub implied: Vec<i64>,
-    /// If edges have times, when each of those nodes was created: at the time of its first edge.
-    pub implied_times: Vec<Time>,
 }
 
 impl NodeTable {
@@ -114,19 +106,8 @@ impl NodeTable {
             graph.map_or(Ok(()), |graph| role.check(&read, graph))?;
             groups.push((name.clone(), numbers));
         }
-        let (overtaken, naming, implied, implied_times) = Default::default();
-        Ok(Self {
-            table,
-            time,
-            has_known_at,
-            overtaken,
-            marks,
-            last_writes,
-            groups,
-            naming,
-            implied,
-            implied_times,
-        })
+        let (overtaken, naming) = Default::default();
+        Ok(Self { table, time, has_known_at, overtaken, marks, last_writes, groups, naming })
     }
 
     /// Whether a node may have several rows, each for its own time.
@@ -139,22 +120,18 @@ impl NodeTable {
     }
 
     pub fn rows(&self) -> u64 {
-        self.table.rows() - self.overtaken.count() + self.implied.len() as u64
+        self.table.rows() - self.overtaken.count()
     }
 
     pub fn chunks(&self) -> usize {
-        self.table.chunks() + self.implied.len().div_ceil(IMPLIED_CHUNK_NODES)
+        self.table.chunks()
     }
 
     pub fn read(&self, chunk: usize, columns: &Columns, each: NodeSink<'_>) -> Result<()> {
-        if let Some(ids) = self.implied.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
-            let place = Place::new("the ends of the edges", (chunk * IMPLIED_CHUNK_NODES) as u64);
-            let time = self.implied_times.chunks(IMPLIED_CHUNK_NODES).nth(chunk).unwrap_or(&[]);
-            return each(NodeRun { time, ..NodeRun::new(place, ids, &[]) });
-        }
         let row_bytes: usize = self.groups.iter().map(|(_, it)| it.row_bytes()).sum();
         self.table.read(chunk, RUN_BYTES.div_ceil(row_bytes + 8), |place, read| {
             let ids = self.naming.ids(&read[0], &columns.id, place)?;
+            let strings = self.naming.strings(&read[0], &columns.id, place)?;
             let times = if self.table.is_exported { optional_times } else { times };
             let mut rest = read[1..].iter();
             let mut time = Vec::new();
@@ -199,6 +176,7 @@ impl NodeTable {
             let run = NodeRun {
                 place,
                 ids: &ids,
+                strings: &Vec::from_iter(strings.iter().flatten().flatten()),
                 x: &x,
                 time: &time,
                 is_first: &is_first,

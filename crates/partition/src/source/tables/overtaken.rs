@@ -26,7 +26,8 @@ pub(super) struct Overtaken(Vec<Vec<u64>>);
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Row {
-    id: i64,
+    /// The id and the mark of its name, since two names may still claim one id.
+    node: (i64, u64),
     known_at: Time,
     time: Reverse<Time>,
     chunk: usize,
@@ -39,26 +40,28 @@ impl Overtaken {
         let (mut found, passes) =
             (vec![Vec::new(); shape.node_chunks], shape.nodes.div_ceil(ROWS_AT_ONCE));
         for pass in 0..passes {
-            let parts =
-                threads::run(threads, shape.node_chunks, Vec::new, |rows, chunk| {
-                    source.read_nodes(chunk, &mut |run| {
-                        let all = (0..run.ids.len()).map(|at| Row {
-                            id: run.ids[at],
-                            known_at: run.time_of(at),
-                            time: Reverse(run.row_time_of(at)),
-                            chunk,
-                            number: run.place.after(at).row,
-                        });
-                        // A row without a time of its own neither overtakes nor is overtaken.
-                        rows.extend(all.filter(|it| {
-                            it.time.0 > Time::MIN && mix(it.id as u64) % passes == pass
-                        }));
-                        Ok(())
-                    })
-                })?;
+            let parts = threads::run(threads, shape.node_chunks, Vec::new, |rows, chunk| {
+                source.read_nodes(chunk, &mut |run| {
+                    let all = (0..run.ids.len()).map(|at| Row {
+                        node: (
+                            run.ids[at],
+                            source.names().map_or(0, |it| it.mark(run.strings[at])),
+                        ),
+                        known_at: run.time_of(at),
+                        time: Reverse(run.row_time_of(at)),
+                        chunk,
+                        number: run.place.after(at).row,
+                    });
+                    // A row without a time of its own neither overtakes nor is overtaken.
+                    rows.extend(all.filter(|it| {
+                        it.time.0 > Time::MIN && mix(it.node.0 as u64) % passes == pass
+                    }));
+                    Ok(())
+                })
+            })?;
             let mut rows = Vec::from_iter(parts.into_iter().flatten());
             rows.par_sort_unstable();
-            for of_node in rows.chunk_by(|a, b| a.id == b.id) {
+            for of_node in rows.chunk_by(|a, b| a.node == b.node) {
                 let mut latest = Time::MIN;
                 for &Row { time: Reverse(time), chunk, number, .. } in of_node {
                     found[chunk].extend((time < latest).then_some(number));

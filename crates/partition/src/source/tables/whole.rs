@@ -1,19 +1,16 @@
-//! What only all the tables of a graph can settle together: the unit of its times, which types have
-//! string ids, and which nodes there are of a type that has no table.
+//! What only all the tables of a graph can settle together: the unit of its times, and which types have
+//! string ids.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use arrow_schema::DataType;
-use foldhash::HashSet;
-use shoal_types::{Time, TimeUnit};
+use shoal_types::TimeUnit;
 
 use super::columns::KNOWN_AT;
 use super::naming::{self, IdColumn, Naming};
-use super::{Tables, ids, placeholders, times};
-use crate::source::{Names, Source};
-use crate::{Error, Result, threads};
+use super::{Tables, ids, times};
+use crate::source::Names;
+use crate::{Error, Result};
 
 /// The tables of a graph, and what each stands for. Without types, one [`Tables`] has both parts.
 pub(super) struct Whole<'a> {
@@ -61,10 +58,6 @@ impl Whole<'_> {
             edges.may_precede_rows = rows_have_known_at && edges.time.is_some();
         }
         self.settle_ids()?;
-        for (nodes, title) in &self.node_types {
-            let times = self.times_of_first_edges(*nodes).map_err(|error| error.within(title))?;
-            self.tables[*nodes].nodes.implied_times = times;
-        }
         let has_no_rows =
             self.tables.iter().all(|it| it.nodes.table.rows() + it.edges.table.rows() == 0);
         for tables in self.tables.iter_mut().filter(|_| self.is_empty) {
@@ -140,90 +133,23 @@ impl Whole<'_> {
         columns.collect()
     }
 
-    /// Gives the string ids of all types their integers, and each type without a table its nodes.
+    /// Finds the types that have string ids. A string has the same integer in each.
     fn settle_ids(&mut self) -> Result<()> {
-        let mut strings = Vec::new();
+        let mut with_strings = Vec::new();
         for (at, title) in &self.node_types {
-            let (own, columns) = (&self.tables[*at], self.id_columns(*at));
-            let blame = |error: Error| error.within(title);
-            let found = naming::strings_of(&columns, own.columns.string_ids, !self.is_empty);
-            if let Some(found) = found.map_err(blame)? {
-                if !own.nodes.table.is_given() {
-                    placeholders::check(&found, &columns, own.columns.string_ids).map_err(blame)?;
-                }
-                strings.push((*at, found));
-            } else if !own.nodes.table.is_given() && !self.is_empty {
-                let implied = naming::distinct(&columns, |column, title, place| {
-                    Ok(ids::integers(column, title, place)?.into_owned())
-                });
-                self.tables[*at].nodes.implied = implied.map_err(blame)?;
-            }
+            let holds =
+                naming::hold_strings(&self.id_columns(*at), self.tables[*at].columns.string_ids);
+            with_strings.extend(holds.map_err(|error| error.within(title))?.then_some(*at));
         }
-        if !strings.is_empty() {
-            self.name(strings)?;
-        }
-        self.tables.iter_mut().for_each(|it| it.nodes.implied.sort_unstable());
+        let width = with_strings.iter().filter_map(|&at| self.tables[at].columns.name_bytes).max();
+        let prefix = self.tables.iter().find_map(|it| it.description.nameless_prefix.clone());
+        // A colliding string keeps its id even if no table has it, but does not become a node.
+        let colliding = self.tables.first().map_or(&[][..], |it| &it.description.colliding_ids);
+        let naming = Naming::Imported(Arc::new(Names::new(colliding, width, prefix)));
+        with_strings.into_iter().for_each(|at| self.tables[at].nodes.naming = naming.clone());
         for &(edges, ends) in &self.relations {
             self.tables[edges].edges.namings = ends.map(|at| self.tables[at].nodes.naming.clone());
         }
         Ok(())
-    }
-
-    /// Makes one table of the `strings` of all types. A string has the same integer in each.
-    fn name(&mut self, mut strings: Vec<(usize, Vec<Box<str>>)>) -> Result<()> {
-        let width = strings.iter().filter_map(|it| self.tables[it.0].columns.name_bytes).max();
-        let all = match &mut strings[..] {
-            [(_, only)] => std::mem::take(only),
-            several => {
-                let all = HashSet::from_iter(several.iter().flat_map(|(_, own)| own));
-                all.into_iter().cloned().collect()
-            }
-        };
-        let colliding = &self.tables[0].description.colliding_ids;
-        let prefix = self.tables.iter().find_map(|it| it.description.nameless_prefix.clone());
-        // A colliding string keeps its id even if no edge names it, but does not become a node.
-        let is_unnamed = |string: &&String| !all.iter().any(|name| **name == **string);
-        let unnamed = Vec::from_iter(colliding.iter().filter(is_unnamed));
-        let names = Arc::new(Names::new(all, colliding, width, prefix)?);
-        let unnamed = Vec::from_iter(unnamed.iter().filter_map(|name| names.id_of(name)));
-        for (at, own) in &strings {
-            let nodes = &mut self.tables[*at].nodes;
-            nodes.naming = Naming::Imported(Arc::clone(&names));
-            nodes.implied = match strings.len() {
-                _ if nodes.table.is_given() => Vec::new(),
-                1 => names.ids().filter(|id| !unnamed.contains(id)).collect(),
-                _ => own.iter().filter_map(|name| names.id_of(name)).collect(),
-            };
-        }
-        Ok(())
-    }
-
-    /// When each node of a type without a table was created. One that has an edge without a time has always
-    /// been there. The result is empty if none of their edges has a time.
-    fn times_of_first_edges(&self, nodes: usize) -> Result<Vec<Time>> {
-        let implied = &self.tables[nodes].nodes.implied;
-        if implied.is_empty() || self.ends_at(nodes).all(|(it, _)| it.columns.time.is_none()) {
-            return Ok(Vec::new());
-        }
-        let firsts = Vec::from_iter(implied.iter().map(|_| AtomicI64::new(Time::MAX)));
-        for &(edges, ends) in self.relations.iter().filter(|(_, ends)| ends.contains(&nodes)) {
-            let edges = &self.tables[edges];
-            let read_chunk = |(): &mut (), chunk| {
-                edges.read_edges(chunk, &mut |run| {
-                    let own = [run.src, run.dst].into_iter().zip(ends).filter(|it| it.1 == nodes);
-                    for (edge, id) in own.flat_map(|(ids, _)| ids.iter().enumerate()) {
-                        let time = run.data.known().get(edge).copied().unwrap_or(Time::MIN);
-                        let at = implied.binary_search(id).map_err(|_| Error::changed())?;
-                        if time < firsts[at].load(Relaxed) {
-                            firsts[at].fetch_min(time, Relaxed);
-                        }
-                    }
-                    Ok(())
-                })
-            };
-            let chunks = edges.edges.table.chunks();
-            threads::run(rayon::current_num_threads(), chunks, || (), read_chunk)?;
-        }
-        Ok(firsts.into_iter().map(AtomicI64::into_inner).collect())
     }
 }
