@@ -11,7 +11,7 @@ use common::{generated, manifests, skewed};
 use parking_lot::Mutex;
 use shoal_generated::{GeneratedWithTimes, GeneratedWithTypes};
 use shoal_graph::Manifest;
-use shoal_partition::source::{Input, Span};
+use shoal_partition::source::{Columns, Input, Span, Tables};
 use shoal_partition::{
     Built, Crew, Error, FrameSink, Job, Options, Order, Peers, Plan, Result, Silent, Site,
     TimeOptions, Worker,
@@ -111,14 +111,28 @@ fn import(
     let plan = Plan::at(Arc::clone(&site), Some(&crew), &Silent)?;
     let all = Vec::from_iter((0..PARTITIONS).map(PartitionId));
     plan.build::<Error>(GraphId(1), &all, &Silent, |_| panic!("a crew delivers by itself"))?;
-    Ok((plan.fingerprint(), std::mem::take(&mut *crew.built.lock()).into_values().collect()))
+    let take = || std::mem::take(&mut *crew.built.lock()).into_values();
+    let mut built = Vec::from_iter(take());
+    if let Some(names) = plan.names() {
+        names.build::<Error>(GraphId(2), &all, &Silent, |_| panic!("a crew delivers by itself"))?;
+        built.extend(take());
+    }
+    Ok((plan.fingerprint(), built))
 }
 
 /// A manifest has a checksum of every file.
 fn assert_workers_change_no_byte<'a>(input: impl Into<Input<'a>>, options: &Options) {
     let input = input.into();
     let alone = Plan::new(input.clone(), PARTITIONS, options, &Silent).unwrap();
-    let expected = (alone.fingerprint(), manifests(&alone));
+    let mut expected = (alone.fingerprint(), manifests(&alone));
+    for (names, partition) in alone.names().into_iter().cycle().zip(0..PARTITIONS) {
+        let built = Mutex::new(&mut expected.1);
+        let keep = |it: Built<'_>| {
+            built.lock().push(it.manifest.clone());
+            Ok::<_, Error>(())
+        };
+        names.build(GraphId(2), &[PartitionId(partition)], &Silent, keep).unwrap();
+    }
     for crew in [(2, None, u64::MAX), (3, Some(1), 1), (11, None, 2 << 20)] {
         assert!(import(&input, options, crew).unwrap() == expected, "{crew:?}");
     }
@@ -146,6 +160,18 @@ fn a_history_whose_idle_nodes_are_dropped() {
     let [window, row_step] = ["864000000", "86400000"].map(|it| it.parse::<Span>().ok());
     let time = TimeOptions { window, row_step, drop_idle: true, ..TimeOptions::default() };
     assert_workers_change_no_byte(&source, &Options { time, ..Options::default() });
+}
+
+#[test]
+fn a_graph_with_string_ids_and_no_table_of_nodes() {
+    let (folder, graph) = (tempfile::tempdir().unwrap(), skewed(9_000, 70_000));
+    for (file, edges) in Vec::from_iter(graph.src.iter().zip(&graph.dst)).chunks(9_000).enumerate() {
+        let lines = edges.iter().enumerate().map(|(at, (src, dst))| format!("n{src},n{dst},{at}\n"));
+        fs::write(folder.path().join(format!("{file}.csv")), "src,dst,t\n".to_owned() + &String::from_iter(lines)).unwrap();
+    }
+    let columns = Columns { time: Some("t".into()), ..Columns::default() };
+    let source = Tables::open_graph(None, folder.path().to_str().unwrap(), columns).unwrap();
+    assert_workers_change_no_byte(&source, &Options::default());
 }
 
 #[test]

@@ -97,6 +97,49 @@ def test_the_first_bad_row_is_named(shared: Servers, bad: int | None, said: str)
     assert_left_nothing(shared, shared.all)
 
 
+# These two strings have the same first hash.
+TWINS = ["jjmagdlpjokahfoe", "nabaanpbaanlhnkc"]
+
+
+@pytest.mark.parametrize("has_table", [True, False])
+def test_strings_that_collide_stay_apart_on_every_worker(shared: Servers, has_table: bool) -> None:
+    names, name = np.array([*TWINS, *(f"n{it}" for it in range(5000))]), f"twins-{has_table}"
+    dice = np.random.default_rng(1)
+    src, times = dice.integers(0, len(names), 90_000), dice.integers(0, 1000, 90_000)
+    dst = (src + dice.integers(1, len(names), len(src))) % len(names)
+    edges = pa.table({"src": names[src], "dst": names[dst], "t": times})
+    pq.write_table(edges, shared.folder / "twin-edges.parquet", row_group_size=4000)
+    options = ["--edges", shared.folder / "twin-edges.parquet", "--time", "t", "--disk", "1MB"]
+    if has_table:
+        nodes = pa.table({"id": names, "x": np.arange(len(names), dtype=np.float32)})
+        pq.write_table(nodes, shared.folder / "twin-nodes.parquet", row_group_size=500)
+        options += ["--nodes", shared.folder / "twin-nodes.parquet"]
+    said = shared.must("import", *options, "--workers", "servers", "--graph", name)
+    degrees = np.bincount(np.r_[src, dst])
+    assert any(f'node "{it}"' in said for it in names[degrees == degrees.max()])
+    graph = shoal.connect(shared.address, graph=name)
+    assert graph.names(graph.ids_of(names.tolist())) == names.tolist()
+    assert graph.degree(names.tolist()).tolist() == degrees.tolist()
+    if has_table:
+        assert graph.features(names.tolist()).x[:, 0].tolist() == list(range(len(names)))
+    else:
+        rows = [it for path, it in exported(shared, name).items() if path.parent.name == "nodes"]
+        created = {it["id"]: it["time"] for it in pa.concat_tables(rows).to_pylist()}
+        assert created == {
+            it: times[(src == at) | (dst == at)].min() for at, it in enumerate(names)
+        }
+    assert_is_as_if_imported_here(shared, name, options)
+
+
+def test_a_string_does_not_pass_for_a_node_that_has_its_hash(shared: Servers) -> None:
+    (shared.folder / "one.csv").write_text(f"id\nbob\n{TWINS[0]}\n")
+    (shared.folder / "both.csv").write_text(f"src,payee\nbob,{TWINS[0]}\nbob,{TWINS[1]}\n")
+    tables = ["--nodes", "one.csv", "--edges", "both.csv", "--dst", "payee", "--graph", "bad"]
+    complaint = refusal(shared, "import", *tables, "--workers", "servers", cwd=shared.folder)
+    assert f'both.csv, line 3, row 1: payee is "{TWINS[1]}", which is not' in complaint
+    assert "bad" not in shared.must("graphs")
+
+
 def test_the_bad_line_of_a_text_file_is_named(shared: Servers) -> None:
     (shared.folder / "nodes.csv").write_text("id\n1\n2\n")
     (shared.folder / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
