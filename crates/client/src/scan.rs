@@ -40,8 +40,7 @@ pub struct NodePage {
     pub waits: Vec<Option<Time>>,
 }
 
-/// Makes a scan of a graph with times also read what decides how its nodes take later writes. The cluster must
-/// use format version 13.
+/// Makes a scan of a graph with times also read what decides how its nodes take later writes.
 pub struct LastWrites {
     are_exact: AtomicBool,
     patience: Option<Duration>,

@@ -165,9 +165,15 @@ fn a_history_whose_idle_nodes_are_dropped() {
 #[test]
 fn a_graph_with_string_ids_and_no_table_of_nodes() {
     let (folder, graph) = (tempfile::tempdir().unwrap(), skewed(9_000, 70_000));
-    for (file, edges) in Vec::from_iter(graph.src.iter().zip(&graph.dst)).chunks(9_000).enumerate() {
-        let lines = edges.iter().enumerate().map(|(at, (src, dst))| format!("n{src},n{dst},{at}\n"));
-        fs::write(folder.path().join(format!("{file}.csv")), "src,dst,t\n".to_owned() + &String::from_iter(lines)).unwrap();
+    for (file, edges) in Vec::from_iter(graph.src.iter().zip(&graph.dst)).chunks(9_000).enumerate()
+    {
+        let lines =
+            edges.iter().enumerate().map(|(at, (src, dst))| format!("n{src},n{dst},{at}\n"));
+        fs::write(
+            folder.path().join(format!("{file}.csv")),
+            "src,dst,t\n".to_owned() + &String::from_iter(lines),
+        )
+        .unwrap();
     }
     let columns = Columns { time: Some("t".into()), ..Columns::default() };
     let source = Tables::open_graph(None, folder.path().to_str().unwrap(), columns).unwrap();

@@ -93,8 +93,8 @@ pub fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let client = Client::connect(&args.cluster.addresses, options)?;
-    let (snapshot, bookmarks, format) = choose_epoch(&client, &args)?;
-    let last_writes = (format >= Some(13) && client.schema().timed.is_some()).then(|| {
+    let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
+    let last_writes = client.schema().timed.map(|_| {
         LastWrites::new(
             briefly(&client).timeout.filter(|_| !matches!(bookmarks, Bookmarks::Exact(..))),
         )
@@ -143,9 +143,8 @@ pub fn import_command(folder: &Path, flags: Option<&str>, has_bookmarks: bool) -
 }
 
 /// Takes a snapshot of the epoch that was asked for, or else of the newest. If a partition's replicas
-/// have halted before the newest, it takes the last epoch that they applied. It also returns the cluster's
-/// format version.
-fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks, Option<u8>)> {
+/// have halted before the newest, it takes the last epoch that they applied.
+fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
     let snapshot = |at| client.snapshot(at, &Call::default());
     // An export matters most when the catalog is lost. So once its patience is at an end, it goes on with
     // whatever graph is left.
@@ -154,41 +153,35 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks, Op
             eprintln!("warning: if the graph was swapped lately, this may export the old one");
         }
     };
-    let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
-    let status = || admin.status_of(args.graph.given.as_deref()).ok();
     if let Some(epoch) = args.epoch {
         client.confirm_name(&Call::default()).unwrap_or_else(|error| do_without_catalog(&error));
         let snapshot = snapshot(At::Epoch(Epoch(epoch)))?;
-        return Ok((
-            snapshot,
-            Bookmarks::of_older_epoch(client),
-            status().and_then(|it| it.format_version),
-        ));
+        return Ok((snapshot, Bookmarks::of_older_epoch(client)));
     }
     let caught_up = patiently(*args.patience, || client.catch_up(&briefly(client)));
     if let Err(error) = &caught_up {
         eprintln!("warning: the export may lack the last writes: {error}");
         do_without_catalog(error);
     }
-    let status = status();
-    let format = status.as_ref().and_then(|it| it.format_version);
+    let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
+    let status = admin.status_of(args.graph.given.as_deref()).ok();
     if let Some(epoch) = status.as_ref().and_then(|status| status.halted_at()) {
         eprintln!(
             "warning: a partition has halted, so the export lacks every write after epoch {epoch}"
         );
         let snapshot = client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?;
-        return Ok((snapshot, Bookmarks::of_older_epoch(client), format));
+        return Ok((snapshot, Bookmarks::of_older_epoch(client)));
     }
     match caught_up.and_then(|()| patiently(*args.patience, || client.writers(&briefly(client)))) {
         Ok(Writers { epoch, bookmarks: all, clock }) => {
             let all = all.into_iter().map(|(name, value)| (name, hex::encode(value)));
-            Ok((snapshot(At::Epoch(epoch))?, Bookmarks::Exact(all.collect(), clock), format))
+            Ok((snapshot(At::Epoch(epoch))?, Bookmarks::Exact(all.collect(), clock)))
         }
         Err(error) => {
             eprintln!("warning: the export will not record the graph's bookmarks: {error}");
             // Servers that have stopped for another history answer only for a given epoch.
             let last = |error| status.map_or(Err(error), |it| snapshot(At::Epoch(it.epoch)));
-            Ok((snapshot(At::Newest).or_else(last)?, Bookmarks::Unknown, format))
+            Ok((snapshot(At::Newest).or_else(last)?, Bookmarks::Unknown))
         }
     }
 }
@@ -324,16 +317,15 @@ fn write(
         Bookmarks::Exact(all, feeds) => (Some(all), feeds.as_ref()),
         _ => (None, None),
     };
-    let is_whole = schema.timed.is_none() || last_writes.is_some_and(LastWrites::are_exact);
+    let is_whole = last_writes.is_none_or(LastWrites::are_exact);
     if all.is_none() && !is_whole {
         eprintln!(
             "warning: the export lacks the row_time of some rows, so its copy may leave out late rows"
         );
     } else if !is_whole {
-        let remedy = last_writes.map_or("Run `shoal upgrade`", |_| "Wait until no server restarts");
         eprintln!(
             "warning: the export lacks the row_time of some rows, so its copy may leave out late rows, and \
-             cannot be swapped in. {remedy}, and export again"
+             cannot be swapped in. Wait until no server restarts, and export again"
         );
     }
     let is_exact = !scans.iter().any(Scan::has_met_doubtful_zeros);
