@@ -36,6 +36,13 @@ impl<'a> Prefetcher<'_, 'a> {
         }
     }
 
+    /// Asks for the lines in which the first and the last of some values begin.
+    #[inline(always)]
+    pub fn add_ends<T>(&mut self, values: &'a [T]) {
+        self.add(values.first());
+        self.add(values.last());
+    }
+
     #[inline(always)]
     fn fetch(&mut self) {
         // SAFETY: each address is that of a value which is borrowed for longer than this lives.
@@ -58,18 +65,6 @@ pub fn prefetch_all<'a, T>(
         ask(item, &mut prefetcher);
     }
     prefetcher.fetch();
-}
-
-/// The items, each given once `fetch` has been called for a few dozen later ones.
-///
-/// Where a short loop uses each line, this overlaps that work with the misses, which [`prefetch_all`] does not.
-#[inline(always)]
-pub fn prefetched<T: Copy>(items: &[T], fetch: impl Fn(T)) -> impl ExactSizeIterator<Item = T> {
-    items.iter().take(IN_FLIGHT).for_each(|&item| fetch(item));
-    items.iter().enumerate().map(move |(at, &item)| {
-        items.get(at + IN_FLIGHT).inspect(|&&later| fetch(later));
-        item
-    })
 }
 
 /// # Safety

@@ -4,6 +4,7 @@
 ///
 /// It is built without branches, for conditions that are as good as random. A mispredicted branch would
 /// throw away the cache misses that had been started behind it.
+#[derive(Clone)]
 pub struct Subset<const N: usize> {
     members: [u16; N],
     len: usize,
@@ -32,29 +33,6 @@ impl<const N: usize> Subset<N> {
             let number = members[at];
             members[kept] = number;
             kept += usize::from(keep(number.into()));
-        }
-        self.len = kept;
-    }
-
-    /// Takes one step of each of the `searches` that it has, and keeps those that go on. A step has two halves:
-    /// `aim` prefetches a few cache lines, and `read` uses them. Other searches' halves lie between the two.
-    #[inline(always)]
-    pub fn step<T>(
-        &mut self,
-        searches: &mut [T],
-        aim: impl Fn(&mut T),
-        read: impl Fn(&mut T) -> bool,
-    ) {
-        const LEAD: usize = 12;
-        let (members, mut kept) = (&mut self.members[..self.len], 0);
-        for at in 0..members.len() + LEAD {
-            if let Some(&number) = members.get(at) {
-                aim(&mut searches[usize::from(number)]);
-            }
-            if let Some(&number) = members.get(at.wrapping_sub(LEAD)) {
-                members[kept] = number;
-                kept += usize::from(read(&mut searches[usize::from(number)]));
-            }
         }
         self.len = kept;
     }

@@ -16,6 +16,8 @@ use crate::{Handle, Time};
 const WORD_BYTES: usize = size_of::<u64>();
 /// A step of a search reads this many entries.
 pub(crate) const WINDOW: u64 = 8;
+/// A [glance](super::search::Glance) reads this many.
+pub(crate) const GLANCE: u64 = 15;
 
 pub(crate) struct Entries {
     memory: Loaded,
@@ -164,6 +166,31 @@ impl Entries {
         let Packing { stride, last_word, time_shift, earliest, .. } = self.packing;
         let bytes = &self.memory.padded()[position as usize * stride + last_word..];
         PackedTimes { bytes, stride, shift: time_shift, earliest }
+    }
+
+    /// How many of the `count` entries from a position on are before any time. They must be no more than a [`GLANCE`].
+    /// It does not branch on a time or on their number.
+    #[inline(always)]
+    pub fn count_earlier(&self, (first, count): (u64, u64), time: Time) -> u64 {
+        let PackedTimes { bytes, stride, shift, earliest } = self.times_from(first);
+        let (sought, mut earlier) =
+            ((time.max(earliest).wrapping_sub(earliest) as u64) << shift, 0);
+        let last = bytes.len().checked_sub(WORD_BYTES).expect("it is padded");
+        for step in [8, 4, 2, 1] {
+            // The compiler would make a branch of `min`.
+            let (further, is_inside) = (earlier + step, earlier + step <= count);
+            let at = select_unpredictable(is_inside, (further - 1) as usize * stride, 0);
+            assert!(at <= last);
+            let word = u64::from_le_bytes(*bytes[at..].first_chunk().expect("it is a word"));
+            earlier = select_unpredictable(is_inside & (word < sought), further, earlier);
+        }
+        select_unpredictable(time > self.times().1, count, earlier)
+    }
+
+    /// The bytes of some of them. This does not read them.
+    #[inline(always)]
+    pub fn bytes_of(&self, Range { start, end }: Range<u64>) -> &[u8] {
+        &self.memory.padded()[start as usize * self.stride()..end as usize * self.stride()]
     }
 
     /// The bytes from one entry to the next.

@@ -129,6 +129,12 @@ impl<'a> Place<'a> {
         self.live.tails.record(self.bounds)
     }
 
+    /// The same for a read up to a time. It is that of an empty tail if the read can see nothing of any.
+    #[inline(always)]
+    pub fn record_until(&self, until: Time) -> &'a TailRecord {
+        self.live.tails.record_until(self.bounds, until)
+    }
+
     /// Its tail, as it is now.
     #[inline(always)]
     pub fn tail(&self) -> Tail<'a> {
@@ -213,12 +219,10 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Prefetches what [`List::finish`] reads first, if a search has passed all the entries in the stripe.
+    /// The positions of its entries among those of the stripe.
     #[inline(always)]
-    pub fn prefetch_finish(&self, search: &Search, fetch: &mut Prefetcher<'_, 'a>) {
-        if (search.found() == self.start + self.in_stripe) & (self.len > self.in_stripe) {
-            fetch.add(self.tail.entry_word(0));
-        }
+    pub fn positions(&self) -> Range<u64> {
+        self.start..self.start + self.in_stripe
     }
 
     /// The time of an entry, in a graph that has times.
@@ -276,24 +280,26 @@ impl<'a> List<'a> {
     /// As [`List::search`], for a time that may be anywhere in the list. It reads no entry yet.
     #[inline(always)]
     pub fn search_all(&self, time: Time) -> Search<'a> {
-        Search::new(&self.stripe.entries, self.start..self.start + self.in_stripe, time)
+        Search::new(&self.stripe.entries, self.positions(), time)
     }
 
     /// The result of a search that has taken all its steps. If every entry in the stripe was too early,
     /// this searches the tail too.
     #[inline(always)]
     pub fn finish(&self, search: &Search) -> u64 {
-        let (mut low, mut high) = (search.found() - self.start, self.len);
-        if low < self.in_stripe || low == high || self.time(low) >= search.bracket.time {
+        self.count_in_tail_too(search.found() - self.start, search.bracket.time)
+    }
+
+    /// How many entries are earlier than `time`, given how many of those in the stripe are.
+    #[inline(always)]
+    pub fn count_in_tail_too(&self, in_stripe: u64, time: Time) -> u64 {
+        let (mut low, mut high) = (in_stripe, self.len);
+        if low < self.in_stripe || low == high || self.time(low) >= time {
             return low;
         }
         while low < high {
             let probe = low.midpoint(high);
-            (low, high) = if self.time(probe) < search.bracket.time {
-                (probe + 1, high)
-            } else {
-                (low, probe)
-            };
+            (low, high) = if self.time(probe) < time { (probe + 1, high) } else { (low, probe) };
         }
         low
     }

@@ -10,9 +10,9 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use super::entries::{Entries, WINDOW};
+use super::entries::{Entries, GLANCE, WINDOW};
 use crate::Time;
-use crate::machine::prefetch_far;
+use crate::machine::{LINE_BYTES, Prefetcher};
 
 /// A search interpolates for this many steps. After that, every second step halves the range.
 const GUESSES: u32 = 4;
@@ -148,6 +148,92 @@ impl Bracket {
     }
 }
 
+/// The first step of a search in a stripe, without the state that further ones need. For most lists it is the only one.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Glance {
+    /// The entries that it reads, counted from the start of their list.
+    first: u64,
+    count: u64,
+}
+
+impl Glance {
+    /// In a list that is longer than this, the guess is likely to miss, so only one entry is read.
+    const LONGEST: u64 = 256;
+
+    /// Chooses and prefetches all the entries at these positions, if they are few enough. Otherwise it has none.
+    #[inline(always)]
+    pub fn whole<'a>(
+        entries: &'a Entries,
+        Range { start, end }: Range<u64>,
+        fetch: &mut Prefetcher<'_, 'a>,
+    ) -> Self {
+        let count = select_unpredictable(end - start <= GLANCE, end - start, 0);
+        Self { first: 0, count }.prefetched(entries, start, fetch)
+    }
+
+    pub fn is_all_of(self, length: u64) -> bool {
+        self.count == length
+    }
+
+    /// Chooses the entries around which a time probably is, and prefetches them.
+    #[inline(always)]
+    pub fn new<'a>(
+        entries: &'a Entries,
+        Range { start, end }: Range<u64>,
+        time: Time,
+        fetch: &mut Prefetcher<'_, 'a>,
+    ) -> Self {
+        let ((earliest, latest), length) = (entries.times(), end - start);
+        let count = select_unpredictable(length > Self::LONGEST, 1, length.min(GLANCE));
+        let share = gap(earliest, time.max(earliest)) / (gap(earliest, latest) + 1.0);
+        let guess = (length as i64 as f32 * share) as i64;
+        let first = guess.min(length as i64).wrapping_sub(count as i64 / 2);
+        let first = first.min((length - count) as i64).max(0) as u64;
+        Self { first, count }.prefetched(entries, start, fetch)
+    }
+
+    #[inline(always)]
+    fn prefetched<'a>(
+        self,
+        entries: &'a Entries,
+        start: u64,
+        fetch: &mut Prefetcher<'_, 'a>,
+    ) -> Self {
+        let bytes = entries.bytes_of(start + self.first..start + self.first + self.count);
+        fetch.add_ends(bytes);
+        fetch.add(bytes.get(LINE_BYTES));
+        self
+    }
+
+    /// Reads them. It gives how many of the list's entries are before the time, and whether that is certain.
+    #[inline(always)]
+    pub fn read(self, entries: &Entries, positions: Range<u64>, time: Time) -> (u64, bool) {
+        let (Self { first, count }, length) = (self, positions.end - positions.start);
+        let earlier = entries.count_earlier((positions.start + first, count), time);
+        let is_certain =
+            ((earlier > 0) | (first == 0)) & ((earlier < count) | (first + count == length));
+        (first + earlier, is_certain)
+    }
+
+    /// The rest of the search, if what it has `found` is not certain.
+    #[inline(always)]
+    pub fn go_on(
+        self,
+        entries: &Entries,
+        positions: Range<u64>,
+        time: Time,
+        found: u64,
+    ) -> Search<'_> {
+        let first = positions.start + self.first;
+        let (mut search, times) =
+            (Search::new(entries, positions, time), entries.times_from(first));
+        if search.bracket.is_open() {
+            search.bracket.narrow(first, self.count, found - self.first, |at| times.get(at));
+        }
+        search
+    }
+}
+
 /// A search among the entries of a stripe.
 #[derive(Clone, Copy)]
 pub(crate) struct Search<'a> {
@@ -181,11 +267,10 @@ impl<'a> Search<'a> {
 
     /// The first half of a step, which must be left. It chooses some entries, and prefetches them.
     #[inline(always)]
-    pub fn aim(&mut self) {
+    pub fn aim(&mut self, fetch: &mut Prefetcher<'_, 'a>) {
         self.bracket.aim();
-        let ((first, count), entry_at) = (self.bracket.window(), self.entries.finder());
-        prefetch_far(entry_at(first).first_byte());
-        prefetch_far(entry_at(first + count - 1).last_byte());
+        let (first, count) = self.bracket.window();
+        fetch.add_ends(self.entries.bytes_of(first..first + count));
     }
 
     /// The second half, which says whether another step is left.
@@ -212,6 +297,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::machine::prefetch_all;
 
     /// The answer, and how many steps it took.
     fn search(times: &[Time], time: Time) -> (u64, u32) {
@@ -220,6 +306,12 @@ mod tests {
         let mut other = Search::near_start(&entries, 0..times.len() as u64, time);
         while search.step() | other.step() {}
         assert_eq!(search.found(), other.found());
+        let (all, mut glance) = (0..times.len() as u64, Glance::default());
+        prefetch_all([()], |(), fetch| glance = Glance::new(&entries, all.clone(), time, fetch));
+        let (found, is_certain) = glance.read(&entries, all.clone(), time);
+        let mut rest = (!is_certain).then(|| glance.go_on(&entries, all, time, found));
+        while rest.as_mut().is_some_and(Search::step) {}
+        assert_eq!(rest.map_or(found, |it| it.found()), search.found());
         (search.found(), search.bracket.steps)
     }
 

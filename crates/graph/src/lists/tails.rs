@@ -12,9 +12,10 @@
 //! A list that the stripe does not list has its link here, in a cache line that is made for eight nodes when
 //! the first of them needs it.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use super::sealed::layout::{NARROW_SHELVES, shelf_of, slots_of};
 use super::starts::Bounds;
@@ -74,6 +75,9 @@ pub(crate) struct Tails {
     has_late: AtomicBool,
     /// The epoch that has the stamp zero.
     origin: AtomicU64,
+    /// In a graph with times, no entry is earlier.
+    earliest: AtomicI64,
+    is_timed: bool,
     entry_words: u64,
 }
 
@@ -138,9 +142,21 @@ impl Tails {
 
     pub fn new(schema: &Schema) -> Self {
         let (records, lines, links, entries, spines, delays, has_late) = Default::default();
-        let origin = AtomicU64::new(u64::MAX);
-        let entry_words = Self::entry_bytes(schema) / 8;
-        Self { records, lines, links, entries, spines, delays, has_late, origin, entry_words }
+        let (origin, earliest) = (AtomicU64::new(u64::MAX), AtomicI64::new(Time::MAX));
+        let (is_timed, entry_words) = (schema.timed.is_some(), Self::entry_bytes(schema) / 8);
+        Self {
+            records,
+            lines,
+            links,
+            entries,
+            spines,
+            delays,
+            has_late,
+            origin,
+            earliest,
+            is_timed,
+            entry_words,
+        }
     }
 
     /// The room that one entry takes in a block.
@@ -187,6 +203,13 @@ impl Tails {
     #[inline(always)]
     pub fn record(&self, list: Bounds) -> &TailRecord {
         self.records.group(list.tail()).unwrap_or(&NO_RECORD)
+    }
+
+    /// As [`Tails::record`], but it gives that of an empty tail if all entries are later than a time.
+    #[inline(always)]
+    pub fn record_until(&self, list: Bounds, until: Time) -> &TailRecord {
+        let number = select_unpredictable(until < self.earliest.load(Acquire), 0, list.tail());
+        self.records.group(number).unwrap_or(&NO_RECORD)
     }
 
     /// A list's tail, as it is now.
@@ -265,6 +288,11 @@ impl Tails {
             (block, 0) => self.add_block(filled, (number, tail), block),
             _ => tail.address(tail.count()),
         };
+        if let Some(&time) =
+            edges.known().get(index).filter(|&&it| it < self.earliest.load(Acquire))
+        {
+            self.earliest.store(time, Release);
+        }
         let delay = edges.known_at.get(index).map_or(0, |known| known.abs_diff(edges.times[index]));
         if delay > 0 {
             self.delays.set(address / self.entry_words, delay);
@@ -323,6 +351,9 @@ impl Tails {
                 return false;
             }
             entries += count();
+            if self.is_timed && self.time(tail.address(0)) < self.earliest.load(Acquire) {
+                return false;
+            }
             for position in 0..count() {
                 let address = tail.address_in_order(position);
                 let words = (0..self.entry_words).map(|at| self.entries.get(address + at));

@@ -3,7 +3,7 @@
 //! A row costs at least two cache misses in a chain: its node's entry in the index of row versions (its *head*), and then
 //! the row itself. So a few thousand rows are found first, in short loops whose misses overlap. Usually the head leads
 //! straight to a row in memory, but as of a time that may take a [search](super::search). The reader then gets the rows in
-//! turn, and prefetches a later one with each, so that memory works while it does.
+//! turn. Their beginnings are prefetched in bursts, and it prefetches the rest of a later row with each.
 //!
 //! The rows on disk are read a few hundred at a time, as the reader reaches them, so that it needs little memory. On a slow
 //! disk a few readers at a time get more, for a [plan](super::plan) that needs fewer reads.
@@ -23,11 +23,14 @@ use super::sealed::Near;
 use super::search::BLOCK;
 use super::version::{Location, Stamp, Version};
 use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
-use crate::machine::{LINE_BYTES, LaterRow, Subset, prefetched};
+use crate::machine::{LINE_BYTES, LaterRow, Subset, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError, Time};
 
-/// How many rows lie between the prefetch of one and its use.
-const AHEAD: usize = 16;
+/// The beginnings of this many rows are prefetched in one loop, which lets their misses of the TLB overlap.
+const BURST: usize = 64;
+const BURST_ROW_BYTES: usize = 256;
+/// The reader prefetches the rest of a row this many rows before it gets that.
+const AHEAD: usize = 8;
 /// The most rows that are found at a time, and the most bytes that they may have.
 const MAX_ROWS: usize = 4096;
 const MAX_BYTES: usize = 4 << 20;
@@ -55,7 +58,8 @@ pub(crate) struct Gathered<'a> {
     lease: Option<&'a Lease>,
     /// A row that is missing here is the next one in `fetched`.
     found: Vec<(NodeId, Option<&'a [u8]>)>,
-    /// How many have been handed over.
+    /// Where the next burst of prefetches is due, and how many rows have been handed over.
+    prefetched: usize,
     next: usize,
     misses: Vec<Miss>,
     /// How many of the misses have been read from disk.
@@ -108,7 +112,7 @@ impl<'a> Gathered<'a> {
     pub fn clear(&mut self) {
         self.found.clear();
         self.misses.clear();
-        (self.next, self.next_miss, self.window) = (0, 0, 0..0);
+        (self.prefetched, self.next, self.next_miss, self.window) = (0, 0, 0, 0..0);
     }
 
     /// Finds the rows of these slots, once it has been cleared: the newest, or those as of a time for each.
@@ -158,15 +162,14 @@ impl<'a> Gathered<'a> {
     ) -> Result<(), Damage> {
         let (end, cell_bytes) =
             (self.next + count, self.lease.map_or(0, |it| it.store.shape.cell_bytes));
-        if self.next == 0 {
-            let first = self.found.iter().take(AHEAD).filter_map(|it| it.1);
-            first.for_each(|row| LaterRow::default().fetch_all(row));
-        }
         while self.next < end {
             if self.first_unread() == Some(self.next) {
                 self.fetch(self.lease.expect("only a lease finds rows on disk"))?;
             }
-            let some = self.next..self.first_unread().map_or(end, |at| at.min(end));
+            if self.next == self.prefetched {
+                self.prefetch_burst();
+            }
+            let some = self.next..self.first_unread().unwrap_or(end).min(end).min(self.prefetched);
             self.next = some.end;
             for at in some {
                 let (id, row) = self.found[at];
@@ -174,16 +177,23 @@ impl<'a> Gathered<'a> {
                     self.next_fetched += cell_bytes;
                     &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
                 });
-                let later = self.found.get(at + AHEAD).and_then(|it| it.1).unwrap_or(row);
-                let later = LaterRow::new(row, later);
-                // A row that is not a whole number of cache lines may straddle one more.
-                if !row.len().is_multiple_of(LINE_BYTES) {
-                    later.fetch(&row[row.len() - 1]);
-                }
-                each(id, row, later);
+                let later = self.found.get(at + AHEAD).and_then(|it| it.1);
+                each(id, row, LaterRow::new(row, later.unwrap_or(row)));
             }
         }
         Ok(())
+    }
+
+    /// Prefetches the beginnings of the next few rows.
+    #[inline(never)]
+    fn prefetch_burst(&mut self) {
+        let first = if self.next == 0 { 0 } else { self.next + AHEAD };
+        self.prefetched = self.next + BURST;
+        for row in self.found.iter().take(self.prefetched + AHEAD).skip(first).filter_map(|it| it.1)
+        {
+            let row = &row[..row.len().min(BURST_ROW_BYTES)];
+            row.iter().step_by(LINE_BYTES).chain(row.last()).for_each(|byte| prefetch(byte));
+        }
     }
 
     /// The index of the first row that is known to be on disk and has not been read.
@@ -198,13 +208,11 @@ impl<'a> Gathered<'a> {
         let (store, first, mut others) = (&*lease.store, self.found.len(), Subset::default());
         store.heat.count_reads(slots.iter().map(|&slot| store.index.place(slot)));
         let heads = lease.heads(slots);
-        self.found.extend(prefetched(&heads[..slots.len()], Head::prefetch).enumerate().map(
-            |(at, head)| {
-                let (id, frame) = head.newest_at(lease.epoch);
-                others.add_if(frame.is_none(), at);
-                (id, lease.row_if(frame))
-            },
-        ));
+        self.found.extend(heads[..slots.len()].iter().enumerate().map(|(at, head)| {
+            let (id, frame) = head.newest_at(lease.epoch);
+            others.add_if(frame.is_none(), at);
+            (id, lease.row_if(frame))
+        }));
         self.search(lease, (first, slots), None, &others)
     }
 
@@ -225,7 +233,7 @@ impl<'a> Gathered<'a> {
             store.past.count_reads(sealed, count, times[0]);
         }
         store.heat.count_reads(rows.unsealed.iter().map(|at| store.index.place(slots[at])));
-        found.extend(prefetched(&heads[..slots.len()], Head::prefetch).map(|head| {
+        found.extend(heads[..slots.len()].iter().map(|head| {
             let (id, frame) = head.only_at(lease.epoch);
             (id, lease.row_if(frame))
         }));
@@ -236,7 +244,8 @@ impl<'a> Gathered<'a> {
         let mut homes = [Near::none(); BLOCK];
         let sought = homes.iter_mut().zip(rows.sealed.iter());
         sought.for_each(|(home, at)| *home = table(at).near(keys[at]));
-        for (home, at) in prefetched(&homes[..count], Near::prefetch).zip(rows.sealed.iter()) {
+        prefetch_all(&homes[..count], |home, fetch| home.prefetch(fetch));
+        for (home, at) in homes.iter().zip(rows.sealed.iter()) {
             let (slot, step) = (slots[at], steps[at]);
             let near = home.get(keys[at]).filter(|_| !is_counted);
             if let Some(frame) = near.or_else(|| table(at).get(keys[at], is_counted)) {
@@ -346,11 +355,12 @@ impl Lease {
         self.store.index.history(slot).count_at(self.epoch) > 0
     }
 
-    /// The heads of up to [`BLOCK`] slots.
+    /// The heads of up to [`BLOCK`] slots, in the cache.
     #[inline(always)]
     fn heads(&self, slots: &[u32]) -> [Head<'_>; BLOCK] {
         let (index, mut heads) = (&self.store.index, [Head::none(); BLOCK]);
         heads.iter_mut().zip(slots).for_each(|(head, &slot)| *head = index.head(slot));
+        prefetch_all(&heads[..slots.len()], |head, fetch| head.prefetch(fetch));
         heads
     }
 }

@@ -14,7 +14,7 @@ use super::heap::{Heap, PAGE_BITS, Page};
 use super::history::{Pages, Root, TimeSearch, frame_of};
 use super::places::{PLACE_BYTES, Places};
 use super::version::{Stamp, Version};
-use crate::machine::{Frame, Prefetcher, Words, prefetch_all, prefetch_far};
+use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
 use crate::{Epoch, NodeId};
 
 /// A head has room for epochs below this. A row that is written later is found through its history.
@@ -42,7 +42,7 @@ pub(super) struct Index {
 #[derive(Clone, Copy)]
 pub(super) struct Head<'a>(&'a [AtomicU64; 2]);
 
-impl Head<'_> {
+impl<'a> Head<'a> {
     /// The head of a slot that has never had a row.
     pub fn none() -> Self {
         static NONE: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
@@ -50,8 +50,8 @@ impl Head<'_> {
     }
 
     #[inline(always)]
-    pub fn prefetch(self) {
-        prefetch_far(self.0);
+    pub fn prefetch(self, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(Some(self.0));
     }
 
     /// The node's id, and its newest row if that is in memory and was written by `epoch`.

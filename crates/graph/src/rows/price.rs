@@ -114,6 +114,7 @@ impl History {
                 let width = Span::width(self.steps.saturating_mul(self.step_length) / spans) as u64;
                 Sealed::resting_bytes(spans.get(), self.nodes)
                     + self.versions * (8 * width + 1) / 8
+                    + spans.get() * Span::shortcut_bytes(self.nodes, span.min(self.nodes))
                     + unsealed(span)
             }
         }

@@ -11,8 +11,8 @@ use super::picks::{CAPACITY, Picker, Picks};
 use super::wholes::{Whole, Wholes};
 use crate::lists::sealed::cache::Wanted;
 use crate::lists::sealed::format::Packed;
-use crate::machine::prefetch_far;
-use crate::{Damage, EdgeData, Handle, NodeId, Schema};
+use crate::machine::prefetch_all;
+use crate::{Damage, EdgeData, Handle, Schema};
 
 /// One list in this many adds its picks to the heat of their segments.
 const COUNTED: usize = 16;
@@ -47,6 +47,9 @@ struct Columns<'a> {
 impl Columns<'_> {
     #[inline(never)]
     fn fill(&mut self) {
+        prefetch_all(&self.waiting, |Packed { bytes, format }, fetch| {
+            fetch.add_ends(&bytes[..format.stride().max(1)]);
+        });
         self.neighbors.extend(self.waiting.iter().map(Packed::neighbor));
         if let Some(edges) = &mut self.edges {
             edges.times.extend(self.waiting.iter().map(Packed::own_time));
@@ -185,8 +188,8 @@ pub(super) struct WholePicks<'p, 'a> {
 
 impl Picker<Whole> for WholePicks<'_, '_> {
     #[inline(always)]
-    fn describe(list: &Whole) -> (NodeId, u64) {
-        (list.id, list.len)
+    fn length(list: &Whole) -> u64 {
+        list.len
     }
 
     #[inline(always)]
@@ -220,8 +223,6 @@ impl Picker<Whole> for WholePicks<'_, '_> {
                 }
                 let (segment, position) = locate(entry);
                 if let Some((bytes, _)) = segment.in_memory(position) {
-                    prefetch_far(bytes.as_ptr());
-                    prefetch_far(bytes.as_ptr().wrapping_add(segment.format.stride() - 1));
                     waiting.push(Packed { bytes, format: &segment.format });
                 } else {
                     let (page, index) = segment.format.place(position);

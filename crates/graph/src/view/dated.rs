@@ -6,11 +6,10 @@ use super::View;
 use super::picks::{Picker, Picks};
 use super::spans::Span;
 use crate::time::dates::{FoundAhead, Known};
-use crate::{NodeId, TableId, Time};
+use crate::{TableId, Time};
 
 /// A list as of a time.
 pub(super) struct DatedList<'a> {
-    id: NodeId,
     pub len: u64,
     /// It is `None` if no entry has a date, so that the read sees them all.
     known: Option<Known<'a>>,
@@ -34,7 +33,7 @@ impl View {
     ) -> DatedList<'_> {
         let (times, at) = (self.times(), (self.when.epoch, self.when.clock));
         let known = times.dates[table].as_of((&times.waiting[table], found), slot, at, until);
-        DatedList { id: whole.id, len: known.as_ref().map_or(whole.len, Known::len), known }
+        DatedList { len: known.as_ref().map_or(whole.len, Known::len), known }
     }
 }
 
@@ -42,8 +41,8 @@ impl View {
 pub(super) struct DatedPicks<'a, 'p>(pub &'p mut Picks<'a>, pub &'p [Span<'a>]);
 
 impl Picker<DatedList<'_>> for DatedPicks<'_, '_> {
-    fn describe(list: &DatedList) -> (NodeId, u64) {
-        (list.id, list.len)
+    fn length(list: &DatedList) -> u64 {
+        list.len
     }
 
     fn pick(

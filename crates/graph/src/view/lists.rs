@@ -13,8 +13,10 @@ use super::picks::{Picker, Picks};
 use super::spans::{BLOCK, Spans};
 use super::wholes::Wholes;
 use crate::draw::{self, LANES};
+use crate::machine::{Subset, prefetch_all};
+use crate::nodes::Nodes;
 use crate::state::ListsState;
-use crate::{EdgeData, Fanout, Handle, ReadError, Time};
+use crate::{EdgeData, Fanout, Handle, NodeId, ReadError, Time};
 
 /// Up to this fanout, several lists are drawn from at once, in vector registers.
 const SMALL_FANOUT: usize = 64;
@@ -104,7 +106,7 @@ impl View {
         let is_listing = matches!(choice.take, Take::From(_)) && lists.schema.timed.is_some();
         let expected = nodes.len().saturating_mul(choice.fanout.0 as usize);
         let waiting = self.waiting(lists, until);
-        let waiting = waiting.as_ref();
+        let (waiting, own) = (waiting.as_ref(), self.nodes());
         if !lists.shelves.is_empty() {
             let mut wholes = Wholes::new(self, lists, waiting, until, window)?;
             if is_listing {
@@ -115,8 +117,9 @@ impl View {
                 (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)).try_for_each(|(first, slots)| {
                     wholes.find(first, slots)?;
                     let total = choice.count(wholes.found.iter().map(|it| it.len))?;
-                    Ok(answer
-                        .append(&wholes, total, |picks| choice.pick(first, &wholes.found, picks))?)
+                    Ok(answer.append(&wholes, total, |picks| {
+                        choice.pick((first, own, slots), &wholes.found, picks)
+                    })?)
                 })
             });
         }
@@ -140,7 +143,7 @@ impl View {
                     };
                     let dated = Vec::from_iter((0..slots.len()).map(dated));
                     choice.count(dated.iter().map(|list| list.len))?;
-                    choice.pick(first, &dated, &mut DatedPicks(&mut picks, block));
+                    choice.pick((first, own, slots), &dated, &mut DatedPicks(&mut picks, block));
                     picks.read(block);
                     for list in dated.iter().filter(|_| matches!(choice.take, Take::From(_))) {
                         let entries = (choice.skipped()..list.len).take(choice.fanout.0 as usize);
@@ -149,7 +152,7 @@ impl View {
                     continue;
                 }
                 choice.count(block.iter().map(|span| span.len))?;
-                choice.pick(first, block, &mut picks);
+                choice.pick((first, own, slots), block, &mut picks);
                 picks.read(block);
                 for span in if is_listing { block } else { &[] } {
                     let entries = (choice.skipped()..span.len).take(choice.fanout.0 as usize);
@@ -294,16 +297,23 @@ impl Choice<'_> {
         Ok(total)
     }
 
-    /// Picks from the block that was counted last, which begins at the request's node number `first`.
+    /// Picks from the block that was counted last, which begins at the request's node number `first`, and has
+    /// these `slots` of the `nodes`.
     #[inline(always)]
-    fn pick<L, P: Picker<L>>(&self, first: usize, block: &[L], picks: &mut P) {
+    fn pick<L, P: Picker<L>>(
+        &self,
+        (first, nodes, slots): (usize, &Nodes, &[u32]),
+        block: &[L],
+        picks: &mut P,
+    ) {
         let counts = &self.counts[self.counts.len() - block.len()..];
         match self.take {
             Take::Uniformly { ref seed, seeds } => {
                 // The compiler reads these with masked loads, which trap at an empty slice's address.
                 let seeds = if seeds.is_empty() { std::slice::from_ref(seed) } else { seeds };
                 let seed_of = |at| seeds.get(first + at).copied().unwrap_or(*seed);
-                pick_uniformly(block, counts, seed_of, picks);
+                let ids = ids_of(nodes, slots, |at| u64::from(counts[at]) < P::length(&block[at]));
+                pick_uniformly((block, &ids), counts, seed_of, picks);
             }
             Take::Last => pick_in_order(block, counts, u64::MAX, picks),
             Take::From(from) => pick_in_order(block, counts, from, picks),
@@ -311,11 +321,21 @@ impl Choice<'_> {
     }
 }
 
+/// The ids of those of a block's slots that are `wanted`. A list that is taken whole needs none, which saves a cache miss.
+#[inline(always)]
+fn ids_of(nodes: &Nodes, slots: &[u32], is_wanted: impl Fn(usize) -> bool) -> [NodeId; BLOCK] {
+    let (mut ids, mut wanted) = ([NodeId(0); BLOCK], Subset::<BLOCK>::default());
+    (0..slots.len()).for_each(|at| wanted.add_if(is_wanted(at), at));
+    prefetch_all(wanted.iter(), |at, fetch| fetch.add(Some(nodes.slots.id_word(slots[at]))));
+    wanted.iter().for_each(|at| ids[at] = nodes.slots.id(slots[at]));
+    ids
+}
+
 /// Picks as many consecutive entries of each list as `counts` says, from a position or as near to it as they fit.
 fn pick_in_order<L, P: Picker<L>>(block: &[L], counts: &[u32], from: u64, picks: &mut P) {
     let mut places = 0..0;
     for (at, (list, &count)) in block.iter().zip(counts).enumerate() {
-        let first = from.min(P::describe(list).1 - u64::from(count));
+        let first = from.min(P::length(list) - u64::from(count));
         places = places.end..places.end + count as usize;
         picks.pick(block, at, places.clone(), |pick| first + pick as u64);
     }
@@ -324,7 +344,7 @@ fn pick_in_order<L, P: Picker<L>>(block: &[L], counts: &[u32], from: u64, picks:
 /// Picks a uniform sample of each list, of the size that `counts` says.
 #[inline(never)]
 fn pick_uniformly<L, P: Picker<L>>(
-    block: &[L],
+    (block, node_ids): (&[L], &[NodeId]),
     counts: &[u32],
     seed_of: impl Fn(usize) -> u64,
     picks: &mut P,
@@ -334,7 +354,8 @@ fn pick_uniformly<L, P: Picker<L>>(
         let counts = &counts[first..][..group.len()];
         let (mut seeds, mut ids, mut degrees) = ([0; LANES], [0; LANES], [0; LANES]);
         let (mut fanout, mut longest) = (0, 0);
-        let lists = group.iter().map(P::describe).zip(counts).enumerate();
+        let lists = node_ids[first..].iter().copied().zip(group.iter().map(P::length));
+        let lists = lists.zip(counts).enumerate();
         for (lane, ((id, len), &count)) in lists.clone() {
             (seeds[lane], ids[lane]) = (seed_of(first + lane), id.0 as u64);
             (fanout, longest) = (fanout.max(count as usize), longest.max(len));

@@ -15,7 +15,7 @@ use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
 use crate::state::ListsState;
-use crate::{EdgeData, Handle, NodeId, Schema, Time};
+use crate::{EdgeData, Handle, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
 /// cache.
@@ -34,8 +34,8 @@ struct Pick {
 
 /// Takes the picks from a block of lists, each of which is an `L`.
 pub(super) trait Picker<L> {
-    /// The id of a list's node, and how many of its entries the read may see.
-    fn describe(list: &L) -> (NodeId, u64);
+    /// How many of a list's entries the read may see.
+    fn length(list: &L) -> u64;
 
     /// Picks entries of `block[at]`, for these places among the block's picks. The `i`th is number `entry(i)` of
     /// those that the read may see.
@@ -44,8 +44,8 @@ pub(super) trait Picker<L> {
 
 impl<'a> Picker<Span<'a>> for Picks<'a> {
     #[inline(always)]
-    fn describe(span: &Span<'a>) -> (NodeId, u64) {
-        (span.id, span.len)
+    fn length(span: &Span<'a>) -> u64 {
+        span.len
     }
 
     #[inline(always)]

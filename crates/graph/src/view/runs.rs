@@ -14,7 +14,7 @@ use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::segment::{Reader, Segment};
 use crate::lists::sealed::shelf::{Shelves, Start};
 use crate::lists::search::Bracket;
-use crate::machine::{Subset, prefetch_far};
+use crate::machine::{Subset, prefetch_all};
 use crate::nodes::When;
 use crate::{Damage, Time};
 
@@ -145,15 +145,10 @@ impl<'a> Runs<'a> {
                 let within = shelf.between(since, until);
                 let ([starts, ends], segments) =
                     (shelf.runs(node, within.clone()), &shelf.segments[within]);
-                for Range { start, end } in [starts, ends].map(<[_]>::as_ptr_range) {
-                    prefetch_far(start);
-                    prefetch_far(end.wrapping_sub(1));
-                }
                 if let Some((horizon, first)) = self.newest_horizon.zip(segments.first())
                     && (first.format.first..=first.format.last).contains(&horizon)
                 {
-                    self.cuts[at] =
-                        first.cut(node, shelf.layout.nodes).inspect(|it| prefetch_far(it.word));
+                    self.cuts[at] = first.cut(node, shelf.layout.nodes);
                 }
                 let has_ties = until == clock
                     && segments
@@ -177,6 +172,11 @@ impl<'a> Runs<'a> {
     /// Adds up the runs' lengths, and begins the searches.
     #[inline(never)]
     fn add_up(&mut self) {
+        prefetch_all(&self.found, |reach, fetch| {
+            fetch.add_ends(reach.starts);
+            fetch.add(reach.ends.last());
+        });
+        prefetch_all(&self.cuts, |cut, fetch| fetch.add(cut.map(|it| it.word)));
         let mut searched = [(); 2].map(|()| Subset::<BLOCK>::default());
         self.sums.clear();
         for (at, reach) in self.found.iter_mut().enumerate() {
@@ -221,23 +221,20 @@ impl<'a> Runs<'a> {
             on_disk.add_if(bracket.is_open() & segment.memory.is_none(), at);
         }
         while !open.is_empty() {
-            open.step(
-                &mut self.cuttings,
+            prefetch_all(open.iter(), |at, fetch| {
+                let Cutting { bracket, segment, bytes, count, .. } = &mut self.cuttings[at];
+                bracket.aim();
+                let (first, wanted) = bracket.window();
+                let (found, in_page) = segment.in_memory(first as u32).expect("it is in memory");
+                (*bytes, *count) = (found, wanted.min(in_page.into()) as u8);
+                let last =
+                    (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
+                [0, last / 2, last].into_iter().for_each(|at| fetch.add(found.get(at)));
+            });
+            open.retain(
                 #[inline(always)]
-                |Cutting { bracket, segment, bytes, count, .. }| {
-                    bracket.aim();
-                    let (first, wanted) = bracket.window();
-                    let (found, in_page) =
-                        segment.in_memory(first as u32).expect("it is in memory");
-                    (*bytes, *count) = (found, wanted.min(in_page.into()) as u8);
-                    let last =
-                        (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
-                    [0, last / 2, last]
-                        .into_iter()
-                        .for_each(|at| prefetch_far(found.as_ptr().wrapping_add(at)));
-                },
-                #[inline(always)]
-                |&mut Cutting { ref mut bracket, segment, bytes, count, .. }| {
+                |at| {
+                    let Cutting { ref mut bracket, segment, bytes, count, .. } = self.cuttings[at];
                     let (times, count) = (segment.format.times(bytes), count.into());
                     bracket.narrow(
                         bracket.window().0,

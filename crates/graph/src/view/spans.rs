@@ -3,21 +3,19 @@
 //! That is the list as it was at the view's epoch, cut down to the graph's window or to the time between two
 //! bounds. Each step runs over the whole block, so that the cache misses of all its nodes overlap.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Acquire;
-
 use super::View;
 use super::ahead::WaitingEntries;
 use crate::lists::Lists;
 use crate::lists::list::{List, Place};
 use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::shelf::Shelves;
-use crate::lists::search::Search;
+use crate::lists::search::{Glance, Search};
 use crate::lists::tails::TailRecord;
 use crate::machine::{Subset, prefetch_all};
+use crate::nodes::When;
 use crate::state::ListsState;
 use crate::time::ahead::NewEntries;
-use crate::{NodeId, ReadError, Time};
+use crate::{ReadError, Time};
 
 /// The most nodes in a block.
 pub(super) const BLOCK: usize = 256;
@@ -25,7 +23,6 @@ pub(super) const BLOCK: usize = 256;
 /// The part of one node's list that a read may see.
 pub(super) struct Span<'a> {
     pub list: List<'a>,
-    pub id: NodeId,
     /// The position in the list at which it begins.
     pub first: u64,
     pub len: u64,
@@ -71,11 +68,10 @@ pub(super) struct Spans<'a> {
     until: &'a [Time],
     /// How much earlier than that time an entry may be.
     window: Option<i64>,
-    /// Where each node's list and id are.
-    places: Vec<(Place<'a>, &'a AtomicU64)>,
+    /// Where each node's list is.
+    places: Vec<Place<'a>>,
     records: Vec<&'a TailRecord>,
     found: Vec<Span<'a>>,
-    /// The searches for the start of each span, and then those for the end of each.
     searches: Vec<Search<'a>>,
 }
 
@@ -115,7 +111,7 @@ impl<'a> Spans<'a> {
 
     /// The same for any slots of the request, with their bounds.
     pub fn find_with(&mut self, slots: &[u32], until: &[Time]) -> &[Span<'a>] {
-        self.find_lists(slots);
+        self.find_lists(slots, until);
         if !until.is_empty() {
             self.cut_to_times(until);
         } else if self.horizon > Time::MIN {
@@ -137,45 +133,36 @@ impl<'a> Spans<'a> {
     }
 
     #[inline(never)]
-    fn find_lists(&mut self, slots: &[u32]) {
-        let (lists, ids, epoch) = (self.lists, &*self.view.nodes().slots, self.view.when.epoch);
+    fn find_lists(&mut self, slots: &[u32], until: &[Time]) {
+        let (lists, When { epoch, clock, .. }) = (self.lists, self.view.when);
         let Self { places, records, found, .. } = self;
         lists.prefetch_places(slots.iter().copied());
         places.clear();
-        places.extend(slots.iter().map(|&it| (lists.place(it), ids.id_word(it))));
-        prefetch_all(&*places, |(place, id), fetch| {
-            place.prefetch(fetch);
-            fetch.add(Some(*id));
-        });
+        places.extend(slots.iter().map(|&it| lists.place(it)));
+        prefetch_all(&*places, |place, fetch| place.prefetch(fetch));
 
         records.clear();
-        records.extend(places.iter().map(|(place, _)| place.record()));
+        // Nothing is appended at a time before the clock, so the list may seem shorter to a read that ends there.
+        let until = |at| until.get(at).copied().filter(|&it| it < clock).unwrap_or(Time::MAX);
+        records.extend(places.iter().enumerate().map(|(at, place)| place.record_until(until(at))));
         prefetch_all(&*records, |&record, fetch| fetch.add(Some(record)));
 
         // Most lists have not grown since the epoch. The others are set aside, and searched together.
         let (mut grown, mut long) = <(Subset<BLOCK>, Subset<BLOCK>)>::default();
         found.clear();
-        found.extend(places.iter().zip(&*records).enumerate().map(
-            |(at, ((place, id), record))| {
-                let list = place.newest_with(record);
-                grown.add_if(list.may_have_grown(epoch), at);
-                long.add_if(list.tail.has_spine(), at);
-                Span {
-                    list,
-                    id: NodeId(id.load(Acquire) as i64),
-                    first: 0,
-                    len: list.len,
-                    ahead: 0,
-                }
-            },
-        ));
+        found.extend(places.iter().zip(&*records).enumerate().map(|(at, (place, record))| {
+            let list = place.newest_with(record);
+            grown.add_if(list.may_have_grown(epoch), at);
+            long.add_if(list.tail.has_spine(), at);
+            Span { list, first: 0, len: list.len, ahead: 0 }
+        }));
         // A long tail finds its later blocks through a table, its *spine*. Nearly every search or
         // sample of such a tail reads that.
         prefetch_all(long.iter(), |at, fetch| fetch.add(found[at].list.tail.spine_word()));
-        prefetch_all(grown.iter(), |at, fetch| places[at].0.prefetch_growth_index(epoch, fetch));
-        prefetch_all(grown.iter(), |at, fetch| places[at].0.prefetch_growth(epoch, fetch));
+        prefetch_all(grown.iter(), |at, fetch| places[at].prefetch_growth_index(epoch, fetch));
+        prefetch_all(grown.iter(), |at, fetch| places[at].prefetch_growth(epoch, fetch));
         for at in grown.iter() {
-            let list = places[at].0.at(epoch);
+            let list = places[at].at(epoch);
             (found[at].list, found[at].len) = (list, list.len);
         }
     }
@@ -186,7 +173,7 @@ impl<'a> Spans<'a> {
         let (horizon, clock) = (self.horizon, self.view.when.clock);
         let Self { places, found, searches, .. } = self;
         let mut unknown = Subset::<BLOCK>::default();
-        for (at, (span, (place, _))) in found.iter_mut().zip(&*places).enumerate() {
+        for (at, (span, place)) in found.iter_mut().zip(&*places).enumerate() {
             let (expired, is_certain) = place.cut().map_or((0, false), |cut| cut.expired(horizon));
             unknown.add_if(!is_certain, at);
             span.begin_at(expired.min(span.list.len));
@@ -202,31 +189,66 @@ impl<'a> Spans<'a> {
         for (at, search) in unknown.iter().zip(&*searches) {
             let span = &mut found[at];
             span.begin_at(span.list.finish(search));
-            places[at].0.cut().inspect(|&cut| span.list.note_expired(cut, span.first, clock));
+            places[at].cut().inspect(|&cut| span.list.note_expired(cut, span.first, clock));
         }
     }
 
     /// Cuts each span down to the entries within its bounds on time.
     #[inline(never)]
     fn cut_to_times(&mut self, until: &[Time]) {
-        let count = self.found.len();
-        self.searches.clear();
-        for (span, &until) in self.found.iter().zip(until) {
-            self.searches.push(span.list.search_all(self.since(until)));
-        }
         // No entry has the time `Time::MAX`, so it does no harm that adding one saturates.
-        let ends = self.found.iter().zip(until);
-        self.searches
-            .extend(ends.map(|(span, until)| span.list.search_all(until.saturating_add(1))));
-        take_steps(&mut self.searches);
-        let (starts, ends) = self.searches.split_at(count);
-        prefetch_all(self.found.iter().zip(ends), |(span, end), fetch| {
-            span.list.prefetch_finish(end, fetch)
+        let mut times = [[0; 2]; BLOCK];
+        times
+            .iter_mut()
+            .zip(until)
+            .for_each(|(times, &it)| *times = [self.since(it), it.saturating_add(1)]);
+        let Self { found, searches, .. } = self;
+        let (mut glances, mut counts) = ([[Glance::default(); 2]; BLOCK], [[0; 2]; BLOCK]);
+        let mut long = Subset::<BLOCK>::default();
+        prefetch_all(
+            found.iter().zip(&mut glances).enumerate(),
+            |(at, (Span { list, .. }, glances)), fetch| {
+                let whole = Glance::whole(&list.stripe.entries, list.positions(), fetch);
+                long.add_if(!whole.is_all_of(list.in_stripe), at);
+                *glances = [whole; 2];
+            },
+        );
+        prefetch_all(long.iter(), |at, fetch| {
+            let (entries, positions) = (&found[at].list.stripe.entries, found[at].list.positions());
+            glances[at] =
+                times[at].map(|time| Glance::new(entries, positions.clone(), time, fetch));
         });
-        for ((span, start), end) in self.found.iter_mut().zip(starts).zip(ends) {
-            let end = span.list.finish(end);
-            span.first = span.list.finish(start).min(end);
-            span.len = end - span.first;
+        let mut doubtful = Subset::<{ 2 * BLOCK }>::default();
+        for (at, Span { list, .. }) in found.iter().enumerate() {
+            for end in 0..2 {
+                let (count, is_certain) =
+                    glances[at][end].read(&list.stripe.entries, list.positions(), times[at][end]);
+                counts[at][end] = count;
+                doubtful.add_if(!is_certain, 2 * at + end);
+            }
+        }
+        let doubtful = || doubtful.iter().map(|it| (it / 2, it % 2));
+        searches.clear();
+        searches.extend(doubtful().map(|(at, end)| {
+            let (list, glance) = (&found[at].list, glances[at][end]);
+            glance.go_on(&list.stripe.entries, list.positions(), times[at][end], counts[at][end])
+        }));
+        take_steps(searches);
+        for ((at, end), search) in doubtful().zip(&*searches) {
+            counts[at][end] = search.found() - found[at].list.start;
+        }
+
+        let mut in_tails = Subset::<BLOCK>::default();
+        for (at, Span { list, .. }) in found.iter().enumerate() {
+            in_tails.add_if((counts[at][1] == list.in_stripe) & (list.len > list.in_stripe), at);
+        }
+        prefetch_all(in_tails.iter(), |at, fetch| fetch.add(found[at].list.tail.entry_word(0)));
+        for at in in_tails.iter() {
+            counts[at] =
+                [0, 1].map(|it| found[at].list.count_in_tail_too(counts[at][it], times[at][it]));
+        }
+        for (span, &[start, end]) in found.iter_mut().zip(&counts) {
+            (span.first, span.len) = (start.min(end), end.saturating_sub(start));
         }
     }
 
@@ -273,16 +295,14 @@ impl<'a> Spans<'a> {
 
 /// Takes the steps of some searches in turn, until none has any left.
 #[inline(always)]
-pub(super) fn take_steps(searches: &mut [Search]) {
+fn take_steps(searches: &mut [Search]) {
     let mut open = Subset::<{ 2 * BLOCK }>::default();
     searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.bracket.is_open(), at));
     while !open.is_empty() {
-        open.step(
-            searches,
+        prefetch_all(open.iter(), |at, fetch| searches[at].aim(fetch));
+        open.retain(
             #[inline(always)]
-            |it| it.aim(),
-            #[inline(always)]
-            |it| it.read(),
+            |at| searches[at].read(),
         );
     }
 }

@@ -4,23 +4,20 @@
 //! read's times reach that far.
 
 use std::hint::select_unpredictable;
-use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
 use super::ahead::WaitingEntries;
 use super::runs::Runs;
 use super::spans::{BLOCK, Spans};
 use crate::lists::sealed::segment::Reader;
-use crate::machine::prefetch_far;
 use crate::state::ListsState;
-use crate::{Damage, NodeId, ReadError, Time};
+use crate::{Damage, ReadError, Time};
 
 /// A read is of the newest graph unless it is as of a time that lies this share of the sealed history back.
 const NEWEST_SHARE: u64 = 128;
 
 /// What a read may see of one list.
 pub(super) struct Whole {
-    pub id: NodeId,
     pub len: u64,
     /// The index of its span, if it has one.
     pub span: usize,
@@ -28,7 +25,6 @@ pub(super) struct Whole {
 
 /// Finds the lists of one request.
 pub(super) struct Wholes<'a> {
-    view: &'a View,
     pub lists: &'a ListsState,
     pub waiting: Option<&'a WaitingEntries<'a>>,
     until: &'a [Time],
@@ -56,7 +52,7 @@ impl<'a> Wholes<'a> {
         let newest_horizon = until.is_empty().then(|| view.state.horizon_of(lists));
         let (runs, (unsealed, found)) =
             (Runs::new(&lists.shelves, &view.when, reader, newest_horizon), Default::default());
-        Ok(Self { view, lists, waiting, until, runs, spans, unsealed, found })
+        Ok(Self { lists, waiting, until, runs, spans, unsealed, found })
     }
 
     /// The same, for a reader that goes through whole lists as an export does. It has no claim on memory.
@@ -68,9 +64,8 @@ impl<'a> Wholes<'a> {
     /// Finds the lists of up to [`BLOCK`] slots, which begin at the request's node number `first`.
     pub fn find(&mut self, first: usize, slots: &[u32]) -> Result<(), Damage> {
         let Self { runs, spans, found, unsealed: (unsealed, bounds), .. } = self;
-        let (until, ids) = (self.until.get(first..).unwrap_or_default(), &*self.view.nodes().slots);
+        let until = self.until.get(first..).unwrap_or_default();
         runs.find(slots, |at| {
-            prefetch_far(ids.id_word(slots[at]));
             until.get(at).map_or((spans.horizon, Time::MAX), |&it| (spans.since(it), it))
         })?;
 
@@ -83,7 +78,7 @@ impl<'a> Wholes<'a> {
             let has_span = (bounds[count] > waits_after) | !reach.is_all;
             let span = select_unpredictable(has_span, count, usize::MAX);
             count += usize::from(has_span);
-            Whole { id: NodeId(ids.id_word(slot).load(Acquire) as i64), len: reach.len, span }
+            Whole { len: reach.len, span }
         }));
         let spans = spans.find_with(&unsealed[..count], &bounds[..count.min(until.len())]);
         found.iter_mut().for_each(|it| it.len += spans.get(it.span).map_or(0, |span| span.len));

@@ -6,7 +6,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use crate::disk::folder::{FileEntry, FileWriter};
-use crate::machine::Prefetcher;
 use crate::{Damage, StoreError};
 
 /// The count of earlier members is stored for this many words together.
@@ -59,12 +58,6 @@ impl Bitmap {
         let (word, group) = (slot as usize / 64, slot as usize / 64 / GROUP_WORDS);
         let below = self.words[word] & ((1 << (slot % 64)) - 1);
         self.ranks[group] + ones(&self.words[group * GROUP_WORDS..word]) + below.count_ones()
-    }
-
-    #[inline]
-    pub fn prefetch_rank<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(self.words.get(slot as usize / 64));
-        fetch.add(self.ranks.get(slot as usize / 64 / GROUP_WORDS));
     }
 
     /// The member that has this many before it.

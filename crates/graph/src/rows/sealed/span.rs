@@ -3,23 +3,69 @@
 //! A node may have any number of versions in a span. They lie together, oldest first. `sealed-firsts` has a bit for
 //! each version, which is set at each node's first. `sealed-ends` says how long before the span's end each version
 //! ended, in as few bytes as the span's length needs.
+//!
+//! To find a node's versions in those bitmaps takes a search. So two *shortcuts* are made as a span is read: the number of
+//! nodes before each word of the bitmap of slots, and where the versions of each node end.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bitmap::{Bitmap, BitmapWriter};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
+use crate::machine::Prefetcher;
 use crate::rows::version::Location;
 use crate::{Damage, StoreError, Time};
 
 /// The file of ends has this many more bytes, so that a whole word can be read at each.
 const PADDING: usize = size_of::<u64>();
 
+/// Where the versions of some consecutive nodes are.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(C, align(16))]
+struct Stride {
+    first: Location,
+    /// How far from there each node's versions end, up to `u8::MAX`.
+    ends: [u8; Self::NODES],
+}
+
+impl Stride {
+    const NODES: usize = 12;
+}
+
+#[derive(PartialEq)]
+struct Shortcuts {
+    ranks: Vec<u32>,
+    strides: Vec<Stride>,
+}
+
+impl Shortcuts {
+    fn new(slots: &Bitmap, firsts: &Bitmap) -> Self {
+        let mut rank = 0;
+        let mut advance = |word: &u64| {
+            rank += word.count_ones();
+            rank - word.count_ones()
+        };
+        let ranks = slots.words().iter().map(&mut advance).collect();
+        let (mut firsts, count) = (firsts.members_from(0), slots.count() as usize);
+        let mut last = firsts.next().unwrap_or(0);
+        let stride = |_| {
+            let (first, mut ends) = (last, [u8::MAX; Stride::NODES]);
+            for (end, next) in ends.iter_mut().zip(&mut firsts) {
+                (*end, last) = ((next - first).try_into().unwrap_or(u8::MAX), next);
+            }
+            Stride { first, ends }
+        };
+        Self { ranks, strides: (0..count.div_ceil(Stride::NODES)).map(stride).collect() }
+    }
+}
+
 pub(in crate::rows) struct Span {
     end: Time,
     /// It has one more member, after the last version.
     firsts: Bitmap,
+    shortcuts: Shortcuts,
     ends: Vec<u8>,
     ends_checksum: u64,
     width: usize,
@@ -31,13 +77,14 @@ impl Span {
         length.max(1).ilog2() as usize / 8 + 1
     }
 
-    /// Reads the index of a span that has this `end`, and this many `nodes` and `versions`.
+    /// Reads the index of a span that has this `end`, these `slots` and this many `versions`.
     pub fn read(
         folder: &Folder,
         [firsts, file]: [&FileEntry; 2],
         end: Time,
-        [nodes, versions]: [u32; 2],
+        (slots, versions): (&Bitmap, u32),
     ) -> Result<Self, StoreError> {
+        let nodes = slots.count();
         let wrong = || Damage::new(&folder.dir.join(&file.name), "it does not fit its rows").into();
         let fits = |width: &usize| (width * versions as usize + PADDING) as u64 == file.bytes;
         let width = (1..=PADDING).find(fits).ok_or_else(wrong)?;
@@ -52,16 +99,58 @@ impl Span {
             ends.extend_from_slice(piece);
             Ok(())
         })?;
-        Ok(Self { end, firsts, ends, ends_checksum: file.checksum, width })
+        let shortcuts = Shortcuts::new(slots, &firsts);
+        Ok(Self { end, firsts, shortcuts, ends, ends_checksum: file.checksum, width })
     }
 
     pub fn bytes(&self) -> u64 {
-        self.firsts.bytes() + self.ends.len() as u64
+        let Shortcuts { ranks, strides } = &self.shortcuts;
+        self.firsts.bytes()
+            + (self.ends.len() + size_of_val(&ranks[..]) + size_of_val(&strides[..])) as u64
+    }
+
+    /// The most memory that the shortcuts take in spans with so many slots and nodes together.
+    pub fn shortcut_bytes(slots: u64, nodes: u64) -> u64 {
+        slots.div_ceil(64) * 4 + nodes.div_ceil(Stride::NODES as u64) * size_of::<Stride>() as u64
+    }
+
+    /// The rank of one of its `slots`.
+    #[inline(always)]
+    pub fn rank(&self, slots: &Bitmap, slot: u32) -> u32 {
+        let word = slot as usize / 64;
+        self.shortcuts.ranks[word] + (slots.words()[word] & ((1 << (slot % 64)) - 1)).count_ones()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_rank<'a>(
+        &'a self,
+        slots: &'a Bitmap,
+        slot: u32,
+        fetch: &mut Prefetcher<'_, 'a>,
+    ) {
+        fetch.add(slots.words().get(slot as usize / 64));
+        fetch.add(self.shortcuts.ranks.get(slot as usize / 64));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_versions<'a>(&'a self, rank: u32, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(self.shortcuts.strides.get(rank as usize / Stride::NODES));
     }
 
     /// The versions of the node that has this rank among the span's.
-    #[inline]
+    #[inline(always)]
     pub fn versions(&self, rank: u32) -> Range<Location> {
+        let (Stride { first, ends }, at) =
+            (&self.shortcuts.strides[rank as usize / Stride::NODES], rank as usize % Stride::NODES);
+        if ends[at] == u8::MAX {
+            return self.search_versions(rank);
+        }
+        let start = select_unpredictable(at > 0, ends[at.saturating_sub(1)], 0);
+        first + u32::from(start)..first + u32::from(ends[at])
+    }
+
+    #[inline(never)]
+    fn search_versions(&self, rank: u32) -> Range<Location> {
         let first = self.firsts.select(rank);
         let later = self.firsts.words()[first as usize / 64] >> (first % 64) >> 1;
         first..if later == 0 {
@@ -83,7 +172,7 @@ impl Span {
     }
 
     /// The first time for which a version is not the answer.
-    #[inline]
+    #[inline(always)]
     pub fn end(&self, location: Location) -> Time {
         let word = self.ends[location as usize * self.width..].first_chunk().expect("it is padded");
         let before = u64::from_le_bytes(*word) & u64::MAX >> (64 - 8 * self.width);
@@ -91,19 +180,27 @@ impl Span {
     }
 
     /// Leaves out those of a node's `versions` that end at or before a time.
-    #[inline]
+    #[inline(always)]
     pub fn after(&self, versions: Range<Location>, time: Time) -> Range<Location> {
         let Range { mut start, mut end } = versions;
-        while start < end {
+        // Most nodes have so few that they take the same steps, without a branch.
+        while end - start > 7 {
             let middle = start.midpoint(end);
             (start, end) =
-                if self.end(middle) <= time { (middle + 1, end) } else { (start, middle) };
+                select_unpredictable(self.end(middle) <= time, (middle + 1, end), (start, middle));
+        }
+        for step in [4, 2, 1] {
+            let further = end.min(start + step);
+            start =
+                select_unpredictable(self.end(further.saturating_sub(1)) <= time, further, start);
         }
         start..versions.end
     }
 
-    pub fn is_intact(&self) -> bool {
-        self.firsts.is_intact() && xxh3_64(&self.ends) == self.ends_checksum
+    pub fn is_intact(&self, slots: &Bitmap) -> bool {
+        self.firsts.is_intact()
+            && xxh3_64(&self.ends) == self.ends_checksum
+            && self.shortcuts == Shortcuts::new(slots, &self.firsts)
     }
 }
 

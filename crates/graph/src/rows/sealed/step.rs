@@ -137,7 +137,7 @@ impl SealedStep {
             end = Location::try_from(u64::from(start) + count).map_err(|_| wrong())?;
             files.push(Arc::new(RowFile::open(folder, entry, shape, start..end)?));
         }
-        let read = |index| Span::read(folder, index, listed.end, [slots.count(), end]);
+        let read = |index| Span::read(folder, index, listed.end, (&slots, end));
         let span = index.map(read).transpose()?;
         if span.is_none() && end != slots.count() {
             return Err(wrong().into());
@@ -162,7 +162,7 @@ impl SealedStep {
 
     /// The keys of the versions of one of its slots that end after a time, which is before its own end.
     pub fn keys_after(&self, slot: u32, time: Time) -> Range<u32> {
-        let in_span = |span: &Span| span.after(span.versions(self.slots.rank(slot)), time);
+        let in_span = |span: &Span| span.after(span.versions(span.rank(&self.slots, slot)), time);
         self.span.as_ref().map_or(slot..slot + 1, in_span)
     }
 
@@ -206,7 +206,8 @@ impl SealedStep {
 
     pub fn is_intact(&self) -> bool {
         self.is_empty()
-            || (self.slots.is_intact() && self.span.as_ref().is_none_or(Span::is_intact))
+            || (self.slots.is_intact()
+                && self.span.as_ref().is_none_or(|it| it.is_intact(&self.slots)))
     }
 }
 

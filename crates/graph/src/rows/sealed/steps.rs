@@ -3,15 +3,17 @@
 //! The steps' bitmaps are also kept the other way round, in *planes*. A plane has a word for each slot, with a bit
 //! for each of 64 consecutive steps. So one cache miss finds a node's next version within two months of days.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use super::bitmap::{Bitmap, bits, transpose};
+use super::span::Span;
 use super::step::{Listing, SealedStep};
 use super::table::FrameTable;
 use crate::disk::folder::Kind;
-use crate::machine::{Subset, Words, prefetch_all, prefetch_far, prefetched};
+use crate::machine::{Subset, Words, prefetch_all};
 use crate::{Epoch, Manifest, Time, mix};
 
 const PLANE_STEPS: usize = 64;
@@ -75,7 +77,8 @@ pub(in crate::rows) struct Sealed {
     length: u64,
     has_spans: bool,
     pub steps: Vec<Arc<SealedStep>>,
-    /// For each step, its end, its newest epoch, and its rows in memory.
+    /// For each step, whether it is a span, its end, its newest epoch, and its rows in memory.
+    is_span: Vec<bool>,
     ends: Vec<Time>,
     newest: Vec<Epoch>,
     pub tables: Vec<Arc<FrameTable>>,
@@ -85,7 +88,7 @@ pub(in crate::rows) struct Sealed {
 
 impl Default for Sealed {
     fn default() -> Self {
-        let (steps, ends, newest, tables, planes) = Default::default();
+        let (steps, is_span, ends, newest, tables, planes) = Default::default();
         let (through, complete_from) = (Time::MIN, Time::MIN);
         Self {
             through,
@@ -93,6 +96,7 @@ impl Default for Sealed {
             length: 1,
             has_spans: false,
             steps,
+            is_span,
             ends,
             newest,
             tables,
@@ -108,7 +112,14 @@ impl Sealed {
         let planes = sizes.chunks(PLANE_STEPS).filter_map(|plane| plane.iter().max());
         let [firsts, ends]: [u64; 2] = [Kind::SealedFirsts, Kind::SealedEnds]
             .map(|kind| manifest.files_of(kind).map(|file| file.bytes).sum());
-        Bitmap::memory_for(sizes.iter().sum::<u64>() + firsts) + 64 * planes.sum::<u64>() + ends
+        let shortcuts = manifest.files_of(Kind::SealedFirsts).map(|file| {
+            let slots = u64::from(manifest.slots());
+            Span::shortcut_bytes(slots, slots.min(8 * file.bytes))
+        });
+        Bitmap::memory_for(sizes.iter().sum::<u64>() + firsts)
+            + 64 * planes.sum::<u64>()
+            + ends
+            + shortcuts.sum::<u64>()
     }
 
     /// The memory of this many steps of this many slots, while the window moves over them.
@@ -176,7 +187,8 @@ impl Sealed {
         (self.ends, self.newest) =
             self.steps.iter().map(|it| (it.listed.end, it.listed.newest)).unzip();
         self.length = self.ends.last_chunk().map_or(1, |[before, last]| last.abs_diff(*before));
-        self.has_spans = self.steps.iter().any(|step| step.span.is_some());
+        self.is_span = self.steps.iter().map(|step| step.span.is_some()).collect();
+        self.has_spans = self.is_span.contains(&true);
         dropped
     }
 
@@ -233,7 +245,8 @@ impl Sealed {
             *word = plane.and_then(|it: &Words| it.word(slot.into())).unwrap_or(&NO_STEPS);
         }
         keys[..slots.len()].copy_from_slice(slots);
-        let words = prefetched(&words[..slots.len()], |word| prefetch_far(word));
+        let words = &words[..slots.len()];
+        prefetch_all(words, |&word, fetch| fetch.add(Some(word)));
         for (at, (step, word)) in steps.iter_mut().zip(words).enumerate() {
             open.add_if(self.advance(step, word.load(Acquire)), at);
         }
@@ -252,33 +265,36 @@ impl Sealed {
         steps: &mut [u32; N],
         keys: &mut [u32; N],
     ) {
-        let mut open = Vec::from_iter(0..slots.len());
+        let (mut open, mut sought) = (Subset::<N>::default(), Vec::with_capacity(slots.len()));
+        let is_span = |step: u32| self.is_span.get(step as usize) == Some(&true);
+        (0..slots.len()).for_each(|at| open.add_if(is_span(steps[at]), at));
         while !open.is_empty() {
-            let mut sought = Vec::from_iter(open.drain(..).filter_map(|at| {
-                let step = self.steps.get(steps[at] as usize)?;
-                Some((at, &step.slots, step.span.as_ref()?, 0..0))
+            sought.clear();
+            sought.extend(open.iter().map(|at| {
+                let step = &*self.steps[steps[at] as usize];
+                (at, &step.slots, step.span.as_ref().expect("it is a span"), 0..0)
             }));
-            prefetch_all(&sought, |(at, bitmap, ..), fetch| {
-                bitmap.prefetch_rank(slots[*at], fetch)
+            prefetch_all(&sought, |&(at, all, span, _), fetch| {
+                span.prefetch_rank(all, slots[at], fetch)
             });
-            for (at, bitmap, span, versions) in &mut sought {
-                *versions = span.versions(bitmap.rank(slots[*at]));
-            }
-            prefetch_all(&sought, |(.., span, versions), fetch| {
-                fetch.add(span.home(versions.start))
+            prefetch_all(&sought, |&(at, all, span, _), fetch| {
+                keys[at] = span.rank(all, slots[at]);
+                span.prefetch_versions(keys[at], fetch);
+            });
+            prefetch_all(&mut sought, |(at, _, span, versions), fetch| {
+                *versions = span.versions(keys[*at]);
+                fetch.add(span.home(versions.start));
             });
             let mut further = Subset::<N>::default();
-            for (at, _, span, versions) in sought {
-                match span.after(versions, times[at]).next() {
-                    Some(key) => keys[at] = key,
-                    None => {
-                        steps[at] += 1;
-                        further.add_if((steps[at] as usize) < self.len(), at);
-                    }
-                }
+            for &(at, _, span, ref versions) in &sought {
+                let later = span.after(versions.clone(), times[at]);
+                steps[at] += u32::from(later.is_empty());
+                keys[at] = select_unpredictable(later.is_empty(), slots[at], later.start);
+                further.add_if(later.is_empty() & ((steps[at] as usize) < self.len()), at);
             }
-            open.extend(further.iter());
+            open = further.clone();
             self.find_steps(slots, steps, further);
+            open.retain(|at| is_span(steps[at]));
         }
     }
 
@@ -375,6 +391,7 @@ impl Sealed {
         let is_intact = |step: usize| {
             let listed = &self.steps[step].listed;
             (self.ends[step], self.newest[step]) == (listed.end, listed.newest)
+                && self.is_span[step] == self.steps[step].span.is_some()
                 && self.steps[step].is_intact()
         };
         self.planes[plane].is_intact()

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use crate::machine::{Frame, SharedWords, prefetch_far};
+use crate::machine::{Frame, Prefetcher, SharedWords};
 use crate::rows::history::frame_of;
 
 /// One degree of heat, and the most that an entry has.
@@ -35,7 +35,7 @@ pub(in crate::rows) struct FrameTable {
 #[derive(Clone, Copy)]
 pub(in crate::rows) struct Near<'a>(&'a [AtomicU64; 4]);
 
-impl Near<'_> {
+impl<'a> Near<'a> {
     /// Entries that hold nothing.
     pub fn none() -> Self {
         static NONE: [AtomicU64; 4] = [const { AtomicU64::new(0) }; 4];
@@ -43,10 +43,8 @@ impl Near<'_> {
     }
 
     #[inline(always)]
-    pub fn prefetch(self) {
-        let [first, .., last] = self.0;
-        prefetch_far(first);
-        prefetch_far(last);
+    pub fn prefetch(self, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add_ends(self.0);
     }
 
     /// The frame of a key's row, if it is here. This does not branch on where it is.
