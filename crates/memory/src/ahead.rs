@@ -16,6 +16,13 @@ pub fn fetch_ahead<T>(items: &[T], at: usize) {
     prefetch_index(items, at + AHEAD_BYTES / size_of::<T>());
 }
 
+/// Starts to fetch a short slice, or the beginning of a long one.
+#[inline(always)]
+pub fn fetch_all<T>(items: &[T]) {
+    let count = items.len().min(4 * AHEAD_BYTES / size_of::<T>());
+    (0..count).step_by(LINE_BYTES.div_ceil(size_of::<T>())).for_each(|at| prefetch_index(items, at));
+}
+
 /// The items, each fetched before it is wanted.
 #[inline(always)]
 pub fn fetched_ahead<T: Copy>(items: &[T]) -> impl ExactSizeIterator<Item = T> {

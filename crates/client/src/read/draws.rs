@@ -11,6 +11,9 @@ use super::hubs::run_or_page;
 use super::session::{Session, Stop};
 use super::task::{Chunk, Section, Sink, Task};
 
+/// Most nodes of a batch's last hop have drawn no more neighbors than this.
+const FEW_NEIGHBORS: usize = 8;
+
 /// One relation's sampled neighbors of one hop, for each partition, in the order in which its nodes were sent.
 #[derive(Default)]
 pub struct Draws(pub Vec<Drawn>);
@@ -91,8 +94,15 @@ impl Merged<'_> {
             fetch_ahead(left, 0);
             let count = *counts_left.split_off_first().expect("a round answers for every node");
             counts.push(count);
-            let drawn = left.split_off(..count as usize).expect("counts match neighbors");
-            neighbors.extend_from_slice(drawn);
+            let (count, end) = (count as usize, neighbors.len() + count as usize);
+            fetch_ahead(neighbors, end);
+            // A fixed size is copied without a call to `memcpy`, whose branches on the size are unpredictable.
+            match left.first_chunk::<FEW_NEIGHBORS>().filter(|_| count <= FEW_NEIGHBORS) {
+                Some(few) => neighbors.extend_from_slice(few),
+                None => neighbors.extend_from_slice(&left[..count]),
+            }
+            neighbors.truncate(end);
+            *left = &left[count..];
         }
     }
 }

@@ -1,10 +1,12 @@
 //! A batch's edges, in a quarter of the room that they take in `edge_index`.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
 
+use super::draws::Draws;
 use crate::Buffer;
 use crate::buffer::{Pool, Writers};
 use crate::options::Deadline;
@@ -21,6 +23,15 @@ pub struct Edges {
     pub neighbors: Vec<u32>,
     /// By label, how many of them each node drew.
     pub counts: Vec<u32>,
+}
+
+/// What a hop has drawn along one relation.
+pub struct Growth<'a> {
+    /// The type of the nodes that it was drawn for, and their labels.
+    pub target: usize,
+    pub frontier: Range<usize>,
+    pub draws: &'a Draws,
+    pub edges: &'a mut Edges,
 }
 
 impl Edges {

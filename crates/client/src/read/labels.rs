@@ -1,6 +1,5 @@
 //! Numbers a batch's nodes of one type in order of first appearance. A node's number is its *label*.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -9,8 +8,7 @@ use shoal_protocol::Error;
 use shoal_types::Handle;
 
 use super::buckets::{Bucket, MAX_LOAD, find_or_put, prefetch};
-use super::draws::Draws;
-use super::edges::Edges;
+use super::edges::Growth;
 use crate::Buffer;
 use crate::buffer::{Pool, Writers};
 use crate::options::Deadline;
@@ -49,12 +47,11 @@ impl Labels {
         Ok(())
     }
 
-    /// Labels what a `frontier` of the type `target` has drawn, which is nodes of the type `source`. `all` has the
+    /// Labels what a hop has drawn along one relation, which is nodes of the type `source`. `all` has the
     /// labels of each type, and `neighbors` is working memory.
     pub fn grow(
-        all: &mut [Self],
-        (source, target, frontier): (usize, usize, Range<usize>),
-        (draws, edges): (&Draws, &mut Edges),
+        (all, source): (&mut [Self], usize),
+        Growth { target, frontier, draws, edges }: &mut Growth,
         neighbors: &mut Vec<Handle>,
         pool: &Arc<Pool>,
         deadline: &Deadline,
@@ -64,7 +61,7 @@ impl Labels {
         for first in frontier.clone().step_by(MERGED_NODES) {
             deadline.check()?;
             neighbors.clear();
-            let nodes = &all[target].nodes[first..frontier.end.min(first + MERGED_NODES)];
+            let nodes = &all[*target].nodes[first..frontier.end.min(first + MERGED_NODES)];
             merged.take(nodes, &mut edges.counts, neighbors);
             all[source].label(neighbors, &mut edges.neighbors);
         }

@@ -9,6 +9,7 @@ use shoal_protocol::reads::Work;
 use shoal_types::{Handle, NodeId, Time, subgraph_seed};
 
 use super::disk_order::DiskOrder;
+use super::edges::Growth;
 use super::filling::{AsOf, Want};
 use super::invalidations::Invalidations;
 use super::labels::Labels;
@@ -242,17 +243,22 @@ impl Steps<'_> {
     fn label(&mut self, hop: &Hop, counts: &mut [Vec<usize>]) -> Result<(), Stop> {
         let Scratch { labels, forests, relations, handles, .. } = &mut *self.scratch;
         let (buffers, deadline) = (&self.session.process.buffers, &self.session.deadline);
+        let mut by_source = Vec::from_iter(hop.frontiers.iter().map(|_| Vec::new()));
         for ((relation, all), counts) in hop.plan.relations.iter().zip(relations).zip(counts) {
             counts.push(if hop.samples(relation) { all.draws.edges() } else { 0 });
             if hop.samples(relation) {
-                let frontier = hop.frontiers[relation.target].clone();
-                all.edges.counts.resize(frontier.start, 0);
-                let (ends, drawn) =
-                    ((relation.source, relation.target, frontier), (&all.draws, &mut all.edges));
-                match hop.disjoint {
-                    Some(_) => Forest::grow(forests, ends, drawn, handles, deadline)?,
-                    None => Labels::grow(labels, ends, drawn, handles, buffers, deadline)?,
-                }
+                let (Sampled { source, target, .. }, Collected { draws, edges, .. }) = (relation, all);
+                let frontier = hop.frontiers[*target].clone();
+                edges.counts.resize(frontier.start, 0);
+                by_source[*source].push(Growth { target: *target, frontier, draws, edges });
+            }
+        }
+        for (source, own) in by_source.iter_mut().enumerate() {
+            match hop.disjoint {
+                Some(_) => Forest::grow((forests, source), own, handles, deadline)?,
+                None => own.iter_mut().try_for_each(|growth| {
+                    Labels::grow((labels, source), growth, handles, buffers, deadline)
+                })?,
             }
         }
         match self.node_counts(hop.disjoint).sum() {

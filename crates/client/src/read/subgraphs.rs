@@ -2,18 +2,18 @@
 //!
 //! A node of the graph may be in many of the subgraphs, and is a node of the batch once for each.
 //! Neighbors are sampled in the order of the nodes' labels, so the nodes that one subgraph gains come
-//! in a few long *runs*. Each subgraph is therefore labelled by itself, with a table that fits in
-//! the core's cache.
+//! in a few long *runs*. In each hop, a subgraph first gives its nodes *local* numbers, with a table that fits in
+//! the core's cache. Only when all have done so is it known where each run begins, and the numbers become labels.
 
 use std::iter::successors;
 use std::ops::Range;
 
+use shoal_memory::fetch_all;
 use shoal_protocol::Error;
 use shoal_types::Handle;
 
 use super::buckets::{Bucket, MAX_LOAD, find_or_put};
-use super::draws::Draws;
-use super::edges::Edges;
+use super::edges::Growth;
 use crate::options::Deadline;
 
 /// The subgraphs of a batch so far.
@@ -26,15 +26,25 @@ pub struct Forest {
     runs: Vec<Run>,
     /// For each subgraph, the index of its latest run.
     latest: Vec<Option<u32>>,
-    table: Vec<Bucket>,
 }
 
-/// Some nodes of one subgraph, with consecutive labels.
+/// Some nodes of one subgraph, with consecutive labels and consecutive local numbers.
 struct Run {
     labels: Range<usize>,
+    first_number: u32,
     subgraph: u32,
     /// The index of the subgraph's run before it.
     earlier: Option<u32>,
+}
+
+/// What one run has drawn along one relation.
+struct Shoot<'a> {
+    subgraph: u32,
+    /// Its place among the hop's shoots, in the order in which they are labelled.
+    rank: u32,
+    /// Once they are numbered, these are only the neighbors that are new to the subgraph.
+    neighbors: &'a mut [Handle],
+    labels: &'a mut [u32],
 }
 
 impl Forest {
@@ -55,89 +65,166 @@ impl Forest {
         self.runs.clear();
         self.latest.clear();
         self.latest.resize(subgraphs, None);
-        for (subgraph, seed) in seeds {
-            self.nodes.push(seed);
-            self.end_run(subgraph as u32);
-        }
+        seeds.for_each(|(subgraph, seed)| self.add_run(subgraph as u32, &[seed]));
     }
 
-    /// Labels what a `frontier` of the type `target` has drawn, which is nodes of the type `source`. `all` has the
-    /// nodes of each type, and `neighbors` is working memory.
+    /// Labels what a hop has drawn along all the `relations` whose neighbors are of the type `source`. `all` has the
+    /// nodes of each type, and `drawn` is working memory.
     pub fn grow(
-        all: &mut [Self],
-        (source, target, frontier): (usize, usize, Range<usize>),
-        (draws, edges): (&Draws, &mut Edges),
-        neighbors: &mut Vec<Handle>,
+        (all, source): (&mut [Self], usize),
+        relations: &mut [Growth],
+        drawn: &mut Vec<Handle>,
         deadline: &Deadline,
     ) -> Result<(), Error> {
-        let run_at = |label| all[target].runs.partition_point(|run| run.labels.start < label);
-        let mut merged = draws.merged();
-        for at in run_at(frontier.start)..run_at(frontier.end) {
-            deadline.check_at(at)?;
-            neighbors.clear();
-            let Run { ref labels, subgraph, .. } = all[target].runs[at];
-            merged.take(&all[target].nodes[labels.clone()], &mut edges.counts, neighbors);
-            if !neighbors.is_empty() {
-                all[source].label(subgraph, neighbors, &mut edges.neighbors, deadline)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Appends the label that each of `neighbors` has in a subgraph, giving the next one to each that has none.
-    fn label(
-        &mut self,
-        subgraph: u32,
-        neighbors: &[Handle],
-        labels: &mut Vec<u32>,
-        deadline: &Deadline,
-    ) -> Result<(), Error> {
-        let Self { nodes, runs, latest, table, .. } = self;
-        let run = |at: Option<u32>| at.map(|at| &runs[at as usize]);
-        let known =
-            successors(run(latest[subgraph as usize]), |it| run(it.earlier)).map(|it| &it.labels);
-        // The table is small, so it is kept half as full, and a search seldom goes on to a second bucket.
-        let buckets =
-            (known.clone().map(Range::len).sum::<usize>() + neighbors.len()).div_ceil(MAX_LOAD / 2);
-        table.clear();
-        table.reserve(buckets);
-        // One subgraph may be most of the batch, since it may hold every neighbor of a hub.
-        while table.len() < buckets {
-            deadline.check()?;
-            table.resize(buckets.min(table.len() + Deadline::STEPS), Bucket::default());
-        }
-        for (step, label) in (1..).zip(known.cloned().flatten()) {
+        let mut shoots = shoots(all, relations, drawn, deadline)?;
+        shoots.sort_by_key(|it| it.subgraph);
+        let forest = &mut all[source];
+        forest.number(&mut shoots, deadline)?;
+        let mut in_order = vec![0; shoots.len()];
+        shoots.iter().enumerate().for_each(|(at, it)| in_order[it.rank as usize] = at);
+        for (step, &at) in in_order.iter().enumerate() {
             deadline.check_at(step)?;
-            // A seed that the look-up did not find is nobody's neighbor.
-            if nodes[label] < Handle::MAX {
-                find_or_put(table, nodes[label], label as u32);
-            }
+            in_order.get(step + 2).inspect(|&&later| fetch_all(shoots[later].neighbors));
+            forest.add_run(shoots[at].subgraph, shoots[at].neighbors);
         }
-        for (step, some) in (0..).step_by(Deadline::STEPS).zip(neighbors.chunks(Deadline::STEPS)) {
-            deadline.check_at(step.max(1))?;
-            let (mut count, start) = (nodes.len(), labels.len());
-            nodes.resize(count + some.len(), Handle::default());
-            labels.resize(start + some.len(), 0);
-            let (table, known) = (&mut table[..], &mut nodes[..]);
-            for (&neighbor, label) in some.iter().zip(&mut labels[start..]) {
-                let is_new;
-                (*label, is_new) = find_or_put(table, neighbor, count as u32);
-                known[count] = neighbor;
-                count += usize::from(is_new);
-            }
-            nodes.truncate(count);
-        }
-        self.end_run(subgraph);
-        Ok(())
+        forest.label(&mut shoots, deadline)
     }
 
-    /// Gives a subgraph the nodes that have been added since the last run.
-    fn end_run(&mut self, subgraph: u32) {
-        let labels = self.subgraph_of.len()..self.nodes.len();
-        if !labels.is_empty() {
+    /// Gives each neighbor its local number, which is the next one if its subgraph does not have it yet.
+    fn number(&self, shoots: &mut [Shoot], deadline: &Deadline) -> Result<(), Error> {
+        let mut table = Vec::<Bucket>::new();
+        for_each_subgraph(shoots, deadline, |own, next| {
+            let (subgraph, mut count) = (own[0].subgraph, self.size(own[0].subgraph));
+            let most = count as usize + own.iter().map(|it| it.neighbors.len()).sum::<usize>();
+            // The table is small, so it is kept half as full, and a search seldom goes on to a second bucket.
+            let buckets = most.div_ceil(MAX_LOAD / 2);
+            table.clear();
+            table.reserve(buckets);
+            // One subgraph may be most of the batch, since it may hold every neighbor of a hub.
+            while table.len() < buckets {
+                deadline.check_at(table.len().max(1))?;
+                table.resize(buckets.min(table.len() + Deadline::STEPS), Bucket::default());
+            }
+            let table = &mut table[..];
+            for run in self.runs_of(subgraph) {
+                for (number, &node) in (run.first_number..).zip(&self.nodes[run.labels.clone()]) {
+                    deadline.check_at(1 + number as usize)?;
+                    // A seed that the look-up did not find is nobody's neighbor.
+                    if node < Handle::MAX {
+                        find_or_put(table, node, number);
+                    }
+                }
+            }
+            let later = next.first().into_iter().flat_map(|it| self.runs_of(it.subgraph));
+            later.for_each(|run| fetch_all(&self.nodes[run.labels.clone()]));
+            let mut next = next.iter();
+            for Shoot { neighbors, labels, .. } in own {
+                if let Some(later) = next.next() {
+                    fetch_all(later.neighbors);
+                    fetch_all(later.labels);
+                }
+                let first = count;
+                for (at, label) in labels.iter_mut().enumerate() {
+                    deadline.check_at(1 + at)?;
+                    let (neighbor, is_new);
+                    neighbor = neighbors[at];
+                    (*label, is_new) = find_or_put(table, neighbor, count);
+                    neighbors[(count - first) as usize] = neighbor;
+                    count += u32::from(is_new);
+                }
+                *neighbors = &mut std::mem::take(neighbors)[..(count - first) as usize];
+            }
+            Ok(())
+        })
+    }
+
+    /// Replaces the local numbers with labels.
+    fn label(&self, shoots: &mut [Shoot], deadline: &Deadline) -> Result<(), Error> {
+        let mut label_of = Vec::new();
+        for_each_subgraph(shoots, deadline, |own, next| {
+            next.iter().for_each(|it| fetch_all(it.labels));
+            label_of.resize(self.size(own[0].subgraph) as usize, 0);
+            for Run { labels, first_number, .. } in self.runs_of(own[0].subgraph) {
+                let own = &mut label_of[*first_number as usize..][..labels.len()];
+                own.iter_mut().zip(labels.start as u32..).for_each(|(it, label)| *it = label);
+            }
+            for shoot in own {
+                shoot.labels.iter_mut().for_each(|it| *it = label_of[*it as usize]);
+            }
+            Ok(())
+        })
+    }
+
+    /// A subgraph's runs, the latest first.
+    fn runs_of(&self, subgraph: u32) -> impl Iterator<Item = &Run> {
+        let run = |at: Option<u32>| at.map(|at| &self.runs[at as usize]);
+        successors(run(self.latest[subgraph as usize]), move |it| run(it.earlier))
+    }
+
+    /// How many nodes a subgraph has.
+    fn size(&self, subgraph: u32) -> u32 {
+        self.runs_of(subgraph).next().map_or(0, |run| run.first_number + run.labels.len() as u32)
+    }
+
+    fn add_run(&mut self, subgraph: u32, nodes: &[Handle]) {
+        if !nodes.is_empty() {
+            let labels = self.nodes.len()..self.nodes.len() + nodes.len();
+            self.nodes.extend_from_slice(nodes);
             self.subgraph_of.resize(labels.end, subgraph);
+            let first_number = self.size(subgraph);
             let earlier = self.latest[subgraph as usize].replace(self.runs.len() as u32);
-            self.runs.push(Run { labels, subgraph, earlier });
+            self.runs.push(Run { labels, first_number, subgraph, earlier });
         }
     }
+}
+
+/// Puts the relations' neighbors into `drawn`, makes room for their labels, and divides both among the runs that drew them.
+fn shoots<'a>(
+    all: &[Forest],
+    relations: &'a mut [Growth],
+    drawn: &'a mut Vec<Handle>,
+    deadline: &Deadline,
+) -> Result<Vec<Shoot<'a>>, Error> {
+    let mut shoots = Vec::new();
+    drawn.clear();
+    for Growth { target, frontier, draws, edges } in relations {
+        let (Forest { nodes, runs, .. }, mut merged) = (&all[*target], draws.merged());
+        let run_at = |label| runs.partition_point(|run| run.labels.start < label);
+        let before = edges.neighbors.len();
+        edges.neighbors.resize(before + draws.edges(), 0);
+        let mut room = &mut edges.neighbors[before..];
+        for (step, run) in runs[run_at(frontier.start)..run_at(frontier.end)].iter().enumerate() {
+            deadline.check_at(step)?;
+            let first = drawn.len();
+            merged.take(&nodes[run.labels.clone()], &mut edges.counts, drawn);
+            if let Some(labels @ [_, ..]) = room.split_off_mut(..drawn.len() - first) {
+                let (subgraph, rank) = (run.subgraph, shoots.len() as u32);
+                shoots.push(Shoot { subgraph, rank, neighbors: &mut [], labels });
+            }
+        }
+    }
+    let mut drawn = &mut drawn[..];
+    for shoot in &mut shoots {
+        shoot.neighbors = drawn.split_off_mut(..shoot.labels.len()).expect("each has a label");
+    }
+    Ok(shoots)
+}
+
+/// Calls `each` with the shoots of one subgraph after another, and with those of the next, which it may prefetch.
+fn for_each_subgraph<'a>(
+    shoots: &mut [Shoot<'a>],
+    deadline: &Deadline,
+    mut each: impl FnMut(&mut [Shoot<'a>], &[Shoot<'a>]) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut subgraphs = shoots.chunk_by_mut(|a, b| a.subgraph == b.subgraph).peekable();
+    let mut steps = 0;
+    while let Some(own) = subgraphs.next() {
+        steps += own.iter().map(|it| it.labels.len()).sum::<usize>();
+        if steps >= Deadline::STEPS {
+            deadline.check()?;
+            steps = 0;
+        }
+        each(own, subgraphs.peek().map_or(&[], |next| next))?;
+    }
+    Ok(())
 }
