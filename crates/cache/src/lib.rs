@@ -39,7 +39,7 @@ use self::heat::{Heat, Prospect, Score};
 pub use self::newest::{Agreement, Newest};
 pub use self::output::Output;
 use self::set::{Entry, SET_WORDS, Set, WAYS};
-pub use self::versions::{Version, VersionCache};
+pub use self::versions::{PastPiece, Shelf, Version, VersionCache};
 
 /// Part of a shared cache's name, so that releases which lay it out differently keep apart.
 const LAYOUT_VERSION: u64 = 5;

@@ -1,14 +1,17 @@
 //! A cache for rows that are read as of a time.
 //!
-//! A node's row as of a time before the graph's clock never changes. So this cache needs no
-//! invalidation: a node and the start time of a version identify the same bytes for ever. Like the
-//! [`Cache`](crate::Cache) of current rows, it is shared without locks. Each version maps to one *set*
-//! of three places for rows. After copying a row, a reader checks that its set has not been written to
+//! A node's row as of a time before the graph's clock never changes. So this cache needs no invalidation. Each row is kept
+//! with the span of such times for which it is the answer, and a read at any of them finds it without asking a server.
+//! A reader that moves on by a day therefore fetches only the rows that changed on that day.
+//!
+//! A version may be in either of two *sets* of three places for rows, as its [`Shelf`] says. Which one only affects the
+//! hits, so readers that share the cache need not agree on it. Like the [`Cache`](crate::Cache) of current rows, it is
+//! shared without locks. After copying a row, a reader checks that its set has not been written to
 //! meanwhile, and a writer that finds a set locked skips it.
 //!
 //! Each row has a score. It begins as the number of times that its batch used it, rises with every hit,
-//! and falls whenever a new row tries to take its place and fails. So versions that are no longer read
-//! are eventually evicted.
+//! and is halved whenever a new row tries to take its place and fails. So versions that are no longer read
+//! are soon evicted.
 
 use std::io;
 use std::sync::Arc;
@@ -16,42 +19,85 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, fence};
 
 use prefetch_index::prefetch_index;
-use shoal_memory::Segment;
+use shoal_memory::{Matrix, Segment, fetch_ahead};
 use shoal_types::{Handle, Time, mix};
+use strength_reduce::StrengthReducedU64;
 
 use crate::{DeviceSlots, Output};
 
 const WAYS: usize = 3;
 /// The words of a set: a counter of writes that is odd while a writer has locked it, and then the
-/// score, node, start time and id of each of its places (*ways*).
+/// score, node, first time, last time and id of each of its places (*ways*).
 const SET_WORDS: usize = 16;
 const SCORES: usize = 1;
 const NODES: usize = SCORES + WAYS;
 const STARTS: usize = NODES + WAYS;
-const IDS: usize = STARTS + WAYS;
+const ENDS: usize = STARTS + WAYS;
+const IDS: usize = ENDS + WAYS;
 
-/// What one use adds to a row's score. The score falls by one each time a new row fails to evict it.
+/// What one use adds to a row's score.
 const USE: u64 = 8;
-const MAX_SCORE: u64 = 64 * USE;
+const MAX_SCORE: u64 = 8 * USE;
 /// Part of a shared cache's name, so that it is never taken for one of another layout.
-const LAYOUT: u64 = u64::from_le_bytes(*b"version1");
+const LAYOUT: u64 = u64::from_le_bytes(*b"version2");
+/// How many rows lie between the prefetch of a set and its search, and between that and the copy of the row.
+const AHEAD: usize = 16;
 
 /// One version of one node's row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Version {
     /// The node.
     pub node: Handle,
-    /// The first time for which this is its row.
+    /// It is the node's row at these times and all between them. None of them may be before the node was created, since
+    /// its handle may then have been another's, and all must be before the graph's clock.
     pub start: Time,
+    /// The last of those times.
+    pub end: Time,
+}
+
+/// Where a version is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shelf {
+    /// In the set that its node's handle names. The nodes of a partition fill those sets evenly, so a cache that is as large as
+    /// the partition can be a *mirror* of it. A node with several versions there overflows onto the other shelf.
+    ByNode {
+        /// Whether it takes the place of the version before it, which a reader that moves forward has done with.
+        follows: bool,
+    },
+    /// In a set that its start names too. A reader must know or guess that.
+    ByStart,
+}
+
+/// The rows that a request wants of one partition.
+pub struct PastPiece<'a> {
+    /// The nodes.
+    pub nodes: &'a mut Vec<Handle>,
+    /// Where each one's id and row go.
+    pub places: &'a mut Vec<u32>,
+    /// Which of the request's times each has.
+    pub numbers: &'a mut Vec<u32>,
 }
 
 /// A cache of past rows.
 pub struct VersionCache {
     segment: Segment,
     sets: usize,
+    /// A prime number of the sets, so that the handles of one partition reach them all.
+    sets_by_node: StrengthReducedU64,
     /// It is 0 if the rows are on a device.
     row_bytes: usize,
     device_slots: Option<Arc<DeviceSlots>>,
+}
+
+#[derive(Clone, Copy)]
+struct Set<'a>(usize, &'a [AtomicU64; SET_WORDS]);
+
+/// A version that was in a set after so many writes.
+#[derive(Clone, Copy)]
+struct Found<'a> {
+    set: Set<'a>,
+    way: usize,
+    writes: u64,
 }
 
 impl VersionCache {
@@ -65,7 +111,8 @@ impl VersionCache {
             Some(name) => Segment::named(mix(mix(name ^ LAYOUT) ^ rows as u64) | 1, words, rows)?,
             None => Segment::private(words, rows)?,
         };
-        Ok(Some(Self { segment, sets, row_bytes, device_slots: None }))
+        let sets_by_node = prime_up_to(sets);
+        Ok(Some(Self { segment, sets, sets_by_node, row_bytes, device_slots: None }))
     }
 
     /// The same for one process, with the rows on a device. Its [`Output`] is a [`Borrower`](crate::Borrower).
@@ -74,8 +121,8 @@ impl VersionCache {
             return Ok(None);
         };
         let segment = Segment::private(sets * SET_WORDS + 1, 0)?;
-        let device_slots = Some(DeviceSlots::new(sets * WAYS));
-        Ok(Some(Self { segment, sets, row_bytes: 0, device_slots }))
+        let (sets_by_node, device_slots) = (prime_up_to(sets), Some(DeviceSlots::new(sets * WAYS)));
+        Ok(Some(Self { segment, sets, sets_by_node, row_bytes: 0, device_slots }))
     }
 
     /// The state of its slots, if its rows are on a device.
@@ -97,83 +144,222 @@ impl VersionCache {
         crate::Newest(&self.segment.words()[self.sets * SET_WORDS])
     }
 
-    /// Starts to bring in what a look-up of this version will read.
-    pub fn prefetch(&self, version: Version) {
-        let first = self.set_number(version) * SET_WORDS;
-        prefetch_index(self.segment.words(), first);
-        prefetch_index(self.segment.words(), first + SET_WORDS / 2);
-    }
-
-    /// Starts to bring in a version's row, once its set has been [prefetched](Self::prefetch).
-    pub fn prefetch_row(&self, version: Version, x: &impl Output) {
-        let (number, set) = self.set(version);
-        if let Some(way) = Self::find(set, version) {
-            x.prefetch_slot(&self.segment.matrix(self.row_bytes), number * WAYS + way);
-        }
-    }
-
     /// Commits all of the memory, on huge pages if the system will. It takes a while.
     pub fn use_huge_pages(&self) {
         self.segment.use_huge_pages();
     }
 
-    /// Copies a cached row to `place` in `x`, and returns its node's id. `uses` is how many times
-    /// the batch needs the row. After `None`, that place may hold anything. The caller must be [taking](Output::taking).
-    pub fn get(&self, version: Version, uses: u32, x: &impl Output, place: usize) -> Option<i64> {
-        let (number, set) = self.set(version);
-        let before = set[0].load(Acquire);
-        let way = Self::find(set, version).filter(|_| before.is_multiple_of(2))?;
-        let id = set[IDS + way].load(Relaxed);
-        let is_taken = x.take(&self.segment.matrix(self.row_bytes), number * WAYS + way, place);
-        fence(Acquire);
-        if !is_taken || set[0].load(Relaxed) != before {
-            return None;
+    /// Copies into `ids` and `x` the rows that it has for these `times`, and leaves only the others in the piece. Their
+    /// places may then hold anything. A time that is not before the clock must be given as [`Time::MAX`].
+    ///
+    /// It looks on the shelf by node or, with a guess of the `starts` for each time, on the other. The caller must be [taking](Output::taking).
+    pub fn serve(
+        &self,
+        PastPiece { nodes, places, numbers }: PastPiece,
+        (times, starts): (&[Time], Option<&[Time]>),
+        (ids, x): (&mut [i64], &impl Output),
+    ) {
+        let (rows, count, mut kept) = (self.segment.matrix(self.row_bytes), nodes.len(), 0);
+        let (mut sets, mut found) = ([self.set(0); AHEAD], [None::<Found>; AHEAD]);
+        for step in 0..count + 2 * AHEAD {
+            let turn = step % AHEAD;
+            if let Some(at) = step.checked_sub(2 * AHEAD) {
+                match found[turn].and_then(|it| it.take(1, (&rows, x), places[at] as usize)) {
+                    Some(id) => ids[places[at] as usize] = id,
+                    None => {
+                        (nodes[kept], places[kept]) = (nodes[at], places[at]);
+                        numbers[kept] = numbers[at];
+                        kept += 1;
+                    }
+                }
+            }
+            if let Some(at) = step.checked_sub(AHEAD).filter(|&at| at < count) {
+                let time = times[numbers[at] as usize];
+                found[turn] = sets[turn].find(Version { node: nodes[at], start: time, end: time });
+                if let Some(found) = found[turn] {
+                    x.prefetch_slot(&rows, found.slot());
+                    prefetch_index(&*ids, places[at] as usize);
+                }
+            }
+            if let Some(&node) = nodes.get(step) {
+                fetch_ahead(nodes, step);
+                sets[turn] = match starts {
+                    Some(starts) => self.by_start(node, starts[numbers[step] as usize]),
+                    None => self.by_node(node),
+                };
+                sets[turn].prefetch();
+            }
         }
-        let score = set[SCORES + way].load(Relaxed) + USE * u64::from(uses);
-        set[SCORES + way].store(score.min(MAX_SCORE), Relaxed);
-        Some(id as i64)
+        nodes.truncate(kept);
+        places.truncate(kept);
+        numbers.truncate(kept);
+    }
+
+    /// Starts to bring in what a look-up or an offer of this version will read.
+    pub fn prefetch(&self, version: Version) {
+        self.sets_of(version).into_iter().for_each(Set::prefetch);
+    }
+
+    /// Starts to bring in a version's row, once its sets have been [prefetched](Self::prefetch).
+    pub fn prefetch_row(&self, version: Version, x: &impl Output) {
+        if let Some(found) = self.find(version) {
+            x.prefetch_slot(&self.segment.matrix(self.row_bytes), found.slot());
+        }
+    }
+
+    /// Copies a cached row to `place` in `x`, and returns its node's id. The row is from then on known to hold for all of
+    /// the version's times. `uses` is how many times the batch needs it. After `None`, that place may hold anything. The
+    /// caller must be [taking](Output::taking).
+    pub fn get(&self, version: Version, uses: u32, x: &impl Output, place: usize) -> Option<i64> {
+        let found @ Found { set, way, writes } = self.find(version)?;
+        let (start, end) = (set.time(STARTS + way), set.time(ENDS + way));
+        let id = found.take(uses, (&self.segment.matrix(self.row_bytes), x), place)?;
+        if end < version.end {
+            set.write(writes, || {
+                set.1[STARTS + way].store(start.min(version.start) as u64, Relaxed);
+                set.1[ENDS + way].store(version.end as u64, Relaxed);
+            });
+        }
+        Some(id)
     }
 
     /// Caches the row at `place` in `x`, which a batch needed `uses` times, if its score is at least
     /// twice the lowest in its set. The caller must be [giving](Output::giving).
-    pub fn offer(&self, version: Version, uses: u32, id: i64, x: &impl Output, place: usize) {
-        let (number, set) = self.set(version);
-        let (before, score) = (set[0].load(Acquire), (USE * u64::from(uses)).min(MAX_SCORE));
-        let scores = (0..WAYS).map(|way| (set[SCORES + way].load(Relaxed), way));
-        let (least, way) = scores.min().expect("a set has ways");
-        if 2 * least > score {
-            return set[SCORES + way].store(least - 1, Relaxed);
-        }
-        let is_taken = || set[0].compare_exchange(before, before + 1, Acquire, Relaxed).is_err();
-        if !before.is_multiple_of(2) || Self::find(set, version).is_some() || is_taken() {
+    pub fn offer(
+        &self,
+        (version, shelf): (Version, Shelf),
+        uses: u32,
+        id: i64,
+        x: &impl Output,
+        place: usize,
+    ) {
+        let sets @ [by_node, by_start] = self.sets_of(version);
+        let writes = sets.map(|set| set.1[0].load(Acquire));
+        if self.find(version).is_some() {
             return;
         }
-        fence(Release);
-        if !x.give(&self.segment.matrix(self.row_bytes), number * WAYS + way, place) {
-            return set[0].store(before, Release);
+        let own = (0..WAYS).filter(|way| by_node.has(*way, version.node));
+        let is_before =
+            |way: &usize| by_node.time(ENDS + way).checked_add(1) == Some(version.start);
+        let before =
+            own.clone().find(is_before).filter(|_| shelf == Shelf::ByNode { follows: true });
+        let is_by_node = shelf != Shelf::ByStart && (before.is_some() || own.count() < WAYS - 1);
+        let (set, writes) = if is_by_node { (by_node, writes[0]) } else { (by_start, writes[1]) };
+        let score = (USE * u64::from(uses)).min(MAX_SCORE);
+        let Some(way) = before.or_else(|| set.victim(score)) else { return };
+        set.write(writes, || {
+            if x.give(&self.segment.matrix(self.row_bytes), set.0 * WAYS + way, place) {
+                set.1[NODES + way].store(!version.node.0, Relaxed);
+                set.1[STARTS + way].store(version.start as u64, Relaxed);
+                set.1[ENDS + way].store(version.end as u64, Relaxed);
+                set.1[IDS + way].store(id as u64, Relaxed);
+                set.1[SCORES + way].store(score, Relaxed);
+            }
+        });
+    }
+
+    fn find(&self, version: Version) -> Option<Found<'_>> {
+        self.sets_of(version).into_iter().find_map(|set| set.find(version))
+    }
+
+    fn sets_of(&self, version: Version) -> [Set<'_>; 2] {
+        [self.by_node(version.node), self.by_start(version.node, version.start)]
+    }
+
+    #[inline(always)]
+    fn by_node(&self, node: Handle) -> Set<'_> {
+        self.set((node.0 % self.sets_by_node) as usize)
+    }
+
+    #[inline(always)]
+    fn by_start(&self, node: Handle, start: Time) -> Set<'_> {
+        self.set(((u128::from(mix(mix(node.0) ^ start as u64)) * self.sets as u128) >> 64) as usize)
+    }
+
+    #[inline(always)]
+    fn set(&self, number: usize) -> Set<'_> {
+        Set(number, &self.segment.words().as_chunks().0[number])
+    }
+}
+
+impl<'a> Set<'a> {
+    #[inline(always)]
+    fn prefetch(self) {
+        prefetch_index(self.1, 0);
+        prefetch_index(self.1, SET_WORDS / 2);
+    }
+
+    #[inline(always)]
+    fn time(self, word: usize) -> Time {
+        self.1[word].load(Relaxed) as Time
+    }
+
+    /// Handles are stored with their bits inverted, so that an empty way, which is zero, has none.
+    #[inline(always)]
+    fn has(self, way: usize, node: Handle) -> bool {
+        let stored = self.1[NODES + way].load(Relaxed);
+        (stored != 0) & (stored == !node.0)
+    }
+
+    /// The way that has the node's row for any of the version's times, and so has that version.
+    #[inline(always)]
+    fn find(self, Version { node, start, end }: Version) -> Option<Found<'a>> {
+        let writes = self.1[0].load(Acquire);
+        // Which way it is cannot be predicted, so all are compared.
+        let ways = (0..WAYS).fold(0_u32, |ways, way| {
+            let meets = (self.time(STARTS + way) <= end) & (start <= self.time(ENDS + way));
+            ways | u32::from(self.has(way, node) & meets) << way
+        });
+        let way = ways.trailing_zeros() as usize;
+        (way < WAYS && writes.is_multiple_of(2)).then_some(Found { set: self, way, writes })
+    }
+
+    /// The way that a row with this score may take.
+    fn victim(self, score: u64) -> Option<usize> {
+        let (least, way) = (0..WAYS).map(|way| (self.1[SCORES + way].load(Relaxed), way)).min()?;
+        if 2 * least > score {
+            self.1[SCORES + way].store(least / 2, Relaxed);
         }
-        set[NODES + way].store(!version.node.0, Relaxed);
-        set[STARTS + way].store(version.start as u64, Relaxed);
-        set[IDS + way].store(id as u64, Relaxed);
-        set[SCORES + way].store(score, Relaxed);
-        set[0].store(before + 2, Release);
+        (2 * least <= score).then_some(way)
     }
 
-    /// The way that holds a version. Handles are stored with their bits inverted, so that an empty way,
-    /// which is zero, matches none.
-    fn find(set: &[AtomicU64], Version { node, start }: Version) -> Option<usize> {
-        (0..WAYS).find(|way| {
-            let stored = set[NODES + way].load(Relaxed);
-            stored != 0 && stored == !node.0 && set[STARTS + way].load(Relaxed) == start as u64
-        })
+    /// Makes a change, unless the set is locked or has had more than these `writes`.
+    fn write(self, writes: u64, change: impl FnOnce()) {
+        let lock = || self.1[0].compare_exchange(writes, writes + 1, Acquire, Relaxed);
+        if writes.is_multiple_of(2) && lock().is_ok() {
+            fence(Release);
+            change();
+            self.1[0].store(writes + 2, Release);
+        }
+    }
+}
+
+impl Found<'_> {
+    #[inline(always)]
+    fn slot(self) -> usize {
+        self.set.0 * WAYS + self.way
     }
 
-    fn set(&self, version: Version) -> (usize, &[AtomicU64]) {
-        let number = self.set_number(version);
-        (number, &self.segment.words()[number * SET_WORDS..][..SET_WORDS])
+    /// Copies its row to a place and returns its id, unless the set has been written to since it was found.
+    #[inline(always)]
+    fn take(self, uses: u32, (rows, x): (&Matrix, &impl Output), place: usize) -> Option<i64> {
+        let Self { set: Set(_, words), way, writes } = self;
+        let id = words[IDS + way].load(Relaxed);
+        let is_taken = x.take(rows, self.slot(), place);
+        fence(Acquire);
+        if !is_taken || words[0].load(Relaxed) != writes {
+            return None;
+        }
+        // A set that is only read stays in the cache of every core that reads it.
+        if let score @ ..MAX_SCORE = words[SCORES + way].load(Relaxed) {
+            words[SCORES + way].store((score + USE * u64::from(uses)).min(MAX_SCORE), Relaxed);
+        }
+        Some(id as i64)
     }
+}
 
-    fn set_number(&self, Version { node, start }: Version) -> usize {
-        ((u128::from(mix(mix(node.0) ^ start as u64)) * self.sets as u128) >> 64) as usize
-    }
+/// The largest prime that is at most `count`, or else 1.
+fn prime_up_to(count: usize) -> StrengthReducedU64 {
+    let is_prime = |&number: &u64| (2..=number.isqrt()).all(|it| !number.is_multiple_of(it));
+    StrengthReducedU64::new((1..=count as u64).rev().find(is_prime).unwrap_or(1))
 }

@@ -20,6 +20,7 @@ use shoal_types::{Dtype, Epoch, Group, Schema, TableId, mix};
 
 use crate::options::Options;
 use crate::process::lock;
+use crate::thrift::Thrift;
 use crate::usual_rows::UsualRows;
 
 /// By default each trainer has room for one row in this many.
@@ -135,7 +136,7 @@ impl Caches {
         }
         let is_dropped = |table| schema.group_of(table).is_some_and(|it| it.dropped.is_some());
         all.retain(|key, _| is_dropped(group) || !is_dropped(key.0));
-        all.insert(key, Arc::new(Caching::new(group, 0)));
+        all.insert(key, Arc::new(Caching::new(group, [0; 2])));
         let is_read = |it: &Group| all.keys().any(|key| key.0 == it.table);
         let counts = |it: &Group| it.added.is_none() || (is_read(it) && !is_narrow(it, schema));
         let sizes = sizes(schema, counts);
@@ -144,9 +145,9 @@ impl Caches {
         // A read that began with an older schema leaves the newer groups to be opened again.
         all.retain(|own, _| *own == key || schema.group_of(own.0).is_some());
         for (&(table, _), caching) in all.iter_mut() {
-            let share = share(bytes, &sizes, table);
-            if share != caching.bytes {
-                *caching = Arc::new(Caching::new(table, share));
+            let shares = shares(bytes, &sizes, table);
+            if shares != [caching.bytes, caching.past_bytes] {
+                *caching = Arc::new(Caching::new(table, shares));
             }
         }
         all[&key].clone()
@@ -168,16 +169,23 @@ fn sizes(schema: &Schema, counts: impl Fn(&Group) -> bool) -> BTreeMap<TableId, 
         .collect()
 }
 
-/// A group's share of `bytes`, in proportion to its size.
-fn share(bytes: usize, sizes: &BTreeMap<TableId, u64>, group: TableId) -> usize {
-    let (size, total) = (sizes.get(&group).copied().unwrap_or(0), sizes.values().sum::<u64>());
-    (bytes as u128 * u128::from(size) / u128::from(total.max(1))) as usize
+/// A group's share of `bytes` for its newest rows, which is in proportion to its size, and that for its past rows.
+///
+/// A batch as of a time has a popular node once for each subgraph, so a small type has far more than its part of the
+/// rows. That share therefore goes by the square root of the size.
+fn shares(bytes: usize, sizes: &BTreeMap<TableId, u64>, group: TableId) -> [usize; 2] {
+    [std::convert::identity, u64::isqrt].map(|weigh: fn(u64) -> u64| {
+        let own = sizes.get(&group).copied().map_or(0, weigh);
+        let total: u64 = sizes.values().copied().map(weigh).sum();
+        (bytes as u128 * u128::from(own) / u128::from(total.max(1))) as usize
+    })
 }
 
 /// One process's access to the cache of one group.
 pub struct Caching {
-    /// The size of each cache, and what sets their names apart from those of other groups.
+    /// The sizes of its two caches, and what sets their names apart from those of other groups.
     bytes: usize,
+    past_bytes: usize,
     salt: u64,
     opened: Mutex<Opened<Cache>>,
     /// The cache of rows as of a time.
@@ -188,6 +196,8 @@ pub struct Caching {
     is_on_device: bool,
     /// What is known for packing the rows that the cache lacks.
     pub usual: UsualRows,
+    /// Whether it pays to count how often a request wants each node's past rows.
+    pub counting: Thrift,
 }
 
 impl Caching {
@@ -195,13 +205,24 @@ impl Caching {
     pub fn on_device(schema: &Schema, (group, reads): (TableId, &[TableId]), bytes: usize) -> Self {
         let sizes = sizes(schema, |it| reads.contains(&it.table));
         let bytes = bytes.min(useful_bytes(sizes.values().sum()) as usize);
-        Self { is_on_device: true, ..Self::new(group, share(bytes, &sizes, group)) }
+        Self { is_on_device: true, ..Self::new(group, shares(bytes, &sizes, group)) }
     }
 
-    fn new(group: TableId, bytes: usize) -> Self {
-        let (salt, (opened, past_rows, is_on_device, usual)) =
+    fn new(group: TableId, [bytes, past_bytes]: [usize; 2]) -> Self {
+        let (salt, (opened, past_rows, is_on_device, usual, counting)) =
             (mix((group.0 ^ TableId::ROWS.0).into()), Default::default());
-        Self { bytes, salt, opened, past_rows, hit_share: 1000.into(), is_on_device, usual }
+        let hit_share = 1000.into();
+        Self {
+            bytes,
+            past_bytes,
+            salt,
+            opened,
+            past_rows,
+            hit_share,
+            is_on_device,
+            usual,
+            counting,
+        }
     }
 
     /// The cache, if a request for this many rows should look in it.
@@ -246,12 +267,12 @@ impl Caching {
             (VersionCache::newest, VersionCache::use_huge_pages),
             |name| {
                 if self.is_on_device {
-                    return VersionCache::on_device(self.bytes, schema.row_bytes()).ok()?;
+                    return VersionCache::on_device(self.past_bytes, schema.row_bytes()).ok()?;
                 }
                 let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
                 VersionCache::open(
                     options.share_cache.then_some(name),
-                    self.bytes,
+                    self.past_bytes,
                     schema.row_bytes(),
                 )
                 .ok()?

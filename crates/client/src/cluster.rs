@@ -9,7 +9,6 @@ use arc_swap::ArcSwap;
 use shoal_protocol::history::{Claim, Mark};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
-use shoal_protocol::urgency::Urgency;
 use shoal_protocol::version::Versions;
 use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
@@ -71,7 +70,7 @@ pub struct Process {
 impl Cluster {
     /// Finds the graph through any one of the addresses, and then connects to every server.
     pub fn connect(addresses: &str, options: Options, deadline: Deadline) -> Result<Self, Error> {
-        let dialer = options.dialer()?;
+        let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
         let per_process = PerProcess::<Process>::default();
         let process = per_process.get();
         let Found { schema, map, proof } = net::discover(
@@ -169,7 +168,7 @@ impl Cluster {
             sections: Vec::new(),
             changes_since: Vec::new(),
             usual_rows: Vec::new(),
-            urgency: Urgency { priority: Some(self.options.priority), ..Urgency::default() },
+            urgency: Default::default(),
             knows_rule_changes: true,
         }
     }

@@ -20,7 +20,9 @@ pub fn fetch_ahead<T>(items: &[T], at: usize) {
 #[inline(always)]
 pub fn fetch_all<T>(items: &[T]) {
     let count = items.len().min(4 * AHEAD_BYTES / size_of::<T>());
-    (0..count).step_by(LINE_BYTES.div_ceil(size_of::<T>())).for_each(|at| prefetch_index(items, at));
+    (0..count)
+        .step_by(LINE_BYTES.div_ceil(size_of::<T>()))
+        .for_each(|at| prefetch_index(items, at));
 }
 
 /// The items, each fetched before it is wanted.

@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod bookmarks;
+pub mod columns;
 mod dial;
 pub mod edge_data;
 mod error;
@@ -17,7 +18,6 @@ mod local_socket;
 mod map;
 mod names;
 pub mod packing;
-pub mod priority;
 pub mod reads;
 pub mod status;
 pub mod suspension;
@@ -30,7 +30,6 @@ pub use dial::{Channel, Dialer, PROMPT_HEADER, UNDELIVERED, put_first};
 pub use error::{Error, Full, Lack, Resource, TooNew};
 pub use map::{ClusterMap, ServerId, majority};
 pub use names::Names;
-pub use priority::Priority;
 
 /// The gRPC header in which a caller may name the graph that it means, as a decimal number.
 pub const GRAPH_HEADER: &str = "shoal-graph";

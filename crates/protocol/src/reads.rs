@@ -60,14 +60,12 @@ pub enum Request {
     Turn {
         /// How long the batch may take once it has its turn.
         timeout: Duration,
-        /// As [`Urgency::priority`].
-        priority: Option<crate::Priority>,
     },
     /// Ends the turn that was given on this connection.
     EndTurn(Verdict),
 }
 shoal_wire::oneof! {
-    Request { 1: Map(1: a, 2: b), 2: Read(1: it), 3: Turn { 1: timeout, 330: priority }, 4: EndTurn(1: it) }
+    Request { 1: Map(1: a, 2: b), 2: Read(1: it), 3: Turn { 1: timeout }, 4: EndTurn(1: it) }
 }
 
 /// One call.
@@ -114,7 +112,7 @@ shoal_wire::message! {
     }
 }
 
-/// The columns of 8-byte numbers that follow a piece's nodes, in this order. With [`Work::RowsInPlace`]
+/// The [columns](crate::columns) that follow a piece's nodes, in this order. With [`Work::RowsInPlace`]
 /// they come after the nodes' positions in the client's array.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PerNode {
@@ -129,8 +127,14 @@ pub struct PerNode {
     pub last: bool,
     /// A node that was created after its time has a row of zeros, and not its first row.
     pub zeros_before_creation: bool,
+    /// The number of subgraphs in the table that begins the body, or 0. It is only for a server that [takes one](Report::takes_tables).
+    pub subgraphs: u32,
+    /// Asks for the ends of the versions too, in a call for [`Work::RowStarts`]. A server may ignore it.
+    pub ends: bool,
 }
-shoal_wire::message! { PerNode { 1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation } }
+shoal_wire::message! {
+    PerNode { 1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 360: ends, 1360: subgraphs }
+}
 
 /// What a call asks for each node, and so what the body of a chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -176,6 +180,9 @@ pub enum Work {
     /// Returns the epoch's clock, and then for each node the start time of the row version that is
     /// valid at the node's requested time. The start identifies the version. It is after the
     /// requested time only if the node did not exist yet.
+    ///
+    /// With [`PerNode::ends`], a last column has the last time at which each version is valid, by the writes so far. A
+    /// server that gives those gives no start from before its node was created, unless that was before the horizon.
     RowStarts,
     /// Returns the epoch's clock, and then the time at which each node was created. If it is asked of a group of features,
     /// a time after the clock is given as the greatest time, since such a node's first row may yet change.
@@ -213,6 +220,11 @@ shoal_wire::oneof! {
 }
 
 impl Work {
+    /// The random seed of a draw, or else 0.
+    pub fn seed(self) -> u64 {
+        if let Self::Draw { seed, .. } = self { seed } else { 0 }
+    }
+
     /// The number of nodes in every chunk of a piece but the last, given the widest of the call's rows.
     pub fn chunk_nodes(self, row_bytes: usize) -> usize {
         match self {
@@ -352,13 +364,15 @@ pub struct Report {
     pub has_old_rows_on_disk: bool,
     /// Whether the server has lately opened a replica, and has yet to load some of its rows.
     pub is_loading_rows: bool,
+    /// Whether later calls on this connection may have a [table of subgraphs](crate::columns).
+    pub takes_tables: bool,
 }
 shoal_wire::message! {
     Report {
         1: server, 2: held, 3: lag, 4: newest, 5: newest_lag, 6: start_epoch, 7: busy,
         12: witnesses,
         8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass, 20: disk_reads,
-        21: has_old_rows_on_disk, 90: is_loading_rows
+        21: has_old_rows_on_disk, 90: is_loading_rows, 360: takes_tables
     }
 }
 

@@ -38,7 +38,8 @@
 //! | 240 | the import's workers | 320 | handles of 40 bits |
 //! | 250, 260 | backups, and the catalog's notes for them | 330 | priorities, and reads through gRPC |
 //! | 270 | removals, and the holes that they leave | 340 | the slices that loaders will read next |
-//! | 350 | replicas whose origin is in doubt | 390 | levels |
+//! | 350 | replicas whose origin is in doubt | 360 | tables of subgraphs, and the ends of versions |
+//! | 390 | levels | | |
 
 use std::fmt;
 use std::sync::LazyLock;

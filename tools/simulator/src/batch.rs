@@ -145,8 +145,7 @@ impl Batch {
             self.record.fetching_at(epoch);
         }
         let age = Duration::from_nanos(world.clock.now - self.began);
-        let (host, urgency) =
-            (trainer.host, Urgency { age, pace: trainer.health.pace(), priority: None });
+        let (host, urgency) = (trainer.host, Urgency { age, pace: trainer.health.pace() });
         let request = Request {
             reader,
             server,

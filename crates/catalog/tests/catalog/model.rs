@@ -190,7 +190,6 @@ impl StoreThenCommit {
             has_undated_rows: false,
             has_undated_edges: false,
             urgent: false,
-            express: false,
             bookmark: None,
             times: None,
         };

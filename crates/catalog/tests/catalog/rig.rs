@@ -124,7 +124,6 @@ impl Rig {
             edges: 2,
             rows: 0,
             urgent: false,
-            express: false,
             bookmark: None,
             times: None,
             groups: Vec::new(),

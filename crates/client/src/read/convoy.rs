@@ -11,6 +11,7 @@ use std::mem::discriminant;
 use std::sync::mpsc::{Receiver, channel};
 
 use shoal_protocol::Error;
+use shoal_protocol::columns::Table;
 
 use super::depot::{Load, Order, Role, WAIT_DIVISOR};
 use super::session::{Run, Session, Stop};
@@ -63,8 +64,11 @@ impl Session<'_> {
             pieces: &all.pieces,
             sections: &all.sections,
             places: None,
-            seeds: task.seeds.and(Some(&all.seeds)),
-            times: task.times.and(Some(&all.times)),
+            numbers: &all.numbers,
+            subgraphs: Table {
+                seeds: task.subgraphs.seeds.and(Some(&all.seeds)),
+                times: task.subgraphs.times.and(Some(&all.times)),
+            },
             ..*task
         };
         let listeners = self.listeners.clone();
@@ -102,14 +106,15 @@ impl Session<'_> {
             kind: (discriminant(&task.work), self.epoch, task.per_node(), self.table, task.confirm),
             sections,
             pieces: task.pieces.to_vec(),
-            seeds: task.seeds.unwrap_or_default().to_vec(),
-            times: task.times.unwrap_or_default().to_vec(),
+            numbers: task.numbers.to_vec(),
+            seeds: task.subgraphs.seeds.unwrap_or_default().to_vec(),
+            times: task.subgraphs.times.unwrap_or_default().to_vec(),
         }
     }
 }
 
 impl Load {
-    fn append(&mut self, other: Self) {
+    fn append(&mut self, mut other: Self) {
         fn extend<T>(columns: &mut [Vec<T>], more: Vec<Vec<T>>) {
             columns.iter_mut().zip(more).for_each(|(column, more)| column.extend(more));
         }
@@ -120,7 +125,10 @@ impl Load {
             self.sections.push(section);
         }
         extend(&mut self.pieces, other.pieces);
-        extend(&mut self.seeds, other.seeds);
-        extend(&mut self.times, other.times);
+        let first = self.seeds.len().max(self.times.len()) as u32;
+        other.numbers.iter_mut().flatten().for_each(|number| *number += first);
+        extend(&mut self.numbers, other.numbers);
+        self.seeds.extend(other.seeds);
+        self.times.extend(other.times);
     }
 }

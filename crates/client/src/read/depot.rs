@@ -64,8 +64,9 @@ pub struct Load {
     pub kind: Kind,
     pub sections: Vec<Section>,
     pub pieces: Vec<Vec<Handle>>,
-    pub seeds: Vec<Vec<u64>>,
-    pub times: Vec<Vec<Time>>,
+    pub numbers: Vec<Vec<u32>>,
+    pub seeds: Vec<u64>,
+    pub times: Vec<Time>,
 }
 
 /// What the tasks in one call must have in common.

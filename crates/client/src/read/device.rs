@@ -113,22 +113,22 @@ impl DeviceFetcher {
                 true => take_repeats(pieces, first_places, &session.deadline)?,
                 false => Vec::new(),
             };
-            let (mut nodes, mut times) = (pieces.nodes.concat(), Vec::new());
+            let (mut nodes, mut which) = (pieces.nodes.concat(), Vec::new());
             let first_newborn = nodes.len() as u32;
             if let Some(as_of) = want.as_of {
-                times = past.times.concat();
-                times.extend(as_of.newborn.iter().map(|&at| as_of.time_at(at as usize)));
+                which = past.numbers.concat();
+                which.extend(as_of.newborn.iter().map(|&at| as_of.number_at(at as usize)));
                 nodes.extend(as_of.newborn.iter().map(|&at| want.nodes[at as usize]));
             }
             lacking.push((
                 Vec::from_iter(first_newborn..nodes.len() as u32),
                 nodes,
-                times,
+                which,
                 repeats,
             ));
         }
-        let rest = wants.iter().zip(&lacking).map(|(want, (newborn, nodes, times, _))| {
-            let as_of = want.as_of.map(|it| AsOf { times, which: None, newborn, ..it });
+        let rest = wants.iter().zip(&lacking).map(|(want, (newborn, nodes, which, _))| {
+            let as_of = want.as_of.map(|it| AsOf { which: Some(which), newborn, ..it });
             Want { nodes, as_of, ..*want }
         });
         let sent = fetcher.fetch_all(session, &Vec::from_iter(rest))?;
@@ -175,9 +175,10 @@ fn leave_out(unwanted: &[u32], Workspace { pieces, past, .. }: &mut Workspace) {
     if unwanted.is_empty() {
         return;
     }
-    for (nodes, places, times) in izip!(&mut pieces.nodes, &mut pieces.places, &mut past.times) {
-        let rows = izip!(nodes.drain(..), places.drain(..), times.drain(..));
-        (*nodes, *places, *times) =
+    for (nodes, places, numbers) in izip!(&mut pieces.nodes, &mut pieces.places, &mut past.numbers)
+    {
+        let rows = izip!(nodes.drain(..), places.drain(..), numbers.drain(..));
+        (*nodes, *places, *numbers) =
             rows.filter(|it| unwanted.binary_search(&it.1).is_err()).collect();
     }
 }

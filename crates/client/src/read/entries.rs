@@ -1,5 +1,6 @@
 //! Reads a range of each of some neighbor lists, or of a partition's nodes.
 
+use shoal_protocol::columns::Table;
 use shoal_protocol::edge_data;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{self, Work};
@@ -31,8 +32,9 @@ pub fn entries(
     let (schema, mut all) = (session.schema.clone(), Entries::default());
     let mut pieces = vec![Vec::new(); schema.partitions as usize];
     pieces[partition.index()] = nodes.to_vec();
-    let times = as_of.map(|time| Vec::from_iter(pieces.iter().map(|it| vec![time; it.len()])));
-    let task = Task { times: times.as_deref(), confirm: true, ..Task::new(work, &pieces) };
+    let numbers = &Vec::from_iter(pieces.iter().map(|it| vec![0; it.len()]));
+    let subgraphs = Table { seeds: None, times: as_of.as_ref().map(std::slice::from_ref) };
+    let task = Task { numbers, subgraphs, confirm: true, ..Task::new(work, &pieces) };
     session.round(task, &mut |Chunk { nodes, body, .. }| {
         let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
         let rest =

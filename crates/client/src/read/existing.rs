@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use shoal_protocol::Error;
+use shoal_protocol::columns::Table;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Fanout, Handle, TableId, Time, mix};
@@ -228,16 +229,21 @@ impl Attempt {
         number: u64,
     ) -> Result<Self, Stop> {
         let (work, mut attempt) = (Work::Draw { seed: 0, fanout }, Self::new(session, relation));
-        let (mut seeds, mut times, deadline) = (Vec::new(), Vec::new(), session.deadline);
         let nodes = pieces.nodes.iter().map(|piece| 0..piece.len()).collect();
         let sections = &[session.section(relation.table(), work, nodes)?];
-        let seeds = Some(pieces.fill_beside(
-            &mut seeds,
-            |at| askers[at].1.wrapping_add(number),
-            &deadline,
-        )?);
-        let times = Some(pieces.fill_beside(&mut times, |at| askers[at].2, &deadline)?);
-        let task = Task { sections, seeds, times, ..Task::new(work, &pieces.nodes) };
+        let (mut seeds, mut times) = (Vec::new(), Vec::new());
+        let mut enter = |&at: &u32| {
+            let (_, seed, time) = askers[at as usize];
+            if (seeds.last(), times.last()) != (Some(&seed.wrapping_add(number)), Some(&time)) {
+                seeds.push(seed.wrapping_add(number));
+                times.push(time);
+            }
+            seeds.len() as u32 - 1
+        };
+        let numbers = pieces.places.iter().map(|places| places.iter().map(&mut enter).collect());
+        let numbers = &Vec::from_iter(numbers);
+        let subgraphs = Table { seeds: Some(&seeds), times: Some(&times) };
+        let task = Task { sections, numbers, subgraphs, ..Task::new(work, &pieces.nodes) };
         draws::fetch(session, task, 0, &mut [(&mut attempt.draws, &mut attempt.values)])?;
         Ok(attempt)
     }

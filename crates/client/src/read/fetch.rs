@@ -68,7 +68,7 @@ impl Fetcher {
         wants: &[Want],
     ) -> Result<Vec<Fetched>, Stop> {
         let mut fetched = self.fetch_by(session, wants, TimeRules::default())?;
-        for (want, (_, rows)) in wants.iter().zip(&mut fetched).filter(|it| !it.1.1.is_empty()) {
+        for (want, (ids, rows)) in wants.iter().zip(&mut fetched).filter(|it| !it.1.1.is_empty()) {
             let Some(as_of) = want.as_of.filter(|it| !it.newborn.is_empty()) else { continue };
             let places = as_of.newborn.iter().map(|&place| place as usize);
             let (nodes, times): (Vec<_>, Vec<_>) =
@@ -77,7 +77,9 @@ impl Fetcher {
             let rules = TimeRules { just_before: true, ..TimeRules::default() };
             let first = self.fetch_by(session, &[Want { nodes: &nodes, as_of, ..*want }], rules)?;
             let width = rows.len() / want.nodes.len();
-            for (at, row) in places.zip(first[0].1.chunks(width)) {
+            // Just before a node is created, its handle may be another's in the cache.
+            for (at, &id, row) in izip!(places, &*first[0].0, first[0].1.chunks(width)) {
+                ids[at] = id;
                 rows[at * width..][..width].copy_from_slice(row);
             }
         }
@@ -135,18 +137,19 @@ fn fill(
     time_rules: TimeRules,
 ) -> Result<(), Stop> {
     filling::reduce(session, all)?;
+    let subgraphs = filling::times_of(all);
     let is_empty = all.iter().all(|it| it.want.nodes.is_empty());
     let (mut asked, mut outputs) = (Vec::new(), Vec::new());
     for Filling { want, section, space, ids, x, .. } in &mut *all {
         if !want.nodes.is_empty() || (is_empty && asked.is_empty()) {
             let (nodes, places) = (&space.pieces.nodes, &space.pieces.places);
-            let times = want.as_of.map(|_| &space.past.times[..]);
-            asked.push(Asked { section: section.clone(), nodes, places, times });
+            let numbers = &space.past.numbers;
+            asked.push(Asked { section: section.clone(), nodes, places, numbers });
             outputs.push((ids, &*x));
         }
     }
     let mut unpacked = Line([0; MAX_ROW_BYTES]);
-    let task = Task { confirm: true, time_rules, ..Task::new(Work::Rows, &[]) };
+    let task = Task { confirm: true, subgraphs, time_rules, ..Task::new(Work::Rows, &[]) };
     tables::ask(session, &task, &asked, |chunk| {
         let (ids, x) = &mut outputs[chunk.section];
         scatter(&chunk, &asked[chunk.section], ids, x, &mut unpacked.0)

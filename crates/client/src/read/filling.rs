@@ -8,17 +8,17 @@ use std::sync::Arc;
 use shoal_cache::{Cache, DeviceSlots, Output, Piece, Price, VersionCache, Visit};
 use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
-use shoal_protocol::frames::take_array;
+use shoal_protocol::columns::Table;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, PartitionId, TableId, Time};
 
 use super::invalidations::Invalidations;
-use super::past_rows::PastRows;
+use super::past_rows::{Past, PastRows};
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::tables;
-use super::task::{Chunk, Section, Task};
+use super::task::{Section, Task};
 use crate::caching::Caching;
 use crate::process::lock;
 
@@ -30,7 +30,7 @@ pub struct Want<'a> {
     /// [`Work::Rows`] or [`Work::Ids`].
     pub work: Work,
     pub nodes: &'a [Handle],
-    /// Either all of a request's wants have times, or none.
+    /// Either all of a request's wants have the same [`AsOf::times`], or none has any.
     pub as_of: Option<AsOf<'a>>,
 }
 
@@ -48,7 +48,12 @@ pub struct AsOf<'a> {
 
 impl AsOf<'_> {
     pub fn time_at(&self, place: usize) -> Time {
-        self.times[self.which.map_or(place, |which| which[place] as usize)]
+        self.times[self.number_at(place) as usize]
+    }
+
+    /// Which of the times a place has.
+    pub fn number_at(&self, place: usize) -> u32 {
+        self.which.map_or(place as u32, |which| which[place])
     }
 }
 
@@ -86,7 +91,7 @@ pub fn deal(
             pieces.sort(deadline)?;
         }
         if let Some(as_of) = want.as_of {
-            pieces.fill_beside(&mut past.times, |at| as_of.time_at(at), deadline)?;
+            pieces.fill_beside(&mut past.numbers, |at| as_of.number_at(at), deadline)?;
         }
         // A partition must confirm the epoch even if all its rows come from a cache.
         session.touch(&pieces.nodes);
@@ -141,6 +146,11 @@ pub struct Filling<'f, X> {
     pub x: X,
 }
 
+/// The times that a request's calls have.
+pub fn times_of<'f, X>(all: &[Filling<'f, X>]) -> Table<'f> {
+    Table { seeds: None, times: all.first().and_then(|it| it.want.as_of).map(|it| it.times) }
+}
+
 /// Fills in what the caches have, and leaves in the pieces only what must be fetched.
 pub fn reduce(session: &mut Session, all: &mut [Filling<impl Output>]) -> Result<(), Stop> {
     let caches = all.iter().filter_map(|Filling { want, lookout, .. }| {
@@ -157,11 +167,20 @@ pub fn reduce(session: &mut Session, all: &mut [Filling<impl Output>]) -> Result
     Ok(())
 }
 
-impl<X: Output> Filling<'_, X> {
+impl<'f, X: Output> Filling<'f, X> {
+    /// What is known of its times, if it has those and any remote rows.
+    fn past(&self) -> Option<Past<'f>> {
+        let (AsOf { times, clock, .. }, caching) =
+            (self.want.as_of?, self.lookout.caching.as_ref()?);
+        let (cache, schema) = (self.lookout.past.as_deref(), &self.section.schema);
+        Some(Past { cache, thrift: &caching.counting, schema, times, clock })
+    }
+
     fn take_cached(&mut self, session: &mut Session) -> Result<(), Error> {
-        let Self { want, lookout, space: Workspace { pieces, visit, past }, ids, x, .. } = self;
-        if let Some(AsOf { clock, .. }) = want.as_of {
-            return past.reduce(session, pieces, (lookout.past.as_deref(), clock), (ids, x));
+        let times = self.past();
+        let Self { lookout, space: Workspace { pieces, visit, past }, ids, x, .. } = self;
+        if let Some(times) = times {
+            return past.reduce((session, times), pieces, (ids, x));
         }
         let Some((cache, caching)) = lookout.newest.as_ref().zip(lookout.caching.as_ref()) else {
             return Ok(());
@@ -185,9 +204,10 @@ impl<X: Output> Filling<'_, X> {
 
     /// Once the rest has been fetched, fills in the repeats, and offers the new rows to the cache.
     pub fn complete(&mut self, session: &Session) -> Result<(), Error> {
-        let Self { want, lookout, space, ids, x, .. } = self;
+        let is_past = self.past().is_some();
+        let Self { lookout, space, ids, x, .. } = self;
         x.publish();
-        if want.as_of.is_some() {
+        if is_past {
             space.past.complete(lookout.past.as_deref(), ids, x, &session.deadline)?;
         } else if let Some(cache) = &lookout.newest {
             cache.keep(&space.visit, ids, x);
@@ -211,26 +231,17 @@ fn catch_up(invalidations: &[Invalidations], session: &mut Session) -> Result<()
     session.round(task, &mut |_| Ok(()))
 }
 
-/// Picks the hot ones of the rows that are wanted as of a time, and learns when the version of each starts.
-fn find_versions<X>(session: &mut Session, all: &mut [Filling<X>]) -> Result<(), Stop> {
-    let mut timed = Vec::from_iter(all.iter_mut().filter(|it| it.want.as_of.is_some()));
-    for Filling { section, lookout, space: Workspace { pieces, past, .. }, .. } in &mut timed {
-        let cached = lookout.past.as_deref().map_or(0, VersionCache::rows);
-        past.pick_hot(&section.schema, (pieces, &lookout.partitions), cached, &session.deadline)?;
+/// Sets aside the hot ones of the rows that are wanted as of a time, and learns the version of each that the cache does not give at once.
+fn find_versions(session: &mut Session, all: &mut [Filling<impl Output>]) -> Result<(), Stop> {
+    let (task, mut questions) =
+        (Task { subgraphs: times_of(all), ..Task::new(Work::RowStarts, &[]) }, Vec::new());
+    for filling in all {
+        let Some(times) = filling.past() else { continue };
+        let Filling { section, lookout, space: Workspace { pieces, past, .. }, ids, x, .. } =
+            filling;
+        past.set_aside((session, times), (pieces, &lookout.partitions), (ids, x))?;
+        questions.extend(past.question(section));
     }
-    for work in [Work::Created, Work::RowStarts] {
-        let (asked, mut answers): (Vec<_>, Vec<_>) =
-            timed.iter_mut().filter_map(|it| it.space.past.question(work, it.section)).unzip();
-        let sink = |Chunk { section, partition, nodes, mut body, .. }: Chunk| {
-            let after_clock = &take_array(&mut body, 1 + nodes.len())?[1..];
-            answers[section][partition.index()]
-                .extend(after_clock.iter().copied().map(Time::from_le_bytes));
-            Ok(())
-        };
-        tables::ask(session, &Task::new(work, &[]), &asked, sink)?;
-        for Filling { want, space, .. } in &mut timed {
-            space.past.answered(work, want.as_of.unwrap_or_default().clock, &session.deadline)?;
-        }
-    }
-    Ok(())
+    let (asked, mut answers): (Vec<_>, Vec<_>) = questions.into_iter().unzip();
+    tables::ask(session, &task, &asked, |chunk| answers[chunk.section].take(chunk))
 }

@@ -1,85 +1,138 @@
 //! Picks the *hot* rows of a batch as of a time: those worth looking for in the cache and elsewhere in the batch.
 //!
-//! That search costs about half as much as fetching a row, and most rows are wanted once. A node is hot if the batch
-//! has it several times, which finds popular nodes that were written after the import too. It is also hot if its
-//! handle is low enough for the cache, since the importer gives the lowest to the nodes with the most edges.
-//! journal/hot-rows.md has the measurements.
+//! A search that fails costs about half as much as fetching the row, and most rows are wanted once. A node is hot if its
+//! handle is *low* enough for the cache, since the importer gives the lowest to the nodes with the most edges. The more of a
+//! batch a partition has, the more of its handles are low. So a trainer whose seeds are of one partition gives that nearly all the room.
+//!
+//! A node is also hot if the batch has it several times, which finds popular nodes that were written after the import too.
+//! Those are counted only for as long as that pays. journal/hot-rows.md and journal/mirror.md have the measurements.
 
+use shoal_cache::{Shelf, Version};
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
-use shoal_types::{Handle, RowSteps, Schema, Time};
+use shoal_types::{Handle, PartitionId, Schema, Time};
 
 use super::pieces::Pieces;
 use crate::options::Deadline;
+use crate::thrift::Thrift;
 
 /// In a request with no more rows than this, all are hot.
 const FEW_ROWS: usize = 8192;
 /// About this many times are sampled to count a request's steps.
 const SAMPLES: usize = 64;
-/// A step names a version if a request has no more steps than this.
+/// A request with no more steps than this is taken to be of a reader that moves forward through time.
 const FEW_STEPS: usize = 2;
+/// This many times as many rows are low as the cache has room for. Their scores decide which of them stay.
+const OVERBOOKING: f64 = 1.5;
+/// What some work costs client and server together, in nanoseconds, of which a byte of a row costs about one.
+const COUNTING_NS: usize = 8;
+const ASKING_NS: usize = 150;
+const FETCHING_NS: usize = 120;
 
 /// How the times of a request are spread over the steps of `--row-step`.
+#[derive(Default)]
 pub struct Spread {
-    /// The graph's steps, unless their length is one, or a handle may name two nodes within a step.
-    step: Option<RowSteps>,
+    /// Each time if it is before the clock, and otherwise the greatest.
+    settled: Vec<Time>,
+    /// The start of each time's step.
+    floors: Vec<Time>,
     /// How many steps a sample has.
     steps: usize,
 }
 
 impl Spread {
-    pub fn of<'a>(schema: &Schema, pieces: impl Iterator<Item = &'a [Time]> + Clone) -> Self {
+    pub fn measure(&mut self, schema: &Schema, times: &[Time], clock: Time) {
         let step = schema.row_steps();
-        let stride = pieces.clone().map(<[_]>::len).sum::<usize>().div_ceil(SAMPLES).max(1);
-        let sample = pieces.flat_map(|times| times.iter().skip(stride / 2).step_by(stride));
-        let mut steps = Vec::from_iter(sample.map(|&time| step.floor(time)));
+        self.settled.clear();
+        self.settled.extend(times.iter().map(|&it| if it < clock { it } else { Time::MAX }));
+        self.floors.clear();
+        self.floors.extend(times.iter().map(|&time| step.floor(time)));
+        let stride = times.len().div_ceil(SAMPLES).max(1);
+        let mut steps = Vec::from_iter(self.floors.iter().skip(stride / 2).step_by(stride));
         steps.sort_unstable();
         steps.dedup();
-        let can_name = (step.length() > 1 || !step.is_uniform()) && !schema.drops_idle();
-        Self { step: can_name.then_some(step), steps: steps.len().max(1) }
+        self.steps = steps.len().max(1);
     }
 
-    /// The graph's steps, if a step's start can stand for the start of each version.
-    pub fn naming_step(&self) -> Option<&RowSteps> {
-        self.step.as_ref().filter(|_| self.steps <= FEW_STEPS)
+    /// The times, as the cache wants them.
+    pub fn settled(&self) -> &[Time] {
+        &self.settled
     }
 
-    /// The rule for a request of this many `rows`, whose cache has room for `cached` rows.
-    pub fn rule(&self, rows: usize, cached: usize) -> Rule {
-        // A popular node has another version in nearly every step.
-        let repeats = (2 + self.steps / 3).min(u8::MAX.into()) as u8;
-        let cached_below = (cached / self.steps) as u64;
-        let hot_below = (2 * cached_below).min(cached as u64);
-        match rows {
-            ..=FEW_ROWS => Rule { repeats, hot_below: u64::MAX, cached_below: u64::MAX },
-            _ => Rule { repeats, hot_below, cached_below },
+    /// The searches of the cache, the likelier first. A popular node has a new version at the start of nearly every step.
+    pub fn guesses(&self) -> [Option<&[Time]>; 2] {
+        let by_start = Some(&self.floors[..]);
+        if self.steps <= FEW_STEPS { [None, by_start] } else { [by_start, None] }
+    }
+
+    /// Where those searches will find a version that was wanted at the time with this number.
+    pub fn shelf(&self, version: Version, number: u32) -> Shelf {
+        let follows = self.steps <= FEW_STEPS;
+        let is_guessed = !follows && version.start == self.floors[number as usize];
+        if is_guessed { Shelf::ByStart } else { Shelf::ByNode { follows } }
+    }
+
+    /// The rule for the rows of these `partitions`, if the cache has room for `cached` rows.
+    pub fn rule(
+        &self,
+        (pieces, partitions): (&Pieces, &[PartitionId]),
+        cached: usize,
+        thrift: &Thrift,
+    ) -> Rule {
+        let (rows, count) = (pieces.count(partitions), pieces.nodes.len());
+        if rows <= FEW_ROWS {
+            return Rule { low_below: vec![u64::MAX; count], repeats: None, rows };
+        }
+        let weight = |at: usize| (pieces.nodes[at].len() as f64).powi(2);
+        let total: f64 = partitions.iter().map(|it| weight(it.index())).sum();
+        // A partition's handles are as far apart as there are partitions.
+        let handles = OVERBOOKING * (cached * count) as f64 / self.steps as f64;
+        Rule {
+            low_below: (0..count).map(|at| (handles * weight(at) / total) as u64).collect(),
+            // A popular node has another version in nearly every step.
+            repeats: thrift.is_due().then(|| (2 + self.steps / 3).min(u8::MAX.into()) as u8),
+            rows,
         }
     }
 }
 
 /// Which rows of one request are hot.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Rule {
-    /// A node is hot if it is wanted this many times, or if its handle is below `hot_below`.
-    repeats: u8,
-    hot_below: u64,
-    /// The cache has room for a version in each of the request's steps, for the handles below this.
-    cached_below: u64,
+    /// For each partition, the first handle that is not low.
+    low_below: Vec<u64>,
+    /// If nodes are counted, one that is wanted this many times is hot too.
+    repeats: Option<u8>,
+    rows: usize,
 }
 
 impl Rule {
+    pub fn is_low(&self, partition: usize, node: Handle) -> bool {
+        node.0 < self.low_below[partition]
+    }
+
     /// Whether to offer the cache a version that the request wanted this many times.
-    pub fn is_worth_caching(self, node: Handle, uses: u32) -> bool {
-        uses > 1 || node.0 < self.cached_below
+    pub fn is_worth_caching(&self, partition: usize, node: Handle, uses: u32) -> bool {
+        uses > 1 || self.is_low(partition, node)
+    }
+
+    /// Notes that so many rows were hot only by their counts, of which so many did not have to be fetched.
+    pub fn learn(&self, thrift: &Thrift, (sifted, saved): (usize, usize), row_bytes: usize) {
+        if self.repeats.is_some() {
+            let cost = self.rows * COUNTING_NS + sifted * ASKING_NS;
+            thrift.observe(saved * (FETCHING_NS + row_bytes) > cost);
+        }
     }
 }
 
-/// For each partition, its hot rows' nodes, places and times.
+/// For each partition, its hot rows' nodes, places and numbers of times.
 #[derive(Default)]
 pub struct Hot {
     pub nodes: Vec<Vec<Handle>>,
     pub places: Vec<Vec<u32>>,
-    pub times: Vec<Vec<Time>>,
+    pub numbers: Vec<Vec<u32>>,
+    /// How many of them are not low.
+    pub sifted: usize,
 }
 
 impl Hot {
@@ -90,7 +143,41 @@ impl Hot {
         }
         reset(&mut self.nodes, partitions);
         reset(&mut self.places, partitions);
-        reset(&mut self.times, partitions);
+        reset(&mut self.numbers, partitions);
+        self.sifted = 0;
+    }
+
+    fn take(
+        &mut self,
+        partition: usize,
+        (nodes, places, numbers): (&mut Vec<Handle>, &mut Vec<u32>, &mut Vec<u32>),
+        is_hot: impl Fn(Handle) -> bool,
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
+        // Which rows are hot is unpredictable, so each is written to both sides, and only one side advances.
+        const BLOCK: usize = 256;
+        let (mut block, mut kept, len) =
+            (([Handle(0); BLOCK], [0; BLOCK], [0; BLOCK]), 0, nodes.len());
+        let all = (&mut nodes[..], &mut places[..len], &mut numbers[..len]);
+        for first in (0..len).step_by(BLOCK) {
+            deadline.check_at(first)?;
+            let mut taken = 0;
+            for at in first..len.min(first + BLOCK) {
+                fetch_ahead(all.0, at);
+                let (row, to) = ((all.0[at], all.1[at], all.2[at]), taken % BLOCK);
+                (block.0[to], block.1[to], block.2[to]) = row;
+                (all.0[kept], all.1[kept], all.2[kept]) = row;
+                let is_hot = is_hot(row.0);
+                (taken, kept) = (taken + usize::from(is_hot), kept + usize::from(!is_hot));
+            }
+            self.nodes[partition].extend_from_slice(&block.0[..taken]);
+            self.places[partition].extend_from_slice(&block.1[..taken]);
+            self.numbers[partition].extend_from_slice(&block.2[..taken]);
+        }
+        nodes.truncate(kept);
+        places.truncate(kept);
+        numbers.truncate(kept);
+        Ok(())
     }
 }
 
@@ -104,45 +191,33 @@ impl Sieve {
     /// Moves a partition's hot rows to `hot`. The others keep their order.
     pub fn take_hot(
         &mut self,
-        rule: Rule,
-        (pieces, times): (&mut Pieces, &mut [Vec<Time>]),
+        rule: &Rule,
+        (pieces, numbers): (&mut Pieces, &mut [Vec<u32>]),
         hot: &mut Hot,
         partition: usize,
         deadline: &Deadline,
     ) -> Result<(), Error> {
         let (nodes, places) = (&mut pieces.nodes[partition], &mut pieces.places[partition]);
-        let (times, len) = (&mut times[partition], nodes.len());
+        let (low_below, all) =
+            (rule.low_below[partition], (nodes, places, &mut numbers[partition]));
+        let Some(repeats) = rule.repeats else {
+            return hot.take(partition, all, |node| node.0 < low_below, deadline);
+        };
         // The counters stay within the core's own cache.
-        let bits = (4 * len).next_power_of_two().ilog2().clamp(1, 19);
+        let bits = (4 * all.0.len()).next_power_of_two().ilog2().clamp(1, 19);
         let counter =
             |node: Handle| (node.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize;
         let counts = &mut self.counts;
         counts.clear();
         counts.resize(1 << bits, 0);
-        for (at, &node) in nodes.iter().enumerate() {
+        for (at, &node) in all.0.iter().enumerate() {
             deadline.check_at(at)?;
-            fetch_ahead(nodes, at);
+            fetch_ahead(all.0, at);
             counts[counter(node)] = counts[counter(node)].saturating_add(1);
         }
-        // Which rows are hot is unpredictable, so each is written to both sides, and only one side advances.
-        let mut block = [(Handle(0), 0, 0); 256];
-        let mut kept = 0;
-        for first in (0..len).step_by(block.len()) {
-            deadline.check_at(first)?;
-            let mut taken = 0;
-            for at in first..len.min(first + block.len()) {
-                let row = (nodes[at], places[at], times[at]);
-                let is_hot = (row.0.0 < rule.hot_below) | (counts[counter(row.0)] >= rule.repeats);
-                (block[taken], (nodes[kept], places[kept], times[kept])) = (row, row);
-                (taken, kept) = (taken + usize::from(is_hot), kept + usize::from(!is_hot));
-            }
-            hot.nodes[partition].extend(block[..taken].iter().map(|row| row.0));
-            hot.places[partition].extend(block[..taken].iter().map(|row| row.1));
-            hot.times[partition].extend(block[..taken].iter().map(|row| row.2));
-        }
-        nodes.truncate(kept);
-        places.truncate(kept);
-        times.truncate(kept);
+        let is_hot = |node: Handle| (node.0 < low_below) | (counts[counter(node)] >= repeats);
+        hot.take(partition, all, is_hot, deadline)?;
+        hot.sifted += hot.nodes[partition].iter().filter(|node| node.0 >= low_below).count();
         Ok(())
     }
 }
@@ -155,26 +230,27 @@ mod tests {
     fn low_handles_and_repeated_nodes_are_hot_and_no_row_is_lost() {
         const WRITTEN_HUB: Handle = Handle(1 << 35);
         let node = |at: u32| if at % 100 == 7 { WRITTEN_HUB } else { Handle(8 * u64::from(at)) };
-        let all = || (0..20_000).map(|at| (node(at), at, -Time::from(at)));
+        let all = || (0..20_000).map(|at| (node(at), at, !at));
         let (nodes, places) = all().map(|row| (row.0, row.1)).unzip();
         let mut pieces = Pieces { nodes: vec![nodes], places: vec![places], ..Pieces::default() };
-        let (mut times, mut hot) = (vec![all().map(|row| row.2).collect()], Hot::default());
+        let (mut numbers, mut hot) = (vec![all().map(|row| row.2).collect()], Hot::default());
         hot.reset(1);
-        let rule = Spread { step: None, steps: 15 }.rule(20_000, 6000);
+        let spread = Spread { steps: 15, ..Spread::default() };
+        let rule = &spread.rule((&pieces, &[PartitionId(0)]), 8000, &Thrift::default());
         let call = crate::Call { timeout: Some(std::time::Duration::MAX), interrupted: None };
         let deadline = &Deadline::new(&call, &crate::Options::default());
         let taken =
-            Sieve::default().take_hot(rule, (&mut pieces, &mut times), &mut hot, 0, deadline);
+            Sieve::default().take_hot(rule, (&mut pieces, &mut numbers), &mut hot, 0, deadline);
         assert!(taken.is_ok());
 
-        let rows = |nodes: &[Handle], places: &[u32], times: &[Time]| {
-            Vec::from_iter((0..nodes.len()).map(|at| (nodes[at], places[at], times[at])))
+        let rows = |nodes: &[Handle], places: &[u32], numbers: &[u32]| {
+            Vec::from_iter((0..nodes.len()).map(|at| (nodes[at], places[at], numbers[at])))
         };
-        let cold = rows(&pieces.nodes[0], &pieces.places[0], &times[0]);
+        let cold = rows(&pieces.nodes[0], &pieces.places[0], &numbers[0]);
         assert!(
             cold.len() > 19_000 && cold.iter().all(|row| row.0 != WRITTEN_HUB && row.0.0 >= 800)
         );
-        let mut both = [cold, rows(&hot.nodes[0], &hot.places[0], &hot.times[0])].concat();
+        let mut both = [cold, rows(&hot.nodes[0], &hot.places[0], &hot.numbers[0])].concat();
         both.sort_by_key(|row| row.1);
         assert!(both.into_iter().eq(all()));
     }

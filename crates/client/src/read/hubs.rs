@@ -75,11 +75,11 @@ fn whole_list(
 ) -> Result<Entries, Stop> {
     let widths = edge_data::widths(&session.schema);
     let page = PAGE_ENTRIES.div_ceil(1 + widths.iter().sum::<usize>().div_ceil(6));
-    let range = task.times.filter(|_| session.schema.timed.is_some()).map(|times| {
-        let until = times[partition.index()][0];
+    let time = task.time_of(partition, 0);
+    let range = time.filter(|_| session.schema.timed.is_some()).map(|until| {
         task.time_rules.window.map_or(Time::MIN, |window| until.saturating_sub(window))..=until
     });
-    let as_of = task.times.filter(|_| range.is_none()).map(|times| times[partition.index()][0]);
+    let as_of = time.filter(|_| range.is_none());
     let (node, mut all) = ((&task.pieces[partition.index()][..], as_of), Entries::default());
     for from in (0..).step_by(page) {
         let work = Work::Lists { from, limit: page as u32 };

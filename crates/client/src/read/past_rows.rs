@@ -1,19 +1,22 @@
 //! Fetches rows as of a time, so that a popular node's version crosses the network at most once.
 //!
-//! A popular node is in many of a batch's subgraphs, at different times, and only its owner knows which
-//! of those share a version of its row. So for the [hot](super::hot) rows, the owners are first asked when each
-//! version starts. Each version is then taken from the cache or fetched once, and copied to its other *places*,
+//! The [hot](super::hot) rows are first looked for in the cache, by their nodes and times. A trainer that keeps to one
+//! partition and one day finds nearly all of them there, and asks no server about them.
+//!
+//! Of those that are left, only the owners know which share a version. So they are asked when each version starts and ends.
+//! Each version is then taken from the cache or fetched once, and copied to its other *places*,
 //! which are the positions in the batch that want it. Other rows seldom repeat, and are simply fetched.
 //!
-//! If the times lie in one or two steps of `--row-step`, the step names the version, and the owners are asked only
-//! when each node was created. None of this is needed for a server on this host, which writes every row in place.
+//! None of this is needed for a server on this host, which writes every row in place.
 
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
+use itertools::izip;
 use prefetch_index::prefetch_index;
-use shoal_cache::{Output, Version, VersionCache};
+use shoal_cache::{Output, PastPiece, Version, VersionCache};
 use shoal_protocol::Error;
+use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, PartitionId, Schema, Time};
 
@@ -21,31 +24,49 @@ use super::hot::{Hot, Rule, Sieve, Spread};
 use super::pieces::Pieces;
 use super::session::Session;
 use super::tables::Asked;
-use super::task::Section;
+use super::task::{Chunk, Section};
 use crate::options::Deadline;
+use crate::thrift::Thrift;
 
 /// How many rows ahead memory is prefetched.
 const AHEAD: usize = 12;
 
-/// For each partition, when the version of each hot row starts.
-type Starts = Vec<Vec<Time>>;
+/// What the owners have said of the hot rows' versions.
+#[derive(Default)]
+pub struct Spans {
+    /// For each partition, when the version of each row starts, and when it ends if its server has said so.
+    rows: Vec<Vec<(Time, Option<Time>)>>,
+}
+
+impl Spans {
+    /// Takes a chunk of the answer to [`PastRows::question`].
+    pub fn take(
+        &mut self,
+        Chunk { partition, nodes, mut body, .. }: Chunk,
+    ) -> Result<(), Malformed> {
+        let starts = &take_array(&mut body, 1 + nodes.len())?[1..];
+        let ends = if body.is_empty() { &[] } else { take_array(&mut body, nodes.len())? };
+        let span =
+            |at| (Time::from_le_bytes(starts[at]), ends.get(at).copied().map(Time::from_le_bytes));
+        self.rows[partition.index()].extend((0..nodes.len()).map(span));
+        Ok(())
+    }
+}
 
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
 pub struct PastRows {
-    /// The time as of which each row is wanted, grouped by partition as the nodes are.
-    pub times: Vec<Vec<Time>>,
+    /// Which of the request's times each row has, grouped by partition as the nodes are.
+    pub numbers: Vec<Vec<u32>>,
+    spread: Spread,
     rule: Rule,
     sieve: Sieve,
-    /// The hot rows of the remote partitions, and when their versions start.
+    /// The hot rows of the remote partitions that the cache has not given yet.
     hot: Hot,
-    starts: Starts,
-    /// What their owners have yet to be asked.
-    question: Option<Work>,
-    /// Each partition's distinct versions, and where those of one are among them.
-    seen: HashMap<Version, u32>,
-    distinct: Vec<Vec<Distinct>>,
-    distinct_nodes: Vec<Vec<Handle>>,
+    spans: Spans,
+    /// The distinct versions of one partition, and where each is among them.
+    distinct: Vec<Distinct>,
+    seen: HashMap<(Handle, Time), u32>,
     /// The rows that were fetched, and that may be cached.
     fetched: Vec<Distinct>,
     /// Pairs of positions in the batch that get the same row: a later one, and the first.
@@ -54,97 +75,86 @@ pub struct PastRows {
 
 #[derive(Clone, Copy)]
 struct Distinct {
+    /// It has no times if it cannot be cached.
     version: Version,
-    /// The earliest time and the first place at which it is wanted, and how many places want it.
-    time: Time,
+    /// The first place that wants it, which time that has, and how many places want it.
     place: u32,
+    number: u32,
     uses: u32,
 }
 
 /// Stands for the start of the zeros that a node has before it is created.
 const BEFORE_CREATION: Time = Time::MAX;
 
+/// The cache and the times of one request.
+#[derive(Clone, Copy)]
+pub struct Past<'a> {
+    pub cache: Option<&'a VersionCache>,
+    /// Says whether a search for repeats pays.
+    pub thrift: &'a Thrift,
+    pub schema: &'a Schema,
+    pub times: &'a [Time],
+    /// The graph's clock at the request's epoch. A row as of that time or later may yet be replaced by a write.
+    pub clock: Time,
+}
+
 impl PastRows {
-    /// Sets aside the hot rows of these `partitions`, given that the cache has room for `cached` rows.
-    pub fn pick_hot(
+    /// Takes the hot rows of these `partitions` out of the pieces, and fills in those that the cache has for their times.
+    pub fn set_aside(
         &mut self,
-        schema: &Schema,
+        (session, past): (&mut Session, Past),
         (pieces, partitions): (&mut Pieces, &[PartitionId]),
-        cached: usize,
-        deadline: &Deadline,
+        (ids, x): (&mut [i64], &impl Output),
     ) -> Result<(), Error> {
-        let Self { times, sieve, hot, starts, .. } = self;
-        let spread = Spread::of(schema, partitions.iter().map(|it| &times[it.index()][..]));
-        self.rule = spread.rule(pieces.count(partitions), cached);
+        let Self { numbers, spread, rule, sieve, hot, .. } = self;
+        spread.measure(past.schema, past.times, past.clock);
+        let cached = past.cache.map_or(0, VersionCache::rows);
+        *rule = spread.rule((pieces, partitions), cached, past.thrift);
         hot.reset(pieces.nodes.len());
-        for partition in partitions {
-            sieve.take_hot(self.rule, (pieces, times), hot, partition.index(), deadline)?;
-        }
-        starts.resize_with(hot.times.len(), Vec::new);
-        self.question = (!partitions.is_empty()).then_some(Work::RowStarts);
-        self.distinct.iter_mut().for_each(Vec::clear);
-        self.repeats.clear();
-        if let Some(step) = self.question.and(spread.naming_step()) {
-            for (starts, times) in starts.iter_mut().zip(&hot.times) {
-                starts.clear();
-                starts.extend(times.iter().map(|&time| step.floor(time)));
+        for partition in partitions.iter().map(|it| it.index()) {
+            sieve.take_hot(rule, (pieces, numbers), hot, partition, &session.deadline)?;
+            let Some(cache) = past.cache else { continue };
+            let (count, _turn) = (hot.nodes[partition].len(), x.taking());
+            for starts in spread.guesses() {
+                session.deadline.check()?;
+                let (nodes, places) = (&mut hot.nodes[partition], &mut hot.places[partition]);
+                let piece = PastPiece { nodes, places, numbers: &mut hot.numbers[partition] };
+                cache.serve(piece, (spread.settled(), starts), (ids, x));
             }
-            self.group(deadline)?;
-            let nodes = |rows: &Vec<Distinct>| rows.iter().map(|it| it.version.node).collect();
-            self.distinct_nodes = self.distinct.iter().map(nodes).collect();
-            self.question = Some(Work::Created);
+            session.stats.rows_from_cache += (count - hot.nodes[partition].len()) as u64;
         }
         Ok(())
     }
 
-    /// If the owners of the hot rows must be asked for this `work`: the nodes and the times to ask about, and where the answers go.
-    pub fn question(&mut self, work: Work, of: &Section) -> Option<(Asked<'_>, &mut Starts)> {
-        let (nodes, times) = match self.question.filter(|&it| it == work)? {
-            Work::Created => (&self.distinct_nodes, None),
-            _ => (&self.hot.nodes, Some(&self.hot.times[..])),
-        };
-        self.starts.iter_mut().for_each(Vec::clear);
-        let section = Section::new(of.table, of.schema.clone(), work, Vec::new());
-        Some((Asked { section, nodes, places: &[], times }, &mut self.starts))
-    }
-
-    /// Takes in the answers to its question, if that was for this `work`.
-    pub fn answered(&mut self, work: Work, clock: Time, deadline: &Deadline) -> Result<(), Error> {
-        match self.question.take_if(|it| *it == work) {
-            None => {}
-            // A step names no version for a row that is wanted from before its node's creation, since that step has
-            // both zeros and the first row. Nor does it while a slower feed may yet give the node another first row.
-            Some(Work::Created) => {
-                let mut rows = self.distinct.iter().flatten().zip(self.starts.iter().flatten());
-                let is_any_unborn = rows.any(|(row, &created)| row.time.min(clock) < created);
-                self.question = is_any_unborn.then_some(Work::RowStarts);
-                // A node that has begun again after a gap keeps its handle, and may have had another row in that step.
-                let rows = self.distinct.iter_mut().flatten().zip(self.starts.iter().flatten());
-                rows.for_each(|(row, &created)| row.version.start = row.version.start.max(created));
-            }
-            Some(_) => self.group(deadline)?,
-        }
-        Ok(())
+    /// The nodes whose owners must be asked for [`Work::RowStarts`], if there are any, and where the answers go.
+    pub fn question(&mut self, of: &Section) -> Option<(Asked<'_>, &mut Spans)> {
+        let Self { hot: Hot { nodes, numbers, .. }, spans, .. } = self;
+        spans.rows.resize_with(nodes.len(), Vec::new);
+        spans.rows.iter_mut().for_each(Vec::clear);
+        let section = Section::new(of.table, of.schema.clone(), Work::RowStarts, Vec::new());
+        let asked = Asked { section, nodes, places: &[], numbers };
+        nodes.iter().any(|it| !it.is_empty()).then_some((asked, spans))
     }
 
     /// Puts the hot rows back into the pieces, but for those that appear earlier in the batch, and those that
-    /// the cache can put in `x`. `clock` is the graph's at the request's epoch.
+    /// the cache can put in `x`.
     pub fn reduce(
         &mut self,
-        session: &mut Session,
+        (session, past): (&mut Session, Past),
         pieces: &mut Pieces,
-        (cache, clock): (Option<&VersionCache>, Time),
         (ids, x): (&mut [i64], &impl Output),
     ) -> Result<(), Error> {
-        let (Self { times, rule, distinct, fetched, .. }, _turn) = (self, x.taking());
-        fetched.clear();
-        for (partition, distinct) in distinct.iter().enumerate() {
-            let (places, times) = (&mut pieces.places[partition], &mut times[partition]);
+        self.fetched.clear();
+        self.repeats.clear();
+        let horizon = session.tables.horizon(session.epoch, past.clock);
+        let (mut saved, _turn) = (self.hot.sifted, x.taking());
+        for partition in 0..self.hot.nodes.len() {
+            self.group(partition, (past, horizon), &session.deadline)?;
+            let Self { numbers, rule, distinct, fetched, .. } = self;
             for (at, &row) in distinct.iter().enumerate() {
                 session.deadline.check_at(at)?;
-                // A version that starts at the graph's clock or later may yet be replaced by a write,
-                // so it is not cached.
-                if let Some(cache) = cache.filter(|_| row.version.start < clock) {
+                let Version { node, start, end } = row.version;
+                if let Some(cache) = past.cache.filter(|_| start <= end) {
                     if let Some([soon, .., later]) = distinct.get(at + AHEAD..at + 2 * AHEAD) {
                         cache.prefetch(later.version);
                         cache.prefetch_row(soon.version, x);
@@ -155,45 +165,58 @@ impl PastRows {
                         session.stats.rows_from_cache += u64::from(row.uses);
                         continue;
                     }
-                    fetched
-                        .extend(rule.is_worth_caching(row.version.node, row.uses).then_some(row));
+                    fetched.extend(rule.is_worth_caching(partition, node, row.uses).then_some(row));
                 }
-                pieces.nodes[partition].push(row.version.node);
-                places.push(row.place);
-                times.push(row.time);
+                saved = saved.saturating_sub(usize::from(!rule.is_low(partition, node)));
+                pieces.nodes[partition].push(node);
+                pieces.places[partition].push(row.place);
+                numbers[partition].push(row.number);
             }
         }
+        self.rule.learn(past.thrift, (self.hot.sifted, saved), past.schema.row_bytes());
         // A read of the cache that raced with a write to it counts as a miss, but may have left bytes
         // on their way to `x`. Flush them now, so that they cannot overwrite the right row later.
         x.publish();
         Ok(())
     }
 
-    /// Finds the distinct versions among the hot rows, and their repeats, by their `starts`.
-    fn group(&mut self, deadline: &Deadline) -> Result<(), Error> {
-        let Self { hot, starts, seen, distinct, repeats, .. } = self;
-        repeats.clear();
-        distinct.resize_with(hot.nodes.len(), Vec::new);
-        for (partition, distinct) in distinct.iter_mut().enumerate() {
-            seen.clear();
-            distinct.clear();
-            for (at, (&node, &start)) in
-                hot.nodes[partition].iter().zip(&starts[partition]).enumerate()
-            {
-                deadline.check_at(at)?;
-                let (time, place) = (hot.times[partition][at], hot.places[partition][at]);
-                let version =
-                    Version { node, start: if start > time { BEFORE_CREATION } else { start } };
-                match seen.entry(version) {
-                    Entry::Occupied(first) => {
-                        let first = &mut distinct[*first.get() as usize];
-                        (first.uses, first.time) = (first.uses + 1, first.time.min(time));
-                        repeats.push((place, first.place));
-                    }
-                    Entry::Vacant(entry) => {
-                        entry.insert(distinct.len() as u32);
-                        distinct.push(Distinct { version, time, place, uses: 1 });
-                    }
+    /// Finds the distinct versions among a partition's hot rows, and their repeats.
+    fn group(
+        &mut self,
+        partition: usize,
+        (past, horizon): (Past, Time),
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
+        let Self { hot, spans, seen, distinct, repeats, .. } = self;
+        seen.clear();
+        distinct.clear();
+        let reuses_handles = past.schema.all_rules().any(|it| it.drop_idle);
+        let rows = izip!(&hot.nodes[partition], &hot.places[partition], &hot.numbers[partition]);
+        for (at, ((&node, &place, &number), &(start, end))) in
+            rows.zip(&spans.rows[partition]).enumerate()
+        {
+            deadline.check_at(at)?;
+            let time = past.times[number as usize];
+            let start = if start > time { BEFORE_CREATION } else { start };
+            match seen.entry((node, start)) {
+                Entry::Occupied(first) => {
+                    let first = &mut distinct[*first.get() as usize];
+                    first.uses += 1;
+                    repeats.push((place, first.place));
+                }
+                Entry::Vacant(entry) => {
+                    entry.insert(distinct.len() as u32);
+                    // A server that gives no end may give a start that is before the node was created. Nor does any
+                    // server know when a node was created if that was before the horizon.
+                    let end = end.or((!reuses_handles).then_some(time));
+                    let version = match end.zip(past.clock.checked_sub(1)) {
+                        Some((end, last)) if reuses_handles => {
+                            Version { node, start: start.max(horizon), end: end.min(last) }
+                        }
+                        Some((end, last)) => Version { node, start, end: end.min(last) },
+                        None => Version { node, start: Time::MAX, end: Time::MIN },
+                    };
+                    distinct.push(Distinct { version, place, number, uses: 1 });
                 }
             }
         }
@@ -225,8 +248,8 @@ impl PastRows {
                 cache.prefetch(later.version);
                 x.prefetch_place(later.place as usize);
             }
-            let place = row.place as usize;
-            cache.offer(row.version, row.uses, ids[place], x, place);
+            let (place, shelf) = (row.place as usize, self.spread.shelf(row.version, row.number));
+            cache.offer((row.version, shelf), row.uses, ids[place], x, place);
         }
         Ok(())
     }

@@ -63,6 +63,16 @@ impl Pieces {
         Ok(starts.into_iter().zip(&self.nodes).map(|(start, nodes)| start..nodes.len()).collect())
     }
 
+    /// Adds once more the nodes that are at `first` in each piece, and returns where they are now.
+    pub fn repeat(&mut self, first: &[Range<usize>]) -> Vec<Range<usize>> {
+        let pieces = self.nodes.iter_mut().zip(&mut self.places).zip(first);
+        Vec::from_iter(pieces.map(|((nodes, places), first)| {
+            nodes.extend_from_within(first.clone());
+            places.extend_from_within(first.clone());
+            nodes.len() - first.len()..nodes.len()
+        }))
+    }
+
     /// Puts each partition's nodes in the order of their row numbers, which is mostly that of their rows
     /// on disk.
     pub fn sort(&mut self, deadline: &Deadline) -> Result<(), Error> {

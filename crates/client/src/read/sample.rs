@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
+use shoal_protocol::columns::Table;
 use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, NodeId, Time, subgraph_seed};
@@ -180,9 +181,10 @@ impl Steps<'_> {
 
     /// Has the servers sample neighbors for a hop's frontiers, along every relation in one round.
     fn draw(&mut self, hop: &Hop, invalidations: &[Invalidations]) -> Result<(), Stop> {
-        let Scratch { pieces, seeds, times, labels, forests, relations, .. } = &mut *self.scratch;
-        let (session, mut sections, mut outputs, mut salts) =
-            (&mut self.session, vec![], vec![], vec![]);
+        let Scratch { pieces, labels, forests, relations, .. } = &mut *self.scratch;
+        let (session, mut sections, mut outputs) = (&mut self.session, vec![], vec![]);
+        // For each type, where its frontier is in the pieces, once a relation has dealt it.
+        let mut dealt_at: Vec<Option<Vec<_>>> = vec![None; hop.frontiers.len()];
         let (deadline, earlier) =
             (session.deadline, relations.iter().map(|it| it.edges.neighbors.len()).sum());
         pieces.clear(session.schema.partitions);
@@ -202,16 +204,17 @@ impl Steps<'_> {
                 continue;
             }
             // A node's place is the number of its subgraph, if it has one.
-            let dealt = match subgraphs {
-                Some(subgraphs) => {
+            let dealt = match (&dealt_at[relation.target], subgraphs) {
+                (Some(first), _) => Ok(pieces.repeat(first)),
+                (None, Some(subgraphs)) => {
                     pieces.add(fetched_ahead(subgraphs).zip(fetched_ahead(frontier)), &deadline)
                 }
-                None => pieces.add((0..).zip(fetched_ahead(frontier)), &deadline),
+                (None, None) => pieces.add((0..).zip(fetched_ahead(frontier)), &deadline),
             }?;
+            dealt_at[relation.target] = Some(dealt.clone());
             let work = Work::Draw { seed: hop.seed ^ relation.salt, fanout };
             sections.push(session.section(relation.table(), work, dealt)?);
             outputs.push(output);
-            salts.push(relation.salt);
         }
         let Some(first) = sections.first() else { return Ok(()) };
         let order = session
@@ -220,20 +223,12 @@ impl Steps<'_> {
             .transpose()?;
         let mut task =
             Task { invalidations, sections: &sections, ..Task::new(first.work, &pieces.nodes) };
+        let seeds;
         if let Some(disjoint) = hop.disjoint {
-            pieces.fill_beside(seeds, |at| disjoint.seeds[at], &deadline)?;
-            for (section, salt) in sections.iter().zip(salts).filter(|it| it.1 != 0) {
-                let own = seeds
-                    .iter_mut()
-                    .zip(&section.nodes)
-                    .flat_map(|(all, own)| &mut all[own.clone()]);
-                own.for_each(|seed| *seed ^= salt);
-            }
-            task.seeds = Some(seeds);
-            if let Some(until) = &disjoint.until {
-                task.times = Some(pieces.fill_beside(times, |at| until[at], &deadline)?);
-            }
-            task.time_rules = disjoint.time_rules;
+            // Each section's seed puts back the batch's, and adds its relation's salt.
+            seeds = Vec::from_iter(disjoint.seeds.iter().map(|seed| seed ^ hop.seed));
+            task.subgraphs = Table { seeds: Some(&seeds), times: disjoint.until.as_deref() };
+            (task.numbers, task.time_rules) = (&pieces.places, disjoint.time_rules);
         }
         draws::fetch(session, task, earlier, &mut outputs)?;
         Ok(order.map_or(Ok(()), |it| it.undo(&sections, &mut outputs, &deadline))?)
@@ -247,7 +242,8 @@ impl Steps<'_> {
         for ((relation, all), counts) in hop.plan.relations.iter().zip(relations).zip(counts) {
             counts.push(if hop.samples(relation) { all.draws.edges() } else { 0 });
             if hop.samples(relation) {
-                let (Sampled { source, target, .. }, Collected { draws, edges, .. }) = (relation, all);
+                let (Sampled { source, target, .. }, Collected { draws, edges, .. }) =
+                    (relation, all);
                 let frontier = hop.frontiers[*target].clone();
                 edges.counts.resize(frontier.start, 0);
                 by_source[*source].push(Growth { target: *target, frontier, draws, edges });

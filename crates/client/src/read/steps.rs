@@ -42,10 +42,6 @@ pub struct Scratch {
     pub device: DeviceFetcher,
     /// In a request as of a time, the graph's clock at its epoch.
     pub clock: Time,
-    /// If each seed node has a subgraph of its own: for each node in a hop's pieces, the random seed of
-    /// its subgraph, and the time as of which that subgraph is read.
-    pub seeds: Vec<Vec<u64>>,
-    pub times: Vec<Vec<Time>>,
     /// For each type, its nodes. They are in `forests` if each seed has a subgraph of its own.
     pub labels: Vec<Labels>,
     pub forests: Vec<Forest>,

@@ -1,8 +1,10 @@
 //! Asks about the nodes of several tables in one round of calls, with a section for each.
 
+use std::borrow::Cow;
+
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{MAX_ARRAYS, Work};
-use shoal_types::{Handle, Time};
+use shoal_types::Handle;
 
 use super::session::{Session, Stop};
 use super::task::{Chunk, Section, Task};
@@ -13,8 +15,8 @@ pub struct Asked<'a> {
     pub section: Section,
     pub nodes: &'a [Vec<Handle>],
     pub places: &'a [Vec<u32>],
-    /// Either all tables have times, or none.
-    pub times: Option<&'a [Vec<Time>]>,
+    /// Which of the task's times each node has, if that has any.
+    pub numbers: &'a [Vec<u32>],
 }
 
 /// Asks about them all, in tasks `like` this one. A chunk's section is an index into `asked`, and its nodes are counted within that table's.
@@ -37,14 +39,17 @@ pub fn ask(
         }));
         let work = sections.iter().map(|it| it.work).find(|&it| it != Work::Ids);
         let nodes = joined(asked.iter().map(|it| it.nodes)).unwrap_or_default();
-        let times = joined(asked.iter().filter_map(|it| work.and(it.times)));
+        let subgraphs = work.map(|_| like.subgraphs).unwrap_or_default();
+        let numbers =
+            joined(asked.iter().filter(|_| subgraphs.times.is_some()).map(|it| it.numbers));
         let is_in_place = sections.iter().any(|it| it.array.is_some());
         let places = joined(asked.iter().filter(|_| is_in_place).map(|it| it.places));
         let task = Task {
             work: work.unwrap_or(Work::Ids),
             pieces: &nodes,
             sections: &sections,
-            times: times.as_deref(),
+            numbers: numbers.as_deref().unwrap_or_default(),
+            subgraphs,
             places: places.as_deref(),
             ..*like
         };
@@ -59,11 +64,13 @@ pub fn ask(
 
 /// For each partition, the values of these tables one after another. A lone table's are not copied.
 fn joined<'a, T: Clone + 'a>(
-    mut tables: impl Iterator<Item = &'a [Vec<T>]>,
-) -> Option<std::borrow::Cow<'a, [Vec<T>]>> {
-    let mut all = std::borrow::Cow::Borrowed(tables.next()?);
-    for table in tables {
-        all.to_mut().iter_mut().zip(table).for_each(|(all, own)| all.extend_from_slice(own));
+    tables: impl Iterator<Item = &'a [Vec<T>]>,
+) -> Option<Cow<'a, [Vec<T>]>> {
+    let tables = Vec::from_iter(tables);
+    let join = |at: usize| Vec::from_iter(tables.iter().map(|it| &it[at][..])).concat();
+    match tables[..] {
+        [] => None,
+        [lone] => Some(Cow::Borrowed(lone)),
+        [first, ..] => Some((0..first.len()).map(join).collect()),
     }
-    Some(all)
 }

@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Instant;
 
+use shoal_protocol::columns::{self, Table};
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::packing::UsualRow;
 use shoal_protocol::reads::{MAX_HEAD_BYTES, PerNode, Report, Work};
@@ -33,10 +34,10 @@ pub struct Task<'a> {
     /// If set, the calls also ask which rows have changed in each partition that has a piece, and the
     /// answers go to these caches.
     pub invalidations: &'a [Invalidations<'a>],
-    /// If each seed has its own subgraph: the random seed for sampling each node, and the time as of
-    /// which it is read. They are grouped by partition as the nodes are.
-    pub seeds: Option<&'a [Vec<u64>]>,
-    pub times: Option<&'a [Vec<Time>]>,
+    /// If each seed has its own subgraph: the number of each node's subgraph, grouped by partition as the nodes are,
+    /// and each subgraph's random seed and time.
+    pub numbers: &'a [Vec<u32>],
+    pub subgraphs: Table<'a>,
     pub time_rules: TimeRules,
 }
 
@@ -103,7 +104,7 @@ pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
-        let (sections, places, invalidations, seeds, times, time_rules) = Default::default();
+        let (sections, places, invalidations, numbers, subgraphs, time_rules) = Default::default();
         Self {
             work,
             pieces,
@@ -111,17 +112,31 @@ impl<'a> Task<'a> {
             confirm: false,
             places,
             invalidations,
-            seeds,
-            times,
+            numbers,
+            subgraphs,
             time_rules,
         }
     }
 
-    /// Says which columns [`Task::put_body`] adds to each piece.
+    /// Says which columns [`Task::put_body`] adds to each piece of a call without a table.
     pub fn per_node(&self) -> PerNode {
         let TimeRules { window, last, just_before } = self.time_rules;
-        let (seeds, times) = (self.seeds.is_some(), self.times.is_some());
-        PerNode { seeds, times, window, last, zeros_before_creation: times && !just_before }
+        let (seeds, times) = (self.subgraphs.seeds.is_some(), self.subgraphs.times.is_some());
+        let (zeros_before_creation, ends) = (times && !just_before, self.work == Work::RowStarts);
+        PerNode { seeds, times, window, last, zeros_before_creation, subgraphs: 0, ends }
+    }
+
+    /// The same for a call with these `asks`, to a server that may take a table.
+    pub fn per_node_in(&self, asks: &[Ask], takes_tables: bool) -> PerNode {
+        let nodes = asks.iter().map(|ask| ask.nodes.len()).sum();
+        let has_table = takes_tables && self.subgraphs.pays_for(nodes);
+        let subgraphs = if has_table { self.subgraphs.subgraphs() as u32 } else { 0 };
+        PerNode { subgraphs, ..self.per_node() }
+    }
+
+    /// The time as of which a node of a piece is read.
+    pub fn time_of(&self, partition: PartitionId, at: usize) -> Option<Time> {
+        self.subgraphs.times.map(|times| times[self.numbers[partition.index()][at] as usize])
     }
 
     /// Whether the size of the answer was checked before the round, as it is for rows, which go
@@ -156,7 +171,8 @@ impl<'a> Task<'a> {
             Work::Locate { .. } | Work::Ids | Work::Degrees | Work::Clock => {
                 (handles(1), handles(1))
             }
-            Work::RowStarts | Work::Created => (handles(1), Step::NEIGHBOR_COST),
+            Work::Created => (handles(1), Step::NEIGHBOR_COST),
+            Work::RowStarts => (handles(2), Step::NEIGHBOR_COST),
             Work::LastWrites { .. } => (handles(3), Step::NEIGHBOR_COST),
             Work::Versions { .. } => (schema.row_bytes(), Step::NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {
@@ -222,7 +238,7 @@ impl<'a> Task<'a> {
         &self,
         partition: PartitionId,
         nodes: Range<usize>,
-    ) -> impl Iterator<Item = Range<usize>> {
+    ) -> impl Iterator<Item = Range<usize>> + Clone {
         let own = self.sections.iter().map(move |section| &section.nodes[partition.index()]);
         own.map(move |own| {
             own.start.clamp(nodes.start, nodes.end)..own.end.clamp(nodes.start, nodes.end)
@@ -267,8 +283,7 @@ impl<'a> Task<'a> {
         }
         let pieces = slice(self.pieces, starts, most);
         let places = self.places.map(|places| slice(places, starts, most));
-        let seeds = self.seeds.map(|seeds| slice(seeds, starts, most));
-        let times = self.times.map(|times| slice(times, starts, most));
+        let numbers = slice(self.numbers, starts, most);
         let sections = Vec::from_iter(self.sections.iter().map(|section| {
             let parts = section.nodes.iter().zip(starts.iter().zip(&pieces));
             let within = |at: usize, (start, piece): (&usize, &Vec<_>)| {
@@ -281,8 +296,7 @@ impl<'a> Task<'a> {
             pieces: &pieces,
             sections: &sections,
             places: places.as_deref(),
-            seeds: seeds.as_deref(),
-            times: times.as_deref(),
+            numbers: &numbers,
             ..*self
         };
         run(&task, &mut |chunk| {
@@ -292,7 +306,16 @@ impl<'a> Task<'a> {
     }
 
     /// Appends the body of a call that asks for `work` on the nodes in `asks`.
-    pub fn put_body(&self, schema: &Schema, work: Work, asks: &[Ask], body: &mut Vec<u8>) {
+    pub fn put_body(
+        &self,
+        schema: &Schema,
+        (work, per_node): (Work, PerNode),
+        asks: &[Ask],
+        body: &mut Vec<u8>,
+    ) {
+        if per_node.subgraphs > 0 {
+            self.subgraphs.put(body);
+        }
         for ask in asks {
             let (partition, nodes) = (ask.partition.index(), ask.nodes.clone());
             if self.sections.len() > 1 {
@@ -303,12 +326,15 @@ impl<'a> Task<'a> {
             if let (Work::RowsInPlace, Some(places)) = (work, self.places) {
                 body.extend_from_slice(places[partition][nodes.clone()].as_bytes());
             }
-            if let Some(seeds) = self.seeds {
-                body.extend_from_slice(seeds[partition][nodes.clone()].as_bytes());
+            let Some(numbers) = self.numbers.get(partition) else { continue };
+            if per_node.subgraphs > 0 {
+                columns::put_numbers(body, &numbers[nodes]);
+                continue;
             }
-            if let Some(times) = self.times {
-                body.extend_from_slice(times[partition][nodes].as_bytes());
-            }
+            let whole = self.sections.is_empty().then(|| (work.seed(), &numbers[nodes.clone()]));
+            let own = self.sections.iter().zip(self.overlaps(ask.partition, nodes));
+            let own = own.map(|(section, nodes)| (section.work.seed(), &numbers[nodes]));
+            self.subgraphs.put_columns(body, own.chain(whole));
         }
     }
 }

@@ -431,6 +431,13 @@ impl Model {
                     start.max(floor(horizon)),
                     "{node} as of {time} at {epoch}"
                 );
+                // A row of a later epoch may have ended the version, but not before this epoch's clock.
+                let next = versions.get(found + 1).map_or(Time::MAX, |it| steps.ceiling(it.0));
+                assert_eq!(
+                    ranges[at].end().saturating_add(1).min(view.clock()),
+                    next.min(view.clock()),
+                    "{node} as of {time} at {epoch}"
+                );
             }
             let is_shown = |&at: &usize| {
                 let (time, next) = (versions[at].0, versions.get(at + 1));

@@ -4,6 +4,7 @@
 use std::io;
 use std::time::Instant;
 
+use shoal_protocol::columns::Columns;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
 use shoal_protocol::urgency::send_buffer_bytes;
@@ -52,9 +53,7 @@ impl Call<'_> {
             self.stream.set_send_buffer(send_buffer_bytes(1.0 / calls as f64, calls, 0))?;
         }
         let bytes = admission::call_bytes(read, body_bytes, early.as_deref().unwrap_or_default());
-        let priority = read.urgency.priority.unwrap_or_default();
-        let admitted =
-            shared.lines.enter(&shared.admission, priority, bytes, self.wait_limit()).await;
+        let admitted = shared.admission.call(bytes, self.wait_limit()).await;
         let mut buffers = shared.take_buffers();
         let mut body = std::mem::take(&mut buffers.body);
         self.receive(&mut body, body_bytes, admitted.is_ok()).await?;
@@ -87,6 +86,10 @@ impl Call<'_> {
             early.or_else(|refusal| map.as_deref().map_or(Err(refusal), sections_in));
         sections::equip(sections.as_deref_mut().unwrap_or_default(), read, arrays)?;
         let mut rest = &body[..body_bytes.min(body.len())];
+        let columns = match admitted {
+            Ok(_) => Columns::new(&mut rest, read.per_node)?,
+            Err(_) => Columns::default(),
+        };
         for &(partition, count) in &read.pieces {
             let refusal = match (&admitted, &graph, &seen, &mut sections) {
                 (Err(refusal), ..) | (_, Err(refusal), ..) | (.., Err(refusal), _) => {
@@ -104,17 +107,8 @@ impl Call<'_> {
                         let sent = frames::take_array(&mut rest, count as usize)?;
                         places.extend(sent.iter().map(|place| u32::from_le_bytes(*place)));
                     }
-                    let mut column = |is_sent: bool| {
-                        frames::take_array(&mut rest, if is_sent { count as usize } else { 0 })
-                    };
-                    seeds.clear();
-                    seeds.extend(
-                        column(read.per_node.seeds)?.iter().map(|it| u64::from_le_bytes(*it)),
-                    );
-                    times.clear();
-                    times.extend(
-                        column(read.per_node.times)?.iter().map(|it| i64::from_le_bytes(*it)),
-                    );
+                    let own = sections.iter().map(|it| (it.work.seed(), it.nodes.len()));
+                    columns.take(&mut rest, (count as usize, own), (seeds, times))?;
                     let piece = Piece {
                         holdings: &**holdings,
                         partition,
@@ -178,10 +172,11 @@ impl Call<'_> {
             local_socket,
             host_pace: self.shared.host_pace.lock().at(Instant::now()),
             is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
-            pass: pass.map(|it| it.for_holder(self.stream.grant.holder)),
+            pass,
             disk_reads: self.disk_reads,
             has_old_rows_on_disk: holdings.is_some_and(Holdings::has_old_rows_on_disk),
             is_loading_rows: holdings.is_some_and(Holdings::is_loading_rows),
+            takes_tables: true,
         }
     }
 }

@@ -55,6 +55,8 @@ pub struct Chunk<'a, 'p> {
     pub schema: &'a Schema,
     /// Whether its table is a group of features.
     pub is_of_group: bool,
+    /// Whether the call asks for the ends of versions.
+    pub with_ends: bool,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
     pub asked_epoch: Epoch,
 }
@@ -106,6 +108,7 @@ impl Answer {
             subgraphs,
             schema,
             is_of_group,
+            with_ends,
             asked_epoch,
         }: Chunk,
         out: &mut Vec<u8>,
@@ -223,8 +226,12 @@ impl Answer {
             Work::RowStarts => {
                 let mut ranges = Vec::with_capacity(nodes.len());
                 view.row_ranges(&nodes[..subgraphs.until.len()], subgraphs.until, &mut ranges)?;
-                out.extend(view.clock().to_le_bytes());
-                out.extend(ranges.iter().flat_map(|range| range.start().to_le_bytes()));
+                let mut times = vec![view.clock()];
+                view.created(&nodes[..ranges.len()], &mut times)?;
+                let starts = times[1..].iter_mut().zip(&ranges);
+                starts.for_each(|(created, range)| *created = *range.start().max(created));
+                times.extend(ranges.iter().filter(|_| with_ends).map(|range| range.end()));
+                out.extend_from_slice(times.as_bytes());
             }
             Work::Versions { from, limit, with_waits } => {
                 let times = if with_waits { 3 } else { 1 };

@@ -277,6 +277,7 @@ impl Piece<'_> {
                 },
                 schema,
                 is_of_group: schema.group_of(section.table).is_some(),
+                with_ends: read.per_node.ends,
                 asked_epoch: read.epoch,
             };
             let start = out.len() + length_bytes;

@@ -48,7 +48,9 @@ impl Session<'_> {
     fn may_read_history(&self, task: &Task) -> bool {
         match task.work {
             Work::Draw { .. } => self.cluster.schema.timed.is_some(),
-            work => task.times.is_some() && matches!(work, Work::Rows | Work::RowsInPlace),
+            work => {
+                task.subgraphs.times.is_some() && matches!(work, Work::Rows | Work::RowsInPlace)
+            }
         }
     }
 
