@@ -55,6 +55,7 @@ def connect(
     token: str | None = None,
     tls_ca: str | os.PathLike[str] | None = None,
     same_host: bool = True,
+    priority: str = "normal",
 ) -> "Graph":
     """Connects to a cluster.
 
@@ -74,6 +75,8 @@ def connect(
         token: The access token, if the cluster asks for one. By default `SHOAL_TOKEN`.
         tls_ca: The PEM file of the servers' authority. By default `SHOAL_TLS_CA`.
         same_host: False uses sockets even to a server on this machine.
+        priority: `"high"` has this connection's reads and writes go ahead of trainers', for
+            scoring. `"low"` is for bulk work. The token may cap it.
     """
     if isinstance(addresses, list | tuple):
         addresses = ",".join(_checks.text("an address", address) for address in addresses)
@@ -90,6 +93,7 @@ def connect(
         "token": None if token is None else _checks.text("token", token),
         "tls_ca": None if tls_ca is None else _checks.text("tls_ca", tls_ca),
         "same_host": _checks.flag("same_host", same_host),
+        "priority": _checks.text("priority", priority),
     }
     min_epoch, mark = unstamp(min_epoch, history)
     min_epoch = 0 if min_epoch is None else _checks.integer("min_epoch", min_epoch)
@@ -116,7 +120,8 @@ class Graph(Reader):
         saved: str | None = None,
         told_columns: dict[tuple[str, str], list[str]] | None = None,
     ) -> None:
-        self._settings = settings
+        # The pickles of earlier releases have no priority.
+        self._settings = settings = {"priority": "normal", **settings}
         self._client = _native.Client(settings, min_epoch, saved)
         self._source = self._client.source()
         schema = self._client.schema()

@@ -12,7 +12,7 @@ from ._names import Deadline, Names
 from ._scattered import Scattered
 from ._schema import EdgeType, Group, Relation, Schema, UnknownGroup
 from .errors import Error, InvalidArgument
-from .history import History
+from .history import History, unstamp
 from .results import Batch, Rows, TypedBatch, batch_of
 
 T = TypeVar("T")
@@ -153,6 +153,7 @@ class Reader:
         # benchmarks/full-size and benchmarks/one-machine.
         dtype: Any = None,
         sampler: str | None = None,
+        min_epoch: int | str | None = None,
         timeout: float | None = None,
     ) -> Any:
         """Draws a `Batch`, or a `TypedBatch` of a graph with types, all of it at one epoch.
@@ -177,9 +178,12 @@ class Reader:
                 clamps to ±448. By default, rows come as they are stored.
             sampler: The name of the sampling algorithm. A name means the same algorithm in every
                 release. See `docs/draw.md`.
+            min_epoch: Read this epoch or a later one, such as that of a write which another process
+                made. A `stamp` also checks the history.
             timeout: Seconds, in place of the connection's.
         """
         deadline = self._names.deadline(timeout)
+        self._reach(min_epoch, deadline)
         lists = seeds.items() if isinstance(seeds, Mapping) else [seeds]
         named = [self._schema.split("seeds", it) for it in lists]
         ids = [(of.table, self._names_of[of.name].ids("seeds", it, deadline)) for of, it in named]
@@ -213,13 +217,15 @@ class Reader:
         features: Features = True,
         input_time: Any = None,
         dtype: Any = None,
+        min_epoch: int | str | None = None,
         timeout: float | None = None,
     ) -> Rows:
         """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given.
 
-        `features` names the groups, as for `sample`.
+        The other arguments are as for `sample`.
         """
         deadline = self._names.deadline(timeout)
+        self._reach(min_epoch, deadline)
         of, given = self._schema.split("ids", ids)
         ids = self._names_of[of.name].ids("ids", given, deadline)
         times, dtype = self._input_time(input_time, len(ids)), _checks.dtype(dtype)
@@ -292,6 +298,15 @@ class Reader:
     def horizon(self) -> Any:
         """Where the window begins, which no edge is older than. None without a window."""
         return self._by_relation(self._source.horizons()) if self._has_time else self.window
+
+    def _reach(self, min_epoch: Any, deadline: Deadline) -> None:
+        """Makes sure that the next read is of this epoch or a later one."""
+        if min_epoch is not None:
+            epoch, mark = unstamp(min_epoch, None)
+            epoch = _checks.integer("min_epoch", epoch)
+            if self._epoch is not None and self._epoch < epoch:
+                raise InvalidArgument(f"min_epoch is {epoch}, and this is epoch {self._epoch}")
+            self._client.reach(epoch, mark, deadline.left())
 
     def _by_relation(self, values: list[int | None]) -> Any:
         return self._schema.by_type(dict(zip(self._schema.relations, values, strict=True)))

@@ -39,6 +39,7 @@ from_dictionary! {
         tls_ca: Option<PathBuf>,
         same_host: bool,
         share_cache: bool,
+        priority: String,
     }
 }
 
@@ -81,6 +82,7 @@ impl Client {
             tls_ca: settings.tls_ca,
             same_host: settings.same_host,
             share_cache: settings.share_cache,
+            priority: parse(&settings.priority)?,
             ..Options::default()
         };
         let saved = saved.map(parse).transpose()?;
@@ -192,6 +194,15 @@ impl Client {
 
     fn advance_to(&self, epoch: u64) {
         self.0.advance_to(Epoch(epoch));
+    }
+
+    fn reach(&self, py: Python, epoch: u64, saved: Option<&str>, timeout: f64) -> PyResult<()> {
+        let saved = saved.map(parse).transpose()?;
+        call(py, Some(timeout), |call| {
+            let rest = rest_of(call, self.0.options());
+            saved.map_or(Ok(()), |saved| self.0.check_mark(saved, call))?;
+            self.0.reach(Epoch(epoch), &rest())
+        })
     }
 
     /// Commits a write. Besides the acknowledgement, it returns whether some time in the write was more

@@ -1,13 +1,16 @@
 """The clusters and the graph that tests share."""
 
+import importlib
 import itertools
 import os
+import sys
 from contextlib import ExitStack
 
+import grpc
 import numpy as np
 import pytest
 
-from cluster import Cluster
+from cluster import PATIENCE, ROOT, Cluster, run
 from reference import Reference, write_parquet
 
 # Tests run side by side, and PyTorch would start a thread a core in each.
@@ -68,3 +71,27 @@ def bfloat16_graph(start_cluster, tmp_path):
     bits = np.array([[1, 2, 3], [4, 5, 6]], np.float32).view(np.uint32) >> 16
     files = write_parquet(tmp_path, [0, 1], bits.astype(np.uint16), [0], [1])
     return start_cluster(1).load(files).connect()
+
+
+@pytest.fixture
+def generated(tmp_path, monkeypatch):
+    protos = ROOT / "crates/protocol/proto"
+    outputs = [f"--python_out={tmp_path}", f"--grpc_python_out={tmp_path}"]
+    run(sys.executable, "-m", "grpc_tools.protoc", f"-I{protos}", *outputs, "graph.proto")
+    monkeypatch.syspath_prepend(tmp_path)
+    return map(importlib.import_module, ["graph_pb2", "graph_pb2_grpc"])
+
+
+@pytest.fixture
+def call(generated):
+    """Makes a gRPC call, from the fields of its request."""
+    messages, services = generated
+
+    def call(channel, method, headers=(), **fields):
+        request = getattr(messages, f"{method}Request")(**fields)
+        channel = grpc.insecure_channel(channel) if isinstance(channel, str) else channel
+        with channel:
+            stub = getattr(services.GraphStub(channel), method)
+            return stub(request, timeout=PATIENCE, metadata=list(dict(headers).items()))
+
+    return call

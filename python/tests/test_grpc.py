@@ -1,23 +1,12 @@
 """A pipeline in any language can write, with nothing but the .proto file."""
 
-import importlib
 import re
-import sys
 
 import grpc
 import pytest
 
 import shoal
-from cluster import PATIENCE, ROOT, run
-
-
-@pytest.fixture
-def generated(tmp_path, monkeypatch):
-    protos = ROOT / "crates/protocol/proto"
-    outputs = [f"--python_out={tmp_path}", f"--grpc_python_out={tmp_path}"]
-    run(sys.executable, "-m", "grpc_tools.protoc", f"-I{protos}", *outputs, "graph.proto")
-    monkeypatch.syspath_prepend(tmp_path)
-    return map(importlib.import_module, ["graph_pb2", "graph_pb2_grpc"])
+from cluster import PATIENCE
 
 
 def test_a_reply_counts_the_times_that_were_late(start_cluster, generated):

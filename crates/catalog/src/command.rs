@@ -453,6 +453,8 @@ pub struct Commit {
     pub rows: u64,
     /// Whether writers are waiting to send more, so that the leader should make epochs more often.
     pub urgent: bool,
+    /// Whether it is a small write of high priority, for which the leader makes an epoch almost at once.
+    pub express: bool,
     /// The bookmark that it moves, if any.
     pub bookmark: Option<BookmarkMove>,
     /// Its times, if the writer gave any.
@@ -470,7 +472,7 @@ pub struct Commit {
 shoal_wire::message! {
     Commit {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
-        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups, 25: backfilled,
+        8: edges, 9: rows, 10: urgent, 330: express, 11: bookmark, 12: times, 20: groups, 25: backfilled,
         200: has_undated_rows, 201: has_undated_edges
     }
 }

@@ -51,7 +51,7 @@ impl Admin {
     pub fn new(addresses: &str, dialer: &Dialer) -> Result<Self, Error> {
         let channels = Channels::default();
         let dial = |address: &str| {
-            let _inside = channels.runtime()?.enter();
+            let _inside = channels.runtime(crate::Priority::Normal)?.enter();
             Ok((address.to_owned(), channels.channel(dialer, address)?))
         };
         let servers =
@@ -181,7 +181,11 @@ impl Admin {
         call: impl Future<Output = Result<Response<T>, Status>>,
         unanswered: impl Fn(&str) -> Error,
     ) -> Result<T, Error> {
-        match self.channels.runtime()?.block_on(async { timeout(RESTORE_TIMEOUT, call).await }) {
+        match self
+            .channels
+            .runtime(crate::Priority::Normal)?
+            .block_on(async { timeout(RESTORE_TIMEOUT, call).await })
+        {
             Ok(Ok(reply)) => Ok(reply.into_inner()),
             Ok(Err(status)) => {
                 Err(Error::from_status(&status).unwrap_or_else(|| unanswered(status.message())))
@@ -252,7 +256,7 @@ impl Admin {
         good: fn(&T) -> bool,
     ) -> Result<T, Failed> {
         let certain = |error| Failed { error, in_doubt: false };
-        self.channels.runtime().map_err(certain)?.block_on(async {
+        self.channels.runtime(crate::Priority::Normal).map_err(certain)?.block_on(async {
             let mut deadline = Instant::now() + TIMEOUT;
             // The calls that were begun, apart from those that are known to have done nothing.
             let open = Cell::new(0);

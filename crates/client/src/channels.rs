@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+use shoal_protocol::priority::{Priority, go_ahead};
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Dialer, Error};
 use tokio::runtime::{Builder, Runtime};
@@ -22,7 +23,7 @@ pub struct Channels {
 impl Channels {
     /// The runtime, which is started on first use. A failure to start is not remembered, since the
     /// process may be short of files or threads only for now.
-    pub fn runtime(&self) -> Result<&Runtime, Error> {
+    pub fn runtime(&self, priority: Priority) -> Result<&Runtime, Error> {
         let _starting = lock(&self.starting);
         if let Some(runtime) = self.runtime.get() {
             return Ok(runtime);
@@ -32,6 +33,7 @@ impl Channels {
             Builder::new_multi_thread()
                 .worker_threads(1)
                 .thread_name("shoal-client")
+                .on_thread_start(move || _ = (priority == Priority::High).then(go_ahead))
                 .enable_all()
                 .build()
         });

@@ -147,6 +147,27 @@ impl Client {
         self.min_epoch.fetch_max(epoch.0, Ordering::SeqCst);
     }
 
+    /// As [`Client::advance_to`], for an epoch that came from elsewhere. One that does not exist is refused, since
+    /// every later read would wait for it.
+    pub fn reach(&self, epoch: Epoch, call: &Call) -> Result<(), Error> {
+        let deadline = self.deadline(call);
+        let probe = |deadline| self.reader_until(deadline).probe(Wanted::Newest(epoch));
+        if epoch > self.seen().max(self.mark().epoch)
+            && probe(deadline.share(2).within(SECOND_LOOK)).is_err()
+        {
+            // Replicas may lag, so only the catalog can say that an epoch does not exist.
+            if let Some(newest) =
+                self.cluster.resolve(None, deadline.share(2)).ok().filter(|&it| it < epoch)
+            {
+                let problem = format!("min_epoch is {epoch}, and the newest epoch is {newest}");
+                return Err(Error::InvalidArgument(problem));
+            }
+            probe(deadline)?;
+        }
+        self.advance_to(epoch);
+        Ok(())
+    }
+
     /// Samples a batch from the newest epoch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
         self.sample_typed(&self.typed(sample)?, call).map(TypedBatch::plain)

@@ -9,6 +9,7 @@ use arc_swap::ArcSwap;
 use shoal_protocol::history::{Claim, Mark};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
+use shoal_protocol::urgency::Urgency;
 use shoal_protocol::version::Versions;
 use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
@@ -70,7 +71,7 @@ pub struct Process {
 impl Cluster {
     /// Finds the graph through any one of the addresses, and then connects to every server.
     pub fn connect(addresses: &str, options: Options, deadline: Deadline) -> Result<Self, Error> {
-        let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
+        let dialer = options.dialer()?;
         let per_process = PerProcess::<Process>::default();
         let process = per_process.get();
         let Found { schema, map, proof } = net::discover(
@@ -168,7 +169,7 @@ impl Cluster {
             sections: Vec::new(),
             changes_since: Vec::new(),
             usual_rows: Vec::new(),
-            urgency: Default::default(),
+            urgency: Urgency { priority: Some(self.options.priority), ..Urgency::default() },
             knows_rule_changes: true,
         }
     }

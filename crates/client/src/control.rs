@@ -16,9 +16,11 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::hedging::Attempts;
+use shoal_protocol::priority::PRIORITY_HEADER;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, PATIENCE_HEADER, ServerId, proto};
 use shoal_types::Epoch;
+use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 
 use crate::cluster::Cluster;
@@ -139,7 +141,7 @@ impl Cluster {
         self.confirm_name(deadline).map_err(not_sent)?;
         let (process, mut map) = (self.process.get(), self.map.load_full());
         let allowed = deadline.left();
-        let runtime = process.channels.runtime().map_err(not_sent)?;
+        let runtime = process.channels.runtime(self.options.priority).map_err(not_sent)?;
         let ping = async |server: ServerId, address: String| match process
             .channels
             .channel(&self.dialer, &address)
@@ -280,6 +282,8 @@ impl Cluster {
             request.metadata_mut().insert(PATIENCE_HEADER, patience);
         }
         request.metadata_mut().insert(GRAPH_HEADER, self.schema.graph.0.into());
+        let priority = MetadataValue::from_static(self.options.priority.name());
+        request.metadata_mut().insert(PRIORITY_HEADER, priority);
         if let Ok(mark) = self.seen.mark().to_string().parse() {
             request.metadata_mut().insert(MARK_HEADER, mark);
         }

@@ -79,7 +79,7 @@ pub use scan::{EdgePage, LastWrites, NodePage};
 pub use shoal_cache::Loan;
 pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};
-pub use shoal_protocol::{Error, Full, Lack, Resource, ServerId};
+pub use shoal_protocol::{Error, Full, Lack, Priority, Resource, ServerId};
 pub use shoal_types::{
     Dtype, Epoch, PartitionId, Position, Schema, TableId, Time, TimeUnit, Timed,
 };

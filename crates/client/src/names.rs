@@ -61,7 +61,8 @@ impl Client {
             addresses.sort_unstable();
             addresses.dedup();
         }
-        let Options { timeout, token, tls_ca, same_host, .. } = self.options().clone();
+        let Options { timeout, token, tls_ca, uses_environment, priority, same_host, .. } =
+            self.options().clone();
         let (companion_of, cache_bytes) = (Some(self.history()), Some(0));
         let options = Options {
             graph: self.options().graph.clone(),
@@ -69,6 +70,8 @@ impl Client {
             timeout,
             token,
             tls_ca,
+            uses_environment,
+            priority,
             same_host,
             cache_bytes,
             ..Options::default()

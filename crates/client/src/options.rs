@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use shoal_protocol::Error;
 use shoal_protocol::history::{HistoryId, Mark};
+use shoal_protocol::priority::go_ahead;
+use shoal_protocol::{Dialer, Error, Priority};
 use shoal_types::Epoch;
 
 /// How a client behaves.
@@ -38,6 +39,10 @@ pub struct Options {
     /// The CA certificate that the servers' certificates are checked against. The default is
     /// `SHOAL_TLS_CA`.
     pub tls_ca: Option<PathBuf>,
+    /// Whether those two variables are used.
+    pub uses_environment: bool,
+    /// Whose reads and writes this client's go ahead of. Its token may cap that.
+    pub priority: Priority,
     /// Whether a server on this host is read through shared memory.
     pub same_host: bool,
     /// Whether a read asks a second replica when the first is slow. Without it, a silent server
@@ -63,9 +68,20 @@ impl Default for Options {
             on_lag: None,
             token: None,
             tls_ca: None,
+            uses_environment: true,
+            priority: Priority::Normal,
             same_host: true,
             hedging: true,
             always_teamwork: false,
+        }
+    }
+}
+
+impl Options {
+    pub(crate) fn dialer(&self) -> Result<Dialer, Error> {
+        match self.uses_environment || self.tls_ca.is_some() {
+            true => Dialer::new(self.token.as_deref(), self.tls_ca.as_deref()),
+            false => Ok(Dialer::default()),
         }
     }
 }
@@ -102,6 +118,10 @@ impl<'a> Deadline<'a> {
 
     pub fn new(call: &Call<'a>, options: &Options) -> Self {
         let timeout = call.timeout.unwrap_or(options.timeout).min(Self::LONGEST);
+        thread_local!(static ONCE: bool = go_ahead());
+        if options.priority == Priority::High {
+            ONCE.with(|_| ());
+        }
         let began = Instant::now();
         let at = began + timeout - (timeout / 20).min(Self::MARGIN);
         Self { timeout, began, at, is_patient: false, interrupted: call.interrupted }

@@ -18,6 +18,7 @@ mod local_socket;
 mod map;
 mod names;
 pub mod packing;
+pub mod priority;
 pub mod reads;
 pub mod status;
 pub mod suspension;
@@ -30,6 +31,7 @@ pub use dial::{Channel, Dialer, PROMPT_HEADER, UNDELIVERED, put_first};
 pub use error::{Error, Full, Lack, Resource, TooNew};
 pub use map::{ClusterMap, ServerId, majority};
 pub use names::Names;
+pub use priority::Priority;
 
 /// The gRPC header in which a caller may name the graph that it means, as a decimal number.
 pub const GRAPH_HEADER: &str = "shoal-graph";

@@ -65,6 +65,15 @@ pub struct Pass(pub u128);
 shoal_wire::newtype! { Pass(u128) }
 
 impl Pass {
+    /// The pass for the `holder` of one token, which tells nothing of this one or of any other holder's.
+    #[must_use]
+    pub fn for_holder(self, holder: u64) -> Self {
+        let mut hash = Context::new(&SHA256);
+        hash.update(&self.0.to_le_bytes());
+        hash.update(&holder.to_le_bytes());
+        Self(u128::from_le_bytes(*hash.finish().as_ref().first_chunk().expect("it has 32 bytes")))
+    }
+
     /// What a greeting has in place of the client's own token.
     pub fn token(self) -> Token {
         format!("{:032x}", self.0).parse().expect("hexadecimal digits make a token")

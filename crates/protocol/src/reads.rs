@@ -60,12 +60,14 @@ pub enum Request {
     Turn {
         /// How long the batch may take once it has its turn.
         timeout: Duration,
+        /// As [`Urgency::priority`].
+        priority: Option<crate::Priority>,
     },
     /// Ends the turn that was given on this connection.
     EndTurn(Verdict),
 }
 shoal_wire::oneof! {
-    Request { 1: Map(1: a, 2: b), 2: Read(1: it), 3: Turn { 1: timeout }, 4: EndTurn(1: it) }
+    Request { 1: Map(1: a, 2: b), 2: Read(1: it), 3: Turn { 1: timeout, 330: priority }, 4: EndTurn(1: it) }
 }
 
 /// One call.

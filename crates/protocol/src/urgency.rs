@@ -9,6 +9,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::Priority;
+
 /// The total size of the socket send buffers of a server's calls, before Linux doubles it. It is enough
 /// to fill a link within a data center. Without a limit, TCP puts megabytes in flight for each reader,
 /// and on a full link writes and heartbeats queue behind them.
@@ -46,17 +48,25 @@ pub struct Urgency {
     pub age: Duration,
     /// The client's pace, once it has had a large batch.
     pub pace: Option<Pace>,
+    /// The priority that it asks for. Earlier releases send none.
+    pub priority: Option<Priority>,
 }
-shoal_wire::message! { Urgency { 1: age, 2: pace } }
+shoal_wire::message! { Urgency { 1: age, 2: pace, 330: priority } }
 
 impl Urgency {
     /// The weight by which a call shares its server's link. The call is for this many bytes, and
     /// arrived `since` ago.
     ///
     /// The weight is proportional to the bytes, so equally urgent calls of any size end together. It
-    /// rises so steeply with the batch's age that an older batch nearly has the link to itself.
+    /// rises so steeply with the batch's age that an older batch nearly has the link to itself. A batch of high
+    /// priority counts as the oldest, and one of low priority as the youngest.
     pub fn weight(self, answer_bytes: usize, since: Duration) -> f64 {
-        let age = self.age.saturating_add(since).clamp(AGES.0, AGES.1).as_secs_f64();
+        let age = match self.priority.unwrap_or_default() {
+            Priority::Low => AGES.0,
+            Priority::Normal => self.age.saturating_add(since).clamp(AGES.0, AGES.1),
+            Priority::High => AGES.1,
+        };
+        let age = age.as_secs_f64();
         let pace = f64::from(self.pace.unwrap_or(ORDINARY_PACE).0.max(1));
         answer_bytes.max(1) as f64 * (age * pace).powi(3)
     }

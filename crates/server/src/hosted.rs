@@ -278,6 +278,10 @@ impl reads::Graphs for Graphs {
         if state.holds(seen) { Ok(()) } else { Err(Refusal::OtherGraph) }
     }
 
+    fn name_of(&self, graph: GraphId) -> Option<String> {
+        self.mirror.name_of(graph).or_else(|| self.get(graph).map(|_| String::new()))
+    }
+
     fn is_stopped(&self) -> bool {
         self.proposer.is_stopped()
     }

@@ -1,4 +1,4 @@
-//! The CPU priorities of a server's threads: writes and heartbeats first, then reads, then
+//! The CPU priorities of a server's threads: writes, heartbeats and reads of high priority first, then other reads, then
 //! background work.
 //!
 //! Five more steps of niceness leave a thread about a third of its share, so nothing is starved
@@ -9,19 +9,16 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
+use shoal_protocol::priority::{Priority, go_ahead};
 
 /// How much nicer than the async runtime the read threads are at least.
-pub(crate) const READS: i32 = 5;
+const READS: i32 = 5;
 
-/// How much nicer than the async runtime the threads are at least that compact, verify checksums and copy
-/// replicas.
+/// How much nicer than the async runtime the threads are at least that compact, verify checksums, copy
+/// replicas and serve reads of low priority.
 pub(crate) const UPKEEP: i32 = 11;
 
-/// The nice value of the threads that carry writes and Raft, where the system allows it. They then get nine times
-/// the share of a trainer's thread on the same core. They take only what the writes need.
-const WRITES: i32 = -10;
-
-/// Whether the async runtime's threads have got [`WRITES`].
+/// Whether the async runtime's threads are ahead of other programs.
 static ARE_WRITES_AHEAD: AtomicBool = AtomicBool::new(false);
 
 /// Makes the calling thread nicer than the process was started, whichever thread has started it.
@@ -37,40 +34,18 @@ pub(crate) fn lower(by: i32) {
         .ok();
 }
 
-/// Asks the kernel to run the calling thread sooner after it wakes, and ahead of other programs if
-/// that is allowed and the server was not started with a nice value of its own. Threads that it starts do not inherit this.
-///
-/// A write wakes some twenty threads, one after another, each for microseconds. On a full machine
-/// each would first wait for a reader's time slice to end. Since Linux 6.12, a thread can ask for a
-/// shorter slice, which lets it preempt others. On older kernels this does nothing.
-#[allow(unsafe_code)]
+/// Has the calling thread [go ahead](go_ahead) of other programs, as those do that carry writes and Raft.
 pub fn be_prompt() {
-    #[cfg(target_os = "linux")]
-    {
-        const SLICE: std::time::Duration = std::time::Duration::from_micros(300);
-        let given = getpriority_process(None).unwrap_or(0);
-        let attributes = |sched_nice| libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: libc::SCHED_OTHER as u32,
-            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
-            sched_nice,
-            sched_priority: 0,
-            sched_runtime: SLICE.as_nanos() as u64,
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        let set = |nice| {
-            let attributes = attributes(nice);
-            // SAFETY: the first call takes no pointer. The second only reads `attributes`, which has its size.
-            unsafe {
-                libc::sched_getscheduler(0) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_OTHER
-                    && libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0
-            }
-        };
-        if given == 0 && set(WRITES) {
-            ARE_WRITES_AHEAD.store(true, Relaxed);
-        } else {
-            set(given);
-        }
+    if go_ahead() {
+        ARE_WRITES_AHEAD.store(true, Relaxed);
+    }
+}
+
+/// Readies the calling thread to serve reads of a priority.
+pub(crate) fn serve(priority: Priority) {
+    match priority {
+        Priority::High => drop(go_ahead()),
+        Priority::Normal => lower(READS),
+        Priority::Low => lower(UPKEEP),
     }
 }

@@ -145,7 +145,8 @@ impl Batch {
             self.record.fetching_at(epoch);
         }
         let age = Duration::from_nanos(world.clock.now - self.began);
-        let (host, urgency) = (trainer.host, Urgency { age, pace: trainer.health.pace() });
+        let (host, urgency) =
+            (trainer.host, Urgency { age, pace: trainer.health.pace(), priority: None });
         let request = Request {
             reader,
             server,

@@ -190,6 +190,7 @@ impl StoreThenCommit {
             has_undated_rows: false,
             has_undated_edges: false,
             urgent: false,
+            express: false,
             bookmark: None,
             times: None,
         };

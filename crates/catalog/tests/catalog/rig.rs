@@ -124,6 +124,7 @@ impl Rig {
             edges: 2,
             rows: 0,
             urgent: false,
+            express: false,
             bookmark: None,
             times: None,
             groups: Vec::new(),

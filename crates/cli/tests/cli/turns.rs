@@ -20,7 +20,7 @@ fn frozen_trainers(service: &Service, mut queued: u32) -> Vec<TcpStream> {
     while queued > 0 {
         let mut stream = TcpStream::connect(service.cluster.address()).unwrap();
         let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
-        frames::put(&mut bytes, &Request::Turn { timeout: PATIENCE }, |_| ());
+        frames::put(&mut bytes, &Request::Turn { timeout: PATIENCE, priority: None }, |_| ());
         stream.write_all(&bytes).unwrap();
         inbox.fill(&mut stream).unwrap();
         let (reply, _): (Reply, _) = inbox.take().unwrap().unwrap();

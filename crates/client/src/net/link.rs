@@ -19,7 +19,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::Dialer;
 use shoal_protocol::access::Token;
 use shoal_protocol::frames::{self, Inbox};
-use shoal_protocol::reads::{LocalSocket, MAX_ARRAYS, MAX_FRAME_BYTES, Pass, Request};
+use shoal_protocol::reads::{LocalSocket, MAX_ARRAYS, MAX_FRAME_BYTES, Pass, Reply, Request};
 use shoal_protocol::tls::TlsStream;
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -73,6 +73,7 @@ pub struct Link {
     opened: Instant,
     /// What the last report on this connection said. The server may be of another release by the next connection.
     pub takes_tables: bool,
+    is_first: bool,
     pub inbox: Inbox,
 }
 
@@ -127,12 +128,33 @@ impl Link {
             request_start: None,
             opened: Instant::now(),
             takes_tables: false,
+            is_first: false,
             inbox: Inbox::new(MAX_FRAME_BYTES),
         }
     }
 
     pub fn is_local(&self) -> bool {
         self.local
+    }
+
+    /// Has its packets [leave this host first](shoal_protocol::put_first).
+    pub fn put_first(&mut self) {
+        if !std::mem::replace(&mut self.is_first, true) {
+            shoal_protocol::put_first(&self.socket);
+        }
+    }
+
+    /// Throws away what has come of the reply to a cancelled call, and says whether that has ended.
+    pub fn drain(&mut self) -> io::Result<bool> {
+        self.flush()?;
+        while self.receive()?.is_some() {
+            while let Some((reply, _)) = self.inbox.take()? {
+                if let Reply::Done(_) = reply {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Attaches file descriptors to the next request, if the link can carry any. Returns how many it has.

@@ -25,7 +25,7 @@ use crate::process::lock;
 
 /// The most connections to one server. With three, two batches can be receiving rows from it while
 /// a third samples there.
-const CONNECTIONS_PER_SERVER: usize = 3;
+pub const CONNECTIONS_PER_SERVER: usize = 3;
 
 /// The connections to every server.
 #[derive(Default)]
@@ -52,8 +52,24 @@ struct Server {
     /// Each with the time at which it was last used.
     idle: Vec<(Link, Instant)>,
     leased: usize,
+    /// The connections whose cancelled calls have yet to end, the oldest first.
+    draining: Vec<Link>,
     /// The Unix socket that the server last named with its pass, and the server's process if it opened.
     local_socket: Option<((LocalSocket, Pass), Option<Listener>)>,
+}
+
+impl Server {
+    /// A connection whose cancelled call has ended by now.
+    fn drained(&mut self) -> Option<Link> {
+        for at in (0..self.draining.len()).rev() {
+            match self.draining[at].drain() {
+                Ok(true) => return Some(self.draining.remove(at)),
+                Ok(false) => {}
+                Err(_) => drop(self.draining.remove(at)),
+            }
+        }
+        None
+    }
 }
 
 /// The right to one connection to a server. Dropping it closes the connection.
@@ -83,9 +99,11 @@ impl Connections {
             return None;
         }
         entry.leased += 1;
-        let link = entry.idle.pop().map(|(link, _)| link);
+        let drained = entry.drained();
+        let was_idle = drained.is_none() && !entry.idle.is_empty();
+        let link = drained.or_else(|| entry.idle.pop().map(|(link, _)| link));
         let reused = link.is_some();
-        state.idle -= usize::from(reused);
+        state.idle -= usize::from(was_idle);
         Some(Lease { connections: self, server, link, reused, keep: false })
     }
 
@@ -212,6 +230,16 @@ impl Lease<'_> {
             None => self.connections.open(self.server, map, dialer)?,
         };
         Ok(self.link.insert(link))
+    }
+
+    /// Keeps the connection for another call, once the one that is under way has ended.
+    pub fn set_aside(mut self) {
+        let mut state = lock(&self.connections.state);
+        let draining = &mut state.servers.entry(self.server).or_default().draining;
+        draining.extend(self.link.take());
+        if draining.len() > CONNECTIONS_PER_SERVER {
+            draining.remove(0);
+        }
     }
 
     /// Keeps the connection for another call. It must have none under way.

@@ -6,6 +6,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use shoal_protocol::Priority;
 use shoal_protocol::reads::{Reply, Request};
 use shoal_protocol::turns::{STANDING_EVERY, Standing, Verdict};
 
@@ -17,12 +18,13 @@ pub struct Ticket {
     /// The connection to each server that was asked, and when that server last spoke or was asked.
     links: Vec<(Link, Instant)>,
     timeout: Duration,
+    priority: Priority,
 }
 
 impl Ticket {
     /// A ticket for a batch that has this timeout. No server has been asked yet.
-    pub fn new(timeout: Duration) -> Self {
-        Self { links: Vec::new(), timeout }
+    pub fn new(timeout: Duration, priority: Priority) -> Self {
+        Self { links: Vec::new(), timeout, priority }
     }
 
     /// Waits up to `patience` for a server to speak, and returns the best that any has said. `dial` connects
@@ -34,7 +36,10 @@ impl Ticket {
     ) -> Option<Standing> {
         self.links.retain(|(_, heard)| heard.elapsed() < 4 * STANDING_EVERY);
         for mut link in (self.links.len()..QUEUES).filter_map(|_| dial()) {
-            link.queue(&Request::Turn { timeout: self.timeout }, |_| ());
+            link.queue(
+                &Request::Turn { timeout: self.timeout, priority: Some(self.priority) },
+                |_| (),
+            );
             self.links.push((link, Instant::now()));
         }
         let (ready, mut best) = (wait(self.links.iter().map(|it| &it.0), patience), None);

@@ -31,7 +31,7 @@ pub fn wait_for_turn<'a>(
 ) -> Result<Option<Ticket>, Error> {
     let Deadline { timeout, is_patient, .. } = deadline;
     let silence = (timeout / SILENCE.0).min(SILENCE.1);
-    let (mut ticket, began) = (Ticket::new(timeout), Instant::now());
+    let (mut ticket, began) = (Ticket::new(timeout, cluster.options.priority), Instant::now());
     let (mut dials, mut is_queued, mut has_moved) = (0, false, false);
     while dials < MOST_DIALS && (is_queued || is_patient || began.elapsed() < silence) {
         let dial = || {

@@ -7,12 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use shoal_catalog::{Command, Entry, Order, Refusal, States, Verdict};
 use shoal_graph::Replica;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_replication::{Group, MAX_COMMAND_BYTES, Role};
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::wire::{self, Led, Undecided};
 
@@ -21,8 +22,10 @@ const SPACING: Duration = Duration::from_millis(25);
 /// The least time after an entry with an urgent write, which means that writers are waiting for an
 /// acknowledgement before they send more.
 const URGENT_SPACING: Duration = Duration::from_millis(8);
-/// Each entry is sent to every server. So in a large cluster the two spacings are this long for each server, up to
-/// [`MOST_SPACING`] and a third of that.
+/// The least time between two entries if the second has a small write of high priority.
+const EXPRESS_SPACING: Duration = Duration::from_millis(3);
+/// Each entry is sent to every server. So in a large cluster the first spacing is this long for each server, up to
+/// [`MOST_SPACING`], and the others are a third and an eighth of that.
 const SPACING_PER_SERVER: Duration = Duration::from_micros(300);
 const MOST_SPACING: Duration = Duration::from_millis(80);
 /// The next entry also waits at least this long for each command in the last. That holds all writers
@@ -52,9 +55,19 @@ struct Waiting {
     answer: oneshot::Sender<Led<Verdict>>,
 }
 
+impl Waiting {
+    fn is_express(&self) -> bool {
+        self.command.command().and_then(Command::commit).is_some_and(|it| it.express)
+    }
+}
+
 /// The queue through which commands get into the leader's next entry.
 #[derive(Clone)]
-pub(super) struct Committer(mpsc::Sender<Waiting>);
+pub(super) struct Committer {
+    queue: mpsc::Sender<Waiting>,
+    /// Holds a permit while an express write is in the queue.
+    hurry: Arc<Notify>,
+}
 
 impl Committer {
     /// The committer, and the loop that does its work.
@@ -64,7 +77,8 @@ impl Committer {
         states: watch::Receiver<Arc<States>>,
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let (queue, waiting) = mpsc::channel(MAX_WAITING);
-        (Self(queue), run(group, retention, states, waiting))
+        let hurry = Arc::<Notify>::default();
+        (Self { queue, hurry: hurry.clone() }, run(group, retention, states, waiting, hurry))
     }
 
     pub async fn propose(&self, command: Order) -> Led<Verdict> {
@@ -78,9 +92,12 @@ impl Committer {
             ))));
         }
         let (answer, answered) = oneshot::channel();
-        if self.0.try_send(Waiting { command, bytes, answer }).is_err() {
+        let waiting = Waiting { command, bytes, answer };
+        let is_express = waiting.is_express();
+        if self.queue.try_send(waiting).is_err() {
             return Err(Undecided::Declined("the catalog is overloaded".into()));
         }
+        is_express.then(|| self.hurry.notify_one());
         answered.await.unwrap_or_else(|_| Err(Undecided::InDoubt("the leader stopped".into())))
     }
 }
@@ -90,11 +107,15 @@ async fn run(
     retention: Duration,
     states: watch::Receiver<Arc<States>>,
     mut queue: mpsc::Receiver<Waiting>,
+    hurry: Arc<Notify>,
 ) {
     // The term and the moment of this leader's last entry.
     let mut previous: Option<(u64, Instant)> = None;
     let mut leader = 0;
     while let Some(batch) = gather(&mut queue).await {
+        if queue.is_empty() {
+            hurry.notified().now_or_never();
+        }
         let (status, now) = (group.status(), Instant::now());
         if batch.is_empty() && status.role != Role::Leader {
             continue;
@@ -111,7 +132,7 @@ async fn run(
         } else {
             SPACING.max(wide)
         };
-        let spacing = spacing.max(SPACING_PER_COMMAND * batch.len() as u32);
+        let least = EXPRESS_SPACING.max(wide / 8).max(SPACING_PER_COMMAND * batch.len() as u32);
         if since.is_none() {
             leader = rand::random();
         }
@@ -131,7 +152,10 @@ async fn run(
             };
             answer.send(verdict).ok();
         }
-        sleep_until(now + spacing).await;
+        if now.elapsed() < least {
+            sleep_until(now + least).await;
+        }
+        timeout_at(now + spacing, hurry.notified()).await.ok();
     }
 }
 
@@ -140,7 +164,7 @@ async fn run(
 async fn gather(queue: &mut mpsc::Receiver<Waiting>) -> Option<Vec<Waiting>> {
     let was_idle = queue.is_empty();
     let Ok(first) = timeout(TICK, queue.recv()).await else { return Some(Vec::new()) };
-    if was_idle {
+    if was_idle && !first.as_ref()?.is_express() {
         sleep(STRAGGLERS).await;
     }
     let (mut batch, mut bytes, mut rows, mut next) = (Vec::new(), 0, 0, Some(first?));
@@ -174,6 +198,7 @@ mod tests {
             edges: 0,
             rows,
             urgent: false,
+            express: false,
             bookmark: None,
             times: None,
             groups: Vec::new(),

@@ -85,6 +85,12 @@ impl Mirror {
         Some((id, self.graph(id)?))
     }
 
+    /// The name that a graph has now. It is empty while the graph is appearing or being dropped.
+    pub fn name_of(&self, id: GraphId) -> Option<String> {
+        let name = self.state().layout.names.iter().find(|it| *it.1 == id).map(|it| it.0.clone());
+        name.or_else(|| self.graph(id).map(|_| String::new()))
+    }
+
     /// The name, id and mirror of every graph, in the order of their names.
     pub fn graphs(&self) -> Vec<(String, GraphId, Self)> {
         let layout = self.state().layout.clone();

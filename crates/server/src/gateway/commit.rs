@@ -47,6 +47,7 @@ impl Gateway {
             edges: split.edges,
             rows: split.rows,
             urgent: self.traffic.is_urgent(),
+            express: super::express::is_on(),
             bookmark: name.bookmark.clone(),
             times: name.times,
             has_undated_rows: split.has_undated_rows,

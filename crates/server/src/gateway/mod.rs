@@ -24,7 +24,7 @@
 //! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), which in a large cluster go through
-//! [`relays`]. [`choice`] tells writers which gateways to use.
+//! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no other ([`express`]).
 //!
 //! A gateway keeps nothing that correctness depends on, so losing one loses no data. Its errors are
 //! exact: `Unavailable` means that no commit of this call can ever be accepted, and `WriteInDoubt` that
@@ -35,6 +35,7 @@
 mod attempt;
 mod choice;
 mod commit;
+mod express;
 mod fading;
 pub(crate) mod future;
 mod held_up;
@@ -73,7 +74,7 @@ use parking_lot::Mutex;
 use shoal_catalog::{Ack, Refusal, State, WriteId};
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_protocol::proto::WriteRequest;
-use shoal_protocol::{Error, ServerId};
+use shoal_protocol::{Error, Priority, ServerId};
 use shoal_types::{Epoch, PartitionId, Schema};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -113,6 +114,7 @@ const HOLDS_NAMES: &str =
 pub struct Gateway {
     replicas: Arc<Replicas>,
     queue: Queue,
+    express: express::Places,
     directory: Directory,
     stores: Arc<Rounds<Store>>,
     releases: Arc<Rounds<Releases>>,
@@ -142,6 +144,8 @@ pub struct Call {
     pub began: Instant,
     /// When its answer is due.
     pub deadline: Instant,
+    /// Which writes it goes ahead of.
+    pub priority: Priority,
 }
 
 impl Call {
@@ -170,6 +174,7 @@ impl Gateway {
         let traffic = Traffic::new(replicas.clone());
         Self {
             queue: Queue::default(),
+            express: express::Places::default(),
             directory: Directory::new(replicas.clone(), &traffic),
             stores: Rounds::new(replicas.clone(), &traffic),
             releases: Rounds::new(replicas.clone(), &traffic),
@@ -204,9 +209,10 @@ impl Gateway {
         call: Call,
     ) -> Result<(Ack, Option<u64>), Error> {
         let bookmark = request.bookmark.as_ref().map(|it| it.name.clone());
+        let place = self.express.enter(&request, call.priority);
         tokio::select! {
             biased;
-            outcome = self.take(request, call) => outcome,
+            outcome = express::scope(place.is_some(), self.take(request, call)) => outcome,
             never = self.keep_waiting(bookmark, call.deadline) => match never {},
         }
     }
@@ -220,10 +226,14 @@ impl Gateway {
         if request.checked_size()? <= INLINE_BYTES {
             call.limit();
         }
-        let is_urgent = request.urgent;
+        let is_urgent = match call.priority {
+            Priority::Normal => request.urgent,
+            other => other == Priority::High,
+        };
         let (mut ticket, mut job, write) = self.admit(request, call).await?;
         let servers = self.ports().state().layout.servers.len();
-        let (_under_way, name) = (self.traffic.enter(is_urgent, servers), job.name.clone());
+        let _under_way = (!express::is_on()).then(|| self.traffic.enter(is_urgent, servers));
+        let name = job.name.clone();
         let carrying = self.carry(&mut job, &mut ticket, write);
         let outcome = self.unless_committed(&name, carrying, call.deadline).await;
         ticket.end(outcome.is_ok());

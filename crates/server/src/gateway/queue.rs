@@ -5,20 +5,19 @@
 //!
 //! Each writer has a *line* of its own, and the lines are served in turn. If too many writes wait, the last of the
 //! longest line is refused. So a writer that floods the gateway delays each other by one write at a time.
-//! Priorities would be one set of lines for each, of which the highest is served and the lowest is shed first.
+//! Each priority has its own lines. The lowest are shed first, and the highest get most of the turns.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
-use shoal_protocol::{Error, Lack};
+use shoal_protocol::{Error, Lack, Priority};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::Call;
 use super::window::Window;
+use super::{Call, express};
 use crate::shortage::Shortage;
 
 /// The most that the writes at a gateway may weigh, whether they wait or are under way. A write weighs its
@@ -36,6 +35,8 @@ const TIMED_BYTES: usize = 1 << 20;
 /// If writes take this long while so many are under way, the whole cluster is short of time.
 const SLOW: Duration = Duration::from_millis(600);
 const MANY: usize = 8;
+/// Each priority leaves one turn in this many to those below it.
+const LEFT_TO_LOWER: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Queue(Mutex<Writes>);
@@ -43,12 +44,13 @@ pub(super) struct Queue(Mutex<Writes>);
 #[derive(Default)]
 struct Writes {
     /// The writes that wait, by their writers and then by their numbers. No line is empty.
-    lines: BTreeMap<u64, BTreeMap<u64, Waiter>>,
+    lines: BTreeMap<Writer, BTreeMap<u64, Waiter>>,
     waiting_weight: usize,
     under_way: BTreeMap<Key, Started>,
     started_weight: usize,
-    /// The writer whose write started last.
-    served: u64,
+    /// For each priority, the writer whose write started last, and how many writes have started.
+    served: [u64; Priority::ALL.len()],
+    starts: u64,
     arrivals: u64,
     window: Window,
     last_commit: Option<Instant>,
@@ -56,9 +58,11 @@ struct Writes {
     is_slow: bool,
 }
 
+type Writer = (Priority, u64);
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Key {
-    writer: u64,
+    writer: Writer,
     /// Writes are numbered in the order of their arrival.
     number: u64,
 }
@@ -99,10 +103,14 @@ impl Queue {
         bytes: usize,
         free_memory: u64,
     ) -> Result<Ticket<'_>, Error> {
+        let writer = (call.priority, call.writer);
+        // An express write queues only if it turns out to be large. No queued write has the number 0.
+        if express::is_on() && bytes <= LEAST_WEIGHT {
+            return Ok(Ticket { queue: self, key: Key { writer, number: 0 }, call, bytes });
+        }
         let ((_wake, mut woken), now) = (oneshot::channel(), Instant::now());
         let waiter = Waiter { weight: weight(bytes, free_memory), _wake };
-        let ticket =
-            Ticket { queue: self, key: self.0.lock().add(call.writer, waiter), call, bytes };
+        let ticket = Ticket { queue: self, key: self.0.lock().add(writer, waiter), call, bytes };
         // Even a write with very little time may wait for half of it.
         let kept = (2 * self.0.lock().window.aim()).min(call.deadline.duration_since(now) / 2);
         let give_up = call.deadline - kept;
@@ -147,7 +155,7 @@ impl Writes {
         self.last_commit.is_some_and(|at| at.elapsed() < 3 * self.window.aim())
     }
 
-    fn add(&mut self, writer: u64, waiter: Waiter) -> Key {
+    fn add(&mut self, writer: Writer, waiter: Waiter) -> Key {
         self.arrivals += 1;
         self.waiting_weight += waiter.weight;
         self.lines.entry(writer).or_default().insert(self.arrivals, waiter);
@@ -165,15 +173,20 @@ impl Writes {
 
     /// The write whose turn is next, and its weight.
     fn first(&self) -> Option<(Key, usize)> {
-        let later = self.lines.range((Excluded(self.served), Unbounded));
-        let (&writer, line) = later.chain(&self.lines).next()?;
+        let mut order = [Priority::High, Priority::Normal, Priority::Low];
+        let is_left = |&power: &u32| (self.starts + 1).is_multiple_of(LEFT_TO_LOWER.pow(power));
+        order.rotate_left((1..3).filter(is_left).count());
+        let (&writer, line) = order.into_iter().find_map(|priority| {
+            let from = |first| self.lines.range((priority, first)..=(priority, u64::MAX)).next();
+            from(self.served[priority as usize].wrapping_add(1)).or_else(|| from(0))
+        })?;
         line.first_key_value().map(|(&number, waiter)| (Key { writer, number }, waiter.weight))
     }
 
-    /// The newest write of the longest lines.
+    /// The newest write of the longest lines of the lowest priority.
     fn last(&self) -> Option<Key> {
         let ends = self.lines.iter().map(|(writer, it)| (it.len(), it.keys().next_back(), writer));
-        let (_, number, &writer) = ends.max()?;
+        let (_, number, &writer) = ends.max_by_key(|&it| (std::cmp::Reverse(it.2.0), it))?;
         Some(Key { writer, number: *number? })
     }
 
@@ -186,7 +199,8 @@ impl Writes {
             let among = self.under_way.len() + 1;
             self.under_way.insert(key, Started { weight, at: Instant::now(), among });
             self.started_weight += weight;
-            self.served = key.writer;
+            self.served[key.writer.0 as usize] = key.writer.1;
+            self.starts += 1;
         }
     }
 
@@ -245,5 +259,28 @@ impl Ticket<'_> {
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         self.queue.0.lock().leave(self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_higher_priority_gets_most_turns_but_not_all_and_the_lowest_is_shed_first() {
+        let mut writes = Writes::default();
+        let mut add = |priority| {
+            writes.add((priority, 0), Waiter { weight: MOST_WEIGHT, _wake: oneshot::channel().0 })
+        };
+        let mut running = add(Priority::Normal);
+        Priority::ALL.repeat(100).into_iter().for_each(|it| _ = add(it));
+        let mut turns = [0; 3];
+        for _ in 0..64 {
+            writes.leave(running);
+            running = *writes.under_way.keys().next().unwrap();
+            turns[running.writer.0 as usize] += 1;
+        }
+        assert_eq!(turns, [1, 7, 56]);
+        assert_eq!(writes.last().unwrap().writer.0, Priority::Low);
     }
 }

@@ -26,10 +26,12 @@ use shoal_types::GraphId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::express;
 use super::relays::{MOST_DIRECT, Parcel, Relays};
 use crate::peers::messages::{
     Addressed, Locate, LocateActive, Question, Releases, Store, Superseded,
 };
+use crate::ports::Lane;
 use crate::replicas::Replicas;
 use crate::shortage::{Declined, Problem, Shortage};
 
@@ -245,7 +247,7 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
 
     /// About when a question that is asked now will be sent.
     pub fn departure(&self) -> Instant {
-        if self.is_alone() {
+        if self.is_alone() || express::is_on() {
             Instant::now()
         } else {
             self.next.lock().departure.max(Instant::now())
@@ -274,6 +276,9 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
                     server: ports.me.server,
                     why: Shortage::Busy.into(),
                 })?);
+        }
+        if express::is_on() {
+            return Box::pin(self.replicas.ask_on(Lane::Express, graph, to, question)).await;
         }
         let is_alone = self.is_alone();
         if (is_alone && !self.traffic.is_wide.load(Ordering::Relaxed)) || bytes > SMALL_BYTES {

@@ -33,7 +33,9 @@ pub fn make(out: &Path) -> io::Result<()> {
     write(&server.join(CERTIFICATE), &certificate)?;
     write(&server.join(KEY), &key)?;
 
-    let mut tokens = String::from("# A right, and the SHA-256 of a token that has it.\n");
+    let mut tokens = String::from(
+        "# A right, the SHA-256 of a token that has it, and any limits: graph=NAME priority=normal\n",
+    );
     for right in Right::ALL {
         let token = format!("shoal-{right}-{}", hex::encode(rand::random::<[u8; 32]>()));
         let path = match right {

@@ -5,6 +5,7 @@
 //! has only their hashes. So a server's disk reveals no client's token, and the time of a look-up
 //! does not reveal how much of a guess was right.
 
+mod grant;
 mod make;
 
 use std::collections::HashMap;
@@ -19,8 +20,10 @@ use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use shoal_protocol::access::{Right, Token, ciphers};
+use shoal_protocol::reads::Pass;
 use shoal_protocol::{Dialer, Error};
 
+pub(crate) use self::grant::{Grant, parse_tokens};
 pub use self::make::make;
 use crate::StartError;
 
@@ -38,8 +41,8 @@ struct Loaded {
     tls: Arc<ServerConfig>,
     reads_tls: Arc<ServerConfig>,
     dialer: Dialer,
-    /// The right of each accepted token, by the token's [`fingerprint`].
-    rights: HashMap<String, Right>,
+    /// What each accepted token allows, by the token's [`fingerprint`].
+    rights: HashMap<String, Arc<Grant>>,
 }
 
 /// The credentials that a caller has presented.
@@ -68,7 +71,9 @@ impl Keys {
         }
         let token: Token = read(OWN_TOKEN)?.parse().map_err(|e| unusable(OWN_TOKEN, &e))?;
         let rights = parse_tokens(&read(TOKENS)?).map_err(|e| unusable(TOKENS, &e))?;
-        if rights.get(&fingerprint(token.reveal().as_bytes())) != Some(&Right::Server) {
+        if rights.get(&fingerprint(token.reveal().as_bytes())).map(|it| it.right)
+            != Some(Right::Server)
+        {
             return Err(unusable(TOKENS, &"it does not list this server's own token"));
         }
         let dialer = Dialer::secure(Some(token), &folder.join(AUTHORITY));
@@ -118,12 +123,18 @@ impl Keys {
     pub(crate) fn right_of(&self, shown: Shown) -> Option<Right> {
         let Some(keys) = &self.0 else { return Some(Right::Server) };
         let Shown::Token(token @ [_, ..]) = shown else { return None };
-        keys.rights.get(&fingerprint(token)).copied()
+        keys.rights.get(&fingerprint(token)).map(|grant| grant.right)
+    }
+
+    /// The grant of the token for which a pass to the Unix socket was given, if that is what a caller has `shown`.
+    pub(crate) fn redeem(&self, socket: Pass, shown: &[u8]) -> Option<Arc<Grant>> {
+        let mut grants = self.0.as_ref()?.rights.values();
+        grants.find(|it| socket.for_holder(it.holder).is_shown_by(shown)).cloned()
     }
 
     /// Lets a caller do what needs this right, or says why not.
-    pub(crate) fn admit(&self, shown: Shown, needed: Right) -> Result<(), Error> {
-        let Some(keys) = &self.0 else { return Ok(()) };
+    pub(crate) fn admit(&self, shown: Shown, needed: Right) -> Result<Arc<Grant>, Error> {
+        let Some(keys) = &self.0 else { return Ok(Grant::ALL.into()) };
         let why = match shown {
             Shown::InTheClear => {
                 "this cluster needs TLS and a token: give its ca.pem as tls_ca or \
@@ -136,9 +147,9 @@ impl Keys {
                 )
             }
             Shown::Token(token) => match keys.rights.get(&fingerprint(token)) {
-                Some(held) if *held >= needed => return Ok(()),
+                Some(held) if held.right >= needed => return Ok(held.clone()),
                 Some(held) => {
-                    format!("this needs the {needed} right, and the token has only {held}")
+                    format!("this needs the {needed} right, and the token has only {}", held.right)
                 }
                 None => "this cluster does not know the token: ask its operator for one".into(),
             },
@@ -150,20 +161,4 @@ impl Keys {
 /// A token's SHA-256, as `sha256sum` prints it.
 fn fingerprint(token: &[u8]) -> String {
     hex::encode(digest(&SHA256, token))
-}
-
-/// Each line is a right and a fingerprint. `#` starts a comment.
-pub(crate) fn parse_tokens(text: &str) -> Result<HashMap<String, Right>, String> {
-    let mut rights = HashMap::new();
-    for (number, line) in (1..).zip(text.lines()) {
-        let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
-        let Some(word) = words.next() else { continue };
-        let right = Right::ALL.into_iter().find(|right| right.to_string() == word);
-        let hash = words.next().filter(|hash| hex::decode_to_slice(hash, &mut [0; 32]).is_ok());
-        let (Some(right), Some(hash), None) = (right, hash, words.next()) else {
-            return Err(format!("line {number} is not a right followed by a token's SHA-256"));
-        };
-        rights.insert(hash.to_ascii_lowercase(), right);
-    }
-    Ok(rights)
 }

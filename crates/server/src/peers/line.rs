@@ -43,8 +43,7 @@ const LARGE_BYTES: usize = 8 << 20;
 
 type Answer = Result<Bytes, Declined>;
 
-/// The open lines, each opened on first use. There are two to each other server, one for writes and one
-/// for repairs: see [`Lane`].
+/// The open lines, each opened on first use. Each other server has one for each [`Lane`].
 pub(crate) struct Lines {
     mirror: Mirror,
     dialer: Dialer,
@@ -131,7 +130,7 @@ impl Lines {
         let state = self.mirror.state();
         let address = state.layout.address(to).ok_or("it is not on the roster")?;
         let channel = match lane {
-            Lane::Writes => self.dialer.channel(address),
+            Lane::Writes | Lane::Express => self.dialer.channel(address),
             Lane::Repairs => self.dialer.bulk_channel(address),
         };
         channel.map_err(|error| error.to_string())

@@ -95,6 +95,8 @@ pub trait CatalogLink: Send + Sync {
 pub enum Lane {
     /// A writer is waiting.
     Writes,
+    /// Small writes of high priority.
+    Express,
     /// A replica is catching up.
     Repairs,
 }

@@ -53,7 +53,9 @@ impl Call<'_> {
             self.stream.set_send_buffer(send_buffer_bytes(1.0 / calls as f64, calls, 0))?;
         }
         let bytes = admission::call_bytes(read, body_bytes, early.as_deref().unwrap_or_default());
-        let admitted = shared.admission.call(bytes, self.wait_limit()).await;
+        let priority = read.urgency.priority.unwrap_or_default();
+        let admitted =
+            shared.lines.enter(&shared.admission, priority, bytes, self.wait_limit()).await;
         let mut buffers = shared.take_buffers();
         let mut body = std::mem::take(&mut buffers.body);
         self.receive(&mut body, body_bytes, admitted.is_ok()).await?;
@@ -172,7 +174,7 @@ impl Call<'_> {
             local_socket,
             host_pace: self.shared.host_pace.lock().at(Instant::now()),
             is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
-            pass,
+            pass: pass.map(|it| it.for_holder(self.stream.grant.holder)),
             disk_reads: self.disk_reads,
             has_old_rows_on_disk: holdings.is_some_and(Holdings::has_old_rows_on_disk),
             is_loading_rows: holdings.is_some_and(Holdings::is_loading_rows),

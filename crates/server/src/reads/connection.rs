@@ -3,8 +3,10 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use futures::future::join;
+use shoal_protocol::Priority;
 use shoal_protocol::frames::{self, Malformed, PREFIX_BYTES};
-use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request};
+use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request, UnconfirmedMap};
 use shoal_protocol::turns::{STANDING_EVERY, Standing};
 
 use super::call::{Call, REQUEST_TIMEOUT};
@@ -18,43 +20,74 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const FIRST_REQUEST_GRACE: Duration = Duration::from_millis(500);
 const LONGEST_TURN: Duration = Duration::from_secs(20);
 
-/// Serves a client until it leaves. `new` marks the connection as idle until its first request.
-pub async fn run(shared: &Shared, mut stream: Stream, new: Idle) -> io::Result<()> {
-    let grace = tokio::time::sleep(FIRST_REQUEST_GRACE);
-    tokio::select! {
-        biased;
-        ready = tokio::time::timeout(REQUEST_TIMEOUT, stream.idle()) => ready??,
-        _ = futures::future::join(new.eviction(), grace) => return Ok(()),
-    }
-    let mut reads: u32 = 0;
+/// Serves a client in the `pool` of a priority, until it leaves. If it has another priority, that is returned.
+/// `new` marks the connection as idle until its first request.
+pub async fn run(
+    shared: &Shared,
+    stream: &mut Stream,
+    pool: Priority,
+    mut new: Option<Idle>,
+) -> io::Result<Option<Priority>> {
+    let grant = stream.grant.clone();
+    let denial = |graph| {
+        let why = grant.cover(|| shared.graphs.name_of(graph)).err()?;
+        Some(Reply::Unauthorized(why.to_string()))
+    };
+    let mut reads = u32::from(new.is_none());
     loop {
+        let patience = if new.is_some() { REQUEST_TIMEOUT } else { IDLE_TIMEOUT };
+        let new = new.take();
+        let eviction = async {
+            match new {
+                Some(new) => {
+                    drop(join(new.eviction(), tokio::time::sleep(FIRST_REQUEST_GRACE)).await)
+                }
+                None => drop(shared.connections.idle(reads).eviction().await),
+            }
+        };
+        tokio::select! {
+            biased;
+            ready = tokio::time::timeout(patience, stream.idle()) => ready??,
+            () = eviction => return Ok(None),
+        }
         let until = Instant::now() + REQUEST_TIMEOUT;
-        let (request, body_bytes, reserved) = receive(shared, &mut stream, until).await?;
+        let (request, body_bytes, reserved) = receive(shared, stream, until).await?;
         match request {
-            Request::Read(read) => {
-                Call::new(shared, &mut stream, &read).answer(body_bytes).await?;
+            Request::Read(mut read) => {
+                let priority = grant.priority(read.urgency.priority);
+                read.urgency.priority = Some(priority);
+                let mut call = Call::new(shared, stream, &read);
+                if let Some(denial) = denial(read.graph) {
+                    call.receive(&mut Vec::new(), body_bytes, false).await?;
+                    drop(call);
+                    return send(stream, &denial, until).await.map(|()| None);
+                }
+                call.answer(body_bytes).await?;
+                if priority != pool {
+                    return Ok(Some(priority));
+                }
                 reads = reads.saturating_add(1);
             }
             _ if body_bytes > 0 => return Err(Malformed("a needless body").into()),
             Request::Map(name, history) => {
                 let reply = shared.graphs.find_map(&name, history).await;
-                send(&mut stream, &reply, until).await?;
+                let denial = match &reply {
+                    Reply::Map(map) | Reply::Unconfirmed(UnconfirmedMap { map, .. }) => {
+                        map.schema.as_ref().and_then(|schema| denial(schema.graph))
+                    }
+                    _ => None,
+                };
+                send(stream, &denial.unwrap_or(reply), until).await?;
             }
-            Request::Turn { timeout } => {
+            Request::Turn { timeout, priority } => {
                 drop(reserved);
                 return tokio::select! {
                     biased;
-                    ended = give_turn(shared, &mut stream, timeout) => ended,
-                    _ = shared.connections.idle(reads.max(1)).eviction() => Ok(()),
+                    ended = give_turn(shared, stream, timeout, grant.priority(priority)) => ended.map(|()| None),
+                    _ = shared.connections.idle(reads.max(1)).eviction() => Ok(None),
                 };
             }
             Request::EndTurn(_) => return Err(Malformed("the end of no turn").into()),
-        }
-        drop(reserved);
-        tokio::select! {
-            biased;
-            ready = tokio::time::timeout(IDLE_TIMEOUT, stream.idle()) => ready??,
-            _ = shared.connections.idle(reads).eviction() => return Ok(()),
         }
     }
 }
@@ -75,8 +108,13 @@ async fn receive<'a>(
 }
 
 /// Queues a batch that has this timeout, and keeps its turn until it ends.
-async fn give_turn(shared: &Shared, stream: &mut Stream, timeout: Duration) -> io::Result<()> {
-    let mut ticket = shared.turns.ask();
+async fn give_turn(
+    shared: &Shared,
+    stream: &mut Stream,
+    timeout: Duration,
+    priority: Priority,
+) -> io::Result<()> {
+    let mut ticket = shared.turns.ask(priority);
     loop {
         if stream.is_closed() {
             return Ok(());

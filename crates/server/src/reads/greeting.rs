@@ -17,12 +17,16 @@ use tokio::io::unix::AsyncFd;
 
 use super::socket::{Descriptor, Socket};
 use super::stream::Transport;
-use crate::keys::{Keys, Shown};
+use crate::keys::{Grant, Keys, Shown};
 use crate::rooms::STRANGER_BYTES;
 
 /// Checks a client's version and token, and returns its connection if it may read. The
 /// `pass` of a Unix socket does as well as a token. The caller limits how long this takes.
-pub async fn greet(keys: &Keys, pass: Option<Pass>, mut socket: Socket) -> io::Result<Transport> {
+pub async fn greet(
+    keys: &Keys,
+    pass: Option<Pass>,
+    mut socket: Socket,
+) -> io::Result<(Transport, Arc<Grant>)> {
     socket.allow(Some(STRANGER_BYTES));
     let (watched, mut is_private) = (socket.watched()?, socket.is_local());
     let mut stranger = Stranger { watched, transport: Transport::Plain(socket) };
@@ -45,14 +49,17 @@ pub async fn greet(keys: &Keys, pass: Option<Pass>, mut socket: Socket) -> io::R
     let mut token = vec![0; stranger.byte().await?.into()];
     stranger.read_exact(&mut token).await?;
     let shown = if is_private { Shown::Token(&token) } else { Shown::InTheClear };
-    let has_pass = pass.is_some_and(|pass| pass.is_shown_by(&token));
-    if !has_pass && let Err(why) = keys.admit(shown, Right::Read) {
-        let mut frame = Vec::new();
-        frames::put(&mut frame, &Reply::Unauthorized(why.to_string()), |_| ());
-        return stranger.refuse(&frame).await;
-    }
+    let redeemed = pass.and_then(|pass| keys.redeem(pass, &token));
+    let grant = match redeemed.map_or_else(|| keys.admit(shown, Right::Read), Ok) {
+        Ok(grant) => grant,
+        Err(why) => {
+            let mut frame = Vec::new();
+            frames::put(&mut frame, &Reply::Unauthorized(why.to_string()), |_| ());
+            return stranger.refuse(&frame).await;
+        }
+    };
     stranger.transport.socket_mut().allow(None);
-    Ok(stranger.transport)
+    Ok((stranger.transport, grant))
 }
 
 struct Stranger {

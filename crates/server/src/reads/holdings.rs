@@ -30,6 +30,10 @@ pub trait Graphs: Send + Sync + 'static {
     /// Refuses a reader that has `seen` an epoch which the graph has lost, or may have lost. It waits no
     /// later than `until` to find out.
     async fn check_seen(&self, graph: GraphId, seen: Mark, until: Instant) -> Result<(), Refusal>;
+    /// The name that a graph has now, if the server has that graph.
+    fn name_of(&self, _: GraphId) -> Option<String> {
+        Some(String::new())
+    }
     /// Whether it refuses reads of the live graph, because the cluster has two histories.
     fn is_stopped(&self) -> bool {
         false

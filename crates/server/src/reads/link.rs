@@ -67,7 +67,7 @@ mod tests {
     fn buffers(calls: [(u64, usize); 2]) -> [usize; 2] {
         let (link, now) = (Link::default(), Instant::now());
         let join = |(age, bytes)| {
-            let urgency = Urgency { age: Duration::from_millis(age), pace: None };
+            let urgency = Urgency { age: Duration::from_millis(age), ..Urgency::default() };
             let mut share = link.join(urgency, bytes, now - REVIEW_EVERY);
             share.review(now - REVIEW_EVERY);
             share

@@ -1,7 +1,7 @@
 //! Answers the calls that make batches.
 //!
 //! A connection opens with a [`greeting`], which shows its token. From then on it is a task on a small
-//! [`pool`] of threads, which have a lower priority than those that handle writes and heartbeats. The
+//! [`pool`] of threads. Each priority has its own pool, so the kernel lets a scorer's call interrupt a trainer's. The
 //! task reads a request and waits until there is memory for it
 //! ([`admission`]). It then samples or gathers one [`chunk`] of nodes after another, and sends each
 //! while its bytes are still in the CPU cache. When it has to wait, it gives up its thread unless the
@@ -22,6 +22,7 @@ mod destinations;
 mod gauge;
 mod greeting;
 mod holdings;
+mod lines;
 mod link;
 mod local_socket;
 mod piece;
@@ -32,26 +33,33 @@ mod socket;
 mod stream;
 mod turns;
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_protocol::Priority;
 
 use self::admission::Admission;
 use self::connections::Connections;
 pub use self::holdings::{At, Graphs, Holdings};
 use self::pool::Pool;
 use self::shared::Shared;
-use self::stream::Stream;
+use self::stream::{Stream, Transport};
 use crate::budget::Budget;
-use crate::keys::Keys;
+use crate::keys::{Grant, Keys};
 use crate::rooms::{Kind, Place, Room};
 
 /// Serves readers' connections, for as long as the process lives.
 #[derive(Clone)]
 pub struct Reads {
     shared: Arc<Shared>,
-    pool: Arc<Pool>,
+    /// The pool of each priority that has been asked for, and the runtime whose timers they use.
+    pools: Arc<Mutex<BTreeMap<Priority, Arc<Pool>>>>,
+    timers: tokio::runtime::Handle,
     /// The strangers that did not come through the server's port.
     strangers: Arc<Room>,
 }
@@ -77,6 +85,7 @@ impl Reads {
             keys,
             admission: Admission::new(budget, memory_bytes),
             connections: Connections::new(memory_bytes),
+            lines: lines::Lines::new(memory_bytes),
             calls: Default::default(),
             turns: Default::default(),
             link: Default::default(),
@@ -87,7 +96,9 @@ impl Reads {
             idle_buffers: Default::default(),
         });
         let strangers = Room::new(Kind::LocalStrangers, memory_bytes);
-        let reads = Self { shared, pool: Pool::start(timers.handle().clone())?, strangers };
+        let reads =
+            Self { shared, pools: Arc::default(), timers: timers.handle().clone(), strangers };
+        reads.pool(Priority::Normal)?;
         timers.spawn(local_socket::serve(reads.clone(), local_socket::open(&reads.shared)));
         let shared = reads.shared.clone();
         timers.spawn(async move { destinations::sweep(&shared.destinations).await });
@@ -115,19 +126,54 @@ impl Reads {
         let shared = self.shared.clone();
         let socket = socket::Socket::new(socket, is_local.then(|| shared.closer.clone()))?;
         let pass = shared.local_socket.lock().filter(|_| is_local).map(|(_, pass)| pass);
-        let transport = place.on_probation(greeting::greet(&shared.keys, pass, socket)).await??;
+        let (transport, grant) =
+            place.on_probation(greeting::greet(&shared.keys, pass, socket)).await??;
         let counted = tokio::select! {
             counted = shared.connections.admit(is_local) => counted,
             () = place.must_close() => return Err(io::Error::other("too many readers are connected")),
         };
         // It can be closed from now on, so that no working client is closed while it waits for a thread.
-        let idle = shared.connections.idle(0);
-        self.pool.spawn(transport.socket().descriptor().clone(), |watch| async move {
-            let _counted = counted;
-            if let Err(error) = connection::run(&shared, Stream::new(watch, transport), idle).await
-            {
-                tracing::debug!(%error, "a reader's connection ended");
+        let new = shared.connections.idle(0);
+        self.attend(Priority::Normal, (transport, grant), Some(new), counted)
+    }
+
+    /// Serves a connection in the pool of a priority, and passes it on if its client turns out to have another.
+    #[expect(
+        clippy::only_used_in_recursion,
+        reason = "`counted` is held until the connection ends"
+    )]
+    fn attend(
+        &self,
+        priority: Priority,
+        (transport, grant): (Transport, Arc<Grant>),
+        new: Option<connections::Idle>,
+        counted: impl Send + 'static,
+    ) -> io::Result<()> {
+        let (reads, socket) = (self.clone(), transport.socket().descriptor().clone());
+        if priority == Priority::High {
+            shoal_protocol::put_first(&socket);
+        }
+        // Under a limit on threads, the pool that exists serves everybody.
+        let pool = self.pool(priority).or_else(|_| self.pool(Priority::Normal))?;
+        pool.spawn(socket, |watch| async move {
+            let mut stream = Stream::new(watch, transport, grant.clone());
+            match connection::run(&reads.shared, &mut stream, priority, new).await {
+                Ok(None) => {}
+                Ok(Some(own)) => {
+                    // A new pool's threads must not inherit this one's nice value.
+                    let (timers, transport) = (reads.timers.clone(), stream.into_transport());
+                    timers
+                        .spawn(async move { reads.attend(own, (transport, grant), None, counted) });
+                }
+                Err(error) => tracing::debug!(%error, "a reader's connection ended"),
             }
+        })
+    }
+
+    fn pool(&self, priority: Priority) -> io::Result<Arc<Pool>> {
+        Ok(match self.pools.lock().entry(priority) {
+            Entry::Occupied(pool) => pool.get().clone(),
+            Entry::Vacant(none) => none.insert(Pool::start(self.timers.clone(), priority)?).clone(),
         })
     }
 }

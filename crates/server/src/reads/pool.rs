@@ -1,4 +1,4 @@
-//! The threads that answer reads.
+//! The threads that answer the reads of one priority.
 //!
 //! Every connection is a task, and a few threads take turns at all of them. The idle threads all wait
 //! on one `epoll`, so a request wakes exactly one, which answers it without handing it to another. A
@@ -29,6 +29,7 @@ use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
+use shoal_protocol::Priority;
 use slab::Slab;
 
 use super::socket::Descriptor;
@@ -73,6 +74,7 @@ pub struct Pool {
     /// The runtime whose timers the tasks use.
     timers: tokio::runtime::Handle,
     cores: usize,
+    priority: Priority,
 }
 
 #[derive(Default)]
@@ -107,14 +109,14 @@ impl Queue {
 }
 
 impl Pool {
-    pub fn start(timers: tokio::runtime::Handle) -> io::Result<Arc<Self>> {
+    pub fn start(timers: tokio::runtime::Handle, priority: Priority) -> io::Result<Arc<Self>> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let wake_up = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         epoll::add(&epoll, &wake_up, EventData::new_u64(WAKE_UP), EventFlags::IN | EventFlags::ET)?;
         let queue = Mutex::new(Queue { threads: FIRST_THREADS, ..Queue::default() });
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let waiting = Mutex::default();
-        let pool = Arc::new(Self { epoll, wake_up, queue, waiting, timers, cores });
+        let pool = Arc::new(Self { epoll, wake_up, queue, waiting, timers, cores, priority });
         for _ in 0..FIRST_THREADS {
             pool.add_thread()?;
         }
@@ -170,7 +172,7 @@ impl Pool {
     fn add_thread(self: &Arc<Self>) -> io::Result<()> {
         let pool = self.clone();
         let work = move || {
-            priority::lower(priority::READS);
+            priority::serve(pool.priority);
             let (_timers, observer) = (pool.timers.enter(), pool.clone());
             shoal_graph::observe_disk_waits(Box::new(move |begins| observer.note_disk(begins)));
             while !pool.retire() {
@@ -179,7 +181,8 @@ impl Pool {
                 }
             }
         };
-        std::thread::Builder::new().name("shoal-read".into()).spawn(work).map(drop)
+        let name = ["shoal-read-low", "shoal-read", "shoal-read-high"][self.priority as usize];
+        std::thread::Builder::new().name(name.into()).spawn(work).map(drop)
     }
 
     /// Notes that the calling thread begins or ends a wait for the disk.
@@ -332,6 +335,8 @@ impl Watch {
 impl Drop for Watch {
     fn drop(&mut self) {
         self.set_regular(false);
+        // The socket may live on in another pool.
+        epoll::delete(&self.pool.epoll, &self.socket).ok();
         self.pool.queue.lock().connections -= 1;
         let _dropped_after_unlocking = self.pool.waiting.lock().remove(self.key);
     }

@@ -13,6 +13,7 @@ use super::connections::Connections;
 use super::destinations::Destinations;
 use super::gauge::Gauge;
 use super::holdings::Graphs;
+use super::lines::Lines;
 use super::link::Link;
 use super::turns::Turns;
 use crate::keys::Keys;
@@ -26,6 +27,7 @@ pub struct Shared {
     pub keys: Keys,
     pub admission: Admission,
     pub connections: Arc<Connections>,
+    pub lines: Lines,
     /// The calls that are running or waiting for their turn.
     pub calls: Gauge,
     pub turns: Turns,

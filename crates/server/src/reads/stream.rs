@@ -5,6 +5,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::event::epoll::EventFlags;
@@ -14,9 +15,12 @@ use shoal_protocol::tls::TlsStream;
 
 use super::pool::{TIME_SLICE, Watch};
 use super::socket::Socket;
+use crate::keys::Grant;
 
 pub struct Stream {
     pub watch: Watch,
+    /// What the client's token allows.
+    pub grant: Arc<Grant>,
     transport: Transport,
     /// When the task last gave up its thread here.
     slice_began: Instant,
@@ -71,8 +75,13 @@ impl Transport {
 }
 
 impl Stream {
-    pub fn new(watch: Watch, transport: Transport) -> Self {
-        Self { watch, transport, slice_began: Instant::now() }
+    pub fn new(watch: Watch, transport: Transport, grant: Arc<Grant>) -> Self {
+        Self { watch, grant, transport, slice_began: Instant::now() }
+    }
+
+    /// Leaves the pool.
+    pub fn into_transport(self) -> Transport {
+        self.transport
     }
 
     /// Whether the client is on this host, so that no network carries what is sent.

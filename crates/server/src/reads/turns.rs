@@ -1,4 +1,5 @@
-//! Gives large batches their [turns](shoal_protocol::turns), in the order in which they asked.
+//! Gives large batches their [turns](shoal_protocol::turns), in the order in which they asked. A batch of a lower
+//! priority counts as having asked later, so it is overtaken, but not for ever.
 //!
 //! A batch's work is spread over the whole cluster, so a server cannot tell from its own load how many
 //! turns to give. It learns that from the batches' verdicts, as TCP learns its window.
@@ -9,11 +10,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use shoal_protocol::Priority;
 use shoal_protocol::turns::{STANDING_EVERY, Standing, Verdict};
 use tokio::sync::Notify;
 
 /// The limit is learned anew after this long without a turn, since the next job may have larger batches.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+/// How much later a batch counts as having asked, for each priority above its own.
+const HANDICAP: Duration = Duration::from_secs(10);
 
 pub struct Turns(Mutex<Queue>);
 
@@ -22,8 +26,8 @@ struct Queue {
     limit: f32,
     first_limit: f32,
     held: usize,
-    /// Those who wait, by the number of their ticket.
-    waiting: BTreeMap<u64, Arc<Notify>>,
+    /// Those who wait, by when they count as having asked, and the number of their ticket.
+    waiting: BTreeMap<(Instant, u64), Arc<Notify>>,
     tickets: u64,
     delivered: u64,
     last_moved: Instant,
@@ -32,7 +36,7 @@ struct Queue {
 /// A place in the queue, and then a turn, until it is dropped.
 pub struct Ticket<'a> {
     turns: &'a Turns,
-    number: u64,
+    number: (Instant, u64),
     given: Arc<Notify>,
     /// How many batches had been delivered at the last standing.
     delivered: u64,
@@ -67,13 +71,14 @@ impl Turns {
         }
     }
 
-    pub fn ask(&self) -> Ticket<'_> {
+    pub fn ask(&self, priority: Priority) -> Ticket<'_> {
         let (mut queue, given) = (self.0.lock(), Arc::<Notify>::default());
         if queue.held == 0 && queue.last_moved.elapsed() > FORGOTTEN_AFTER {
             queue.limit = queue.first_limit;
         }
         queue.tickets += 1;
-        let number = queue.tickets;
+        let above = Priority::High as u32 - priority as u32;
+        let number = (Instant::now() + HANDICAP * above, queue.tickets);
         queue.waiting.insert(number, given.clone());
         queue.give();
         Ticket { turns: self, number, given, delivered: queue.delivered }
@@ -143,7 +148,7 @@ mod tests {
     #[test]
     fn turns_go_in_order_and_pass_over_those_who_leave() {
         let turns = Turns::new(1);
-        let [first, second, mut third, mut fourth] = [(); 4].map(|()| turns.ask());
+        let [first, second, mut third, mut fourth] = [(); 4].map(|()| turns.ask(Priority::Normal));
         drop(second);
         assert_eq!(third.standing(), Standing::Queued { is_moving: false });
         first.end(Verdict::Slow);
@@ -152,9 +157,21 @@ mod tests {
     }
 
     #[test]
+    fn a_higher_priority_overtakes() {
+        let turns = Turns::new(1);
+        let first = turns.ask(Priority::Normal);
+        let mut tickets = Priority::ALL.map(|priority| turns.ask(priority));
+        drop(first);
+        assert_eq!(
+            tickets.each_mut().map(|it| it.standing() == Standing::Given),
+            [false, false, true]
+        );
+    }
+
+    #[test]
     fn the_limit_follows_the_verdicts_and_never_reaches_zero() {
         let turns = Turns::new(2);
-        let mut tickets = VecDeque::from_iter((0..200).map(|_| turns.ask()));
+        let mut tickets = VecDeque::from_iter((0..200).map(|_| turns.ask(Priority::Normal)));
         let mut given_after = |verdict| {
             tickets.drain(..40).for_each(|ticket| ticket.end(verdict));
             tickets.iter_mut().map(Ticket::standing).filter(|&it| it == Standing::Given).count()

@@ -42,13 +42,24 @@ impl Replicas {
         to: ServerId,
         question: Q,
     ) -> Result<Q::Answer, Problem> {
+        self.ask_on(Q::LANE, graph, to, question).await
+    }
+
+    /// As [`Replicas::ask`], on another lane than the question's own.
+    pub(crate) async fn ask_on<Q: Question>(
+        &self,
+        lane: crate::ports::Lane,
+        graph: GraphId,
+        to: ServerId,
+        question: Q,
+    ) -> Result<Q::Answer, Problem> {
         let question = Addressed { graph, to, request: question.into() };
         let answer = if to == self.ports.me.server {
             self.dispatch(question).await
         } else {
             let message = question.encode();
             drop(question);
-            self.ports.peers.call(to, Q::LANE, message).await
+            self.ports.peers.call(to, lane, message).await
         };
         self.read_answer::<Q>(to, answer)
     }

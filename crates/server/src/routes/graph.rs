@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
 
-use super::{deadline, features};
+use super::{deadline, features, grant_of};
 use crate::catalog::ProposeError;
 use crate::gateway::future::refuse_future;
 use crate::meters::METERS;
@@ -39,7 +39,7 @@ const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(30);
 fn guard_proof(request: &Request<WriteRequest>) -> Result<(), Error> {
     match request.get_ref().bookmark.as_ref().map(|it| &it.name) {
         Some(name)
-            if is_for_operators(name) && request.extensions().get() < Some(&Right::Admin) =>
+            if is_for_operators(name) && grant_of(request.extensions()).right < Right::Admin =>
         {
             Err(Error::Unauthorized(format!(
                 "swaps rely on the bookmark {name:?}, so moving it needs the admin right"
@@ -54,7 +54,7 @@ impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
         guard_proof(&request)?;
         let (graph, deadline) = self.target(&request).await?;
-        let call = super::writes::call_of(&request, deadline);
+        let call = super::writes::call_of(&request, deadline)?;
         let (began, write) = (Instant::now(), request.into_inner());
         let (edges, _) = write.counts();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
@@ -406,7 +406,9 @@ impl Server {
     /// The graph that a call is about, and the call's deadline, which includes the time to find it.
     async fn target<T>(&self, request: &Request<T>) -> Result<(GraphId, Instant), Error> {
         let deadline = deadline(request);
-        Ok((self.meant_graph(request.metadata(), deadline).await?, deadline))
+        let graph = self.meant_graph(request.metadata(), deadline).await?;
+        grant_of(request.extensions()).cover(|| self.mirror.name_of(graph))?;
+        Ok((graph, deadline))
     }
 
     /// The graph that a call is about. It refuses a client of another graph or history, such as one

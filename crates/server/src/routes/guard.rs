@@ -49,12 +49,8 @@ pub(super) async fn guard(
     mut request: Request,
     next: Next,
 ) -> Response {
-    // A connection may carry several tokens, so a route that needs more for some requests is told each one's right.
-    if let Some(right) = guard.keys.right_of(caller.shown(request.headers())) {
-        request.extensions_mut().insert(right);
-    }
     let is_grpc = request.uri().path().starts_with("/shoal.");
-    let checked = guard.check(&caller, &request, is_grpc);
+    let checked = guard.check(&caller, &mut request, is_grpc);
     let Some((right, place)) = caller.admission() else {
         // A stranger's limits are those of its connection.
         return match checked {
@@ -110,11 +106,12 @@ impl Guard {
         }
     }
 
-    /// The route of a request that may be answered, or else the answer that refuses it.
+    /// The route of a request that may be answered, or else the answer that refuses it. It adds the
+    /// caller's [`Grant`](crate::keys::Grant) to the request.
     fn check(
         &self,
         caller: &Caller,
-        request: &Request,
+        request: &mut Request,
         is_grpc: bool,
     ) -> Result<&'static Route, Box<Response>> {
         let refuse =
@@ -134,7 +131,7 @@ impl Guard {
         let route = table::find(path);
         if let Some(needed) = route.map_or(Some(Right::Server), |route| route.right) {
             match self.keys.admit(caller.shown(request.headers()), needed) {
-                Ok(()) => {}
+                Ok(grant) => drop(request.extensions_mut().insert(grant)),
                 Err(error) if is_grpc => return Err(Status::from(error).into_http().into()),
                 Err(error) => return Err(refuse(StatusCode::UNAUTHORIZED, &error.to_string())),
             }
@@ -205,6 +202,10 @@ async fn answer_small(
     };
     let (body, _turn) =
         timeout_at(deadline_of(&head.headers), ready).await.map_err(|_| busy())??;
+    // A list is also held as it is decoded, where a name of one byte takes many.
+    let _list = (body.len() > MAX_SMALL_BYTES)
+        .then(|| place.charge(16 * body.len()).ok_or_else(busy))
+        .transpose()?;
     counted(next.run(Request::from_parts(head, body.into())).await, place).await
 }
 

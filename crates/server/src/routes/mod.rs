@@ -21,12 +21,13 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
+use axum::http::{Extensions, HeaderMap};
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::get;
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+use shoal_protocol::priority::{PRIORITY_HEADER, Priority};
 use shoal_protocol::proto::admin_server::AdminServer;
 use shoal_protocol::proto::backup_server::BackupServer;
 use shoal_protocol::proto::catalog_server::CatalogServer;
@@ -38,7 +39,7 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use crate::catalog::wire;
-use crate::keys::Keys;
+use crate::keys::{Grant, Keys};
 use crate::server::Server;
 use crate::serving::Serving;
 
@@ -98,6 +99,18 @@ struct Deadline(Instant);
 pub(crate) fn deadline<T>(request: &tonic::Request<T>) -> Instant {
     let known = request.extensions().get::<Deadline>();
     known.map_or_else(|| deadline_of(request.metadata().as_ref()), |&Deadline(at)| at)
+}
+
+/// What the token of a call allows.
+fn grant_of(extensions: &Extensions) -> &Grant {
+    extensions.get::<Arc<Grant>>().expect("the guard has checked every call that needs a right")
+}
+
+/// The priority that a call gets.
+fn priority_of<T>(request: &tonic::Request<T>) -> Result<Priority, Error> {
+    let asked = request.metadata().get(PRIORITY_HEADER);
+    let asked = asked.map(|it| it.to_str().unwrap_or_default().parse()).transpose()?;
+    Ok(grant_of(request.extensions()).priority(asked))
 }
 
 fn deadline_of(headers: &HeaderMap) -> Instant {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
+use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
 use http_body_util::BodyExt;
@@ -16,7 +17,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 
-use super::{Deadline, deadline_of, given_patience, table};
+use super::{Deadline, deadline_of, given_patience, grant_of, priority_of, table};
 use crate::budget::intake::{Announced, Intake};
 use crate::caller::Caller;
 use crate::gateway::{Call, Counts, Outline, Place};
@@ -35,10 +36,10 @@ struct Origin {
 }
 
 /// What the gateway is told of the call that has brought a write.
-pub(super) fn call_of<T>(request: &tonic::Request<T>, deadline: Instant) -> Call {
+pub(super) fn call_of<T>(request: &tonic::Request<T>, deadline: Instant) -> Result<Call, Error> {
     let unknown = Origin { writer: 0, began: Instant::now() };
     let Origin { writer, began } = *request.extensions().get().unwrap_or(&unknown);
-    Call { writer, began, deadline }
+    Ok(Call { writer, began, deadline, priority: priority_of(request)? })
 }
 
 /// The turn of a write of this length.
@@ -78,7 +79,7 @@ pub(super) async fn admit(
     if given_patience(&head.headers).is_some() {
         head.extensions.insert(Deadline(deadline));
     }
-    let (body, turn) = match admitted(&server, &head.headers, Body::new(body), deadline).await {
+    let (body, turn) = match admitted(&server, &head, Body::new(body), deadline).await {
         Ok(admitted) => admitted,
         Err(refusal) => return refusal.into_http(),
     };
@@ -106,7 +107,7 @@ pub(super) async fn admit(
 
 async fn admitted(
     server: &Server,
-    headers: &HeaderMap,
+    Parts { headers, extensions, .. }: &Parts,
     body: Body,
     deadline: Instant,
 ) -> Result<(Body, Option<Turn>), Status> {
@@ -119,7 +120,9 @@ async fn admitted(
     };
     let hosted = async || {
         let headers = MetadataMap::from_headers(headers.clone());
-        serving.graphs.wait_for(server.meant_graph(&headers, deadline).await?, deadline).await
+        let graph = server.meant_graph(&headers, deadline).await?;
+        grant_of(extensions).cover(|| server.mirror.name_of(graph))?;
+        serving.graphs.wait_for(graph, deadline).await
     };
     let Some(mut write) = Announced::read(body).await? else { return Ok((Body::empty(), None)) };
     let intake = &serving.intake;

@@ -57,7 +57,12 @@ impl World {
             return Err(Error::unavailable("the connection was refused"));
         };
         let (request, deadline) = (write.clone(), Instant::now() + timeout);
-        let call = shoal_server::gateway::Call { writer, began: Instant::now(), deadline };
+        let call = shoal_server::gateway::Call {
+            writer,
+            began: Instant::now(),
+            deadline,
+            priority: Default::default(),
+        };
         let answer = process.spawn(async move { started.gateway.write(request, call).await });
         let cause = "the connection was reset".to_owned();
         let answer =

@@ -100,7 +100,12 @@ fn a_write_whose_caller_leaves_while_it_waits_is_never_begun() {
             let (gateway, write) =
                 (world.started(0).unwrap().gateway, world.compose(&[(3, 4)], &[]));
             let (began, asked) = (Instant::now(), world.network.lock().questions);
-            let call = shoal_server::gateway::Call { writer: 1, began, deadline: began + TIMEOUT };
+            let call = shoal_server::gateway::Call {
+                writer: 1,
+                began,
+                deadline: began + TIMEOUT,
+                priority: Default::default(),
+            };
             timeout(SECOND / 4, gateway.write(write.clone(), call)).await.unwrap_err();
             assert_eq!(world.network.lock().questions, asked);
             assert!(

@@ -6,6 +6,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use shoal_protocol::Priority;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Reply, Report, Request, Work};
 use shoal_protocol::urgency::Urgency;
@@ -24,6 +25,8 @@ const READS_A_TURN: usize = 64;
 /// comes on a connection that had been idle, the call is sent again on a new one. That happens after the
 /// read's time divided by the first of these, or after the second if that is sooner.
 const REDIAL_AFTER: (u32, Duration) = (3, Duration::from_secs(1));
+
+const SMALL_CALL_NODES: usize = 4096;
 
 /// The I/O of one call in flight.
 pub(super) struct Call<'a> {
@@ -65,13 +68,16 @@ impl Session<'_> {
         // A server that is short of descriptors closes a connection that brings several. The next one brings only one.
         let arrays = task.arrays().take(if call.lease.reused { usize::MAX } else { 1 });
         let link = call.lease.open(&self.map, &self.cluster.dialer)?;
+        if self.cluster.options.priority == Priority::High {
+            link.put_first();
+        }
         let with_nodes = || asks.iter().filter(|ask| !ask.nodes.is_empty());
         call.arrays = link.attach(arrays.filter(|_| with_nodes().count() > 0));
         call.work = if call.arrays > 0 { Work::RowsInPlace } else { task.work };
         let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
         let pace = lock(&self.process.health).pace();
-        head.urgency = Urgency { age: self.deadline.began.elapsed(), pace };
         head.per_node = task.per_node_in(asks, link.takes_tables);
+        head.urgency = Urgency { age: self.deadline.began.elapsed(), pace, ..head.urgency };
         head.dtype = self.focus.dtype;
         head.sections = match task.sections {
             [] => vec![(self.table, call.work)],
@@ -203,9 +209,16 @@ impl Session<'_> {
     }
 
     /// A call is cancelled by closing its connection, unless its request has yet to leave.
+    ///
+    /// A small call of high priority is left to end. A new connection would first wait among the trainers', and so its
+    /// call would be late and cancelled too.
     pub(super) fn cancel(&mut self, mut call: Call) {
+        let nodes: usize = call.asks.iter().map(|ask| ask.nodes.len()).sum();
+        let is_small = nodes <= SMALL_CALL_NODES && call.work != Work::RowsInPlace;
         if call.lease.link.as_mut().is_some_and(|link| link.withdraw()) {
             call.lease.give_back();
+        } else if is_small && self.cluster.options.priority == Priority::High {
+            call.lease.set_aside();
         } else {
             self.abandon(&mut call);
         }
