@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+const LINE_BYTES: usize = 64;
+
 /// The bytes of each number.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Width(usize);
@@ -96,6 +98,8 @@ impl Inbox {
     pub fn take(&mut self, sender: usize) -> Option<u64> {
         let (bytes, taken) = &mut self.queues[sender];
         let at = std::mem::replace(taken, *taken + self.width.0);
+        // There are too many queues for the processor to see that each is read in order.
+        shoal_memory::prefetch(bytes.as_ptr().wrapping_add(at + LINE_BYTES));
         (at < bytes.len()).then(|| self.width.read(bytes, at))
     }
 }

@@ -19,6 +19,8 @@ pub(crate) struct KeySorter<'a> {
 }
 
 impl<'a> KeySorter<'a> {
+    pub const BATCH: usize = 512;
+
     pub fn new(task: &'a Task<'a>, expected: u64) -> Self {
         let most = task.buffer_bytes / size_of::<u128>() / 4 * 3;
         let keys = Vec::with_capacity(most.min(2 * expected as usize));
@@ -37,17 +39,21 @@ impl<'a> KeySorter<'a> {
         self.runs.add(self.keys.drain(..).map(u128::to_be_bytes))
     }
 
-    /// Hands over the keys in ascending order.
-    pub fn drain(mut self, mut each: impl FnMut(u128)) -> Result<()> {
+    /// Hands over the keys in ascending order, up to [`KeySorter::BATCH`] at a time.
+    pub fn drain(mut self, mut each: impl FnMut(&[u128])) -> Result<()> {
         if self.runs.is_empty() {
             self.keys.sort_unstable();
-            self.keys.into_iter().for_each(each);
-            return Ok(());
+        } else {
+            self.spill()?;
         }
-        self.spill()?;
         while let Some(key) = self.runs.next_if(&[])?.and_then(<[u8]>::first_chunk) {
-            each(u128::from_be_bytes(*key));
+            self.keys.push(u128::from_be_bytes(*key));
+            if self.keys.len() == Self::BATCH {
+                each(&self.keys);
+                self.keys.clear();
+            }
         }
+        self.keys.chunks(Self::BATCH).for_each(each);
         Ok(())
     }
 }

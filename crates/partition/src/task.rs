@@ -134,17 +134,52 @@ impl<'a> Task<'a> {
 
     /// A bucket of the file that an earlier task with this number wrote.
     pub fn load(&self, set: Set, bucket: usize) -> Result<Vec<u8>> {
+        self.load_with(set, bucket, Vec::extend_from_slice)
+    }
+
+    /// As [`Task::load`], for a bucket of numbers that were [put](Writer::put) there.
+    pub fn load_numbers<T: FromBytes>(&self, set: Set, bucket: usize) -> Result<Vec<T>> {
+        self.load_with(set, bucket, |all, frame| all.extend(records::<T>(frame)))
+    }
+
+    fn load_with<T>(
+        &self,
+        set: Set,
+        bucket: usize,
+        extend: impl Fn(&mut Vec<T>, &[u8]),
+    ) -> Result<Vec<T>> {
         let mut all = Vec::new();
-        self.gather(set, self.number..self.number + 1, bucket, |_, frame| {
-            all.extend_from_slice(frame);
+        let mut add = |frame: &[u8], bytes_left: u64| {
+            all.reserve((frame.len() + bytes_left as usize) / size_of::<T>());
+            extend(&mut all, frame);
             Ok(())
-        })?;
+        };
+        let (set, bucket) = (set.name(), bucket as u32);
+        match self.peers.filter(|it| !it.is_here(self.number)) {
+            Some(peers) => {
+                peers.fetch(&set, &[self.number], bucket, &mut |_, frame| add(frame, 0))?
+            }
+            None => self.read_here(&set, (self.number, bucket), &mut Vec::new(), add)?,
+        }
         Ok(all)
     }
 
-    /// As [`Task::load`], for a bucket of numbers.
-    pub fn load_numbers<T: FromBytes>(&self, set: Set, bucket: usize) -> Result<Vec<T>> {
-        Ok(records(&self.load(set, bucket)?).collect())
+    /// Hands over each frame of a task's bucket that is on this worker, with the size of those that follow.
+    fn read_here(
+        &self,
+        set: &str,
+        (task, bucket): (u32, u32),
+        frame: &mut Vec<u8>,
+        mut each: impl FnMut(&[u8], u64) -> Result<()>,
+    ) -> Result<()> {
+        let path = shoal_spill::path(self.folder, set, task);
+        let mut reader = Reader::open(&path, bucket).map_err(Error::lost(&path))?;
+        let mut left = reader.bytes();
+        while reader.next(frame).map_err(Error::lost(&path))? {
+            left -= frame.len() as u64;
+            each(frame, left)?;
+        }
+        Ok(())
     }
 
     /// Reads one bucket of each of these tasks' files. The files come in no particular order, and the frames of
@@ -160,19 +195,16 @@ impl<'a> Task<'a> {
         let (here, elsewhere): (Vec<_>, Vec<_>) =
             tasks.partition(|&task| self.peers.is_none_or(|peers| peers.is_here(task)));
         for task in here {
-            let path = shoal_spill::path(self.folder, &set, task);
-            let mut reader = Reader::open(&path, bucket).map_err(Error::lost(&path))?;
-            while reader.next(&mut frame).map_err(Error::lost(&path))? {
-                each(task, &frame)?;
-            }
+            self.read_here(&set, (task, bucket), &mut frame, |frame, _| each(task, frame))?;
         }
         let peers = self.peers.filter(|_| !elsewhere.is_empty());
         peers.map_or(Ok(()), |peers| peers.fetch(&set, &elsewhere, bucket, &mut each))
     }
 
-    /// The numbers that tasks have sent to this one. The ranges of tasks follow each other, from zero.
+    /// The numbers that tasks have sent to this one.
     pub fn receive(&self, width: Width, from: &[(Set, Range<u32>)]) -> Result<Inbox> {
-        let mut inbox = Inbox::new(width, from.iter().map(|(_, tasks)| tasks.len()).sum());
+        let mut inbox =
+            Inbox::new(width, from.iter().map(|it| it.1.end as usize).max().unwrap_or(0));
         for (set, tasks) in from {
             self.gather(*set, tasks.clone(), self.number as usize, |sender, frame| {
                 inbox.add(sender, frame);

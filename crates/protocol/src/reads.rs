@@ -133,9 +133,14 @@ pub struct PerNode {
     pub subgraphs: u32,
     /// Asks for the ends of the versions too, in a call for [`Work::RowStarts`]. A server may ignore it.
     pub ends: bool,
+    /// Lets the answer to a draw have [wide blocks](handles). A server may ignore it.
+    pub wide_blocks: bool,
 }
 shoal_wire::message! {
-    PerNode { 1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 360: ends, 1360: subgraphs }
+    PerNode {
+        1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 320: wide_blocks, 360: ends,
+        1360: subgraphs
+    }
 }
 
 /// What a call asks for each node, and so what the body of a chunk is.
@@ -436,13 +441,22 @@ pub fn take_changes(mut body: &[u8]) -> Result<Option<Vec<Handle>>, Malformed> {
 
 /// Appends what was sampled from several lists: how many neighbors from each, and then all the
 /// neighbors.
-pub fn put_drawn(out: &mut Vec<u8>, fanout: Fanout, counts: &[u32], neighbors: &[Handle]) {
+pub fn put_drawn(
+    out: &mut Vec<u8>,
+    fanout: Fanout,
+    counts: &[u32],
+    neighbors: &[Handle],
+    wide_blocks: bool,
+) {
     if u8::try_from(fanout.0).is_ok() {
         out.extend(counts.iter().map(|&count| count as u8));
     } else {
         out.extend(counts.iter().flat_map(|count| count.to_le_bytes()));
     }
-    handles::put(out, neighbors);
+    match wide_blocks {
+        true => handles::put_with_wide_blocks(out, neighbors),
+        false => handles::put(out, neighbors),
+    }
 }
 
 /// Reads what [`put_drawn`] wrote for this many lists, and appends it. After an error the vectors may

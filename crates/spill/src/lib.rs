@@ -148,6 +148,11 @@ impl Reader {
         Ok(Self { file, file_bytes, frames: Vec::from_iter(frames).into_iter() })
     }
 
+    /// The size of the frames that are left.
+    pub fn bytes(&self) -> u64 {
+        self.frames.as_slice().iter().map(|it| it.bytes).sum()
+    }
+
     /// Replaces the contents of `frame` with the next frame. Returns false if there is none.
     pub fn next(&mut self, frame: &mut Vec<u8>) -> io::Result<bool> {
         let read = |next: Extent| next.read(&self.file, self.file_bytes, frame).map(|()| true);

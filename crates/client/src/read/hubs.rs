@@ -49,7 +49,7 @@ pub fn run_or_page(session: &mut Session, task: &Task, sink: &mut Sink) -> Resul
             session.look_at(own.table)?;
             let Entries { neighbors, columns, .. } = whole_list(session, task, partition, fanout)?;
             let mut body = Vec::new();
-            reads::put_drawn(&mut body, fanout, &[neighbors.len() as u32], &neighbors);
+            reads::put_drawn(&mut body, fanout, &[neighbors.len() as u32], &neighbors, true);
             columns.into_iter().for_each(|column| body.extend(column));
             sink(Chunk {
                 partition,

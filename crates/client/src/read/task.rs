@@ -123,7 +123,16 @@ impl<'a> Task<'a> {
         let TimeRules { window, last, just_before } = self.time_rules;
         let (seeds, times) = (self.subgraphs.seeds.is_some(), self.subgraphs.times.is_some());
         let (zeros_before_creation, ends) = (times && !just_before, self.work == Work::RowStarts);
-        PerNode { seeds, times, window, last, zeros_before_creation, subgraphs: 0, ends }
+        PerNode {
+            seeds,
+            times,
+            window,
+            last,
+            zeros_before_creation,
+            subgraphs: 0,
+            ends,
+            wide_blocks: true,
+        }
     }
 
     /// The same for a call with these `asks`, to a server that may take a table.

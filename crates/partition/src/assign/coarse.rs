@@ -25,6 +25,8 @@ const HEAPS_PER_PARTITION: u32 = 16;
 /// The fraction of the edges that heaps may cut, if merging clusters could avoid it.
 const MAX_HEAPED: f64 = 0.02;
 const MAX_SAMPLED_EDGES: u64 = 1 << 22;
+/// A shard samples its edges to at least this many others.
+const MIN_SAMPLED_SHARDS: usize = 16;
 /// The shards together report at most about this many pieces of clusters.
 const MAX_PIECES: u64 = 1 << 20;
 /// What each load adds up to over all vertices, once it is scaled for METIS. METIS takes whole numbers,
@@ -65,9 +67,14 @@ fn least_piece(weights: &Weights) -> u64 {
 
 /// Samples a shard's part of the clustering that `passes` passes have left.
 pub(crate) fn sample(task: &Task<'_>, passes: u32, weights: &Weights) -> Result<Sample> {
-    let lists = Lists::load(task)?;
-    let mut sweep = Sweep::after(task, &lists, passes, CLUSTERS)?;
+    let (lists, count) = (Lists::load(task)?, task.job.shards.count());
+    // The edges between any two shards are a uniform sample, so the labels of a few shards are enough.
     let stride = weights.neighbors.div_ceil(MAX_SAMPLED_EDGES).max(1) as usize;
+    let asked = (count / stride).max(MIN_SAMPLED_SHARDS).min(count);
+    let first = ((task.number as usize / asked + 1) * asked % count).min(count - asked);
+    let stride = (stride * asked).div_ceil(count);
+    let asked = first as u32..(first + asked) as u32;
+    let mut sweep = Sweep::among(task, &lists, (passes, asked.clone()), CLUSTERS)?;
     let (mut pieces, mut pairs) = (HashMap::<u32, (u64, Load)>::default(), Vec::new());
     let mut skip = task.number as usize % stride;
     for (place, (degree, shards)) in lists.nodes().enumerate() {
@@ -75,7 +82,7 @@ pub(crate) fn sample(task: &Task<'_>, passes: u32, weights: &Weights) -> Result<
         let (size, load) = pieces.entry(home).or_default();
         *size += weights.size(degree);
         balance::add(load, &weights.of(degree), 1.0);
-        for &shard in shards {
+        for &shard in shards.iter().filter(|&&it| asked.contains(&it.into())) {
             let other = sweep.next(place, shard).unwrap_or(home);
             if skip == 0 {
                 pairs.push((home, other));

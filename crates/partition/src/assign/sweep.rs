@@ -49,26 +49,38 @@ impl Sweep {
     /// Begins the task's part of a pass.
     pub fn begin(task: &Task<'_>, lists: &Lists, pass: u32, width: Width) -> Result<Self> {
         let round = rounds(task.job).find(|it| it.contains(&task.number)).unwrap_or_default();
-        Self::new(task, lists, (pass, round), width)
+        let (last, all) = (Set::Labels(pass - 1), task.job.shards.all());
+        let from = [(Set::Labels(pass), 0..round.start), (last, round.start..all.end)];
+        Self::new(task, lists, (pass, round), &from, width)
     }
 
     /// Shows the labels that a pass has left.
     pub fn after(task: &Task<'_>, lists: &Lists, pass: u32, width: Width) -> Result<Self> {
-        Self::new(task, lists, (pass + 1, 0..0), width)
+        Self::among(task, lists, (pass, task.job.shards.all()), width)
+    }
+
+    /// As [`Sweep::after`], for the neighbors in some `shards` only.
+    pub fn among(
+        task: &Task<'_>,
+        lists: &Lists,
+        (pass, shards): (u32, Range<u32>),
+        width: Width,
+    ) -> Result<Self> {
+        Self::new(task, lists, (pass + 1, 0..0), &[(Set::Labels(pass), shards)], width)
     }
 
     fn new(
         task: &Task<'_>,
         lists: &Lists,
         (pass, round): (u32, Range<u32>),
+        from: &[(Set, Range<u32>)],
         width: Width,
     ) -> Result<Self> {
-        let (last, shards) = (Set::Labels(pass - 1), task.job.shards.all());
-        let from = [(Set::Labels(pass), 0..round.start), (last, round.start..shards.end)];
+        let last = Set::Labels(pass - 1);
         Ok(Self {
             labels: width.numbers(&Lists::sent(task, last)?).map(|it| it as u32).collect(),
             seen: Vec::new(),
-            inbox: task.receive(width, &from)?,
+            inbox: task.receive(width, from)?,
             shard: task.number as u16,
             near: Vec::from_iter(lists.listed_by(task.number as usize)).into_iter(),
             round,

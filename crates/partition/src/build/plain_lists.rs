@@ -8,6 +8,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::list_writer::ListWriter;
 use crate::layout::buckets::Layout;
+use crate::layout::handles::width_of_sent;
 use crate::packed::Width;
 use crate::sort::lists::Lists;
 use crate::task::{Set, Task};
@@ -19,7 +20,8 @@ const RECORD_ENTRIES: usize = 1 << 12;
 /// Gives a shard's lists their neighbors' handles, and sends them to their partitions if they are plain. Returns
 /// how many neighbors are in another partition than their node.
 pub(crate) fn scatter(task: &Task<'_>, layout: &Layout) -> Result<u64> {
-    let (job, lists, width) = (task.job, Lists::load(task)?, layout.handles);
+    let (job, lists, width) =
+        (task.job, Lists::load(task)?, width_of_sent(task.job, layout.handles));
     let (owners, buckets) = (job.outline.schema.owners(), &layout.types[0].lists);
     let mut inbox = task.receive(width, &[(Set::Handles, job.shards.all())])?;
     let mut file = job.has_plain_lists().then(|| task.create(Set::PlainLists, buckets.len()));

@@ -8,11 +8,17 @@ use zerocopy::IntoBytes;
 use super::number::ROWS;
 use crate::Result;
 use crate::assign::sweep::partition_width;
-use crate::job::Slices;
+use crate::job::{Job, Slices};
 use crate::packed::Width;
 use crate::sort::lists::Lists;
 use crate::sort::nodes::Nodes;
 use crate::task::{Set, Task};
+
+/// The width of what a node's neighbors are sent. Unless their lists are plain they only count the cut, and so get its
+/// partition, which is the handle of that partition's first row.
+pub(crate) fn width_of_sent(job: &Job<'_>, handles: Width) -> Width {
+    if job.has_plain_lists() { handles } else { partition_width(job) }
+}
 
 /// Returns a digest of the shard's ids and handles. `width` is that of a handle.
 pub(crate) fn spread(task: &Task<'_>, width: Width) -> Result<u64> {
@@ -23,7 +29,10 @@ pub(crate) fn spread(task: &Task<'_>, width: Width) -> Result<u64> {
         let row = rows.take(home as usize).expect("every node was numbered");
         owners.handle(PartitionId(home as u32), row).0
     }));
-    Lists::load(task)?.send(task, Set::Handles, width, &handles)?;
+    let (lists, homes) = (Lists::load(task)?, Vec::from_iter(partition_width(job).numbers(&homes)));
+    let sent = if job.has_plain_lists() { &handles } else { &homes };
+    lists.send(task, Set::Handles, width_of_sent(job, width), sent)?;
+    drop(lists);
 
     let lives = if job.outline.schema.drops_idle() { Lists::load_lives(task)? } else { Vec::new() };
     let mut directory = task.create(Set::Directory, job.types() * partitions);

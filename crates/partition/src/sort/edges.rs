@@ -184,7 +184,8 @@ impl Shard<'_> {
         let slices = job.edge_slices(relation).all();
         let mut file =
             (!job.has_plain_lists()).then(|| task.create(Set::EndPlaces(relation), slices.len()));
-        let (mut ends, mut places, mut of_dst) = (Ends::default(), vec![], vec![]);
+        let (mut ends, mut places, mut of_dst, mut slots) =
+            (Ends::default(), vec![], vec![], vec![]);
         let is_one_type = route.ends[0] == route.ends[1];
         task.gather(set, slices, task.number as usize, |slice, frame| {
             ends.read(frame);
@@ -222,9 +223,10 @@ impl Shard<'_> {
                 let slot = 2 * *place as usize + usize::from(is_one_way & !is_dst);
                 let (node_type, is_unmentioned) =
                     (route.ends[usize::from(!is_dst)], is_one_way & is_dst);
-                counts[slot] += 1;
+                slots.push(slot);
                 sorter.push(Neighbor { node_type, id: other, is_unmentioned, slot }.key())?;
             }
+            slots.drain(..).for_each(|slot| counts[slot] += 1);
             if let Some(file) = &mut file {
                 file.put(slice as usize, &nodes.width().pack(places.iter().map(|&it| it.into())));
             }
@@ -249,22 +251,34 @@ impl Shard<'_> {
         let mut listed = Vec::from_iter(all.all().map(|_| room()));
         let (mut shards, mut unmentioned, mut last) =
             (vec![0; total], vec![0; degrees.len()], None);
-        sorter.drain(|key| {
-            if merges && last.replace(key) == Some(key) {
-                return;
+        let (mut distinct, mut targets) = (Vec::<u128>::new(), [(0, 0); KeySorter::BATCH]);
+        sorter.drain(|keys| {
+            if merges {
+                distinct.clear();
+                distinct.extend(keys.iter().filter(|&&key| last.replace(key) != Some(key)));
             }
-            let Neighbor { node_type, id, is_unmentioned, slot } = Neighbor::of(key);
-            let (shard, place) = (all.of(id), slot / 2);
-            shards[ends[slot]] = shard as u16;
-            ends[slot] += 1;
-            width.push(&mut listed[shard], place as u64);
-            if is_unmentioned {
-                unmentioned[place] += 1;
+            let keys = if merges { &distinct[..] } else { keys };
+            // Each of these two loops misses the cache once for each key. They are short, so that the misses overlap.
+            for (&key, target) in keys.iter().zip(&mut targets) {
+                let Neighbor { id, slot, .. } = Neighbor::of(key);
+                *target = (ends[slot], all.of(id));
+                ends[slot] += 1;
             }
-            if shard == own && nodes.ids[place] == id && nodes.types[node_type].contains(&place) {
-                sorted.self_loops += 1;
+            targets[..keys.len()].iter().for_each(|&(at, shard)| shards[at] = shard as u16);
+            for (&key, &(_, shard)) in keys.iter().zip(&targets) {
+                let Neighbor { node_type, id, is_unmentioned, slot } = Neighbor::of(key);
+                let place = slot / 2;
+                width.push(&mut listed[shard], place as u64);
+                if is_unmentioned {
+                    unmentioned[place] += 1;
+                }
+                if shard == own && nodes.ids[place] == id && nodes.types[node_type].contains(&place)
+                {
+                    sorted.self_loops += 1;
+                }
+                sorted.digest =
+                    sorted.digest.wrapping_add(mix(mix(!key as u64) ^ (key >> 64) as u64));
             }
-            sorted.digest = sorted.digest.wrapping_add(mix(mix(!key as u64) ^ (key >> 64) as u64));
         })?;
 
         // Merged repeats have left gaps.

@@ -185,7 +185,7 @@ impl Shard<'_> {
             keys.iter().try_for_each(|(key, _)| sorter.push(key.0))
         })?;
         let (start, mut last) = (nodes.ids.len(), None::<RowKey>);
-        sorter.drain(|key| {
+        let mut add = |&key: &u128| {
             let key = RowKey(key);
             if last == Some(key) {
                 counted.twice.get_or_insert((table, key));
@@ -196,7 +196,8 @@ impl Shard<'_> {
                     Life { created: key.time(), active: Time::MIN, later_rows: 0, later_bytes: 0 };
                 lives.extend(task.job.is_timed().then_some(life));
             }
-        })?;
+        };
+        sorter.drain(|keys| keys.iter().for_each(&mut add))?;
         nodes.types.extend(is_first.then_some(start..nodes.ids.len()));
         Ok(())
     }

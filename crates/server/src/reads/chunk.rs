@@ -57,6 +57,8 @@ pub struct Chunk<'a, 'p> {
     pub is_of_group: bool,
     /// Whether the call asks for the ends of versions.
     pub with_ends: bool,
+    /// Whether its client takes wide blocks of handles.
+    pub wide_blocks: bool,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
     pub asked_epoch: Epoch,
 }
@@ -109,6 +111,7 @@ impl Answer {
             schema,
             is_of_group,
             with_ends,
+            wide_blocks,
             asked_epoch,
         }: Chunk,
         out: &mut Vec<u8>,
@@ -142,7 +145,7 @@ impl Answer {
                     handles,
                     edges.filter(|_| schema.has_edge_data()),
                 )?;
-                reads::put_drawn(out, fanout, counts, handles);
+                reads::put_drawn(out, fanout, counts, handles, wide_blocks);
             }
             Work::Degrees => {
                 let mut degrees = Vec::with_capacity(nodes.len());
@@ -201,13 +204,13 @@ impl Answer {
             Work::Scan { from, limit } => {
                 view.scan(from, (limit as usize).min(max_edges + 1), handles)?;
                 within(max_edges, handles)?;
-                reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles);
+                reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles, wide_blocks);
             }
             Work::Lists { from, limit } => {
                 counts.clear();
                 let nodes = (nodes, subgraphs.until);
                 view.list_as_of(nodes, (from, limit), max_edges, counts, handles, Some(edges))?;
-                reads::put_drawn(out, Fanout(limit), counts, handles);
+                reads::put_drawn(out, Fanout(limit), counts, handles, wide_blocks);
             }
             Work::Created => {
                 let mut times = vec![view.clock()];
