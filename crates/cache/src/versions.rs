@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, fence};
 
 use prefetch_index::prefetch_index;
-use shoal_memory::{Matrix, Segment, fetch_ahead};
+use shoal_memory::{Matrix, Segment};
 use shoal_types::{Handle, Time, mix};
 use strength_reduce::StrengthReducedU64;
 
@@ -40,8 +40,9 @@ const USE: u64 = 8;
 const MAX_SCORE: u64 = 8 * USE;
 /// Part of a shared cache's name, so that it is never taken for one of another layout.
 const LAYOUT: u64 = u64::from_le_bytes(*b"version2");
-/// How many rows lie between the prefetch of a set and its search, and between that and the copy of the row.
-const AHEAD: usize = 16;
+/// This many rows are looked up together. Their memory is prefetched in loops that do nothing else, since a core
+/// can then wait for more lines at once.
+const BLOCK: usize = 64;
 
 /// One version of one node's row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,34 +161,31 @@ impl VersionCache {
         (ids, x): (&mut [i64], &impl Output),
     ) {
         let (rows, count, mut kept) = (self.segment.matrix(self.row_bytes), nodes.len(), 0);
-        let (mut sets, mut found) = ([self.set(0); AHEAD], [None::<Found>; AHEAD]);
-        for step in 0..count + 2 * AHEAD {
-            let turn = step % AHEAD;
-            if let Some(at) = step.checked_sub(2 * AHEAD) {
-                match found[turn].and_then(|it| it.take(1, (&rows, x), places[at] as usize)) {
-                    Some(id) => ids[places[at] as usize] = id,
-                    None => {
-                        (nodes[kept], places[kept]) = (nodes[at], places[at]);
-                        numbers[kept] = numbers[at];
-                        kept += 1;
-                    }
+        let (mut sets, mut hits) = (Vec::with_capacity(BLOCK), Vec::with_capacity(BLOCK));
+        for first in (0..count).step_by(BLOCK) {
+            let block = first..count.min(first + BLOCK);
+            sets.clear();
+            sets.extend(block.clone().map(|at| match starts {
+                Some(starts) => self.by_start(nodes[at], starts[numbers[at] as usize]),
+                None => self.by_node(nodes[at]),
+            }));
+            sets.iter().copied().for_each(Set::prefetch);
+            hits.clear();
+            for (at, set) in block.zip(&sets) {
+                let row @ (node, _, number) = (nodes[at], places[at], numbers[at]);
+                let time = times[number as usize];
+                match set.find(Version { node, start: time, end: time }) {
+                    Some(found) => hits.push((found, row)),
+                    None => ((nodes[kept], places[kept], numbers[kept]), kept) = (row, kept + 1),
                 }
             }
-            if let Some(at) = step.checked_sub(AHEAD).filter(|&at| at < count) {
-                let time = times[numbers[at] as usize];
-                found[turn] = sets[turn].find(Version { node: nodes[at], start: time, end: time });
-                if let Some(found) = found[turn] {
-                    x.prefetch_slot(&rows, found.slot());
-                    prefetch_index(&*ids, places[at] as usize);
+            hits.iter().for_each(|it| x.prefetch_slot(&rows, it.0.slot()));
+            hits.iter().for_each(|&(_, (_, place, _))| prefetch_index(&*ids, place as usize));
+            for &(found, row @ (_, place, _)) in &hits {
+                match found.take(1, (&rows, x), place as usize) {
+                    Some(id) => ids[place as usize] = id,
+                    None => ((nodes[kept], places[kept], numbers[kept]), kept) = (row, kept + 1),
                 }
-            }
-            if let Some(&node) = nodes.get(step) {
-                fetch_ahead(nodes, step);
-                sets[turn] = match starts {
-                    Some(starts) => self.by_start(node, starts[numbers[step] as usize]),
-                    None => self.by_node(node),
-                };
-                sets[turn].prefetch();
             }
         }
         nodes.truncate(kept);

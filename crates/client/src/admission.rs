@@ -33,7 +33,6 @@ const GAIN: f32 = 0.125;
 /// A batch waits for the process's first batch for at most this share of its timeout, and at most this
 /// long. A patient one waits for as long as the first gets answers.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
-const COMPANY_LASTS: Duration = Duration::from_secs(2);
 /// The process has stood still if no waiting batch has run for a timeout divided by this, and at least this long.
 const STANDSTILL: (u32, Duration) = (4, Deadline::TICK.saturating_mul(4));
 
@@ -48,8 +47,6 @@ pub struct Admission {
 struct State {
     start: Start,
     in_flight: usize,
-    /// When a batch last began beside another.
-    had_company: Option<Instant>,
     /// A hash of the last large batch's number of seeds, fanouts and kind. A batch with another hash
     /// resets the averages.
     shape: Option<u64>,
@@ -148,11 +145,6 @@ impl Admission {
         lock(&self.state).pacing.needs_turn()
     }
 
-    /// Whether no two large batches have lately been in flight together.
-    pub fn is_lone(&self) -> bool {
-        lock(&self.state).had_company.is_none_or(|then| then.elapsed() > COMPANY_LASTS)
-    }
-
     /// Notes a sign that the cluster works.
     pub fn note_progress(&self) {
         lock(&self.state).progress = Some(Instant::now());
@@ -185,7 +177,6 @@ impl Admission {
             if !(counted && full) {
                 state.in_flight += usize::from(counted);
                 let began = Instant::now();
-                state.had_company = (state.in_flight > 1).then_some(began).or(state.had_company);
                 return Ok(Admitted { admission: self, shape, counted, began, was_queued: false });
             }
             let wait = Deadline::TICK.min(deadline.left());

@@ -19,6 +19,7 @@ use crate::admission::Admission;
 use crate::buffer::Pool;
 use crate::caching::Caches;
 use crate::channels::Channels;
+use crate::cores::Cores;
 use crate::history::Seen;
 use crate::net::{self, Connections, Found, Proof};
 use crate::options::{Deadline, Options};
@@ -56,6 +57,7 @@ pub struct Process {
     pub connections: Connections,
     pub health: Mutex<Health>,
     pub admission: Admission,
+    pub cores: Cores,
     pub depot: Depot,
     pub known_seeds: Mutex<KnownSeeds>,
     pub buffers: Arc<Pool>,

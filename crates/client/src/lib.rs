@@ -40,6 +40,7 @@ mod channels;
 mod client;
 mod cluster;
 mod control;
+mod cores;
 mod features;
 mod feeding;
 mod focus;

@@ -159,6 +159,12 @@ impl<'a> Deadline<'a> {
         Self { is_patient: true, ..self }
     }
 
+    /// Makes the same deadline for other threads, which do not look for an interruption.
+    pub fn for_threads(&self) -> impl Fn() -> Deadline<'static> + Sync + use<> {
+        let Self { timeout, began, at, is_patient, .. } = *self;
+        move || Deadline { timeout, began, at, is_patient, interrupted: None }
+    }
+
     /// The deadline of the same call, had it been made at another time.
     pub fn counted_from(self, began: Instant) -> Self {
         Self { began, at: began + (self.at - self.began), ..self }

@@ -23,7 +23,7 @@ mod subset;
 
 pub use ahead::{LaterRow, fetch_ahead, fetch_all, fetched_ahead};
 pub use array::{Array, Destination, Region, handle_forks};
-pub use copy::{prefetch, prefetch_far};
+pub use copy::{fence as publish_rows, prefetch, prefetch_far};
 pub use limits::{Memory, memory_bytes};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use matrix::Matrix;

@@ -26,8 +26,11 @@ pub struct Matrix<'a> {
     memory: PhantomData<&'a [u8]>,
 }
 
+// SAFETY: rows are only ever copied, in a way that allows for other threads.
+unsafe impl Sync for Matrix<'_> {}
+
 impl<'a> Matrix<'a> {
-    /// A matrix over memory that no other thread or process can touch.
+    /// A matrix over memory that nothing else can touch.
     pub fn new(bytes: &'a mut [u8], row_bytes: usize) -> Self {
         // SAFETY: the borrow lasts as long as the matrix.
         unsafe { Self::from_raw(bytes.as_mut_ptr(), bytes.len(), row_bytes) }
@@ -91,7 +94,7 @@ impl<'a> Matrix<'a> {
         }
     }
 
-    /// Makes every row written so far visible before whatever this thread does next.
+    /// Makes every row that this thread has written visible before whatever it does next.
     #[inline]
     pub fn publish(&self) {
         copy::fence();

@@ -1,81 +1,100 @@
-//! Receives one read's rows on several threads, while cores are idle.
+//! Splits one read over several threads, while [cores are idle](crate::cores).
 //!
 //! Over a network, most of a batch's time goes to taking its rows from the kernel and decrypting them. So a *crew*
-//! of threads does that, each for some of the partitions, and [relays](super::relay) the rows to the read's own
-//! thread. That shortens the wait, and costs a little CPU.
+//! of threads does that, each for some of the partitions, and puts the rows in their places. The read's own thread hears
+//! the servers' reports, and afterwards asks for whatever has not come.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::thread;
 
+use shoal_protocol::Error;
 use shoal_types::PartitionId;
 
-use super::session::{Session, Stop};
-use super::task::{Parcel, Sink, Task};
+use super::session::Session;
+use super::task::{Parcel, SharedSink, Sink, Task, counting};
+use crate::cores::Team;
 
-/// With more, the read's own thread could not keep up.
-const MOST_THREADS: usize = 4;
+/// The threads of each read that must [always have a team](crate::Options::always_teamwork).
+const FORCED_THREADS: usize = 4;
 const LEAST_BYTES_FOR_A_THREAD: usize = 2 << 20;
+const LEAST_STEPS_FOR_A_THREAD: usize = 32 << 10;
 
 impl Session<'_> {
-    /// Gets as many of a task's rows as a crew brings.
-    pub(super) fn with_crew(&mut self, task: &Task, sink: &mut Sink) -> Result<(), Stop> {
-        let mut remote = self.remote_partitions();
-        remote.retain(|partition| !task.pieces[partition.index()].is_empty());
-        let nodes: usize = remote.iter().map(|it| task.pieces[it.index()].len()).sum();
-        let worthwhile = nodes * task.step(&self.schema).node_bytes / LEAST_BYTES_FOR_A_THREAD;
-        let threads = match self.cluster.options.always_teamwork {
-            true => MOST_THREADS,
-            false if worthwhile > 1 && self.process.admission.is_lone() => {
-                worthwhile.min(idle_cores())
-            }
-            false => 0,
-        };
-        let threads @ 2.. = threads.min(MOST_THREADS).min(remote.len()) else { return Ok(()) };
+    /// How many threads the read gets for work that is worth so many.
+    fn threads(&self, worthwhile: usize) -> usize {
+        match self.cluster.options.always_teamwork {
+            true => FORCED_THREADS,
+            false if worthwhile > 1 => worthwhile.min(self.process.cores.threads()),
+            false => 1,
+        }
+    }
+
+    /// The threads for work on this many nodes or edges.
+    pub fn team(&self, steps: usize) -> Team<'_> {
+        Team { threads: self.threads(steps / LEAST_STEPS_FOR_A_THREAD), deadline: &self.deadline }
+    }
+
+    /// Gets as much of a task's answer as a crew brings, and notes in `done` how many nodes of each piece that is.
+    pub(super) fn with_crew(
+        &mut self,
+        task: &Task,
+        done: &mut [usize],
+        sink: &SharedSink,
+    ) -> Result<(), Error> {
+        let nodes: usize = task.pieces.iter().map(Vec::len).sum();
+        let bytes = nodes * task.step(&self.schema).node_bytes;
+        let threads @ 2.. = self.threads(bytes / LEAST_BYTES_FOR_A_THREAD) else { return Ok(()) };
+        let shares = divide(task, self.remote_partitions(), threads);
+        if shares.len() < 2 {
+            return Ok(());
+        }
         let ((sender, parcels), is_over) = (channel(), AtomicBool::new(false));
+        let has_answers = &AtomicBool::new(false);
+        let sink: &SharedSink = &|chunk| sink(chunk).map(|()| has_answers.store(true, Relaxed));
         let is_stopped = || is_over.load(Relaxed);
         let branch = self.branches(&is_stopped);
         let receive = |partitions: &[PartitionId], sender: Sender<Parcel>| {
-            let mut session = branch();
+            let (mut session, mut placed) = (branch(), vec![0; task.pieces.len()]);
             session.listeners.push(sender.clone());
             let mut starts = Vec::from_iter(task.pieces.iter().map(Vec::len));
             partitions.iter().for_each(|partition| starts[partition.index()] = 0);
-            let sink: &mut Sink = &mut |chunk| {
-                sender.send(Parcel::of(chunk)).ok();
-                Ok(())
-            };
+            let own = Task { confirm: false, places: None, ..*task };
             let run = |slice: &Task, sink: &mut Sink| session.one_round(slice, false, sink);
             // The read meets any failure again, as it asks for the rest.
-            Task { confirm: false, places: None, ..*task }
-                .slice(&starts, usize::MAX, sink, run)
-                .ok();
-            session.stats
+            own.slice(&starts, usize::MAX, &mut counting(&mut placed, &mut { sink }), run).ok();
+            shoal_memory::publish_rows();
+            (session.stats, placed)
         };
         thread::scope(|scope| {
-            let start = |partitions| {
+            let start = |partitions: Vec<_>| {
                 let (receive, sender) = (&receive, sender.clone());
                 let named = thread::Builder::new().name("shoal-crew".into());
-                named.spawn_scoped(scope, move || receive(partitions, sender)).ok()
+                named.spawn_scoped(scope, move || receive(&partitions, sender)).ok()
             };
-            let crew =
-                Vec::from_iter(remote.chunks(remote.len().div_ceil(threads)).filter_map(start));
+            let crew = Vec::from_iter(shares.into_iter().filter_map(start));
             drop(sender);
-            let outcome = self.take_parcels(&parcels, sink);
+            let outcome = self.take_reports(&parcels, has_answers);
             is_over.store(true, Relaxed);
-            for stats in crew.into_iter().filter_map(|member| member.join().ok()) {
+            for (stats, placed) in crew.into_iter().filter_map(|member| member.join().ok()) {
                 self.stats.add(stats);
+                done.iter_mut().zip(placed).for_each(|(done, placed)| *done += placed);
             }
-            Ok(outcome.map(drop)?)
+            outcome
         })
     }
 }
 
-/// How many of the cores that this process may use have nothing to run at this moment.
-fn idle_cores() -> usize {
-    let running = || -> Option<usize> {
-        let load = std::fs::read_to_string("/proc/loadavg").ok()?;
-        load.split([' ', '/']).nth(3)?.parse().ok()
-    };
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    running().map_or(0, |running| cores.saturating_sub(running))
+/// Divides the pieces of some partitions into at most `count` shares of about equal size.
+fn divide(task: &Task, mut partitions: Vec<PartitionId>, count: usize) -> Vec<Vec<PartitionId>> {
+    let size = |partition: &PartitionId| task.pieces[partition.index()].len();
+    partitions.retain(|it| size(it) > 0);
+    partitions.sort_by_key(size);
+    let mut shares = vec![(0, Vec::new()); count.min(partitions.len())];
+    for partition in partitions.into_iter().rev() {
+        let (nodes, share) = shares.iter_mut().min_by_key(|it| it.0).expect("there is a share");
+        *nodes += size(&partition);
+        share.push(partition);
+    }
+    shares.into_iter().map(|it| it.1).collect()
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
+use shoal_types::Handle;
 
 use super::draws::Draws;
 use crate::Buffer;
@@ -31,6 +32,8 @@ pub struct Growth<'a> {
     pub target: usize,
     pub frontier: Range<usize>,
     pub draws: &'a Draws,
+    /// Working memory.
+    pub merged: &'a mut Vec<Handle>,
     pub edges: &'a mut Edges,
 }
 

@@ -7,6 +7,7 @@
 //! A node's *place* is its position in those arrays.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use itertools::izip;
 use prefetch_index::prefetch_index;
@@ -15,6 +16,7 @@ use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::packing::{MAX_ROW_BYTES, Packer};
 use shoal_protocol::reads::Work;
 use shoal_types::Handle;
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::filling::{self, AsOf, Filling, Lookout, Want, Workspace};
 use super::session::{Session, Stop};
@@ -145,14 +147,14 @@ fn fill(
             let (nodes, places) = (&space.pieces.nodes, &space.pieces.places);
             let numbers = &space.past.numbers;
             asked.push(Asked { section: section.clone(), nodes, places, numbers });
-            outputs.push((ids, &*x));
+            let ids = <[AtomicI64]>::mut_from_bytes(ids.as_mut_bytes()).expect("they are alike");
+            outputs.push((&*ids, &*x));
         }
     }
-    let mut unpacked = Line([0; MAX_ROW_BYTES]);
     let task = Task { confirm: true, subgraphs, time_rules, ..Task::new(Work::Rows, &[]) };
     tables::ask(session, &task, &asked, |chunk| {
-        let (ids, x) = &mut outputs[chunk.section];
-        scatter(&chunk, &asked[chunk.section], ids, x, &mut unpacked.0)
+        let (ids, x) = outputs[chunk.section];
+        scatter(&chunk, &asked[chunk.section], ids, x)
     })?;
     Ok(all.iter_mut().try_for_each(|it| it.complete(session))?)
 }
@@ -165,24 +167,24 @@ struct Line<T>(T);
 fn scatter(
     chunk: &Chunk,
     Asked { section, places, .. }: &Asked,
-    ids: &mut [i64],
+    ids: &[AtomicI64],
     x: &Matrix,
-    unpacked: &mut [u8],
 ) -> Result<(), Malformed> {
     const WRONG_WIDTH: Malformed = Malformed("rows of another width");
     let places = &places[chunk.partition.index()];
     let row_bytes = if chunk.work == Work::Rows { section.row_bytes() } else { 0 };
     let usual = section.usual.as_ref().filter(|_| chunk.is_packed && row_bytes > 0);
-    let packer = usual.map(|usual| Packer::new(&usual.row, section.schema.dtype()));
+    let packer = |usual| (Packer::new(usual, section.schema.dtype()), Line([0; MAX_ROW_BYTES]));
+    let mut packer = usual.map(|usual| packer(&usual.row));
     let mut body = chunk.body;
     for at in chunk.nodes.clone() {
         fetch_ahead(places, at);
         if let Some(&later) = places.get(at + AHEAD) {
-            prefetch_index(&*ids, later as usize);
+            prefetch_index(ids, later as usize);
         }
         let place = places[at] as usize;
-        ids[place] = i64::from_le_bytes(take_array(&mut body, 1)?[0]);
-        if let Some(packer) = &packer {
+        ids[place].store(i64::from_le_bytes(take_array(&mut body, 1)?[0]), Relaxed);
+        if let Some((packer, Line(unpacked))) = &mut packer {
             packer.unpack(&mut body, &mut unpacked[..row_bytes])?;
             x.put(place, &unpacked[..row_bytes]);
         } else if row_bytes > 0 {

@@ -3,7 +3,7 @@
 //! The same steps serve a matrix in this host's memory and one that a [device](super::device) will assemble.
 //! A node's *place* is its row in that matrix.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use shoal_cache::{Cache, DeviceSlots, Output, Piece, Price, VersionCache, Visit};
 use shoal_memory::fetched_ahead;
@@ -74,29 +74,35 @@ pub fn deal(
 ) -> Result<Vec<Section>, Error> {
     spaces.resize_with(spaces.len().max(wants.len()), Workspace::default);
     let (mut sections, mut bytes) = (Vec::new(), 0_usize);
-    for (want, Workspace { pieces, past, .. }) in wants.iter().zip(spaces) {
+    for want in wants {
         session.look_at(want.table)?;
         let section = Section::new(want.table, session.schema.clone(), want.work, Vec::new());
         bytes = bytes.saturating_add(want.nodes.len().saturating_mul(section.row_bytes()));
         if bytes > MAX_BATCH_ROW_BYTES {
             return Err(Error::too_large());
         }
-        let (nodes, deadline) = ((0..).zip(fetched_ahead(want.nodes)), &session.deadline);
-        pieces.deal(session.schema.partitions, nodes, deadline)?;
-        // A server reads its disk for only a few hundred rows at a time. In this order, rows that lie
-        // close together are among the same few hundred, and one read fetches them all.
-        if want.work == Work::Rows
-            && (session.is_any_server_short_of_memory() || session.expects_disk())
-        {
-            pieces.sort(deadline)?;
-        }
-        if let Some(as_of) = want.as_of {
-            pieces.fill_beside(&mut past.numbers, |at| as_of.number_at(at), deadline)?;
-        }
-        // A partition must confirm the epoch even if all its rows come from a cache.
-        session.touch(&pieces.nodes);
         sections.push(section);
     }
+    // A server reads its disk for only a few hundred rows at a time. In the order of their handles, rows that lie
+    // close together are among the same few hundred, and one read fetches them all.
+    let needs_disk = session.is_any_server_short_of_memory() || session.expects_disk();
+    let (partitions, team) =
+        (session.schema.partitions, session.team(wants.iter().map(|it| it.nodes.len()).sum()));
+    team.map(
+        wants.iter().zip(&mut *spaces),
+        |(want, Workspace { pieces, past, .. }), deadline| {
+            pieces.deal(partitions, (0..).zip(fetched_ahead(want.nodes)), deadline)?;
+            if want.work == Work::Rows && needs_disk {
+                pieces.sort(deadline)?;
+            }
+            if let Some(as_of) = want.as_of {
+                pieces.fill_beside(&mut past.numbers, |at| as_of.number_at(at), deadline)?;
+            }
+            Ok(())
+        },
+    )?;
+    // A partition must confirm the epoch even if all its rows come from a cache.
+    spaces[..wants.len()].iter().for_each(|it| session.touch(&it.pieces.nodes));
     Ok(sections)
 }
 
@@ -242,6 +248,7 @@ fn find_versions(session: &mut Session, all: &mut [Filling<impl Output>]) -> Res
         past.set_aside((session, times), (pieces, &lookout.partitions), (ids, x))?;
         questions.extend(past.question(section));
     }
-    let (asked, mut answers): (Vec<_>, Vec<_>) = questions.into_iter().unzip();
-    tables::ask(session, &task, &asked, |chunk| answers[chunk.section].take(chunk))
+    let (asked, answers): (Vec<_>, Vec<_>) =
+        questions.into_iter().map(|(asked, spans)| (asked, Mutex::new(spans))).unzip();
+    tables::ask(session, &task, &asked, |chunk| lock(&answers[chunk.section]).take(chunk))
 }

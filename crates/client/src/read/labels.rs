@@ -48,11 +48,10 @@ impl Labels {
     }
 
     /// Labels what a hop has drawn along one relation, which is nodes of the type `source`. `all` has the
-    /// labels of each type, and `neighbors` is working memory.
+    /// labels of each type.
     pub fn grow(
         (all, source): (&mut [Self], usize),
-        Growth { target, frontier, draws, edges }: &mut Growth,
-        neighbors: &mut Vec<Handle>,
+        Growth { target, frontier, draws, merged: neighbors, edges }: &mut Growth,
         pool: &Arc<Pool>,
         deadline: &Deadline,
     ) -> Result<(), Error> {

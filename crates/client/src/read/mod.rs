@@ -15,7 +15,7 @@
 //! when each seed has a subgraph of its own. For a batch as of a time, [`past_rows`] adds a round to the fetch.
 //!
 //! Each step is a [task](task), which the [session](session) sends to the servers in one round of
-//! calls. The calling thread does all of it, unless a [`convoy`] or a [`crew`] brings it some answers. The
+//! calls. The calling thread does all of it, unless a [`convoy`] brings it some answers, or a [`crew`] shares the work. The
 //! `shoal-scheduler` crate decides which replicas are asked, and at which epoch.
 
 mod buckets;

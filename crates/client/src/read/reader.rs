@@ -29,7 +29,7 @@ use crate::typed::{TypedBatch, TypedSample};
 /// The most idle *workspaces* that a client keeps. A workspace is the working memory of one read.
 const MAX_IDLE_WORKSPACES: usize = 64;
 /// A workspace is given back to the system after a hop whose answers were larger than this.
-const MAX_KEPT_DRAW_BYTES: usize = 32 << 20;
+const MAX_KEPT_DRAW_BYTES: usize = 64 << 20;
 
 /// To estimate the size of a batch before it is drawn, no node is taken to have more neighbors than this.
 const LIKELY_DEGREE: u32 = 25;

@@ -3,6 +3,7 @@
 //! The servers' reports go with them, and count towards that read's majorities, since their calls were sent while
 //! it ran. A read never depends on a relay: it asks for whatever has not come.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, TryRecvError};
 
 use shoal_protocol::Error;
@@ -33,5 +34,23 @@ impl Session<'_> {
             }
         }
         Ok(matches!(parcels.try_recv(), Err(TryRecvError::Disconnected)))
+    }
+
+    /// Takes the reports of threads that put their answers in place themselves, until those are done or get no more.
+    /// They set `has_answers` with each.
+    pub(super) fn take_reports(
+        &mut self,
+        parcels: &Receiver<Parcel>,
+        has_answers: &AtomicBool,
+    ) -> Result<(), Error> {
+        while !self.deadline.passed() {
+            match self.deadline.share(SILENCE_DIVISOR).receive(parcels)? {
+                Some(Parcel::Report(sent, report)) => self.overhear(sent, &report),
+                _ if has_answers.swap(false, Relaxed) => {}
+                _ => break,
+            }
+            self.check_interrupted()?;
+        }
+        Ok(())
     }
 }

@@ -4,17 +4,33 @@ use shoal_protocol::reads::Work;
 use shoal_types::{Handle, PartitionId};
 
 use super::session::{Run, Session, Stop};
-use super::task::{Sink, Task, counting};
+use super::task::{SharedSink, Sink, Task, counting};
+
+const ONE_ROUND: Run = |session, task, sink| session.one_round(task, false, sink);
 
 impl Session<'_> {
     /// Has the servers do a task, and passes their answers to `sink`. That takes one round, unless they
     /// lack the memory for so many nodes at a time.
     pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
-        self.in_slices(task, sink, |session, slice, sink| session.one_round(slice, false, sink))
+        self.in_slices(task, sink, ONE_ROUND)
+    }
+
+    /// As [`Session::round`], with a crew if that pays.
+    pub fn shared_round(&mut self, task: Task, sink: &SharedSink) -> Result<(), Stop> {
+        self.complete(task, (&mut { sink }, Some(sink)), ONE_ROUND)
     }
 
     /// As [`Session::round`], with `run` for each round.
     pub fn in_slices(&mut self, task: Task, sink: &mut Sink, run: Run) -> Result<(), Stop> {
+        self.complete(task, (sink, None), run)
+    }
+
+    fn complete(
+        &mut self,
+        task: Task,
+        (sink, shared): (&mut Sink, Option<&SharedSink>),
+        run: Run,
+    ) -> Result<(), Stop> {
         self.taken_bytes = 0;
         self.touch(task.pieces);
         let is_first = !std::mem::replace(&mut self.has_begun, true);
@@ -26,8 +42,8 @@ impl Session<'_> {
         let mut done = vec![0; task.pieces.len()];
         if is_usual && self.role.has_company() {
             self.with_convoy(&task, &mut counting(&mut done, sink), run)?;
-        } else if task.work == Work::Rows {
-            self.with_crew(&task, &mut counting(&mut done, sink))?;
+        } else if let Some(sink) = shared {
+            self.with_crew(&task, &mut done, sink)?;
         }
         task.in_slices(done, sink, |slice, sink| run(self, slice, sink))
     }

@@ -71,6 +71,7 @@ impl Steps<'_> {
     pub fn sample(&mut self, sample: &TypedSample, plan: &Plan) -> Result<TypedBatch, Stop> {
         let disjoint = self.begin(sample, plan)?;
         let (disjoint, seed) = (disjoint.as_ref(), sample.seed);
+        let _in_flight = self.session.process.cores.begin_batch();
 
         // The last hop reaches nearly every partition, so it also asks which cached rows have changed.
         let (map, mut caches) = (self.session.cluster.map.load_full(), Vec::new());
@@ -236,24 +237,25 @@ impl Steps<'_> {
 
     /// Labels the neighbors that a hop has drawn, and appends how many they are to each relation's `counts`.
     fn label(&mut self, hop: &Hop, counts: &mut [Vec<usize>]) -> Result<(), Stop> {
-        let Scratch { labels, forests, relations, handles, .. } = &mut *self.scratch;
+        let Scratch { labels, forests, relations, .. } = &mut *self.scratch;
         let (buffers, deadline) = (&self.session.process.buffers, &self.session.deadline);
         let mut by_source = Vec::from_iter(hop.frontiers.iter().map(|_| Vec::new()));
         for ((relation, all), counts) in hop.plan.relations.iter().zip(relations).zip(counts) {
             counts.push(if hop.samples(relation) { all.draws.edges() } else { 0 });
             if hop.samples(relation) {
-                let (Sampled { source, target, .. }, Collected { draws, edges, .. }) =
+                let (Sampled { source, target, .. }, Collected { draws, merged, edges, .. }) =
                     (relation, all);
                 let frontier = hop.frontiers[*target].clone();
                 edges.counts.resize(frontier.start, 0);
-                by_source[*source].push(Growth { target: *target, frontier, draws, edges });
+                by_source[*source].push(Growth { target: *target, frontier, draws, merged, edges });
             }
         }
         for (source, own) in by_source.iter_mut().enumerate() {
-            match hop.disjoint {
-                Some(_) => Forest::grow((forests, source), own, handles, deadline)?,
+            let team = || self.session.team(own.iter().map(|it| it.draws.edges()).sum());
+            match hop.disjoint.map(|_| team()) {
+                Some(team) => Forest::grow((forests, source), own, team)?,
                 None => own.iter_mut().try_for_each(|growth| {
-                    Labels::grow((labels, source), growth, handles, buffers, deadline)
+                    Labels::grow((labels, source), growth, buffers, deadline)
                 })?,
             }
         }
@@ -337,26 +339,23 @@ impl Steps<'_> {
         counts: Vec<Vec<usize>>,
     ) -> Result<Vec<BatchEdges>, Error> {
         let Scratch { labels, forests, relations, fetcher, .. } = &*self.scratch;
-        let (buffers, deadline) = (&fetcher.buffers, &self.session.deadline);
-        let mut all = Vec::from_iter(plan.relations.iter().zip(relations).zip(counts));
+        let (buffers, mut all) =
+            (&fetcher.buffers, Vec::from_iter(plan.relations.iter().zip(relations).zip(counts)));
         all.sort_by_key(|((relation, _), _)| relation.place);
-        let finish =
-            |((relation, Collected { edges, values, .. }), counts): ((&Sampled, &_), _)| {
-                let targets = nodes(labels, forests, disjoint, relation.target);
-                Ok(BatchEdges {
-                    table: relation.table(),
-                    edge_index: edges.index(buffers, deadline)?,
-                    values: values.finish(
-                        &relation.schema,
-                        targets,
-                        &edges.counts,
-                        buffers,
-                        deadline,
-                    )?,
-                    num_sampled_edges: counts,
-                })
-            };
-        all.into_iter().map(finish).collect()
+        let team = self.session.team(relations.iter().map(|it| it.edges.neighbors.len()).sum());
+        let targets = Vec::from_iter(
+            (0..self.session.tables.node_types.len())
+                .map(|at| nodes(labels, forests, disjoint, at)),
+        );
+        team.map(all, |((relation, Collected { edges, values, .. }), counts), deadline| {
+            let (schema, targets) = (&relation.schema, targets[relation.target]);
+            Ok(BatchEdges {
+                table: relation.table(),
+                edge_index: edges.index(buffers, deadline)?,
+                values: values.finish(schema, targets, &edges.counts, buffers, deadline)?,
+                num_sampled_edges: counts,
+            })
+        })
     }
 }
 

@@ -47,7 +47,7 @@ pub struct Scratch {
     pub forests: Vec<Forest>,
     /// For each relation, in the order of the [plan](super::plan).
     pub relations: Vec<Collected>,
-    /// The handles that are being worked on: some of a hop's neighbors, or some that have been located.
+    /// Some handles that have been located.
     pub handles: Vec<Handle>,
 }
 
@@ -56,6 +56,8 @@ pub struct Scratch {
 pub struct Collected {
     /// What the present hop has drawn.
     pub draws: Draws,
+    /// Working memory, for those neighbors in the order of the nodes that drew them.
+    pub merged: Vec<Handle>,
     pub edges: Edges,
     pub values: EdgeCollector,
 }

@@ -14,6 +14,7 @@ use shoal_types::Handle;
 
 use super::buckets::{Bucket, MAX_LOAD, find_or_put};
 use super::edges::Growth;
+use crate::cores::Team;
 use crate::options::Deadline;
 
 /// The subgraphs of a batch so far.
@@ -69,25 +70,27 @@ impl Forest {
     }
 
     /// Labels what a hop has drawn along all the `relations` whose neighbors are of the type `source`. `all` has the
-    /// nodes of each type, and `drawn` is working memory.
+    /// nodes of each type.
     pub fn grow(
         (all, source): (&mut [Self], usize),
         relations: &mut [Growth],
-        drawn: &mut Vec<Handle>,
-        deadline: &Deadline,
+        team: Team,
     ) -> Result<(), Error> {
-        let mut shoots = shoots(all, relations, drawn, deadline)?;
+        let shoots = team.map(relations, |growth, deadline| shoots(all, growth, deadline))?;
+        let mut shoots = Vec::from_iter(shoots.into_iter().flatten());
+        shoots.iter_mut().zip(0..).for_each(|(shoot, rank)| shoot.rank = rank);
         shoots.sort_by_key(|it| it.subgraph);
         let forest = &mut all[source];
-        forest.number(&mut shoots, deadline)?;
+        team.map(shares(&mut shoots, team.threads), |own, deadline| forest.number(own, deadline))?;
         let mut in_order = vec![0; shoots.len()];
         shoots.iter().enumerate().for_each(|(at, it)| in_order[it.rank as usize] = at);
         for (step, &at) in in_order.iter().enumerate() {
-            deadline.check_at(step)?;
+            team.deadline.check_at(step)?;
             in_order.get(step + 2).inspect(|&&later| fetch_all(shoots[later].neighbors));
             forest.add_run(shoots[at].subgraph, shoots[at].neighbors);
         }
-        forest.label(&mut shoots, deadline)
+        team.map(shares(&mut shoots, team.threads), |own, deadline| forest.label(own, deadline))
+            .map(drop)
     }
 
     /// Gives each neighbor its local number, which is the next one if its subgraph does not have it yet.
@@ -178,29 +181,24 @@ impl Forest {
     }
 }
 
-/// Puts the relations' neighbors into `drawn`, makes room for their labels, and divides both among the runs that drew them.
+/// Merges a relation's neighbors, makes room for their labels, and divides both among the runs that drew them.
 fn shoots<'a>(
     all: &[Forest],
-    relations: &'a mut [Growth],
-    drawn: &'a mut Vec<Handle>,
+    Growth { target, frontier, draws, merged: drawn, edges }: &'a mut Growth,
     deadline: &Deadline,
 ) -> Result<Vec<Shoot<'a>>, Error> {
-    let mut shoots = Vec::new();
+    let (Forest { nodes, runs, .. }, mut merged) = (&all[*target], draws.merged());
+    let run_at = |label| runs.partition_point(|run| run.labels.start < label);
+    let (before, mut shoots) = (edges.neighbors.len(), Vec::new());
+    edges.neighbors.resize(before + draws.edges(), 0);
+    let mut room = &mut edges.neighbors[before..];
     drawn.clear();
-    for Growth { target, frontier, draws, edges } in relations {
-        let (Forest { nodes, runs, .. }, mut merged) = (&all[*target], draws.merged());
-        let run_at = |label| runs.partition_point(|run| run.labels.start < label);
-        let before = edges.neighbors.len();
-        edges.neighbors.resize(before + draws.edges(), 0);
-        let mut room = &mut edges.neighbors[before..];
-        for (step, run) in runs[run_at(frontier.start)..run_at(frontier.end)].iter().enumerate() {
-            deadline.check_at(step)?;
-            let first = drawn.len();
-            merged.take(&nodes[run.labels.clone()], &mut edges.counts, drawn);
-            if let Some(labels @ [_, ..]) = room.split_off_mut(..drawn.len() - first) {
-                let (subgraph, rank) = (run.subgraph, shoots.len() as u32);
-                shoots.push(Shoot { subgraph, rank, neighbors: &mut [], labels });
-            }
+    for (step, run) in runs[run_at(frontier.start)..run_at(frontier.end)].iter().enumerate() {
+        deadline.check_at(step)?;
+        let first = drawn.len();
+        merged.take(&nodes[run.labels.clone()], &mut edges.counts, drawn);
+        if let Some(labels @ [_, ..]) = room.split_off_mut(..drawn.len() - first) {
+            shoots.push(Shoot { subgraph: run.subgraph, rank: 0, neighbors: &mut [], labels });
         }
     }
     let mut drawn = &mut drawn[..];
@@ -208,6 +206,19 @@ fn shoots<'a>(
         shoot.neighbors = drawn.split_off_mut(..shoot.labels.len()).expect("each has a label");
     }
     Ok(shoots)
+}
+
+/// Divides shoots that are in order of subgraph into at most `count` shares of whole subgraphs.
+fn shares<'s, 'a>(
+    mut all: &'s mut [Shoot<'a>],
+    count: usize,
+) -> impl Iterator<Item = &'s mut [Shoot<'a>]> {
+    let least = all.len().div_ceil(count);
+    std::iter::from_fn(move || {
+        let last = all[..least.min(all.len())].last()?.subgraph;
+        let end = all.partition_point(|it| it.subgraph <= last);
+        all.split_off_mut(..end)
+    })
 }
 
 /// Calls `each` with the shoots of one subgraph after another, and with those of the next, which it may prefetch.

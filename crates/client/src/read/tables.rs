@@ -24,7 +24,7 @@ pub fn ask(
     session: &mut Session,
     like: &Task,
     asked: &[Asked],
-    mut sink: impl FnMut(Chunk) -> Result<(), Malformed>,
+    sink: impl Fn(Chunk) -> Result<(), Malformed> + Sync,
 ) -> Result<(), Stop> {
     for (first, asked) in (0..).step_by(MAX_ARRAYS).zip(asked.chunks(MAX_ARRAYS)) {
         session.look_at(asked[0].section.table)?;
@@ -53,7 +53,7 @@ pub fn ask(
             places: places.as_deref(),
             ..*like
         };
-        session.round(task, &mut |chunk| {
+        session.shared_round(task, &|chunk| {
             let start = sections[chunk.section].nodes[chunk.partition.index()].start;
             let nodes = chunk.nodes.start - start..chunk.nodes.end - start;
             sink(Chunk { section: first + chunk.section, nodes, ..chunk })

@@ -101,6 +101,8 @@ impl Parcel {
 
 /// Receives the chunks of an answer. It gets each chunk once, and those of one partition in order.
 pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
+/// The same, for several threads at once. Each has partitions of its own.
+pub type SharedSink<'a> = dyn Fn(Chunk) -> Result<(), Malformed> + Sync + 'a;
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
