@@ -7,7 +7,7 @@
 # is 1 if a batch was wrong, or if the writes fell behind.
 set -euo pipefail
 usage() {
-    echo "usage: case.sh M|M-sockets|M-tls|timed|timed-tls|U8|U32|U8-feeds SEED [OPTION...]" >&2
+    echo "usage: case.sh M|M-sockets|M-tls|timed|timed-tls|U8|U32|U8-feeds|U8-home SEED [OPTION...]" >&2
     exit 2
 }
 [ $# -ge 2 ] || usage
@@ -19,6 +19,7 @@ timed) options=(--size M --timed) ;;
 timed-tls) options=(--size M --timed --tls) ;;
 U8 | U32) options=(--size "$1") ;;
 U8-feeds) options=(--size U8 --feeds) ;;
+U8-home) options=(--size U8 --seeds home --day-batches 100 --cache-percent 12.5) ;;
 *) usage ;;
 esac
 

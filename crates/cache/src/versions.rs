@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, fence};
 
 use prefetch_index::prefetch_index;
-use shoal_memory::{Matrix, Segment};
+use shoal_memory::{Matrix, Segment, prefetch_all};
 use shoal_types::{Handle, Time, mix};
 use strength_reduce::StrengthReducedU64;
 
@@ -42,7 +42,7 @@ const MAX_SCORE: u64 = 8 * USE;
 const LAYOUT: u64 = u64::from_le_bytes(*b"version2");
 /// This many rows are looked up together. Their memory is prefetched in loops that do nothing else, since a core
 /// can then wait for more lines at once.
-const BLOCK: usize = 64;
+const BLOCK: usize = 128;
 
 /// One version of one node's row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,7 +161,7 @@ impl VersionCache {
         (ids, x): (&mut [i64], &impl Output),
     ) {
         let (rows, count, mut kept) = (self.segment.matrix(self.row_bytes), nodes.len(), 0);
-        let (mut sets, mut hits) = (Vec::with_capacity(BLOCK), Vec::with_capacity(BLOCK));
+        let (mut sets, mut hits) = (Vec::new(), Vec::with_capacity(count.min(BLOCK)));
         for first in (0..count).step_by(BLOCK) {
             let block = first..count.min(first + BLOCK);
             sets.clear();
@@ -169,7 +169,7 @@ impl VersionCache {
                 Some(starts) => self.by_start(nodes[at], starts[numbers[at] as usize]),
                 None => self.by_node(nodes[at]),
             }));
-            sets.iter().copied().for_each(Set::prefetch);
+            prefetch_all(&sets, |set, lines| lines.add_ends(set.1));
             hits.clear();
             for (at, set) in block.zip(&sets) {
                 let row @ (node, _, number) = (nodes[at], places[at], numbers[at]);

@@ -59,10 +59,11 @@ impl Spread {
         &self.settled
     }
 
-    /// The searches of the cache, the likelier first. A popular node has a new version at the start of nearly every step.
-    pub fn guesses(&self) -> [Option<&[Time]>; 2] {
+    /// The searches of the cache that can succeed, the likelier first. A popular node has a new version at the start of nearly every step.
+    pub fn guesses(&self) -> impl Iterator<Item = Option<&[Time]>> {
         let by_start = Some(&self.floors[..]);
-        if self.steps <= FEW_STEPS { [None, by_start] } else { [by_start, None] }
+        let both = if self.steps <= FEW_STEPS { [None, by_start] } else { [by_start, None] };
+        both.into_iter().filter(|_| self.settled.iter().any(|&time| time < Time::MAX))
     }
 
     /// Where those searches will find a version that was wanted at the time with this number.
