@@ -7,9 +7,10 @@
 //! to what it has promised, and at once to a program that grows fast ([`rivals`]).
 //!
 //! [`headroom`] refuses what would fill the disk or the memory. A message is charged to it by [`intake`].
-//! Large writes for which there is no room together take [`turns`].
+//! Large writes for which there is no room together take [`turns`]. The [`brake`] slows writes that outrun compaction.
 
 mod backlog;
+mod brake;
 mod division;
 pub(crate) mod headroom;
 pub(crate) mod intake;
@@ -31,6 +32,7 @@ use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
 
 use self::backlog::Backlog;
+use self::brake::Brake;
 use self::division::Wish;
 use self::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
 use self::merging::Merges;
@@ -103,6 +105,7 @@ pub struct Budget {
     pub(crate) turns: Mutex<Turns>,
     merges: Merges,
     backlog: Backlog,
+    brake: Brake,
     pub(crate) small_checkpoints: SmallJobs,
     pub(crate) earlier_checkpoints: SmallJobs,
     /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
@@ -128,6 +131,7 @@ impl Default for Budget {
             turns,
             merges,
             backlog,
+            brake: Brake::default(),
             small_checkpoints,
             earlier_checkpoints,
             measurements,
@@ -263,6 +267,21 @@ impl Budget {
     fn expected_bytes(&self) -> u64 {
         let bytes = self.replicas().iter().map(|it| it.passing_bytes()).sum();
         self.backlog.expected(bytes, Instant::now())
+    }
+
+    /// Works out whether writes must be slowed. Call it about twice a second. Blocks.
+    pub(crate) fn adjust_brake(&self) {
+        let left = self.headroom.left_if_backlogged(|| self.expected_bytes());
+        self.brake.set(left, Instant::now());
+    }
+
+    /// Waits until a write may take so many `bytes` of memory. Compaction hurries if it has to.
+    pub(crate) async fn await_pace(&self, bytes: u64) {
+        let wait = self.brake.wait(bytes, Instant::now());
+        if !wait.is_zero() {
+            self.headroom.hurry_compaction();
+            sleep(wait).await;
+        }
     }
 
     /// Fails if the replicas leave too little memory for so many `bytes`, whatever other requests hold for now.

@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tonic::async_trait;
 
+use super::share::Share;
 use super::{CatalogLink, Disk, Job};
 use crate::Space;
 use crate::catalog::{Mirror, ProposeError, Proposer};
@@ -80,22 +81,11 @@ pub struct Threads;
 #[async_trait]
 impl Disk for Threads {
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job) {
-        let (done, ended) = oneshot::channel();
-        let work = move || {
-            let mut pace = Pace { bytes_per_s, done_bytes: 0, due: std::time::Instant::now() };
-            // If nobody waits for the job any more, its rate limit is lifted, so that it ends soon and
-            // frees what it holds.
-            let mut pace = |bytes| pace.spend(if done.is_closed() { 0 } else { bytes });
-            let result = catch_unwind(AssertUnwindSafe(|| job(&mut pace)));
-            let _ = done.send(result);
-        };
-        match bytes_per_s {
-            None => drop(spawn_blocking(work)),
-            Some(_) => spawn_upkeep(work).await,
-        }
-        if let Ok(Err(panic)) = ended.await {
-            resume_unwind(panic);
-        }
+        run(bytes_per_s, || None, job).await;
+    }
+
+    async fn execute_compaction(&self, bytes_per_s: u64, job: Job) {
+        run(Some(bytes_per_s), || Some(Share::new()), job).await;
     }
 
     async fn execute_behind_reads(&self, job: Job) {
@@ -119,6 +109,27 @@ impl Disk for Threads {
     }
 }
 
+/// Runs a job, on a thread of its own if it has a rate. `share` is called there.
+async fn run(bytes_per_s: Option<u64>, share: fn() -> Option<Share>, job: Job) {
+    let (done, ended) = oneshot::channel();
+    let work = move || {
+        let due = std::time::Instant::now();
+        let mut pace = Pace { bytes_per_s, share: share(), done_bytes: 0, due };
+        // If nobody waits for the job any more, its rate limit is lifted, so that it ends soon and
+        // frees what it holds.
+        let mut pace = |bytes| pace.spend(if done.is_closed() { 0 } else { bytes });
+        let result = catch_unwind(AssertUnwindSafe(|| job(&mut pace)));
+        let _ = done.send(result);
+    };
+    match bytes_per_s {
+        None => drop(spawn_blocking(work)),
+        Some(_) => spawn_upkeep(work).await,
+    }
+    if let Ok(Err(panic)) = ended.await {
+        resume_unwind(panic);
+    }
+}
+
 /// Runs `work` on a new thread, whose priority it may lower. If the system allows no more threads, it
 /// tries again until it gets one.
 async fn spawn_upkeep(work: impl FnOnce() + Send + 'static) {
@@ -138,6 +149,8 @@ async fn spawn_upkeep(work: impl FnOnce() + Send + 'static) {
 
 struct Pace {
     bytes_per_s: Option<u64>,
+    /// Without one, a job that is not small stays behind the reads.
+    share: Option<Share>,
     done_bytes: u64,
     /// The time at which the bytes so far are within the rate limit.
     due: std::time::Instant,
@@ -153,10 +166,11 @@ impl Pace {
     const SMALL_BYTES: u64 = 256 << 10;
 
     fn spend(&mut self, bytes: u64) {
+        self.share.iter_mut().for_each(|share| share.adjust(bytes == 0));
         let Some(rate) = self.bytes_per_s.filter(|_| bytes > 0) else { return };
         let was_small = self.done_bytes < Self::SMALL_BYTES;
         self.done_bytes += bytes;
-        if was_small && self.done_bytes >= Self::SMALL_BYTES {
+        if was_small && self.done_bytes >= Self::SMALL_BYTES && self.share.is_none() {
             crate::priority::lower(crate::priority::UPKEEP);
         }
         let now = std::time::Instant::now();

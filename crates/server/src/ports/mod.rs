@@ -5,6 +5,7 @@
 //! repeatably from a random seed.
 
 pub mod live;
+mod share;
 
 use std::fs::File;
 use std::io;
@@ -118,6 +119,11 @@ pub trait Disk: Send + Sync {
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job);
     /// Runs a job to its end, at a lower priority than reads.
     async fn execute_behind_reads(&self, job: Job);
+    /// Runs a job at no more than `bytes_per_s`, and gives it a fixed share of the cores. It is in a hurry while it
+    /// says that it has moved no bytes.
+    async fn execute_compaction(&self, bytes_per_s: u64, job: Job) {
+        self.execute(Some(bytes_per_s), job).await;
+    }
     /// Writes to `file`, which is at `path`, and syncs it, so that it survives a loss of power.
     async fn save(
         &self,
@@ -153,6 +159,17 @@ impl dyn Disk {
             job()
         });
         self.execute_behind_reads(job).await;
+        result.await
+    }
+
+    /// Runs a step of compaction, as [`Disk::execute_compaction`] does.
+    pub(crate) async fn compact<T: Send + 'static>(
+        &self,
+        bytes_per_s: u64,
+        job: impl FnOnce(&mut dyn FnMut(u64)) -> T + Send + 'static,
+    ) -> T {
+        let (job, result) = with_result(job);
+        self.execute_compaction(bytes_per_s, job).await;
         result.await
     }
 

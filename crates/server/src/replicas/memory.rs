@@ -103,6 +103,7 @@ impl Replicas {
         // The budget also has the replicas of other graphs. Skip those, since `in_use` is an epoch of
         // this graph.
         let replicas = self.budget.divide(&*self.ports.disk);
+        self.budget.adjust_brake();
         let spare = self.budget.loadable_bytes() / RECALLED_SHARE / replicas.len().max(1) as u64;
         for replica in replicas {
             if state.schema().is_some_and(|own| own.graph == replica.schema().graph) {

@@ -83,6 +83,7 @@ impl Replicas {
             by_write.entry(name.write).or_default().push(name.partition);
         }
         let bytes: u64 = parts.iter().map(|(_, part)| part.bytes().len() as u64).sum();
+        self.budget.await_pace(need.memory).await;
         let need = Need { disk: need.disk + bytes, memory: need.memory + passing };
         let promise = Arc::new(self.room_to_store(need).await?);
         for (write, partitions) in by_write {

@@ -6,7 +6,7 @@
 //!
 //! | what is free | the server |
 //! | --- | --- |
-//! | under twice the reserve | is given no new replicas, and takes no further graph |
+//! | under twice the reserve | is given no new replicas, takes no further graph, and [slows](super::brake) writes that outrun compaction |
 //! | under the reserve | also refuses to store writes, which pushes back on writers |
 //! | under half the reserve | also stops fetching the writes that its peers accept without it |
 //!
@@ -214,8 +214,20 @@ impl Headroom {
 
     /// Has the replicas save and compact at once, since a request waits for so many of the bytes that this frees.
     pub(crate) fn await_compaction(&self, bytes: u64) {
-        self.0.lock().awaited = Some(Instant::now());
+        self.hurry_compaction();
         self.note_wanted(bytes);
+    }
+
+    /// Lifts the limits of compaction for a while.
+    pub(super) fn hurry_compaction(&self) {
+        self.0.lock().awaited = Some(Instant::now());
+    }
+
+    /// What writes may take before the memory counts as full, if it is short and a `backlog` of compaction has much of it.
+    pub(super) fn left_if_backlogged(&self, backlog: impl FnOnce() -> u64) -> Option<u64> {
+        let memory = self.0.lock().memory;
+        let left = memory.free.saturating_sub(memory.reserve + memory.reserve / 4);
+        (memory.is_short() && backlog() >= memory.reserve / 4).then_some(left)
     }
 
     /// Whether disk is so short that the server should delete the parts that it keeps only for a peer

@@ -69,7 +69,7 @@ impl Replicas {
             saved?;
             let replica = replica.clone();
             let next = move |pace: &mut dyn FnMut(u64)| (round.next(&replica, pace), round);
-            (work, round) = self.ports.disk.paced(Some(BYTES_PER_S), next).await;
+            (work, round) = self.ports.disk.compact(BYTES_PER_S, next).await;
             if work.is_none() {
                 return Some(());
             }

@@ -169,7 +169,7 @@ impl Replicas {
     }
 
     /// Runs a job on a replica, deals with its error, and returns whether there was none. The job has a limited rate
-    /// and a low priority, unless writes or their applying have to wait for it.
+    /// and a limited share of the cores, unless writes or their applying have to wait for it.
     pub(super) async fn attempt(
         &self,
         slot: &Slot,
@@ -185,7 +185,7 @@ impl Replicas {
             };
             job(&own, &mut |bytes| pace(if is_hurried() { 0 } else { bytes }))
         };
-        let outcome = self.ports.disk.paced(Some(BYTES_PER_S), job).await;
+        let outcome = self.ports.disk.compact(BYTES_PER_S, job).await;
         match &outcome {
             Ok(()) => slot.note(None),
             Err(StoreError::Damaged(damage)) => slot.condemn(replica, damage),
