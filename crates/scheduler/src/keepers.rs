@@ -11,25 +11,46 @@ use shoal_protocol::{ClusterMap, ServerId};
 use crate::health::Health;
 use crate::plan::{Candidate, Piece};
 
-/// Leaves one candidate for each piece whose partition has old rows on disk: its keeper, or else the next replica
-/// after that. So one replica takes over from a keeper that is down, and not both.
+/// Leaves one candidate for each piece whose partition has old rows on disk: its keeper, or else its *deputy*. So one
+/// replica takes over from a keeper that is down, and not both.
 pub fn narrow_to_keepers(pieces: &mut [Piece], map: &ClusterMap, health: &Health) {
-    let mut all_keepers = None;
+    let (mut all_keepers, mut all_deputies) = (None, None);
     for Piece { partition, candidates, .. } in pieces {
         let replicas = map.replicas(*partition);
         if !replicas.iter().any(|&server| health.has_old_rows_on_disk(server)) {
             continue;
         }
-        let keeper = all_keepers.get_or_insert_with(|| keepers(&map.placement))[partition.index()];
-        let in_turn =
-            replicas.iter().cycle().take(2 * replicas.len()).skip_while(|&&it| Some(it) != keeper);
+        let keepers = all_keepers.get_or_insert_with(|| keepers(&map.placement));
+        let deputy = std::iter::once_with(|| {
+            all_deputies.get_or_insert_with(|| deputies(&map.placement, keepers))[partition.index()]
+        });
+        let in_turn = [keepers[partition.index()]].into_iter().chain(deputy).flatten();
         let is_usable = |it: &&Candidate| !it.opinion.avoided;
         let mut usable = in_turn
-            .filter_map(|&it| candidates.iter().filter(is_usable).find(|one| one.server == it));
+            .chain(replicas.iter().copied())
+            .filter_map(|it| candidates.iter().filter(is_usable).find(|one| one.server == it));
         if let Some(&chosen) = usable.next() {
             *candidates = vec![chosen];
         }
     }
+}
+
+/// The deputy of each partition that has several replicas. Those of one keeper's partitions are spread over as many
+/// peers as can be, so each needs little more memory when that is lost. No other partition changes hands.
+fn deputies(placement: &[Vec<ServerId>], keepers: &[Option<ServerId>]) -> Vec<Option<ServerId>> {
+    let mut duties = BTreeMap::<_, Vec<usize>>::new();
+    keepers.iter().enumerate().for_each(|(at, keeper)| duties.entry(keeper).or_default().push(at));
+    let mut deputies = vec![None; placement.len()];
+    for (&keeper, duty) in duties {
+        let peers = |&at: &usize| {
+            let (all, is_keeper) = (&placement[at], |it: &&ServerId| Some(**it) == keeper);
+            let from_keeper = all.iter().cycle().skip_while(|it| !is_keeper(it)).take(all.len());
+            Vec::from_iter(from_keeper.skip(1).copied())
+        };
+        let chosen = self::keepers(&Vec::from_iter(duty.iter().map(peers)));
+        duty.into_iter().zip(chosen).for_each(|(at, deputy)| deputies[at] = deputy);
+    }
+    deputies
 }
 
 /// The keeper of each partition that has replicas. It depends only on the placement, and no server keeps more
@@ -93,6 +114,21 @@ mod tests {
         health.note_old_rows(servers[2], true);
         assert_eq!(chosen(&health, &servers), [[0], [1], [2]]);
         assert_eq!(chosen(&health, &servers[1..]), [[1], [1], [2]]);
+    }
+
+    #[test]
+    fn a_lost_keepers_partitions_are_divided_among_its_peers() {
+        let on_ring = |servers, at| [0, 1, 2].map(|it| ServerId((at + it) % servers)).into();
+        for (servers, each, most) in [(3, 2, 1), (3, 8, 4), (8, 4, 2), (64, 6, 3)] {
+            let placement = Vec::from_iter((0..servers * each).map(|at| on_ring(servers, at)));
+            let keepers = keepers(&placement);
+            let mut taken = BTreeMap::<_, u32>::new();
+            for (at, deputy) in deputies(&placement, &keepers).into_iter().enumerate() {
+                assert!(deputy != keepers[at] && placement[at].contains(&deputy.unwrap()));
+                *taken.entry((keepers[at], deputy)).or_default() += 1;
+            }
+            assert!(taken.values().all(|&count| count <= most), "{taken:?}");
+        }
     }
 
     #[test]

@@ -27,6 +27,11 @@ impl Forecast {
         self.0.push_back(room_bytes);
     }
 
+    /// Replaces the last sample, if it found no room.
+    pub fn amend(&mut self, room_bytes: u64) {
+        self.0.back_mut().into_iter().filter(|last| **last == 0).for_each(|last| *last = room_bytes);
+    }
+
     /// The days until no room is left. None if it is not shrinking, or if it is too early to tell.
     pub fn days_left(&self) -> Option<f64> {
         let (count, room) = (self.0.len(), *self.0.back()?);
@@ -66,6 +71,17 @@ mod tests {
         let room = |minute| 300 * GIB - minute * GIB / 100 - minute % 7 * GIB / 2;
         let days = after(3000, room).unwrap();
         assert!((days - 270.0 / 14.4).abs() < 0.5, "{days}");
+    }
+
+    #[test]
+    fn a_resource_is_full_only_until_a_further_look_finds_room() {
+        let mut forecast = Forecast::default();
+        forecast.record(0);
+        let looks = [0, GIB, 0].map(|room| {
+            forecast.amend(room);
+            forecast.days_left()
+        });
+        assert_eq!(looks, [Some(0.0), None, None]);
     }
 
     #[test]

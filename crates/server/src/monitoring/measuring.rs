@@ -9,14 +9,18 @@ use std::time::Duration;
 
 use shoal_protocol::status::DaysLeft;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::forecast::{self, Forecast};
+use crate::admin::Report;
+use crate::allocator::resident_bytes;
 use crate::meters::METERS;
 use crate::server::Server;
 use crate::vitals::{Cause, Trouble, cpu_time};
 
 const EVERY: Duration = Duration::from_secs(2);
+/// Memory or disk is called full once this many looks in a row have found no room.
+const LOOKS_UNTIL_FULL: u32 = 3;
 /// A disk that takes this long over one small write is as good as broken.
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// A trial has two syncs, and a client's write waits for four. So if trials keep taking this long, no
@@ -42,8 +46,10 @@ impl Server {
     async fn forecast(&self) {
         let (mut memory, mut disk, mut held) =
             (Forecast::default(), Forecast::default(), Vec::new());
+        let mut due = Instant::now() + forecast::EVERY;
         loop {
-            sleep(forecast::EVERY).await;
+            sleep_until(due).await;
+            due = Instant::now() + forecast::EVERY;
             let report = self.report();
             // Start the forecast again when a replica comes or goes, since that jump is not growth.
             let now = Vec::from_iter(
@@ -52,14 +58,37 @@ impl Server {
             if now != held {
                 (memory, disk, held) = (Forecast::default(), Forecast::default(), now);
             }
-            // History fills whatever memory is left, and gives way to everything else.
-            let history = self.serving.get().map_or(0, |it| it.graphs.budget().history_bytes());
-            memory
-                .record((report.memory_limit_bytes + history).saturating_sub(report.memory_bytes));
-            disk.record(report.free_bytes.saturating_sub(report.reserve_bytes));
-            let days_left = DaysLeft { memory: memory.days_left(), disk: disk.days_left() };
-            self.vitals.lock().days_left = days_left;
+            let room = self.room(&report);
+            memory.record(room.0);
+            disk.record(room.1);
+            // Buffers may take the last room for a moment. So a sample without any is taken again until there is some.
+            for look in 1.. {
+                let days_left = DaysLeft { memory: memory.days_left(), disk: disk.days_left() };
+                let is_full = [days_left.memory, days_left.disk].contains(&Some(0.0));
+                if !is_full || look > LOOKS_UNTIL_FULL {
+                    self.vitals.lock().days_left = days_left;
+                }
+                if !is_full || Instant::now() >= due {
+                    break;
+                }
+                sleep(EVERY).await;
+                let room = self.room(&self.report());
+                memory.amend(room.0);
+                disk.amend(room.1);
+            }
         }
+    }
+
+    /// The memory and the disk that the graphs can still grow into.
+    fn room(&self, report: &Report) -> (u64, u64) {
+        // History fills whatever memory is left, and gives way to everything else.
+        let history = self.serving.get().map_or(0, |it| it.graphs.budget().history_bytes());
+        // The pages of the program and of its trainers' batches are resident too, but take nothing from the rows.
+        let mapped = resident_bytes().map_or(0, |(all, own)| all - own);
+        (
+            (report.memory_limit_bytes + history + mapped).saturating_sub(report.memory_bytes),
+            report.free_bytes.saturating_sub(report.reserve_bytes),
+        )
     }
 
     async fn try_disk(self: &Arc<Self>) {
