@@ -42,6 +42,7 @@ mod lists;
 mod machine;
 mod nodes;
 mod packed;
+mod parallel;
 mod part;
 mod pile;
 mod price;

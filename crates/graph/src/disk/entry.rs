@@ -255,6 +255,16 @@ impl FileEntry {
         Ok(file)
     }
 
+    /// As [`FileEntry::read`], for a file that will not be read again. Its pieces are whole multiples of a page.
+    pub(crate) fn read_once(
+        &self,
+        dir: &Path,
+        each: &mut dyn FnMut(&[u8]) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        self.read(dir, each)?;
+        self.open(dir).map(|file| drop_from_cache(&file))
+    }
+
     /// Passes the file's contents to the caller piece by piece. The checksum is compared only at the
     /// end, so the pieces can be trusted only once this succeeds.
     pub(crate) fn read(

@@ -9,6 +9,7 @@ use crate::lists::begins_bucket;
 use crate::lists::count::EntryCount;
 use crate::lists::sealed::layout::ShelfLayout;
 use crate::lists::stripe::StripeLayout;
+use crate::nodes::ranges::{self, NodeRange};
 use crate::retention::Retention;
 use crate::sections::{Sections, sections};
 use crate::time::moved::Moved;
@@ -37,8 +38,10 @@ pub(crate) struct Layout {
     pub nodes: Sections<NodesLayout>,
     /// For each relation.
     pub lists: Sections<ListsLayout>,
-    /// How much of the log the files of nodes include. All types are saved together.
+    /// How much of the log the files of nodes include, but for those of older ranges. All types are saved together.
     pub nodes_saved: Progress,
+    /// From format 15 on, the nodes of a large partition are saved by [range](ranges).
+    pub node_ranges: Vec<NodeRange>,
     /// Idle nodes have been dropped up to this time. A node that was last active before it is kept only
     /// if a pinned epoch needs it.
     pub dropped_before: Time,
@@ -76,6 +79,7 @@ impl Layout {
         let stripes = self.stripes().map(|(_, progress)| *progress);
         stripes
             .chain([self.nodes_saved])
+            .chain(self.node_ranges.iter().map(|range| range.progress))
             .min_by_key(|it| (it.epoch, it.logged))
             .unwrap_or(self.nodes_saved)
     }
@@ -110,6 +114,7 @@ impl Layout {
             && self.kept.is_sound()
             && self.kept.horizon() <= epoch
             && self.has_passed(&self.nodes_saved, epoch)
+            && ranges::are_sound(self, schema)
     }
 
     fn has_passed(&self, progress: &Progress, epoch: Epoch) -> bool {

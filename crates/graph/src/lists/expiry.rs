@@ -2,7 +2,7 @@
 //!
 //! No write marks the moment at which an entry leaves the window, and compaction removes it much later.
 //! So an [`Expiry`] keeps the time of the oldest entry that each list has in the window, and the earliest
-//! of those times in each block of slots. When the window moves, only the lists that lose an entry are
+//! of those times in each block of slots, and in each run of blocks. When the window moves, only the lists that lose an entry are
 //! searched, in order of slot. Sealed entries are counted [elsewhere](Shelves::count_since), so this never reads the disk.
 
 use super::Lists;
@@ -15,6 +15,8 @@ use crate::time::tables::TimeTables;
 use crate::{Epoch, Schema, Time};
 
 const BLOCK_SLOTS: usize = u64::BITS as usize;
+/// So many blocks make a run.
+const RUN_BLOCKS: usize = 256;
 /// A block gets room for this many more times at once.
 const GROWTH: usize = 2;
 /// About this many lists are searched together.
@@ -32,6 +34,8 @@ pub(crate) struct Expiry {
     blocks: Vec<Block>,
     /// The least time in each block, or `Time::MAX` if it has none.
     due: Vec<Time>,
+    /// The same for each run.
+    runs_due: Vec<Time>,
     /// How many lists have an entry in the window.
     lists: u64,
 }
@@ -120,15 +124,22 @@ impl Expiry {
             return;
         }
         let mut slots = Vec::new();
-        for at in 0..self.due.len() {
-            if self.due[at] < horizon {
-                let members = self.blocks[at].members().filter(|&(_, oldest)| oldest < horizon);
-                slots.extend(members.map(|(place, _)| (at * BLOCK_SLOTS) as u32 + place));
+        for run in 0..self.runs_due.len() {
+            if self.runs_due[run] >= horizon {
+                continue;
             }
-            if slots.len() >= GROUP || at + 1 == self.due.len() {
-                self.expire(&slots, [before, horizon, record.clock], (lists, shelves), nodes);
-                slots.clear();
+            let blocks = run * RUN_BLOCKS..self.due.len().min((run + 1) * RUN_BLOCKS);
+            for at in blocks.clone() {
+                if self.due[at] < horizon {
+                    let members = self.blocks[at].members().filter(|&(_, oldest)| oldest < horizon);
+                    slots.extend(members.map(|(place, _)| (at * BLOCK_SLOTS) as u32 + place));
+                }
+                if slots.len() >= GROUP || at + 1 == blocks.end {
+                    self.expire(&slots, [before, horizon, record.clock], (lists, shelves), nodes);
+                    slots.clear();
+                }
             }
+            self.runs_due[run] = self.due[blocks].iter().copied().fold(Time::MAX, Time::min);
         }
     }
 
@@ -172,6 +183,7 @@ impl Expiry {
         if at >= self.due.len() {
             self.blocks.resize_with(at + 1, Block::default);
             self.due.resize(at + 1, Time::MAX);
+            self.runs_due.resize(at / RUN_BLOCKS + 1, Time::MAX);
         }
         let Block { slots, oldest } = &mut self.blocks[at];
         if *slots & bit == 0 {
@@ -179,6 +191,7 @@ impl Expiry {
             oldest.insert((*slots & (bit - 1)).count_ones() as usize, time);
             (*slots, self.lists) = (*slots | bit, self.lists + 1);
             self.due[at] = self.due[at].min(time);
+            self.runs_due[at / RUN_BLOCKS] = self.runs_due[at / RUN_BLOCKS].min(time);
         }
     }
 }

@@ -36,7 +36,7 @@ impl Nodes {
             return vec![Time::MAX; slots.len()];
         }
         // An epoch may be applied meanwhile. It notes each time before it replaces it, so the notes are read last.
-        let newest = Vec::from_iter(slots.iter().map(|&slot| self.slots.life(slot).active));
+        let newest = Vec::from_iter(slots.iter().map(|&slot| self.slots.active(slot)));
         let former = self.former_activity.read().clone();
         let former = former.at(epoch, slots);
         slots
@@ -51,7 +51,7 @@ impl Nodes {
         let mut later =
             Vec::from_iter(record.activity(self.of_type, schema).filter(|&(slot, time)| {
                 self.slots.prefetch_life(ahead.next().map_or(slot, |it| it.0));
-                time > self.slots.life(slot).active
+                time > self.slots.active(slot)
             }));
         later.sort_unstable_by_key(|&(slot, time)| (slot, std::cmp::Reverse(time)));
         later.dedup_by_key(|it| it.0);

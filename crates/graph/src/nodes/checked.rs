@@ -1,5 +1,6 @@
 //! An array of words with a checksum that every write keeps up to date.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -19,11 +20,13 @@ pub(super) struct CheckedWords {
     checksums: Words,
     /// No word at this index or later has been written.
     end: AtomicU64,
+    /// Nor has any before this one, with its bits inverted.
+    start: AtomicU64,
 }
 
 /// What a word adds to its block's checksum. It is zero for a word that was never written.
 #[inline(always)]
-fn digest(index: u64, word: u64) -> u64 {
+pub(super) fn digest(index: u64, word: u64) -> u64 {
     mix(word).wrapping_mul(2 * index + 1)
 }
 
@@ -43,16 +46,26 @@ impl CheckedWords {
         if index >= self.end.load(Relaxed) {
             self.end.store(index + 1, Relaxed);
         }
+        if !index > self.start.load(Relaxed) {
+            self.start.store(!index, Relaxed);
+        }
+    }
+
+    fn written(&self) -> Range<u64> {
+        let end = self.end.load(Relaxed);
+        end.min(!self.start.load(Relaxed))..end
     }
 
     /// The memory that it takes, at most.
     pub fn bytes(&self) -> u64 {
-        self.end.load(Relaxed) * 8
+        let Range { start, end } = self.written();
+        (end - start) * 8
     }
 
-    /// How many blocks have been written to.
-    pub fn blocks(&self) -> u64 {
-        self.end.load(Relaxed).div_ceil(BLOCK_WORDS)
+    /// The blocks that have some of these words, and may have been written to.
+    pub fn blocks(&self, words: Range<u64>) -> Range<u64> {
+        let Range { start, end } = self.written();
+        start.max(words.start) / BLOCK_WORDS..end.min(words.end).div_ceil(BLOCK_WORDS)
     }
 
     /// Whether a block holds what was written to it. While it is being written to, it may seem not to.

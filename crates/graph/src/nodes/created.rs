@@ -35,12 +35,6 @@ impl Created {
             self.0.set(slot.into(), (time ^ Time::MIN) as u64);
         }
     }
-
-    /// Takes what a [`CreatedWriter`] wrote of these slots. Returns false if there are too many times.
-    pub(super) fn load(&self, slots: std::ops::Range<u32>, file: &[[u8; 8]]) -> bool {
-        slots.clone().zip(file).for_each(|(slot, &time)| self.set(slot, Time::from_le_bytes(time)));
-        file.len() <= slots.len()
-    }
 }
 
 /// Writes the times of consecutive slots, up to the last that is not [`Time::MIN`].

@@ -1,8 +1,8 @@
 //! This partition's share of the directory, which says where the node with an id lives.
 //!
-//! Imported nodes are in an immutable table, and written ones in a hash table in memory. In a graph
-//! that drops idle nodes all are in the second, because there the time of each node's latest row or
-//! edge is kept beside it.
+//! Imported nodes are in an immutable table. Written ones go into a small hash table, which is emptied into a
+//! [packed](super::packed) one whenever it has grown to a share of that. In a graph that drops idle nodes the imported
+//! ones are packed too, because there the time of each node's latest row or edge is kept beside it.
 //!
 //! An id that is dropped and then written again becomes a new node. Each such node is one *life* of the
 //! id, and earlier lives are kept for as long as old epochs need them.
@@ -16,16 +16,21 @@ use parking_lot::RwLock;
 
 use super::imported::ImportedDirectory;
 use super::life::Life;
+use super::packed::Packed;
 use crate::machine::prefetch_all;
 use crate::{Epoch, Handle, NodeId, Time, mix};
 
-/// The hash table is split into this many *pieces*, each with its own lock, so that nobody waits long
+/// The tables of written nodes are split into this many *pieces*, each with its own lock, so that nobody waits long
 /// while one grows or is saved.
 pub(super) const PIECES: usize = 256;
 
+/// A piece is packed once its recent lives are one in this many of the others, and more than the second number. The
+/// hash table has just filled up at that many.
+const RECENT: (usize, usize) = (12, 28);
+
 /// The most ids that are handled before the locks on the pieces are released.
 const TOGETHER: usize = 4096;
-/// Imported ids are looked up in groups of this size, and a whole group is prefetched first.
+/// Ids are looked up in groups of this size, and a whole group is prefetched first.
 const PREFETCHED: usize = 256;
 
 /// A node's [`Life`] without its id, which is the table's key.
@@ -44,6 +49,8 @@ impl Entry {
 
 #[derive(Default)]
 struct Piece {
+    packed: Packed,
+    /// The lives that are later than those.
     latest: HashMap<NodeId, Entry, RandomState>,
     /// The earlier lives of ids that were dropped and created anew, oldest first.
     earlier: HashMap<NodeId, Vec<Entry>, RandomState>,
@@ -57,22 +64,54 @@ impl Piece {
     fn lives(&self) -> impl Iterator<Item = Life> {
         let earlier =
             self.earlier.iter().flat_map(|(&id, all)| all.iter().map(move |it| it.of(id)));
-        earlier.chain(self.latest.iter().map(|(&id, entry)| entry.of(id)))
+        let latest = self.latest.iter().map(|(&id, entry)| entry.of(id));
+        self.packed.lives().chain(earlier).chain(latest)
+    }
+
+    fn to_vec(&self) -> Vec<Life> {
+        let mut lives = Vec::with_capacity(self.packed.len() + self.latest.len());
+        self.lives().for_each(|life| lives.push(life));
+        lives
     }
 
     /// The last life of an id that had begun by an epoch.
     #[inline(always)]
     fn get(&self, id: NodeId, epoch: Epoch) -> Option<Life> {
-        let entry = match self.latest.get(&id)? {
-            latest if latest.born <= epoch => latest,
-            _ => self.earlier.get(&id)?.iter().rfind(|entry| entry.born <= epoch)?,
+        let recent = || match self.latest.get(&id)? {
+            latest if latest.born <= epoch => Some(latest),
+            _ => self.earlier.get(&id)?.iter().rfind(|entry| entry.born <= epoch),
         };
-        Some(entry.of(id))
+        let packed = || self.packed.find(id, epoch).map(|place| self.packed.life(place));
+        recent().map(|entry| entry.of(id)).or_else(packed)
+    }
+
+    #[inline(always)]
+    fn note_active(&mut self, id: NodeId, time: Time) -> Option<()> {
+        let before = if let Some(entry) = self.latest.get_mut(&id) {
+            let before = Some(entry.of(id)).filter(|it| it.active < time)?;
+            entry.active = time;
+            before
+        } else {
+            let place = self.packed.find(id, Epoch(u64::MAX))?;
+            let before = Some(self.packed.life(place)).filter(|it| it.active < time)?;
+            self.packed.set_active(place, time);
+            before
+        };
+        self.checksum ^= before.digest() ^ Life { active: time, ..before }.digest();
+        Some(())
+    }
+
+    /// Replaces its lives. That leaves the checksum as it is.
+    fn pack(&mut self, lives: &[Life]) {
+        *self = Self { packed: Packed::new(lives), checksum: self.checksum, ..Self::default() };
     }
 
     /// An estimate of its memory, which assumes that each id in `earlier` has one life there.
     fn bytes(&self) -> usize {
-        table_bytes(&self.latest) + table_bytes(&self.earlier) + self.earlier.len() * Life::BYTES
+        self.packed.bytes()
+            + table_bytes(&self.latest)
+            + table_bytes(&self.earlier)
+            + self.earlier.len() * Life::BYTES
     }
 }
 
@@ -107,6 +146,7 @@ impl Directory {
         mut each: impl FnMut(Option<Life>),
     ) {
         let mut lives = Vec::with_capacity(ids.len().min(TOGETHER));
+        let mut written = Vec::new();
         for ids in ids.chunks(TOGETHER) {
             for ids in ids.chunks(PREFETCHED) {
                 prefetch_all(ids, |&id, fetch| fetch.add(self.imported.first_bucket(id)));
@@ -115,15 +155,27 @@ impl Directory {
                     Some(Life { id, handle, born: Epoch::IMPORT, active: Time::MAX })
                 }));
             }
-            let written = ids.iter().zip(&lives).filter(|(_, life)| life.is_none());
-            let pieces = self.lock(written.map(|(&id, _)| id), RwLock::read);
-            for (&id, life) in ids.iter().zip(&mut lives).filter(|(_, life)| life.is_none()) {
-                let piece = pieces[piece_of(id)].as_ref().expect("it was locked");
-                *life = piece.get(id, epoch).filter(|life| life.exists_at(epoch, horizon));
+            written.clear();
+            written.extend(ids.iter().copied().enumerate().filter(|&(at, _)| lives[at].is_none()));
+            let pieces = self.lock(written.iter().map(|&(_, id)| id), RwLock::read);
+            let piece = |id| &**pieces[piece_of(id)].as_ref().expect("it was locked");
+            for group in written.chunks(PREFETCHED) {
+                prefetch(group.iter().map(|&(_, id)| (piece(id), id)));
+                for &(at, id) in group {
+                    lives[at] = piece(id).get(id, epoch).filter(|it| it.exists_at(epoch, horizon));
+                }
             }
             drop(pieces);
             lives.drain(..).for_each(&mut each);
         }
+    }
+
+    /// Gives a piece its lives, before it has any. Those of one id must be oldest first.
+    pub(super) fn fill(&self, piece: usize, lives: &[Life]) {
+        let mut piece = self.pieces[piece].write();
+        piece.checksum = lives.iter().fold(0, |sum, life| sum ^ life.digest());
+        piece.pack(lives);
+        self.note_resize(0, &piece);
     }
 
     /// Adds a life that is later than any other of its id.
@@ -131,6 +183,10 @@ impl Directory {
         let Life { id, handle, born, active } = life;
         let mut piece = self.pieces[piece_of(id)].write();
         let before = piece.bytes();
+        if piece.latest.len() >= RECENT.1.max(piece.packed.len() / RECENT.0) {
+            let lives = piece.to_vec();
+            piece.pack(&lives);
+        }
         piece.checksum ^= life.digest();
         if let Some(earlier) = piece.latest.insert(id, Entry { handle, born, active }) {
             // Few ids have more than one earlier life, so the list gets no room to spare.
@@ -149,12 +205,11 @@ impl Directory {
     pub fn note_active(&self, activity: &[(NodeId, Time)]) {
         for activity in activity.chunks(TOGETHER) {
             let mut pieces = self.lock(activity.iter().map(|&(id, _)| id), RwLock::write);
-            for &(id, time) in activity {
-                let piece = &mut **pieces[piece_of(id)].as_mut().expect("it was locked");
-                if let Some(entry) = piece.latest.get_mut(&id).filter(|it| it.active < time) {
-                    piece.checksum ^= entry.of(id).digest();
-                    entry.active = time;
-                    piece.checksum ^= entry.of(id).digest();
+            for group in activity.chunks(PREFETCHED) {
+                let piece = |id| &**pieces[piece_of(id)].as_ref().expect("it was locked");
+                prefetch(group.iter().map(|&(id, _)| (piece(id), id)));
+                for &(id, time) in group {
+                    pieces[piece_of(id)].as_mut().expect("it was locked").note_active(id, time);
                 }
             }
         }
@@ -162,28 +217,19 @@ impl Directory {
 
     /// Forgets the lives in one piece that are not `needed`.
     pub(super) fn retain(&self, piece: usize, needed: impl Fn(&Life) -> bool) {
+        if self.pieces[piece].read().lives().all(|life| needed(&life)) {
+            return;
+        }
         let mut piece = self.pieces[piece].write();
-        let (before, Piece { latest, earlier, checksum }) = (piece.bytes(), &mut *piece);
-        let mut keeps = |life: Life, is_last_of_several| {
-            let is_kept = is_last_of_several || needed(&life);
-            *checksum ^= if is_kept { 0 } else { life.digest() };
-            is_kept
-        };
-        earlier.retain(|&id, entries| {
-            entries.retain(|entry| keeps(entry.of(id), false));
-            !entries.is_empty()
-        });
-        latest.retain(|&id, entry| keeps(entry.of(id), earlier.contains_key(&id)));
-        // Removed entries leave tombstones, and a table that fills up with them doubles although it
-        // holds no more.
-        latest.shrink_to(latest.len() + latest.len() / 8);
-        earlier.shrink_to(earlier.len() + earlier.len() / 8);
+        let (before, mut lives) = (piece.bytes(), piece.to_vec());
+        lives.extract_if(.., |life| !needed(life)).for_each(|life| piece.checksum ^= life.digest());
+        piece.pack(&lives);
         self.note_resize(before, &piece);
     }
 
     /// The lives in one piece. Those of one id are oldest first.
     pub(super) fn lives(&self, piece: usize) -> Vec<Life> {
-        self.pieces[piece].read().lives().collect()
+        self.pieces[piece].read().to_vec()
     }
 
     /// Whether one piece holds the lives that it was given, and a look-up finds each of them.
@@ -211,10 +257,17 @@ impl Directory {
     }
 }
 
-/// The last piece gets twice as many ids as the first, and the others lie between. So the pieces
-/// double one after another, and together they grow evenly.
+/// Prefetches the packed lives of some ids.
 #[inline(always)]
-fn piece_of(id: NodeId) -> usize {
+fn prefetch<'a>(ids: impl Iterator<Item = (&'a Piece, NodeId)> + Clone) {
+    ids.clone().for_each(|(piece, id)| piece.packed.prefetch_bucket(id));
+    ids.for_each(|(piece, id)| piece.packed.prefetch_lives(id));
+}
+
+/// The last piece gets twice as many ids as the first, and the others lie between. So the pieces
+/// are packed one after another. The files of the directory are in this order.
+#[inline(always)]
+pub(super) fn piece_of(id: NodeId) -> usize {
     let even = mix(id.0 as u64) as u16 as usize;
     let skewed = even + even * ((1 << 16) - even) / (3 << 16);
     (skewed * PIECES) >> 16

@@ -1,4 +1,4 @@
-//! Saves a partition's nodes, and loads them.
+//! Saves a partition's nodes.
 //!
 //! The import writes the ids and the directory of its nodes once. Three more files hold the rest as of
 //! one epoch. Two have a [`Life`] for each node, which is its id, its handle, and when it was created
@@ -9,27 +9,25 @@
 //! A graph with times may have more: when each node was [created](super::created), the activity that
 //! [earlier epochs had](crate::former), and the files of its [tables of times](crate::time::tables).
 //!
-//! Compaction rewrites these from time to time, as it does the stripes. What came later is in the
-//! replica's log.
+//! Compaction rewrites these from time to time, as it does the stripes, and the lives of a large partition by
+//! [range](super::ranges). What came later is in the replica's log.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::ops::Range;
 
 use zerocopy::IntoBytes;
 
 use super::created::CreatedWriter;
-use super::directory::{Directory, PIECES};
 use super::frozen::Frozen;
-use super::imported::ImportedDirectory;
 use super::life::{Life, Readable};
-use super::slots::{SlotTable, VACANT};
-use super::timeline::{Moment, Timeline};
+use super::slots::VACANT;
+use super::timeline::Moment;
 use super::{Nodes, When};
 use crate::disk::folder::{FileEntry, FileSet, Kind};
-use crate::disk::items::{items, save_items};
-use crate::disk::loaded::Loaded;
-use crate::former::Former;
-use crate::{Damage, Epoch, Manifest, NodeId, NodeType, StoreError, Time};
+use crate::disk::items::save_items;
+use crate::{Epoch, StoreError, Time};
+
+/// So many slots are written at a time.
+const TOGETHER: usize = 4096;
 
 /// The kinds of file that compaction replaces.
 pub(crate) const KINDS: [Kind; 10] = [
@@ -46,62 +44,11 @@ pub(crate) const KINDS: [Kind; 10] = [
 ];
 
 impl Nodes {
-    /// Loads the nodes as they were when their files were last written. The caller replays the log from
-    /// there.
-    pub fn load(dir: &Path, manifest: &Manifest, own: &NodeType) -> Result<Self, StoreError> {
-        let load = |kind| Loaded::read(dir, manifest.file_in(own.table, kind));
-        let nonsense = || Damage::new(dir, "its files of nodes do not agree");
-        let moments = postcard::from_bytes(load(Kind::Timeline)?.bytes()).ok();
-        let (layout, schema) = (manifest.layout.nodes[own.table], &manifest.schema);
-        let mut nodes = Self {
-            of_type: own.table,
-            owners: schema.owners(),
-            partition: manifest.partition,
-            drops_idle: schema.drops_idle(),
-            imported: layout.imported,
-            slot_count: 0,
-            slots: Arc::default(),
-            table: SlotTable::for_nodes(layout.slots),
-            directory: Arc::new(Directory::new(ImportedDirectory(load(Kind::Directory)?))),
-            scanned: Arc::default(),
-            created_sooner: Default::default(),
-            former_activity: Arc::new(Former::load(load(Kind::Former)?.numbers()).into()),
-            former_since: manifest.layout.former_since(),
-            count: 0,
-            census: Arc::default(),
-            timeline: moments.and_then(Timeline::new).ok_or_else(nonsense)?,
-        };
-        for id in load(Kind::Ids)?.numbers() {
-            nodes.slots.set_id(nodes.slot_count, NodeId(i64::from_le_bytes(*id)));
-            nodes.slot_count += 1;
-        }
-        let (first, created) = (nodes.first_saved_slot(), &nodes.slots.created);
-        let is_whole = nodes.slot_count == first
-            && created.load(0..first, load(Kind::ImportedCreated)?.numbers())
-            && created.load(first..layout.slots, load(Kind::Created)?.numbers());
-        for sooner in items::<(u32, Time)>(load(Kind::CreatedSooner)?.bytes()) {
-            let (slot, time) = sooner.filter(|it| it.0 < first).ok_or_else(nonsense)?;
-            nodes.create_sooner(slot, time);
-        }
-        Life::all_in(load(Kind::Slots)?.numbers()).for_each(|it| nodes.put(nodes.slot_count, it));
-        Life::all_in(load(Kind::Names)?.numbers()).for_each(|it| nodes.directory.insert(it));
-        let last = nodes.timeline.last();
-        let is_sound = is_whole
-            && last.epoch <= manifest.layout.nodes_saved.epoch
-            && (nodes.imported..=layout.slots).contains(&nodes.slot_count)
-            && if nodes.drops_idle {
-                last.nodes < 1 << 48
-            } else {
-                last.nodes == nodes.slot_count.into()
-            };
-        if is_sound { Ok(nodes) } else { Err(nonsense().into()) }
-    }
-
-    /// Writes the nodes as of the epoch of `set`, which must be the epoch that `self` is at. `created_at` gives
+    /// Writes some slots as of the epoch of `set`, which must be the epoch that `self` is at. `created_at` gives
     /// the time of a slot's creation at that epoch. `pace` is told each amount written, and may sleep.
-    pub fn save(
+    pub fn save_slots(
         &self,
-        (readable, frozen): (&Readable, &Frozen),
+        (slots, frozen): (Range<u32>, &Frozen),
         created_at: impl Fn(u32, &When) -> Time,
         set: &FileSet,
         files: &mut Vec<FileEntry>,
@@ -113,29 +60,52 @@ impl Nodes {
             match self.drops_idle.then(|| self.slots.life(slot)) {
                 // The slot was vacant at that epoch, and may have been used since.
                 Some(life) if life.born > set.epoch => VACANT,
-                Some(life) => Life { id, ..frozen.slots.then(life) },
+                Some(life) => Life { id, ..life },
                 None => Life { id, active: Time::MAX, ..VACANT },
             }
         };
         let Moment { clock, nodes: rows, .. } = self.timeline.last();
         let when = When { epoch: set.epoch, clock, horizon: Time::MIN, rows };
-        let mut slots = set.create(Kind::Slots);
+        let (mut file, mut lives) = (set.create(Kind::Slots), Vec::new());
         let mut created = CreatedWriter::new(set.create(Kind::Created));
-        for slot in self.first_saved_slot()..self.slot_count {
-            let life = life_in(slot);
-            slots.write(life.as_bytes())?;
-            created.push(if life.id == VACANT.id { Time::MIN } else { created_at(slot, &when) })?;
-            pace(Life::BYTES);
+        for first in slots.clone().step_by(TOGETHER) {
+            lives.clear();
+            lives.extend((first..slots.end).take(TOGETHER).map(life_in));
+            frozen.slots.restore(&mut lives);
+            file.write(lives.as_bytes())?;
+            for (slot, life) in (first..).zip(&lives) {
+                created.push(if life.id == VACANT.id { Time::MIN } else { created_at(slot, &when) })?;
+            }
+            pace(lives.as_bytes().len());
         }
-        slots.finish(files)?;
-        created.finish(files)?;
-        let sooner = self.created_sooner.iter().map(|(&slot, &time)| (slot, time));
-        save_items(sooner, set.create(Kind::CreatedSooner), files, pace)?;
+        file.finish(files)?;
+        created.finish(files)
+    }
 
-        let mut names = set.create(Kind::Names);
-        for piece in 0..PIECES {
-            let mut lives = self.directory.lives(piece);
-            lives.iter_mut().for_each(|life| *life = frozen.directory.then(*life));
+    /// Writes the creations that have been brought forward, of the slots that are never saved.
+    pub fn save_sooner(
+        &self,
+        set: &FileSet,
+        files: &mut Vec<FileEntry>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<(), StoreError> {
+        let sooner = self.created_sooner.iter().map(|(&slot, &time)| (slot, time));
+        save_items(sooner, set.of_table(self.of_type).create(Kind::CreatedSooner), files, pace)
+    }
+
+    /// As [`Nodes::save_slots`], for some pieces of the directory.
+    pub fn save_directory(
+        &self,
+        (pieces, frozen): (Range<u32>, &Frozen),
+        readable: &Readable,
+        set: &FileSet,
+        files: &mut Vec<FileEntry>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<(), StoreError> {
+        let mut names = set.of_table(self.of_type).create(Kind::Names);
+        for piece in pieces {
+            let mut lives = self.directory.lives(piece as usize);
+            frozen.directory.restore(&mut lives);
             lives.retain(|life| life.born <= set.epoch && readable.needs(life));
             lives.sort_unstable_by_key(|life| (life.id, life.born));
             names.write(lives.as_bytes())?;
@@ -165,7 +135,7 @@ impl Nodes {
         activity.save(since, &set.of_table(self.of_type), files, pace)
     }
 
-    /// About how much [`Nodes::save`] writes, assuming that the partition's share of the directory has
+    /// About how much a save of all of it writes, assuming that the partition's share of the directory has
     /// as many ids as it has nodes.
     pub fn saved_bytes(&self) -> u64 {
         let lives = 2 * (self.slot_count - self.first_saved_slot()) as usize;
@@ -182,7 +152,7 @@ impl Nodes {
     }
 
     /// The slots before this one never change, and their ids are in the import's file.
-    fn first_saved_slot(&self) -> u32 {
+    pub(super) fn first_saved_slot(&self) -> u32 {
         if self.drops_idle { 0 } else { self.imported }
     }
 }

@@ -8,8 +8,12 @@ use parking_lot::Mutex;
 
 use super::Nodes;
 use super::life::Life;
+use super::slots::VACANT;
 use crate::record::Record;
 use crate::{Handle, Schema, Time};
+
+/// The applier waits for no more than this many lives to be looked up.
+const TOGETHER: usize = 4096;
 
 /// The times that later epochs have replaced. It is empty unless the graph drops idle nodes.
 #[derive(Default)]
@@ -43,8 +47,12 @@ impl Frozen {
 }
 
 impl Times {
-    /// A life that has been read from its table before this call, as it was at the frozen epoch.
-    pub fn then(&self, life: Life) -> Life {
-        Life { active: self.0.lock().get(&life.handle).copied().unwrap_or(life.active), ..life }
+    /// Makes lives that have been read from their table before this call what they were at the frozen epoch.
+    pub fn restore(&self, lives: &mut [Life]) {
+        for lives in lives.chunks_mut(TOGETHER) {
+            let times = self.0.lock();
+            let nodes = lives.iter_mut().filter(|it| it.handle != VACANT.handle);
+            nodes.for_each(|it| it.active = *times.get(&it.handle).unwrap_or(&it.active));
+        }
     }
 }

@@ -38,11 +38,6 @@ impl Life {
         let words = [self.id.0 as u64, self.handle.0, self.born.0, self.active as u64];
         words.into_iter().fold(1, |digest, word| mix(digest ^ word))
     }
-
-    /// Decodes the contents of a file of lives.
-    pub fn all_in(records: &[[u8; Self::BYTES]]) -> impl Iterator<Item = Self> {
-        records.iter().map(|&record| zerocopy::transmute!(record))
-    }
 }
 
 /// The epochs that a replica can still answer for, with the window's horizon at each.

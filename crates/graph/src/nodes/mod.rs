@@ -6,9 +6,9 @@
 //!
 //! | module | holds |
 //! | --- | --- |
-//! | `files`, `frozen` | saving the nodes, and loading them |
-//! | `directory`, `imported` | from an id to a handle |
-//! | `slots` | from a handle to a slot, and from a slot to an id |
+//! | `files`, `frozen`, `ranges`, `loading` | saving the nodes, and loading them |
+//! | `directory`, `imported`, `packed` | from an id to a handle |
+//! | `slots`, `table` | from a handle to a slot, and from a slot to an id |
 //! | `life`, `created` | at which epochs a node exists, and from what time |
 //! | `activity` | when a node was last active |
 //! | `price` | what the nodes take |
@@ -25,10 +25,15 @@ pub(crate) mod files;
 pub(crate) mod frozen;
 pub(crate) mod imported;
 pub(crate) mod life;
+pub(crate) mod loading;
+mod packed;
 pub(crate) mod price;
+pub(crate) mod ranges;
 mod slots;
+mod table;
 pub(crate) mod timeline;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -37,7 +42,9 @@ use self::census::Census;
 use self::checked::BLOCK_WORDS;
 use self::directory::{Directory, PIECES};
 use self::life::{Life, Readable};
-use self::slots::{SlotTable, Slots, VACANT};
+use self::ranges::Portion;
+use self::slots::{Slots, VACANT};
+use self::table::SlotTable;
 use self::timeline::{Moment, Timeline};
 use crate::former::Former;
 use crate::price::Owed;
@@ -102,7 +109,7 @@ impl Nodes {
     /// The handle of the node in a slot.
     pub fn handle(&self, slot: u32) -> Handle {
         match self.drops_idle {
-            true => self.slots.life(slot).handle,
+            true => self.slots.handle(slot),
             false => self.handle_of_row(slot.into()),
         }
     }
@@ -138,33 +145,41 @@ impl Nodes {
 
     fn find_lives(&self, nodes: &[Handle], when: &When, slots: &mut Vec<u32>) -> Result<(), usize> {
         for (at, &node) in nodes.iter().enumerate() {
-            if let Some(&later) = nodes.get(at + 2 * AHEAD)
-                && self.imported_slot(later).is_none()
-            {
-                self.table.prefetch(later);
+            if let Some(row) = nodes.get(at + 2 * AHEAD).and_then(|&it| self.written_row(it)) {
+                self.table.prefetch(row);
             }
-            if let Some(slot) = nodes.get(at + AHEAD).and_then(|&it| self.candidates(it).next()) {
+            if let Some(slot) = nodes.get(at + AHEAD).and_then(|&it| self.slot_given_to(it)) {
                 self.slots.prefetch_life(slot);
             }
-            let holds = |&slot: &u32| {
-                let life = self.slots.life(slot);
-                life.handle == node && life.exists_at(when.epoch, when.horizon)
-            };
-            slots.push(self.candidates(node).find(holds).ok_or(at)?);
+            // Row numbers are given out in order, so they tell which nodes had been created by an epoch.
+            let slot = self.slot_given_to(node).filter(|_| self.owners.place(node).1 < when.rows);
+            slots.push(slot.filter(|&slot| self.slots.holds(slot, node, when.horizon)).ok_or(at)?);
         }
         Ok(())
     }
 
+    /// A node's row number, counted from the first that was not imported.
     #[inline(always)]
-    fn imported_slot(&self, node: Handle) -> Option<u32> {
-        u32::try_from(self.owners.place(node).1).ok().filter(|&row| row < self.imported)
+    fn written_row(&self, node: Handle) -> Option<u64> {
+        self.owners.place(node).1.checked_sub(self.imported.into())
     }
 
+    /// The only slot that may hold a node.
     #[inline(always)]
-    fn candidates(&self, node: Handle) -> impl Iterator<Item = u32> {
-        let imported = self.imported_slot(node);
-        let written = imported.is_none().then(|| self.table.candidates(node));
-        imported.into_iter().chain(written.into_iter().flatten())
+    fn slot_given_to(&self, node: Handle) -> Option<u32> {
+        match self.written_row(node) {
+            Some(row) => self.table.get(row),
+            None => Some(self.owners.place(node).1 as u32),
+        }
+    }
+
+    /// Gives the [written row](Nodes::written_row) of the node in a slot.
+    fn row_in(&self) -> impl Fn(u32) -> Option<u64> + use<> {
+        let (slots, owners, imported) = (self.slots.clone(), self.owners, self.imported);
+        move |slot| {
+            let node = Some(slots.handle(slot)).filter(|&node| node != VACANT.handle)?;
+            owners.place(node).1.checked_sub(imported.into())
+        }
     }
 
     /// Appends up to `limit` of the nodes that exist at an epoch, after the first `from`, in order of
@@ -191,7 +206,7 @@ impl Nodes {
     pub fn apply(&mut self, record: &Record, schema: &Schema) {
         let (born, mut rows) = (record.epoch, self.timeline.last().nodes);
         let changes = &record.nodes[self.of_type];
-        let active = if self.drops_idle { Time::MIN } else { Time::MAX };
+        let active = self.first_activity();
         for &(slot, id) in &changes.created {
             self.put(slot, Life { id, handle: self.handle_of_row(rows), born, active });
             rows += 1;
@@ -230,31 +245,41 @@ impl Nodes {
         };
     }
 
+    /// What a new node's life has for `active`.
+    fn first_activity(&self) -> Time {
+        if self.drops_idle { Time::MIN } else { Time::MAX }
+    }
+
     /// Puts a node in a slot that is vacant, or is the next that was never used.
     fn put(&mut self, slot: u32, life: Life) {
-        self.slots.set_id(slot, life.id);
+        self.set(slot, life);
         if self.drops_idle {
-            if self.table.is_full() {
-                self.table = SlotTable::for_nodes(self.slot_count + 1);
-                (0..self.slot_count).for_each(|slot| self.index(slot));
-            }
-            self.slots.set_life(slot, life);
             self.index(slot);
         }
         self.slot_count = self.slot_count.max(slot + 1);
     }
 
+    fn set(&self, slot: u32, life: Life) {
+        self.slots.set_id(slot, life.id);
+        if self.drops_idle {
+            self.slots.set_life(slot, life);
+        }
+    }
+
     fn index(&mut self, slot: u32) {
-        let handle = self.slots.life(slot).handle;
-        if handle != VACANT.handle && self.imported_slot(handle).is_none() {
-            self.table.insert(handle, slot);
+        let node = Some(self.slots.handle(slot)).filter(|&node| node != VACANT.handle);
+        if let Some(row) = node.and_then(|node| self.written_row(node)) {
+            if !self.table.has_room_for(row) {
+                self.table.make_room_for(row, self.row_in());
+            }
+            self.table.insert(row, slot);
         }
     }
 
     /// The slots that hold no node.
     pub fn vacant(&self) -> Vec<u32> {
         let slots = 0..if self.drops_idle { self.slot_count } else { 0 };
-        slots.rev().filter(|&slot| self.slots.life(slot).handle == VACANT.handle).collect()
+        slots.rev().filter(|&slot| self.slots.handle(slot) == VACANT.handle).collect()
     }
 
     /// In a graph that drops idle nodes, and so reuses slots, each slot and the epoch at which its node
@@ -264,22 +289,37 @@ impl Nodes {
         slots.map(|slot| (slot, self.slots.life(slot).born))
     }
 
-    /// The slots whose nodes were created by `epoch`, and exist at no `readable` epoch.
-    pub fn idle(&self, readable: &Readable, epoch: Epoch) -> Vec<u32> {
+    /// Those of some slots whose nodes were created by `epoch`, and exist at no `readable` epoch.
+    pub fn idle(&self, slots: Range<u32>, readable: &Readable, epoch: Epoch) -> Vec<u32> {
         let is_idle = |life: Life| life.born <= epoch && !readable.needs(&life);
-        let slots = 0..if self.drops_idle { self.slot_count } else { 0 };
+        let slots = if self.drops_idle { slots } else { 0..0 };
         slots.filter(|&slot| is_idle(self.slots.life(slot))).collect()
     }
 
-    /// Frees slots that [`Nodes::idle`] returned. No epoch may be applied meanwhile.
+    /// Frees slots that [`Nodes::idle`] returned. Call it on the newest clone. No epoch may be applied meanwhile.
     pub fn vacate(&self, slots: &[u32]) {
-        slots.iter().for_each(|&slot| self.slots.set_life(slot, VACANT));
+        for &slot in slots {
+            self.written_row(self.slots.handle(slot)).inspect(|&row| self.table.note_dropped(row));
+            self.slots.set_life(slot, VACANT);
+        }
     }
 
-    /// Removes idle nodes from this partition's share of the directory.
-    pub fn forget_idle(&self, readable: &Readable, epoch: Epoch) {
-        for piece in 0..if self.drops_idle { PIECES } else { 0 } {
-            self.directory.retain(piece, |life| life.born > epoch || readable.needs(life));
+    /// Whether [`Nodes::shrink`] would free memory that vacated slots took.
+    pub fn can_shrink(&self) -> bool {
+        self.table.too_large().is_some()
+    }
+
+    /// Frees some of it. Call it on the newest clone.
+    pub fn shrink(&mut self) {
+        if let Some(at) = self.table.too_large() {
+            self.table.shrink(at, self.row_in());
+        }
+    }
+
+    /// Removes idle nodes from some pieces of this partition's share of the directory.
+    pub fn forget_idle(&self, pieces: Range<u32>, readable: &Readable, epoch: Epoch) {
+        for piece in if self.drops_idle { pieces } else { 0..0 } {
+            self.directory.retain(piece as usize, |life| life.born > epoch || readable.needs(life));
         }
     }
 
@@ -288,34 +328,38 @@ impl Nodes {
     /// Epochs may be applied meanwhile, which can make a block of a table seem damaged. Such a block is
     /// checked again while holding `writer`, the lock that all who change the slots hold.
     pub fn is_intact<T>(&self, writer: &Mutex<T>, pace: &mut dyn FnMut(u64)) -> bool {
-        for table in [
-            &self.slots.ids,
-            &self.slots.created.0,
-            &self.slots.created.1,
-            &self.slots.lives,
-            &self.table.words,
-        ] {
-            for block in 0..table.blocks() {
-                if !table.is_intact(block) {
-                    let _writer = writer.lock();
-                    if !table.is_intact(block) {
-                        return false;
-                    }
-                }
-                pace(BLOCK_WORDS * 8);
-            }
-        }
-        let piece_bytes = self.directory.bytes() / PIECES as u64;
-        (0..PIECES).inspect(|_| pace(piece_bytes)).all(|piece| self.directory.is_intact(piece))
+        let all = [(false, 0..u32::MAX), (true, 0..PIECES as u32)]
+            .map(|(is_directory, units)| Portion { table: self.of_type, is_directory, units });
+        all.iter().all(|portion| self.is_intact_in(portion, writer, pace))
+            && self.table.shards().inspect(|it| pace(it.bytes())).all(|it| holds(writer, || it.is_intact()))
             && self.directory.imported.0.is_intact()
             && self.timeline.is_intact()
+    }
+
+    /// The same for one portion.
+    pub fn is_intact_in<T>(
+        &self,
+        Portion { is_directory, units, .. }: &Portion,
+        writer: &Mutex<T>,
+        pace: &mut dyn FnMut(u64),
+    ) -> bool {
+        if *is_directory {
+            let piece_bytes = self.directory.bytes() / PIECES as u64;
+            units.clone().inspect(|_| pace(piece_bytes)).all(|it| self.directory.is_intact(it as usize))
+        } else {
+            let mut blocks = self.slots.blocks(units).inspect(|_| pace(BLOCK_WORDS * 8));
+            blocks.all(|(table, block)| holds(writer, || table.is_intact(block)))
+        }
     }
 
     /// What it has yet to take. Its files of slots and of the directory now take `file_bytes`, and its tables of times
     /// take `time_bytes`.
     pub fn owed(&self, file_bytes: u64, time_bytes: u64) -> Owed {
+        // Once imported nodes go idle, a few new ones in their slots can touch every page of the births.
+        let slots = u64::from(self.slot_count);
+        let births = if self.drops_idle && self.count < slots { 8 * slots } else { 0 };
         Owed {
-            memory: self.table.owed_bytes(self.slot_count),
+            memory: self.table.owed_bytes() + births.saturating_sub(self.slots.births.bytes()),
             disk: (self.saved_bytes() + time_bytes).saturating_sub(file_bytes),
         }
     }
@@ -324,8 +368,17 @@ impl Nodes {
     pub fn bytes(&self) -> u64 {
         u64::from(self.slot_count) * price::slot_bytes(self.drops_idle)
             + self.slots.created.0.bytes()
+            + self.slots.births.bytes()
             + self.table.bytes()
             + self.directory.bytes()
             + self.former_activity.read().bytes()
+    }
+}
+
+/// Whether a test passes, at least while nothing is being written.
+fn holds<T>(writer: &Mutex<T>, test: impl Fn() -> bool) -> bool {
+    test() || {
+        let _writer = writer.lock();
+        test()
     }
 }

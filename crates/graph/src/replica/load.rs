@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::parallel;
 use crate::disk::folder::Kind;
 use crate::disk::log::LogFile;
 use crate::lists::Lists;
@@ -22,6 +21,8 @@ use crate::lists::sealed::rule::Backlog;
 use crate::lists::sealed::shelf::{Shelf, Shelves};
 use crate::lists::stripe::{Stripe, data_bytes};
 use crate::nodes::Nodes;
+use crate::nodes::loading::Loading;
+use crate::parallel;
 use crate::record::Record;
 use crate::time::tables::TimeTables;
 use crate::{Damage, Epoch, Manifest, Schema, StoreError, TableId};
@@ -42,7 +43,8 @@ pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Types, Vec<Append
     };
     let tables = manifest.schema.relations.iter().map(|relation| relation.table);
     let shares = Vec::from_iter(tables.clone().flat_map(shares_of));
-    let bytes = manifest.files_of(Kind::Neighbors).map(|file| file.bytes).sum();
+    let bytes = manifest.files_of(Kind::Neighbors).chain(manifest.files_of(Kind::Starts));
+    let bytes = bytes.map(|file| file.bytes).sum();
     let (loaded, nodes) = parallel::join(
         bytes,
         || parallel::map(&shares, bytes, |(table, share)| loader.stripes(*table, share.clone())),
@@ -99,7 +101,15 @@ impl<'a> Loader<'a> {
 
     fn nodes(&self) -> Result<Types, StoreError> {
         let Manifest { schema, layout, .. } = self.manifest;
-        let all = schema.node_types.iter().map(|own| Nodes::load(self.dir, self.manifest, own));
+        let all = schema.node_types.iter().map(|own| Loading::new(self.dir, self.manifest, own));
+        let mut all: Vec<_> = all.collect::<Result<_, _>>()?;
+        let oldest = layout.node_ranges.iter().map(|range| range.progress.epoch).min();
+        let saved = layout.nodes_saved.epoch;
+        self.replay_up_to(oldest.unwrap_or(saved), saved, |record| {
+            all.iter_mut().for_each(|nodes| nodes.catch_up(record, schema));
+            true
+        })?;
+        let all = all.into_iter().map(|nodes| nodes.finish(self.dir, self.manifest));
         let mut all: Vec<_> = all.collect::<Result<_, _>>()?;
         let times = schema.node_types.iter().zip(&all);
         let times =
@@ -139,13 +149,25 @@ impl<'a> Loader<'a> {
 
     /// Passes each record after an epoch to `each` in order, and stops if one is rejected as
     /// invalid.
-    fn replay(&self, after: Epoch, mut each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
+    fn replay(&self, after: Epoch, each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
+        self.replay_up_to(after, Epoch(u64::MAX), each)
+    }
+
+    fn replay_up_to(
+        &self,
+        after: Epoch,
+        until: Epoch,
+        mut each: impl FnMut(&Record) -> bool,
+    ) -> Result<(), Damage> {
         let (Manifest { schema, layout, epoch, .. }, mut last) = (self.manifest, Epoch::IMPORT);
-        self.log.iter().filter(|file| file.epoch > after).try_for_each(|file| {
+        let mut reached = after;
+        let files = self.log.iter().filter(|file| file.epoch > after);
+        files.take_while(|file| std::mem::replace(&mut reached, file.epoch) < until).try_for_each(|file| {
             file.replay(&self.turn, |record| {
                 std::mem::replace(&mut last, record.epoch) < record.epoch
                     && record.epoch <= *epoch
                     && (record.epoch <= after
+                        || record.epoch > until
                         || (record.fits(|table| layout.nodes[table].slots, schema) && each(record)))
             })
         })

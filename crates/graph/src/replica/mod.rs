@@ -19,7 +19,6 @@ mod load;
 mod merge;
 mod nodes;
 mod orders;
-mod parallel;
 mod pending;
 mod price;
 mod recalled;
@@ -39,7 +38,7 @@ mod work;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
@@ -62,6 +61,7 @@ use crate::lists::appender::Appender;
 use crate::lists::expiry::Expiry;
 use crate::nodes::frozen::Frozen;
 use crate::nodes::life::Readable;
+use crate::parallel;
 use crate::record::Record;
 use crate::retention::Retention;
 use crate::state::{ListsState, State};
@@ -83,6 +83,8 @@ pub struct Replica {
     applier: Mutex<Applier>,
     /// A thread that needs both locks takes this one before `applier`.
     saver: Mutex<Saver>,
+    /// See [`Replica::is_step_awaited`].
+    awaiting_saver: AtomicUsize,
     /// A thread that needs both locks takes this one after `applier`.
     orders: Mutex<Orders>,
     recent_saves: Mutex<Vec<(SaveMark, u64)>>,
@@ -92,6 +94,8 @@ pub struct Replica {
     archives: AtomicBool,
     /// Whether [`Replica::seal_lists`] has been called.
     seals_lists: AtomicBool,
+    /// Whether [`Replica::save_nodes_by_range`] has been called.
+    has_node_ranges: AtomicBool,
     /// See [`Replica::set_disk_short`].
     is_disk_short: AtomicBool,
     sealed: SealedMemory,
@@ -278,6 +282,8 @@ impl Replica {
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
             seals_lists: false.into(),
+            has_node_ranges: false.into(),
+            awaiting_saver: 0.into(),
             is_disk_short: false.into(),
             sealed,
             recalls: Default::default(),

@@ -9,6 +9,9 @@
 //! is [due](super::schedule) may depend on anything, since one replica decides that for all.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::MutexGuard;
 
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
@@ -57,7 +60,7 @@ impl Replica {
     /// pending, this blocks to carry it out.
     pub fn order(&self, order: Order) {
         while self.orders.lock().iter().any(Pending::frees_slots) {
-            let mut saver = self.saver.lock();
+            let mut saver = self.await_saver();
             if self.step(&mut saver, &mut Pacer::new(&mut |_| ())).is_err() {
                 // Applying goes on even if the disk is full. The next step meets the error again.
                 let mut orders = self.orders.lock();
@@ -113,7 +116,19 @@ impl Replica {
     ///
     /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
     pub fn take_step(&self, pace: &mut dyn FnMut(u64)) -> Result<bool, StoreError> {
-        self.step(&mut self.saver.lock(), &mut Pacer::new(pace))
+        self.step(&mut self.await_saver(), &mut Pacer::new(pace))
+    }
+
+    /// Whether another thread waits for the step that is being taken, as the applier does when it has no room to go on.
+    pub fn is_step_awaited(&self) -> bool {
+        self.awaiting_saver.load(Relaxed) > 0
+    }
+
+    fn await_saver(&self) -> MutexGuard<'_, Saver> {
+        self.awaiting_saver.fetch_add(1, Relaxed);
+        let saver = self.saver.lock();
+        self.awaiting_saver.fetch_sub(1, Relaxed);
+        saver
     }
 
     /// Gives up the work that is next, so that later checkpoints need not wait for it. The replica's files then
@@ -137,7 +152,7 @@ impl Replica {
             Some(Work::Shelf { table, shelf }) => {
                 self.seal_shelf(saver, &order, (*table, *shelf), pacer)
             }
-            Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
+            Some(Work::Nodes | Work::NodeRanges) => self.save_nodes(saver, &order, pacer),
             Some(
                 work @ (Work::Rows { .. }
                 | Work::Seal { .. }

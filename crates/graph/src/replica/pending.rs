@@ -54,7 +54,7 @@ impl Pending {
     }
 
     pub fn frees_slots(&self) -> bool {
-        self.nodes[0].drops_idle && self.work == Some(Work::Nodes)
+        self.nodes[0].drops_idle && matches!(self.work, Some(Work::Nodes | Work::NodeRanges))
     }
 
     /// The mark of the manifest that follows one with the mark `last`.

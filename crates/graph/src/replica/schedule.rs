@@ -22,6 +22,7 @@ use crate::disk::layout::Progress;
 use crate::lists::sealed::layout::{shelf_of, slots_of};
 use crate::lists::stripe::entry_bytes;
 use crate::lists::tails::{MOST_ENTRIES, MOST_EPOCHS};
+use crate::nodes::ranges::portions;
 use crate::retention::Retention;
 use crate::state::{ListsState, State};
 use crate::{Epoch, Schema, TableId, Time};
@@ -87,6 +88,7 @@ impl Replica {
                 .or_else(sealing)
                 .or_else(|| it.early().filter(|_| is_memory_short))
         })
+        .map(|work| self.by_range(work))
     }
 
     /// Adds to the merge of a small stripe those of other relations that are nearly as old, up to a quarter of a full
@@ -113,6 +115,7 @@ impl Replica {
             }),
             Work::Shelf { .. } => manifest.layout.stripe_bytes.min(manifest.bytes()) / 4,
             Work::Nodes => state.saved_node_bytes(),
+            Work::NodeRanges => manifest.node_step_bytes(),
             Work::Rows { .. } | Work::Seal { .. } | Work::SealSpan { .. } | Work::Groups { .. } => {
                 let jobs = work.row_jobs();
                 state.rows.iter().filter_map(|it| Some(it.bytes_of(jobs.get(&it.table())?))).sum()
@@ -133,7 +136,7 @@ pub(super) struct Schedule<'a> {
     wanted: &'a Retention,
 }
 
-/// One participant in a round of compaction: a stripe, or the table of nodes.
+/// One participant in a round of compaction: a stripe, a range of nodes, or all nodes.
 #[derive(Clone, Copy)]
 struct Turn {
     /// The places of the relation and of its stripe, or none for the nodes.
@@ -301,11 +304,15 @@ impl<'a> Schedule<'a> {
                 size: size(live.stripe.bytes, &it.schema),
             })
         });
-        stripes.chain([Turn {
-            stripe: None,
-            progress: layout.nodes_saved,
-            size: size(self.state.saved_node_bytes(), schema),
-        }])
+        let whole = layout.node_ranges.is_empty().then(|| (layout.nodes_saved, self.state.saved_node_bytes()));
+        // A range that is much larger than a stripe takes several steps.
+        let ranges = portions(&layout.node_ranges, layout, schema).flat_map(|(range, own)| {
+            let bytes = own.bytes(layout, schema);
+            let steps = (bytes / layout.stripe_bytes).max(1);
+            std::iter::repeat_n((range.progress, bytes / steps), steps as usize)
+        });
+        let nodes = whole.into_iter().chain(ranges);
+        stripes.chain(nodes.map(move |(progress, bytes)| Turn { stripe: None, progress, size: size(bytes, schema) }))
     }
 
     fn step(&self, stripe: Option<(usize, usize)>) -> Work {

@@ -11,6 +11,7 @@ use super::{Checkpoint, Replica};
 use crate::lists::Lists;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
+use crate::nodes::ranges::Portion;
 use crate::state::ListsState;
 use crate::time::tables::TimeTables;
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
@@ -129,8 +130,17 @@ impl Replica {
         nodes: &Nodes,
         pace: &mut dyn FnMut(u64),
     ) -> Result<(), Damage> {
+        self.require_nodes(nodes.is_intact(&self.applier, pace))
+    }
+
+    /// The same for what a save of some portions writes.
+    pub(super) fn check_portions(&self, nodes: &Nodes, some: &[&Portion]) -> Result<(), Damage> {
+        let are_intact = some.iter().all(|it| nodes.is_intact_in(it, &self.applier, &mut |_| ()));
+        self.require_nodes(are_intact && nodes.timeline.is_intact())
+    }
+
+    fn require_nodes(&self, is_intact: bool) -> Result<(), Damage> {
         let problem = "a table of nodes has changed in this machine's memory";
-        let is_intact = nodes.is_intact(&self.applier, pace);
         is_intact.then_some(()).ok_or_else(|| Damage::new(&self.folder.dir, problem))
     }
 

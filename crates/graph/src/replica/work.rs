@@ -57,12 +57,14 @@ pub enum Work {
     },
     /// Moving what has waited for the clock to the disk, as every checkpoint does from then on. It needs format 14.
     Waited,
+    /// As [`Work::Nodes`], for those that were saved longest ago. It needs format 15.
+    NodeRanges,
 }
 shoal_wire::oneof! {
     Work {
         1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
         9: Seal { 1: through, 2: table }, 12: Shelf { 1: shelf, 2: table }, 19: SealSpan { 1: through, 2: table },
-        20: Groups { 1: jobs }, 21: Relations { 1: slots }, 80: Waited,
+        20: Groups { 1: jobs }, 21: Relations { 1: slots }, 80: Waited, 1310: NodeRanges,
     }
 }
 
@@ -111,6 +113,7 @@ impl Work {
             | Self::Relations { .. }
             | Self::Shelf { .. }
             | Self::Nodes
+            | Self::NodeRanges
             | Self::Waited
             | Self::Strings => BTreeMap::new(),
         }

@@ -311,6 +311,7 @@ impl SegmentWriter {
             nodes,
             lists,
             nodes_saved: progress,
+            node_ranges: Vec::new(),
             dropped_before: Time::MIN,
             saves_former_since: None,
             waited: None,

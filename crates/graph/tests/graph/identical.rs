@@ -46,10 +46,10 @@ impl Follower {
 }
 
 /// Makes a random log. The pair carries out each order at once, and the manifest of each step is returned too.
-fn lead(pair: &mut Pair, seals_lists: bool) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
+fn lead(pair: &mut Pair, seals_lists: bool, by_range: bool) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
     let (mut log, mut horizon, mut pins) = (Vec::new(), Epoch::IMPORT, Vec::new());
     let mut manifests = vec![pair.replica.checkpoint().manifest().clone()];
-    for _ in 0..90 {
+    for _ in 0..if by_range { 200 } else { 90 } {
         let entry = match pair.random.below(10) {
             0..5 => {
                 let [created, rows, entries] = [6, 30, 200].map(|most| pair.random.below(most));
@@ -79,6 +79,7 @@ fn lead(pair: &mut Pair, seals_lists: bool) -> (Vec<(Epoch, Logged)>, Vec<Manife
                             Work::SealSpan { table, through }
                         })
                     }
+                    _ if by_range && random.below(3) > 0 => Some(Work::NodeRanges),
                     _ if seals_lists && random.below(2) == 0 => Some(Work::Shelf {
                         table: shoal_graph::TableId::LISTS,
                         shelf: random.skewed(4) as u32,
@@ -133,10 +134,10 @@ fn disturb(follower: &mut Follower, log: &[(Epoch, Logged)], random: &mut Random
 }
 
 fn check(schema: Schema) {
-    check_with(schema, false);
+    check_with(schema, false, false);
 }
 
-fn check_with(schema: Schema, seals_lists: bool) {
+fn check_with(schema: Schema, seals_lists: bool, by_range: bool) {
     let seeds = std::env::var("PROPTEST_CASES").map_or(3, |cases| cases.parse().unwrap());
     for seed in 0..seeds {
         let mut pair = Pair::with_stripes_of(
@@ -147,7 +148,9 @@ fn check_with(schema: Schema, seals_lists: bool) {
         );
         pair.model.lead = [0, 0, 5][seed as usize % 3];
         let followers = [(); 2].map(|()| Follower::at(&pair.replica.checkpoint()));
-        let (log, manifests) = lead(&mut pair, seals_lists);
+        let (log, manifests) = lead(&mut pair, seals_lists, by_range);
+        let ranges = |it: &Manifest| it.files.iter().filter(|it| it.name.starts_with("names.")).count();
+        assert!(!by_range || seed % 2 == 1 || manifests.iter().any(|it| ranges(it) > 1));
         let has_segments =
             manifests.iter().flat_map(|it| &it.files).any(|it| it.name.starts_with("segment."));
         assert!(has_segments || !seals_lists || seed % 2 == 1);
@@ -188,12 +191,19 @@ fn replicas_that_seal_steps_write_the_same_files() {
 
 #[test]
 fn replicas_that_seal_lists_write_the_same_files() {
-    check_with(timed_schema(Some(60), true), true);
+    check_with(timed_schema(Some(60), true), true, false);
 }
 
 #[test]
 fn replicas_that_drop_idle_nodes_write_the_same_files() {
     check(timed_schema(Some(25), true));
+}
+
+#[test]
+fn replicas_that_save_their_nodes_by_range_write_the_same_files() {
+    check_with(schema(3, Repeats::Keep), false, true);
+    check_with(with_step(timed_schema(Some(40), false), 7), false, true);
+    check_with(timed_schema(Some(60), true), false, true);
 }
 
 #[test]

@@ -181,6 +181,7 @@ impl Replicas {
             let is_awaited = || own.next_step().is_some_and(|step| step.is_awaited);
             let is_hurried = || {
                 budget.headroom.is_compaction_awaited()
+                    || own.is_step_awaited()
                     || (is_awaited() && own.unsaved_bytes() >= budget.unsaved_bytes())
             };
             job(&own, &mut |bytes| pace(if is_hurried() { 0 } else { bytes }))

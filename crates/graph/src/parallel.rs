@@ -10,7 +10,7 @@ const MAX_THREADS: u64 = 8;
 
 /// Maps `items`, which take about `bytes` in all. The calling thread takes part, so this works even if no
 /// other thread can be started.
-pub(super) fn map<T: Sync, U: Send>(
+pub(crate) fn map<T: Sync, U: Send>(
     items: &[T],
     bytes: u64,
     work: impl Fn(&T) -> U + Sync,
@@ -35,7 +35,7 @@ pub(super) fn map<T: Sync, U: Send>(
 }
 
 /// Runs both, at once if there are enough `bytes` for that to pay and a thread can be started.
-pub(super) fn join<A, B: Send>(
+pub(crate) fn join<A, B: Send>(
     bytes: u64,
     first: impl FnOnce() -> A,
     second: impl Fn() -> B + Sync,
