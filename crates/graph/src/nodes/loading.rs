@@ -107,7 +107,7 @@ impl Loading {
         };
         let bytes = u64::from(layout.slots - first) * 2 * Life::BYTES as u64;
         let directory = || {
-            let load = |(range, own): &(_, _)| nodes.load_directory(files, range, own);
+            let load = |(range, own): &(&NodeRange, _)| nodes.load_directory(files, range, own);
             parallel::map(&of_directory, bytes / 2, load).into_iter().collect::<Result<(), _>>()
         };
         let (count, directory) = parallel::join(bytes, slots, directory);

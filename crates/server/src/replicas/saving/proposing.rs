@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Save, State};
 use shoal_graph::{Replica, RowPolicy, Work};
+use shoal_protocol::version::Level;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -81,6 +82,9 @@ impl Replicas {
         let saving = *slot.saving.lock();
         replica.set_disk_short(self.headroom.is_disk_short());
         replica.seal_lists();
+        if state.layout.has(Level::NODE_RANGES) {
+            replica.save_nodes_by_range();
+        }
         let saves_anyway = replica.wants_checkpoint()
             || replica.has_freed_slots()
             || replica.unsaved_bytes() >= self.budget.unsaved_bytes()
