@@ -74,7 +74,11 @@ impl Nodes {
             frozen.slots.restore(&mut lives);
             file.write(lives.as_bytes())?;
             for (slot, life) in (first..).zip(&lives) {
-                created.push(if life.id == VACANT.id { Time::MIN } else { created_at(slot, &when) })?;
+                created.push(if life.id == VACANT.id {
+                    Time::MIN
+                } else {
+                    created_at(slot, &when)
+                })?;
             }
             pace(lives.as_bytes().len());
         }

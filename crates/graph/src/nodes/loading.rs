@@ -17,7 +17,9 @@ use crate::disk::items::items;
 use crate::disk::loaded::Loaded;
 use crate::former::Former;
 use crate::record::Record;
-use crate::{Damage, Epoch, Handle, Manifest, NodeId, NodeType, Schema, StoreError, Time, parallel};
+use crate::{
+    Damage, Epoch, Handle, Manifest, NodeId, NodeType, Schema, StoreError, Time, parallel,
+};
 
 pub(crate) struct Loading {
     nodes: Nodes,
@@ -58,7 +60,8 @@ struct Files<'a> {
 impl Files<'_> {
     fn of(&self, range: &NodeRange, kind: Kind) -> Result<Option<&FileEntry>, StoreError> {
         let name = range.files.iter().find(|name| Kind::of(name) == Some(kind));
-        name.map(|name| self.by_name.get(&**name).copied().ok_or_else(|| nonsense(self.dir))).transpose()
+        name.map(|name| self.by_name.get(&**name).copied().ok_or_else(|| nonsense(self.dir)))
+            .transpose()
     }
 }
 
@@ -90,7 +93,8 @@ impl Loading {
         let ranges = manifest.node_ranges();
         let all = portions(&ranges, &manifest.layout, schema).filter(|it| it.0.table == own.table);
         let (of_directory, of_slots): (Vec<_>, Vec<_>) = all.partition(|it| it.0.is_directory);
-        let files = &Files { dir, by_name: manifest.files.iter().map(|it| (&*it.name, it)).collect() };
+        let files =
+            &Files { dir, by_name: manifest.files.iter().map(|it| (&*it.name, it)).collect() };
         let slots = || {
             let imported = |at| u32::try_from(at).ok().filter(|&slot| slot < first);
             let ids = stream(dir, file(Kind::Ids), |at, id| {
@@ -102,7 +106,9 @@ impl Loading {
             if ids != first.into() || times > ids {
                 return Err(nonsense(dir));
             }
-            let mut ends = of_slots.iter().map(|(range, own)| nodes.load_slots(files, range, own, layout.slots));
+            let mut ends = of_slots
+                .iter()
+                .map(|(range, own)| nodes.load_slots(files, range, own, layout.slots));
             ends.try_fold(first, |count, end| end.map(|end| count.max(end)))
         };
         let bytes = u64::from(layout.slots - first) * 2 * Life::BYTES as u64;
@@ -187,9 +193,10 @@ impl Nodes {
     ) -> Result<u32, StoreError> {
         let start = u64::from(range.files_first);
         let own = |at| u32::try_from(start + at).ok().filter(|slot| units.contains(slot));
-        let lives = stream(files.dir, files.of(range, Kind::Slots)?, |at, life: [u8; Life::BYTES]| {
-            own(at).inspect(|&slot| self.set(slot, zerocopy::transmute!(life)));
-        })?;
+        let lives =
+            stream(files.dir, files.of(range, Kind::Slots)?, |at, life: [u8; Life::BYTES]| {
+                own(at).inspect(|&slot| self.set(slot, zerocopy::transmute!(life)));
+            })?;
         let times = stream(files.dir, files.of(range, Kind::Created)?, |at, time| {
             own(at).inspect(|&slot| self.slots.created.set(slot, Time::from_le_bytes(time)));
         })?;
@@ -201,7 +208,12 @@ impl Nodes {
         }
     }
 
-    fn load_directory(&self, files: &Files, range: &NodeRange, own: &Portion) -> Result<(), StoreError> {
+    fn load_directory(
+        &self,
+        files: &Files,
+        range: &NodeRange,
+        own: &Portion,
+    ) -> Result<(), StoreError> {
         let (file, mut pieces) = (files.of(range, Kind::Names)?, vec![Vec::new(); PIECES]);
         stream(files.dir, file, |_, life: [u8; Life::BYTES]| {
             let life: Life = zerocopy::transmute!(life);

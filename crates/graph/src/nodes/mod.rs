@@ -331,7 +331,11 @@ impl Nodes {
         let all = [(false, 0..u32::MAX), (true, 0..PIECES as u32)]
             .map(|(is_directory, units)| Portion { table: self.of_type, is_directory, units });
         all.iter().all(|portion| self.is_intact_in(portion, writer, pace))
-            && self.table.shards().inspect(|it| pace(it.bytes())).all(|it| holds(writer, || it.is_intact()))
+            && self
+                .table
+                .shards()
+                .inspect(|it| pace(it.bytes()))
+                .all(|it| holds(writer, || it.is_intact()))
             && self.directory.imported.0.is_intact()
             && self.timeline.is_intact()
     }
@@ -345,7 +349,10 @@ impl Nodes {
     ) -> bool {
         if *is_directory {
             let piece_bytes = self.directory.bytes() / PIECES as u64;
-            units.clone().inspect(|_| pace(piece_bytes)).all(|it| self.directory.is_intact(it as usize))
+            units
+                .clone()
+                .inspect(|_| pace(piece_bytes))
+                .all(|it| self.directory.is_intact(it as usize))
         } else {
             let mut blocks = self.slots.blocks(units).inspect(|_| pace(BLOCK_WORDS * 8));
             blocks.all(|(table, block)| holds(writer, || table.is_intact(block)))

@@ -87,7 +87,8 @@ impl Packed {
             let start = &mut self.starts[self.bucket(life.id)];
             *start -= 1;
             let (place, mut bytes) = (*start as usize * self.stride, [0; Life::BYTES + PADDING]);
-            for (Column { least, offset, .. }, number) in self.columns.into_iter().zip(numbers(life))
+            for (Column { least, offset, .. }, number) in
+                self.columns.into_iter().zip(numbers(life))
             {
                 bytes[offset..offset + 8].copy_from_slice(&(number - least).to_le_bytes());
             }
@@ -112,13 +113,19 @@ impl Packed {
     #[inline(always)]
     pub fn life(&self, place: usize) -> Life {
         let [id, handle, born, active] = [0, 1, 2, 3].map(|column| self.number(place, column));
-        Life { id: NodeId(id as i64), handle: Handle(handle), born: Epoch(born), active: active as Time }
+        Life {
+            id: NodeId(id as i64),
+            handle: Handle(handle),
+            born: Epoch(born),
+            active: active as Time,
+        }
     }
 
     /// The place of the last life of an id that had begun by an epoch.
     #[inline(always)]
     pub fn find(&self, id: NodeId, epoch: Epoch) -> Option<usize> {
-        self.places(id).rfind(|&it| self.number(it, 0) == id.0 as u64 && self.number(it, 2) <= epoch.0)
+        self.places(id)
+            .rfind(|&it| self.number(it, 0) == id.0 as u64 && self.number(it, 2) <= epoch.0)
     }
 
     /// Changes when a life was last active, which must be before [`Time::MAX`].
@@ -138,7 +145,9 @@ impl Packed {
     #[inline(always)]
     pub fn prefetch_lives(&self, id: NodeId) {
         let Range { start, end } = self.places(id);
-        [start, end].iter().for_each(|it| prefetch(self.bytes.as_ptr().wrapping_add(it * self.stride)));
+        [start, end]
+            .iter()
+            .for_each(|it| prefetch(self.bytes.as_ptr().wrapping_add(it * self.stride)));
     }
 
     #[inline(always)]
@@ -173,7 +182,10 @@ mod tests {
     fn lives_of_any_size_are_found_as_of_each_epoch_and_only_activity_changes() {
         for (bits, active) in [(0, Time::MAX), (9, Time::MIN), (33, -5), (62, Time::MAX), (62, 7)] {
             let life = |at: u64| Life {
-                id: NodeId((mix(at % 500) >> 1 >> (63 - bits) << 9 >> bits.min(9) | at % 500) as i64 & i64::MAX),
+                id: NodeId(
+                    (mix(at % 500) >> 1 >> (63 - bits) << 9 >> bits.min(9) | at % 500) as i64
+                        & i64::MAX,
+                ),
                 handle: Handle(mix(at) >> 24 >> (62 - bits).min(39)),
                 born: Epoch(2 + at),
                 active: if at.is_multiple_of(7) { Time::MAX } else { active },
@@ -184,7 +196,9 @@ mod tests {
                 life.active = -(life.born.0 as Time);
                 packed.set_active(packed.find(life.id, life.born).unwrap(), life.active);
             }
-            for (life, epoch) in lives.iter().flat_map(|it| [0, 1].map(|by| (it, Epoch(it.born.0 - by)))) {
+            for (life, epoch) in
+                lives.iter().flat_map(|it| [0, 1].map(|by| (it, Epoch(it.born.0 - by))))
+            {
                 let last = lives.iter().rfind(|it| it.id == life.id && it.born <= epoch);
                 let found = packed.find(life.id, epoch).map(|place| numbers(&packed.life(place)));
                 assert_eq!(found, last.map(numbers));

@@ -45,7 +45,12 @@ shoal_wire::message! {
 
 impl NodeRange {
     /// A portion that has just been saved in these files, for the `readable` epochs.
-    pub fn new(portion: &Portion, files: &[FileEntry], progress: Progress, readable: &Readable) -> Self {
+    pub fn new(
+        portion: &Portion,
+        files: &[FileEntry],
+        progress: Progress,
+        readable: &Readable,
+    ) -> Self {
         Self {
             table: portion.table,
             is_directory: portion.is_directory,
@@ -83,8 +88,11 @@ impl Portion {
 fn all_of(table: TableId, layout: &Layout, schema: &Schema) -> [Portion; 2] {
     let own = layout.nodes[table];
     let slots = if schema.drops_idle() { 0 } else { own.imported }..own.slots;
-    [(false, slots), (true, 0..PIECES as u32)]
-        .map(|(is_directory, units)| Portion { table, is_directory, units })
+    [(false, slots), (true, 0..PIECES as u32)].map(|(is_directory, units)| Portion {
+        table,
+        is_directory,
+        units,
+    })
 }
 
 /// All that the ranges cover, in their order.
@@ -109,17 +117,21 @@ pub(crate) fn portions<'a>(
 /// Whether a layout's ranges are in order, and cover everything.
 pub(crate) fn are_sound(layout: &Layout, schema: &Schema) -> bool {
     let (ranges, all) = (&layout.node_ranges, all(layout, schema));
-    let begins = |own: &Portion| ranges.iter().any(|it| own.is_like(it) && it.first == own.units.start);
+    let begins =
+        |own: &Portion| ranges.iter().any(|it| own.is_like(it) && it.first == own.units.start);
     let fits = |it: &NodeRange| {
         let is_within = |own: &Portion| {
-            own.is_like(it) && [own.units.start, it.files_first, it.first, own.units.end].is_sorted()
+            own.is_like(it)
+                && [own.units.start, it.files_first, it.first, own.units.end].is_sorted()
         };
         all.iter().any(is_within)
             && it.progress.epoch <= layout.nodes_saved.epoch
             && it.progress.logged <= layout.logged
     };
     ranges.is_empty()
-        || (ranges.is_sorted_by(|a, b| a.key() < b.key()) && all.iter().all(begins) && ranges.iter().all(fits))
+        || (ranges.is_sorted_by(|a, b| a.key() < b.key())
+            && all.iter().all(begins)
+            && ranges.iter().all(fits))
 }
 
 impl Manifest {
@@ -156,7 +168,9 @@ impl Manifest {
     pub(crate) fn oldest_nodes(&self) -> Vec<Portion> {
         let (Self { layout, schema, .. }, ranges) = (self, self.node_ranges());
         let mut oldest = Vec::from_iter(portions(&ranges, layout, schema));
-        oldest.sort_by_key(|(range, _)| (range.progress.epoch, range.progress.logged, range.dropped_before));
+        oldest.sort_by_key(|(range, _)| {
+            (range.progress.epoch, range.progress.logged, range.dropped_before)
+        });
         let (mut left, mut taken) = (self.node_step_bytes(), Vec::new());
         for (range, mut portion) in oldest {
             let unit_bytes = portion.unit_bytes(layout, schema).max(1);
@@ -172,7 +186,10 @@ impl Manifest {
         let mut joined = Vec::<Portion>::new();
         for ((table, is_directory, first), portion) in taken {
             match joined.last_mut() {
-                Some(last) if (last.table, last.is_directory, last.units.end) == (table, is_directory, first) => {
+                Some(last)
+                    if (last.table, last.is_directory, last.units.end)
+                        == (table, is_directory, first) =>
+                {
                     last.units.end = portion.units.end
                 }
                 _ => joined.push(portion),
@@ -186,19 +203,25 @@ impl Manifest {
         let old = self.node_ranges();
         let rest = portions(&old, &self.layout, &self.schema).filter_map(|(range, own)| {
             let covers = |it: &&Portion| {
-                it.is_like(range) && (it.units.contains(&range.first) || it.units.start == range.first)
+                it.is_like(range)
+                    && (it.units.contains(&range.first) || it.units.start == range.first)
             };
             match new.iter().map(|it| &it.1).find(covers) {
                 Some(it) if it.units.end >= own.units.end => None,
-                it => Some(NodeRange { first: it.map_or(range.first, |it| it.units.end), ..range.clone() }),
+                it => Some(NodeRange {
+                    first: it.map_or(range.first, |it| it.units.end),
+                    ..range.clone()
+                }),
             }
         });
         let mut ranges = Vec::from_iter(rest);
         let needed = foldhash::HashSet::from_iter(ranges.iter().flat_map(|it| &it.files));
-        self.files.retain(|file| !KINDS.iter().any(|&it| file.is(it)) || needed.contains(&file.name));
+        self.files
+            .retain(|file| !KINDS.iter().any(|&it| file.is(it)) || needed.contains(&file.name));
         ranges.extend(new.into_iter().map(|it| it.0));
         ranges.sort_by_key(NodeRange::key);
-        self.layout.dropped_before = ranges.iter().map(|it| it.dropped_before).min().unwrap_or(Time::MIN);
+        self.layout.dropped_before =
+            ranges.iter().map(|it| it.dropped_before).min().unwrap_or(Time::MIN);
         self.layout.node_ranges = ranges;
     }
 }

@@ -77,7 +77,8 @@ impl Shard {
 
     /// What the words lack to have their checksum.
     fn damage(&self) -> u64 {
-        let digests = (0..).zip(&*self.words).map(|(place, word)| digest(place, word.load(Relaxed)));
+        let digests =
+            (0..).zip(&*self.words).map(|(place, word)| digest(place, word.load(Relaxed)));
         digests.fold(self.checksum.load(Relaxed), u64::wrapping_sub)
     }
 
@@ -171,7 +172,8 @@ impl SlotTable {
             row.is_some_and(|row| (row >> ROW_BITS, hash(row)) == (at as u64, word >> 32))
         };
         let words = old.iter().flat_map(|it| it.words.iter()).map(|word| word.load(Relaxed));
-        let (words, damage) = (Vec::from_iter(words.filter(is_current)), old.as_ref().map(|it| it.damage()));
+        let (words, damage) =
+            (Vec::from_iter(words.filter(is_current)), old.as_ref().map(|it| it.damage()));
         self.bytes -= old.map_or(0, |old| old.bytes());
         if words.is_empty() && !grows && damage == Some(0) {
             return;
@@ -198,7 +200,8 @@ mod tests {
             table.insert(row, row as u32);
         }
         assert!(table.bytes() <= 9 * count && table.too_large().is_none());
-        let (before, stays) = (table.clone(), |row: &u64| *row >= ROWS as u64 && row.is_multiple_of(16));
+        let (before, stays) =
+            (table.clone(), |row: &u64| *row >= ROWS as u64 && row.is_multiple_of(16));
         (0..count).filter(|row| !stays(row)).for_each(|row| table.note_dropped(row));
         while let Some(at) = table.too_large() {
             table.shrink(at, |slot| Some(slot.into()).filter(stays));

@@ -162,14 +162,17 @@ impl<'a> Loader<'a> {
         let (Manifest { schema, layout, epoch, .. }, mut last) = (self.manifest, Epoch::IMPORT);
         let mut reached = after;
         let files = self.log.iter().filter(|file| file.epoch > after);
-        files.take_while(|file| std::mem::replace(&mut reached, file.epoch) < until).try_for_each(|file| {
-            file.replay(&self.turn, |record| {
-                std::mem::replace(&mut last, record.epoch) < record.epoch
-                    && record.epoch <= *epoch
-                    && (record.epoch <= after
-                        || record.epoch > until
-                        || (record.fits(|table| layout.nodes[table].slots, schema) && each(record)))
-            })
-        })
+        files.take_while(|file| std::mem::replace(&mut reached, file.epoch) < until).try_for_each(
+            |file| {
+                file.replay(&self.turn, |record| {
+                    std::mem::replace(&mut last, record.epoch) < record.epoch
+                        && record.epoch <= *epoch
+                        && (record.epoch <= after
+                            || record.epoch > until
+                            || (record.fits(|table| layout.nodes[table].slots, schema)
+                                && each(record)))
+                })
+            },
+        )
     }
 }

@@ -42,7 +42,8 @@ impl Replica {
         order: &Pending,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        let (mut manifest, is_whole) = (self.manifest_after(order), order.work == Some(Work::Nodes));
+        let (mut manifest, is_whole) =
+            (self.manifest_after(order), order.work == Some(Work::Nodes));
         let mut kept = manifest.layout.kept.clone();
         if self.schema.drops_idle() {
             kept = self.epochs_in_use(order, &kept, || self.oldest_readable().epochs.clone())?;
@@ -72,7 +73,8 @@ impl Replica {
                         true => nodes.save_directory(own, &readable, &own_set, &mut files, pace)?,
                         false => nodes.save_slots(own, created, &own_set, &mut files, pace)?,
                     }
-                    let range = NodeRange::new(portion, &files[before..], order.progress(), &readable);
+                    let range =
+                        NodeRange::new(portion, &files[before..], order.progress(), &readable);
                     saved.push((range, portion.clone()));
                 }
                 if !is_directory {
@@ -116,7 +118,8 @@ impl Replica {
         let units = |is_directory| {
             due.iter().filter(move |it| it.is_directory == is_directory).map(|it| it.units.clone())
         };
-        let idle = Vec::from_iter(units(false).flat_map(|slots| nodes.idle(slots, readable, epoch)));
+        let idle =
+            Vec::from_iter(units(false).flat_map(|slots| nodes.idle(slots, readable, epoch)));
         // A node that only seems idle must not be dropped, since its rows would go with it.
         if !idle.is_empty() {
             self.check_portions(nodes, due)?;

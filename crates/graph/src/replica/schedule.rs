@@ -304,7 +304,10 @@ impl<'a> Schedule<'a> {
                 size: size(live.stripe.bytes, &it.schema),
             })
         });
-        let whole = layout.node_ranges.is_empty().then(|| (layout.nodes_saved, self.state.saved_node_bytes()));
+        let whole = layout
+            .node_ranges
+            .is_empty()
+            .then(|| (layout.nodes_saved, self.state.saved_node_bytes()));
         // A range that is much larger than a stripe takes several steps.
         let ranges = portions(&layout.node_ranges, layout, schema).flat_map(|(range, own)| {
             let bytes = own.bytes(layout, schema);
@@ -312,7 +315,11 @@ impl<'a> Schedule<'a> {
             std::iter::repeat_n((range.progress, bytes / steps), steps as usize)
         });
         let nodes = whole.into_iter().chain(ranges);
-        stripes.chain(nodes.map(move |(progress, bytes)| Turn { stripe: None, progress, size: size(bytes, schema) }))
+        stripes.chain(nodes.map(move |(progress, bytes)| Turn {
+            stripe: None,
+            progress,
+            size: size(bytes, schema),
+        }))
     }
 
     fn step(&self, stripe: Option<(usize, usize)>) -> Work {

@@ -46,7 +46,11 @@ impl Follower {
 }
 
 /// Makes a random log. The pair carries out each order at once, and the manifest of each step is returned too.
-fn lead(pair: &mut Pair, seals_lists: bool, by_range: bool) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
+fn lead(
+    pair: &mut Pair,
+    seals_lists: bool,
+    by_range: bool,
+) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
     let (mut log, mut horizon, mut pins) = (Vec::new(), Epoch::IMPORT, Vec::new());
     let mut manifests = vec![pair.replica.checkpoint().manifest().clone()];
     for _ in 0..if by_range { 200 } else { 90 } {
@@ -149,7 +153,8 @@ fn check_with(schema: Schema, seals_lists: bool, by_range: bool) {
         pair.model.lead = [0, 0, 5][seed as usize % 3];
         let followers = [(); 2].map(|()| Follower::at(&pair.replica.checkpoint()));
         let (log, manifests) = lead(&mut pair, seals_lists, by_range);
-        let ranges = |it: &Manifest| it.files.iter().filter(|it| it.name.starts_with("names.")).count();
+        let ranges =
+            |it: &Manifest| it.files.iter().filter(|it| it.name.starts_with("names.")).count();
         assert!(!by_range || seed % 2 == 1 || manifests.iter().any(|it| ranges(it) > 1));
         let has_segments =
             manifests.iter().flat_map(|it| &it.files).any(|it| it.name.starts_with("segment."));

@@ -29,7 +29,11 @@ impl Forecast {
 
     /// Replaces the last sample, if it found no room.
     pub fn amend(&mut self, room_bytes: u64) {
-        self.0.back_mut().into_iter().filter(|last| **last == 0).for_each(|last| *last = room_bytes);
+        self.0
+            .back_mut()
+            .into_iter()
+            .filter(|last| **last == 0)
+            .for_each(|last| *last = room_bytes);
     }
 
     /// The days until no room is left. None if it is not shrinking, or if it is too early to tell.
