@@ -118,7 +118,8 @@ mod tests {
 
     #[test]
     fn a_lost_keepers_partitions_are_divided_among_its_peers() {
-        let on_ring = |servers, at| [0, 1, 2].map(|it| ServerId((at + it) % servers)).into();
+        let on_ring =
+            |servers: u32, at| Vec::from([0, 1, 2].map(|it| ServerId((at + it) % servers)));
         for (servers, each, most) in [(3, 2, 1), (3, 8, 4), (8, 4, 2), (64, 6, 3)] {
             let placement = Vec::from_iter((0..servers * each).map(|at| on_ring(servers, at)));
             let keepers = keepers(&placement);

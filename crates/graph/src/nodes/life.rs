@@ -1,5 +1,8 @@
 //! When a node exists.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
 use shoal_types::is_alive;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -48,13 +51,29 @@ pub(crate) struct Readable {
     /// The window's horizon at the oldest retained epoch, not counting pins. Later epochs have the same
     /// horizon or a later one.
     pub at_oldest: Time,
+    /// The oldest epoch that a reader has asked for while this was current, not counting pins.
+    oldest_read: AtomicU64,
 }
 
 impl Readable {
     pub fn new(epochs: Retention, timeline: &Timeline, schema: &Schema) -> Self {
         let horizon = |epoch| schema.horizon(epoch, timeline.at(epoch).clock);
         let at_pins = epochs.pins().iter().map(|&pin| horizon(pin)).collect();
-        Self { at_pins, at_oldest: horizon(epochs.horizon()), epochs }
+        Self { at_pins, at_oldest: horizon(epochs.horizon()), epochs, oldest_read: u64::MAX.into() }
+    }
+
+    /// Notes that a reader is about to use an epoch. Compaction may have looked just before, so the reader must then
+    /// check that the newest state has the epoch too.
+    pub fn note_read(&self, epoch: Epoch) {
+        if epoch.0 < self.oldest_read.load(SeqCst) && !self.epochs.pins().contains(&epoch) {
+            self.oldest_read.fetch_min(epoch.0, SeqCst);
+        }
+    }
+
+    /// Whether its readers use only epochs that are `kept`.
+    pub fn is_read_within(&self, kept: &Retention) -> bool {
+        kept.horizon().0 <= self.oldest_read.load(SeqCst)
+            && self.epochs.pins().iter().all(|&pin| kept.holds(pin))
     }
 
     /// Whether a node must be kept, because it exists at one of the readable epochs or was created

@@ -407,8 +407,13 @@ impl Replica {
     pub fn view(&self, epoch: Epoch) -> Result<View, ViewError> {
         let state = self.state.load_full();
         if epoch > state.applied {
-            Err(ViewError::NotYet)
-        } else if self.wanted.load().holds(epoch) && state.readable.epochs.holds(epoch) {
+            return Err(ViewError::NotYet);
+        }
+        let is_kept = || {
+            state.readable.note_read(epoch);
+            self.state.load().readable.epochs.holds(epoch)
+        };
+        if self.wanted.load().holds(epoch) && state.readable.epochs.holds(epoch) && is_kept() {
             View::new(self.recall(state, epoch)?, epoch)
         } else {
             Err(ViewError::Expired)

@@ -46,7 +46,7 @@ impl Replica {
             (self.manifest_after(order), order.work == Some(Work::Nodes));
         let mut kept = manifest.layout.kept.clone();
         if self.schema.drops_idle() {
-            kept = self.epochs_in_use(order, &kept, || self.oldest_readable().epochs.clone())?;
+            kept = self.epochs_in_use(order, &kept, || self.epochs_of_views())?;
         }
         let readable = Readable::new(kept, order.timeline(), &self.state.load().schema);
         let (set, mut files, mut saved) = (saver.next_files(), Vec::new(), Vec::new());

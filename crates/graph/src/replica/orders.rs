@@ -21,6 +21,10 @@ use crate::nodes::frozen::Frozen;
 use crate::retention::Retention;
 use crate::{Epoch, StoreError};
 
+/// The applier lets this many attempts fail for slow readers, before it gives up work that peers do. Its replica
+/// would then have to be replaced by a copy.
+const MOST_WAITS_FOR_READERS: u32 = 20;
+
 /// What all replicas of a partition are to save, as of one epoch.
 #[derive(Clone, Debug, Default)]
 pub struct Order {
@@ -59,9 +63,11 @@ impl Replica {
     /// The slots that one order frees are used again from the epoch of the next. So if such an order is still
     /// pending, this blocks to carry it out.
     pub fn order(&self, order: Order) {
+        let mut waits = 0..MOST_WAITS_FOR_READERS;
         while self.orders.lock().iter().any(Pending::frees_slots) {
             let mut saver = self.await_saver();
-            if self.step(&mut saver, &mut Pacer::new(&mut |_| ())).is_err() {
+            let taken = self.step(&mut saver, &mut Pacer::new(&mut |_| ()));
+            if taken.is_err_and(|it| !matches!(it, StoreError::InUse) || waits.next().is_none()) {
                 // Applying goes on even if the disk is full. The next step meets the error again.
                 let mut orders = self.orders.lock();
                 orders.iter_mut().filter(|it| it.frees_slots()).for_each(|it| it.work = None);

@@ -165,12 +165,13 @@ impl Replica {
         self.commit(saver, manifest).map(|()| layout)
     }
 
-    /// The epochs that the oldest view still in use may read.
-    pub(super) fn oldest_readable(&self) -> Arc<Readable> {
+    /// The epochs that the views still in use may read. Slow reads of recent epochs add none to the last checkpoint's.
+    pub(super) fn epochs_of_views(&self) -> Retention {
         let newest = self.state.load().readable.clone();
         let mut leftovers = self.leftovers.lock();
         leftovers.readable.retain(|readable| readable.strong_count() > 0);
-        leftovers.readable.iter().find_map(Weak::upgrade).unwrap_or(newest)
+        let mut held = leftovers.readable.iter().filter_map(Weak::upgrade);
+        held.find(|it| !it.is_read_within(&newest.epochs)).unwrap_or(newest).epochs.clone()
     }
 
     /// Atomically replaces the folder's manifest with `manifest`. The caller must then publish the

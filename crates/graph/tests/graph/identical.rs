@@ -232,6 +232,20 @@ fn ordered_work_takes_nothing_from_a_reader_of_an_expired_epoch() {
 }
 
 #[test]
+fn a_slow_reader_of_an_epoch_that_stays_holds_up_no_save_of_the_nodes() {
+    let mut pair = Pair::new(timed_schema(Some(10), true), &[9; 20], 1);
+    pair.write(3, 20, 20);
+    pair.wait(1000);
+    pair.write(3, 3, 3);
+    let view = pair.replica.view(Epoch(4)).unwrap();
+    let (before, work) = (pair.replica.stats().nodes, Some(Work::Nodes));
+    pair.replica.order(Order { number: 1, horizon: Epoch(4), work, ..Order::default() });
+    while pair.replica.take_step(&mut |_| ()).unwrap() {}
+    assert!(pair.replica.stats().nodes < before);
+    pair.model.check(&view).unwrap();
+}
+
+#[test]
 fn a_file_is_put_together_whenever_each_page_and_its_checksum_are_intact_somewhere() {
     let mut pair = Pair::new(schema(600, Repeats::Keep), &[1; 2000], 1);
     let checkpoint = pair.replica.checkpoint();

@@ -6,6 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -31,6 +33,8 @@ const RETRY: Duration = Duration::from_secs(1);
 /// Work that has failed this often is given up, since later checkpoints wait for it. The replica then proposes
 /// no work for [`AFTER_GIVING_UP`].
 const MOST_FAILURES: u32 = 4;
+/// The same if the last attempt only met a slow read. That will end, and giving up costs a copy of the replica.
+const MOST_WAITS: u32 = 20;
 const AFTER_GIVING_UP: Duration = Duration::from_secs(5);
 
 /// Each kind of step has a loop of its own, so that one replica's checkpoint does not wait for another's merge.
@@ -124,8 +128,14 @@ impl Replicas {
             return;
         };
         let state = self.ports.state();
+        let most = Arc::new(AtomicU32::new(MOST_FAILURES));
+        let own_most = most.clone();
         let job = move |replica: &Replica, pace: &mut dyn FnMut(u64)| {
-            replica.take_step(pace)?;
+            let taken = replica.take_step(pace);
+            if let Err(StoreError::InUse) = taken {
+                own_most.store(MOST_WAITS, Relaxed);
+            }
+            taken?;
             origin::note(&replica.checkpoint(), &state);
             if replica.wants_tidying() { replica.tidy(pace) } else { Ok(()) }
         };
@@ -133,7 +143,7 @@ impl Replicas {
         drop(place);
         let failures = if has_failed { slot.saving.lock().failures + 1 } else { 0 };
         slot.saving.lock().failures = failures;
-        if step.is_work && failures >= MOST_FAILURES {
+        if step.is_work && failures >= most.load(Relaxed) {
             slot.saving.lock().rests_until = Some(Instant::now() + AFTER_GIVING_UP);
             self.ports.disk.run(move || replica.forgo_work()).await;
         }
