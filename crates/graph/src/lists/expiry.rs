@@ -88,14 +88,14 @@ impl Expiry {
         }
         let horizon = schema.horizon(epoch, nodes.timeline.last().clock);
         let mut expiry = Self { horizon, ..Self::default() };
-        for slot in 0..nodes.slot_count {
-            let list = lists.place(slot).newest();
+        let all = lists.in_use(nodes.slot_count).map(|(slot, place)| (slot, place.newest()));
+        all.filter(|(_, list)| list.len > 0).for_each(|(slot, list)| {
             let first = list.count_before(horizon.max(shelves.through(slot)));
             if first < list.len {
                 expiry.held += list.count(first..list.len, nodes.handle(slot));
                 expiry.note(slot, list.time(first));
             }
-        }
+        });
 
         for (slot, neighbor) in
             times.ahead[schema.relation().table].later_than(nodes.timeline.last().clock)

@@ -45,6 +45,7 @@ pub(crate) mod writer;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
 
 use self::list::Place;
 use self::stripe::Stripe;
@@ -137,6 +138,22 @@ impl Lists {
             let first = live.stripe.layout.first;
             let end = next.map_or(end, |next| end.min(next.stripe.layout.first));
             live.walk(start.max(first) - first..end - first).map(move |node| first + node)
+        })
+    }
+
+    /// Those of the first so many `slots` whose lists may have entries, with their places.
+    pub fn in_use(&self, slots: u32) -> impl Iterator<Item = (u32, Place<'_>)> {
+        self.stripes.iter().enumerate().flat_map(move |(index, live)| {
+            let Range { start, end } = self.slots_of(index..index + 1);
+            // A word of the tails' lines is for sixteen nodes.
+            let half = |node| {
+                live.tails.line_word(node).map_or(0, |it| it.load(Acquire).min(1) as u32 * 0xffff)
+            };
+            let bits = move |first| {
+                live.stripe.starts.listed_from(first) | half(first) | half(first + 16) << 16
+            };
+            let nodes = starts::marked(end.min(slots).saturating_sub(start), bits);
+            nodes.map(move |node| (start + node, live.place(node)))
         })
     }
 

@@ -72,6 +72,18 @@ impl<'a> Bounds<'a> {
     }
 }
 
+/// Those of so many `nodes` that have their bit set. `bits` gives 32 at a time, from the node that it is given on.
+pub(super) fn marked(
+    nodes: u32,
+    bits: impl Fn(u32) -> u32 + Clone,
+) -> impl Iterator<Item = u32> + Clone {
+    (0..nodes).step_by(32).flat_map(move |first| {
+        let own = bits(first) & u32::MAX >> 32_u32.saturating_sub(nodes - first);
+        let left = std::iter::successors(Some(own), |left| Some(left & left.wrapping_sub(1)));
+        left.take(own.count_ones() as usize).map(move |left| first + left.trailing_zeros())
+    })
+}
+
 impl Starts {
     /// `starts` gives each list's start and then the end of the last. `has_past` says whether a node has
     /// [earlier degrees](super::past), and so must be listed even if it has no entry. `ticks` is the coarse
@@ -83,29 +95,34 @@ impl Starts {
     ) -> io::Result<Self> {
         let (step, nodes) = (1 + usize::from(ticks.is_some()), starts.len() as u32 - 1);
         let is_used =
-            |&node: &u32| starts[node as usize] != starts[node as usize + 1] || has_past(node);
-        let (mut listed, mut ranks) = (nodes, Vec::new());
-        if (0..nodes).filter(is_used).count() <= nodes as usize / 2 {
-            listed = 0;
-            ranks.extend((0..nodes).step_by(32).map(|first| {
-                let used = (first..nodes).take(32).filter(is_used);
-                let bits = used.fold(0_u32, |bits, node| bits | 1 << (node % 32));
-                listed += bits.count_ones();
-                u64::from(listed - bits.count_ones()) << 32 | u64::from(bits)
-            }));
+            |node: u32| (starts[node as usize] != starts[node as usize + 1]) | has_past(node);
+        let mut listed = 0;
+        let mut ranks = Vec::from_iter((0..nodes).step_by(32).map(|first| {
+            let own = first..nodes.min(first + 32);
+            let bits = own.fold(0_u32, |bits, node| bits | u32::from(is_used(node)) << (node % 32));
+            listed += bits.count_ones();
+            u64::from(listed - bits.count_ones()) << 32 | u64::from(bits)
+        }));
+        if listed > nodes / 2 {
+            (listed, ranks) = (nodes, Vec::new());
         }
         let words = SharedWords::new((listed as usize + 1) * step)?;
         let (ranks, ticks) = (ranks.into(), ticks.unwrap_or_default());
         let new = Self { words, step, listed, ranks, ticks, checksum: 0 };
-        for (link, node) in new.words.iter().step_by(step).zip(new.listed_and_end(nodes)) {
-            link.store(u64::from_le_bytes(starts[node as usize]), Relaxed);
-        }
+        new.listed_and_end(nodes).enumerate().for_each(|(rank, node)| {
+            new.words[rank * step].store(u64::from_le_bytes(starts[node as usize]), Relaxed);
+        });
         Ok(Self { checksum: new.digest(), ..new })
     }
 
     /// The listed ones of the stripe's `nodes` in order, and then `nodes` itself.
     pub fn listed_and_end(&self, nodes: u32) -> impl Iterator<Item = u32> + Clone {
-        (0..nodes).filter(|&node| self.rank(node) != UNLISTED).chain([nodes])
+        marked(nodes, |first| self.listed_from(first)).chain([nodes])
+    }
+
+    /// A bit for each of 32 nodes that may be listed, from a multiple of 32 on.
+    pub fn listed_from(&self, first: u32) -> u32 {
+        self.rank_word(first).map_or(u32::MAX, |&word| word as u32)
     }
 
     /// Whether the starts are unchanged in memory. The tails check their own numbers.

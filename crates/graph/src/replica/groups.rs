@@ -8,6 +8,7 @@ use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Folder;
 use crate::lists::expiry::Expiry;
 use crate::machine::Zeros;
+use crate::parallel;
 use crate::pile::Pile;
 use crate::retention::Retention;
 use crate::rows::RowStore;
@@ -88,9 +89,11 @@ pub(super) fn is_needed(group: &Group, kept: &Retention) -> bool {
 pub(super) fn open_all(folder: &Folder, manifest: &Manifest) -> Result<Vec<RowsState>, StoreError> {
     let Manifest { schema, layout, .. } = manifest;
     let needed = schema.groups().filter(|(_, group)| is_needed(group, &layout.kept));
+    let (tables, bytes) =
+        (Vec::from_iter(needed.map(|it| it.1.table)), u64::from(manifest.slots()) * 16);
     let manifest = ByGroup::new(manifest.clone());
-    let groups = needed.map(|(_, group)| open(folder, &manifest, schema, group.table));
-    let mut groups: Vec<_> = groups.collect::<Result<_, _>>()?;
+    let groups = parallel::map(&tables, bytes, |&table| open(folder, &manifest, schema, table));
+    let mut groups: Vec<_> = groups.into_iter().collect::<Result<_, _>>()?;
     put_in_order(&mut groups);
     Ok(groups)
 }

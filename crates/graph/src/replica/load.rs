@@ -76,7 +76,7 @@ pub(super) fn shelves(
 /// At least as many entries as each shelf has unsealed.
 pub(super) fn backlog(lists: &Lists, nodes: &Nodes, schema: &Schema) -> Backlog {
     let (backlog, slots) = (Backlog::default(), schema.timed.map_or(0, |_| nodes.slot_count));
-    backlog.add((0..slots).map(|slot| (slot, lists.place(slot).newest().len)));
+    backlog.add(lists.in_use(slots).map(|(slot, place)| (slot, place.newest().len)));
     backlog
 }
 

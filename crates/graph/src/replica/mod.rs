@@ -216,19 +216,23 @@ impl Replica {
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));
         let (mut lists, mut writers, sealed) = (Vec::new(), Vec::new(), SealedMemory::default());
-        for (relation, appender) in schema.relations.iter().zip(appenders) {
+        let surveyed = Vec::from_iter(schema.relations.iter().zip(&appenders));
+        let slot_bytes = 8 * u64::from(manifest.slots()) * surveyed.len() as u64;
+        let surveyed =
+            parallel::map(&surveyed, slot_bytes, |(relation, Appender { lists, .. })| {
+                let (own, of_type) = load::own_schema(&schema, relation.table);
+                let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
+                let nodes = &nodes[of_type];
+                let expiry = Expiry::new(lists, &shelves, (nodes, &times[of_type]), &own, epoch);
+                Ok::<_, StoreError>((shelves, expiry, load::backlog(lists, nodes, &own)))
+            });
+        for ((relation, appender), surveyed) in schema.relations.iter().zip(appenders).zip(surveyed)
+        {
             let (own, of_type) = load::own_schema(&schema, relation.table);
-            let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
-            let expiry = Expiry::new(
-                &appender.lists,
-                &shelves,
-                (&nodes[of_type], &times[of_type]),
-                &own,
-                epoch,
-            );
+            let (shelves, expiry, backlog) = surveyed?;
             let entries = layout.lists[relation.table].entries;
             lists.push(ListsState {
-                backlog: load::backlog(&appender.lists, &nodes[of_type], &own).into(),
+                backlog: backlog.into(),
                 schema: own,
                 shelves,
                 of_type,
