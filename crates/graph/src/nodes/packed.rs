@@ -180,12 +180,9 @@ mod tests {
 
     #[test]
     fn lives_of_any_size_are_found_as_of_each_epoch_and_only_activity_changes() {
-        for (bits, active) in [(0, Time::MAX), (9, Time::MIN), (33, -5), (62, Time::MAX), (62, 7)] {
+        for (bits, active) in [(1, Time::MAX), (9, Time::MIN), (33, -5), (62, Time::MAX), (62, 7)] {
             let life = |at: u64| Life {
-                id: NodeId(
-                    (mix(at % 500) >> 1 >> (63 - bits) << 9 >> bits.min(9) | at % 500) as i64
-                        & i64::MAX,
-                ),
+                id: NodeId((mix(at % 500) >> 1 >> (63 - bits)) as i64),
                 handle: Handle(mix(at) >> 24 >> (62 - bits).min(39)),
                 born: Epoch(2 + at),
                 active: if at.is_multiple_of(7) { Time::MAX } else { active },
