@@ -17,8 +17,9 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import shoal
 from numpy.typing import NDArray
+
+import shoal
 
 DAY, FIRST = 86_400_000, 1_700_006_400_000
 TYPES = {"account": 0.88, "merchant": 0.02, "device": 0.10}
