@@ -76,8 +76,8 @@ impl Session<'_> {
         call.work = if call.arrays > 0 { Work::RowsInPlace } else { task.work };
         let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
         let pace = lock(&self.process.health).pace();
+        head.per_node = task.per_node_in(asks, link.takes_tables);
         head.urgency = Urgency { age: self.deadline.began.elapsed(), pace, ..head.urgency };
-        head.per_node = task.per_node();
         head.dtype = self.focus.dtype;
         head.sections = match task.sections {
             [] => vec![(self.table, call.work)],
@@ -91,7 +91,8 @@ impl Session<'_> {
             };
             head.changes_since.extend(with_nodes().filter_map(unheard));
         }
-        let body = |body: &mut _| task.put_body(&self.schema, call.work, asks, body);
+        let form = (call.work, head.per_node);
+        let body = |body: &mut _| task.put_body(&self.schema, form, asks, body);
         self.stats.bytes_sent += link.queue(&Request::Read(head), body) as u64;
         self.stats.calls += 1;
         link.flush()
@@ -158,6 +159,7 @@ impl Session<'_> {
                         return Err(io::Error::other("another server has that address"));
                     }
                     Reply::Done(report) => {
+                        link.takes_tables = report.takes_tables;
                         self.schedule(|read, cx| read.round().finished(server, &report, cx))?;
                         return Ok(Some(report));
                     }
