@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _native, _seeds
+from . import _checks, _native, _pairs, _seeds
 from ._checks import Ids
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
@@ -175,12 +175,8 @@ class Nodes:
     def _request_seeds(
         self, positions: Ids, seeds: dict[str, Ids], times: Times | None, seed: int
     ) -> Request:
-        found = {
-            name: (ids, np.arange(len(ids))) if self._is_disjoint else _seeds.distinct(ids)
-            for name, ids in seeds.items()
-        }
-        places = np.concatenate([places for _, places in found.values()])
-        return Request(positions, {name: it[0] for name, it in found.items()}, places, times, seed)
+        seeds, places = _pairs.without_repeats(seeds, self._is_disjoint)
+        return Request(positions, seeds, places, times, seed)
 
     def _read_times(self, value: Any) -> Times:
         """A time for each seed.

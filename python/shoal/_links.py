@@ -1,20 +1,19 @@
 """The inputs of a loader when they are pairs of nodes, for `shoal.torch.LinkNeighborLoader`."""
 
 import math
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _seeds
+from . import _pairs, _seeds
 from ._checks import Ids
 from ._inputs import Nodes, Request
+from ._schema import EdgeType
 from ._seeds import Population
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
-from .results import Loaded, LoaderBatch, TypedLoaderBatch, batch_of
 
 # How often a negative that is known to have gone idle is drawn again for one request.
 REDRAWS = 16
@@ -70,31 +69,13 @@ class Negatives(NamedTuple):
         )
 
 
-@dataclass(frozen=True, eq=False, repr=False)
-class Paired(Loaded):
-    """A batch around `batch_size` pairs and their negatives."""
-
-    ends: Ids
-    """Places in `n_id`: all the sources and then all the destinations, the positives first."""
-
-
-@dataclass(frozen=True, eq=False, repr=False)
-class LinkBatch(Paired, LoaderBatch):
-    """Such a batch of a graph without types."""
-
-
-@dataclass(frozen=True, eq=False, repr=False)
-class TypedLinkBatch(Paired, TypedLoaderBatch):
-    """Such a batch of a graph with types. Each end is a place among the nodes of its own type."""
-
-
 class Links(NamedTuple):
     """What a loader is given in place of `input_nodes`."""
 
     src: Ids
     dst: Ids
-    types: tuple[str, str]
-    """The types of `src` and of `dst`."""
+    edge_type: EdgeType
+    """Their relation, which need not be one of the graph's."""
     negatives: dict[str, Negatives]
     """For each type that any are drawn from."""
     given: Any
@@ -109,7 +90,8 @@ class Pairs(Nodes):
     """
 
     def __init__(self, graph: Graph | Snapshot, links: Links, **options: Any) -> None:
-        src, self._dst, types, self._negatives, given = links
+        src, self._dst, self._key, self._negatives, given = links
+        types = self._key[::2]
         self._dst_nodes = Population(graph, types[1])
         is_named = any(
             _seeds.are_strings(Population(graph, of), ids)
@@ -158,10 +140,7 @@ class Pairs(Nodes):
             if how.is_binary:
                 src.append(self._negatives[types[0]].draw(random, seed, 0, count, times))
             dst.append(how.draw(random, seed, 1, count, times))
-        if times is not None:
-            times = np.concatenate([np.resize(times, len(ends)) for ends in src + dst])
-        ends = {types[0]: src + dst} if types[0] == types[1] else {types[0]: src, types[1]: dst}
-        seeds = {node_type: np.concatenate(ids) for node_type, ids in ends.items()}
+        seeds, times = _pairs.ends_by_type(self._key, src, dst, times)
         return self._request_seeds(positions, seeds, times, seed)
 
     def to_retry(self, request: Request, attempt: int) -> Ids | None:
@@ -200,17 +179,9 @@ class Pairs(Nodes):
             has_src & _seeds.exist(self._dst_nodes, self._dst[pairs], times, self._timeout)
         ]
 
-    def assemble(self, fields: dict[str, Any], request: Request) -> Paired:
-        fields = fields | {
-            "batch_size": len(request.positions),
-            "input_id": request.positions.copy(),
-            "y": None,
-            "seed_time": request.times,
-            "skipped": request.skipped,
-            "ends": request.places,
-        }
-        batch: Paired = batch_of(fields, (LinkBatch, TypedLinkBatch))
-        return batch
+    def assemble(self, fields: dict[str, Any], request: Request) -> _pairs.Paired:
+        fields, input_id = fields | {"skipped": request.skipped}, request.positions.copy()
+        return _pairs.assemble(fields, self._key, input_id, request.places, request.times)
 
 
 def _draw(

@@ -72,6 +72,17 @@ class Names:
             )
         return ids
 
+    def likely_ids(self, name: str, value: Any, deadline: Deadline) -> tuple[Ids, list[bool]]:
+        """Converts nodes that may be missing to ids, and says which are only guessed.
+
+        An unknown string has the id that it would get, unless another string takes that first.
+        """
+        if not self.exist or (strings := _strings(name, value)) is None:
+            ids = _checks.ids(name, value)
+            return ids, [False] * len(ids)
+        found = self._connect(deadline).likely_ids(strings, deadline.left())
+        return np.array([it for it, _ in found], np.int64), [is_guess for _, is_guess in found]
+
     def ids_to_write(self, name: str, value: Any, deadline: Deadline) -> Ids:
         """Converts nodes that must exist to ids, for a write."""
         return self._surely(lambda: self.ids(name, value, deadline), deadline)

@@ -230,13 +230,6 @@ def positions(name: str, value: Any, count: int) -> Ids:
     return result
 
 
-def distinct(seeds: Ids) -> tuple[Ids, Ids]:
-    """Each seed once, in order of first appearance, and the place of every seed among those."""
-    _, first, inverse = np.unique(seeds, return_index=True, return_inverse=True)
-    order = np.argsort(first)
-    return seeds[first[order]], np.argsort(order)[inverse]
-
-
 def repeat_seeds(fields: dict[str, Any], node_type: str, places: Ids) -> dict[str, Any]:
     """Turns a batch of distinct seeds into one whose `i`th node is its seed number `places[i]`.
 

@@ -27,7 +27,6 @@ SECONDS |= {
     name: Fraction(1, 1000**power)
     for power, name in enumerate(["s", "ms", "us", "ns", "ps", "fs", "as"])
 }
-TEN_YEARS = 3653 * SECONDS["D"]
 
 
 def times(
@@ -90,30 +89,16 @@ def _in_unit(name: str, given: NDArray[Any], unit: str | None, exact: bool) -> T
 
 
 def as_of(
-    name: str, value: Any, count: int, client: _native.Client, source: _native.Source
+    name: str, value: Any, count: int, unit: str | None, has_zone: bool, source: _native.Source
 ) -> Times:
     """The times as of which `count` nodes are read.
 
-    On a graph with timestamps, a plain integer counts the graph's unit. One in another unit would
-    read nothing or everything, so it must lie within ten years of the graph's own times.
+    On a graph with timestamps, a plain integer counts the graph's unit, and is checked for that.
     """
-    schema, given = client.schema(), _checks.array(name, value)
-    unit, own = schema["time_unit"], list(schema["imported_times"] or ())
-    counts = times(name, given, count, unit, schema["has_zone"])
-    if unit is None or given.dtype.kind not in "iu" or not count:
-        return counts
-    ends, slack = (int(counts.min()), int(counts.max())), TEN_YEARS // SECONDS[unit]
-
-    def strays() -> list[int]:
-        return [it for it in ends if not own or not min(own) - slack <= it <= max(own) + slack]
-
-    if strays() and (clock := source.clock()) > -MAX_INT64:
-        own.append(clock)
-    if own and strays():
-        raise InvalidArgument(
-            f"{name} holds {strays()[0]}, which in this graph's unit ({unit} since 1970) is over"
-            f" ten years from its own times, such as {max(own)}: pass datetimes"
-        )
+    given = _checks.array(name, value)
+    counts = times(name, given, count, unit, has_zone)
+    if unit is not None and given.dtype.kind in "iu" and count:
+        source.check_unit(name, (int(counts.min()), int(counts.max())))
     return counts
 
 

@@ -7,10 +7,11 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _native, _times
+from . import _checks, _native, _pairs, _times
+from ._checks import Ids
 from ._names import Deadline, Names
 from ._scattered import Scattered
-from ._schema import EdgeType, Group, Relation, Schema, UnknownGroup
+from ._schema import EdgeType, Group, NodeType, Relation, Schema, UnknownGroup
 from .errors import Error, InvalidArgument
 from .history import History, unstamp
 from .results import Batch, Rows, TypedBatch, batch_of
@@ -153,6 +154,9 @@ class Reader:
         # benchmarks/full-size and benchmarks/one-machine.
         dtype: Any = None,
         sampler: str | None = None,
+        # This spares a scorer an error for each new customer. It is off because a mistyped id would
+        # go unnoticed. Turn it on for scoring. See journal/scoring.md.
+        missing: str = "raise",
         min_epoch: int | str | None = None,
         timeout: float | None = None,
     ) -> Any:
@@ -178,6 +182,8 @@ class Reader:
                 clamps to ±448. By default, rows come as they are stored.
             sampler: The name of the sampling algorithm. A name means the same algorithm in every
                 release. See `docs/draw.md`.
+            missing: With `"zeros"`, a seed that is unknown, or does not exist yet at its
+                `input_time`, has zeros and no neighbors, and `batch.missing` marks it.
             min_epoch: Read this epoch or a later one, such as that of a write which another process
                 made. A `stamp` also checks the history.
             timeout: Seconds, in place of the connection's.
@@ -185,30 +191,83 @@ class Reader:
         deadline = self._names.deadline(timeout)
         self._reach(min_epoch, deadline)
         lists = seeds.items() if isinstance(seeds, Mapping) else [seeds]
-        named = [self._schema.split("seeds", it) for it in lists]
-        ids = [(of.table, self._names_of[of.name].ids("seeds", it, deadline)) for of, it in named]
+        named = [("seeds", *self._schema.split("seeds", it)) for it in lists]
         has_times = input_time is not None
-        sampling = {
-            "fanouts": self._schema.fanouts(fanouts),
-            **_times.sampling(
-                has_times, time_window, temporal_strategy, disjoint, induced, self.time_unit
-            ),
-        }
-        only = DISJOINT_SAMPLER if sampling["disjoint"] else SAMPLER
-        if sampler is not None and _checks.text("sampler", sampler) != only:
-            raise InvalidArgument(f"there is no sampler {sampler!r} for this batch: only {only!r}")
-        times = self._input_time(input_time, sum(len(own) for _, own in ids))
-        dtype, given = _checks.dtype(dtype), [it for _, it in named]
-        arguments = [(table, own.tobytes()) for table, own in ids], times, _checks.seed(seed)
-
-        def read(groups: list[Group]) -> dict[str, Any]:
-            own = {"groups": [it.table for it in groups], "timeout": deadline.left()}
-            return self._source.with_dtype(dtype).sample(*arguments, sampling | own)
-
-        fields = self._explaining(
-            lambda: self._with_groups(features, None, read, deadline), given, deadline
+        how = _times.sampling(
+            has_times, time_window, temporal_strategy, disjoint, induced, self.time_unit
         )
-        return batch_of(self._hand_over(fields, dtype), (Batch, TypedBatch))
+        draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
+
+        def read(ids: list[Ids]) -> tuple[dict[str, Any], NDArray[np.bool_]]:
+            times = self._input_time(input_time, sum(map(len, ids)))
+            fields = draw([(of.name, it) for (_, of, _), it in zip(named, ids, strict=True)], times)
+            return fields, fields["missing"]
+
+        return batch_of(self._with_ids(named, missing, read, deadline), (Batch, TypedBatch))
+
+    def sample_pairs(
+        self,
+        src: ArrayLike,
+        dst: ArrayLike,
+        fanouts: Fanouts,
+        seed: int | None = None,
+        *,
+        time: Any = None,
+        edge_type: Any = None,
+        time_window: Any = None,
+        temporal_strategy: str = "uniform",
+        disjoint: bool = False,
+        induced: bool = False,
+        features: Features = True,
+        dtype: Any = None,
+        sampler: str | None = None,
+        missing: str = "raise",
+        min_epoch: int | str | None = None,
+        timeout: float | None = None,
+    ) -> Any:
+        """Draws what `LinkNeighborLoader` gives for these pairs without negatives, for scoring.
+
+        The batch also has `edge_label_index` and `edge_label_time`, and `shoal.torch.to_data` makes
+        PyG's `Data` of it. The other arguments are as for `sample`.
+
+        Args:
+            src, dst: The ends of each pair.
+            time: A time for each pair, or one for all. Both ends are then sampled as of just before
+                it, so the pair's own edge is left out. An end that was created at that very time
+                has its first row.
+            edge_type: On a graph with types, the pairs' relation, which gives the ends' types.
+            time_window: With a window, the default is the loader's, which is half of it.
+        """
+        deadline = self._names.deadline(timeout)
+        self._reach(min_epoch, deadline)
+        key, types = self._schema.relation(edge_type).key, self._schema.node_types
+        named = [("src", types[key[0]], src), ("dst", types[key[2]], dst)]
+        how = _times.sampling(
+            time is not None, time_window, temporal_strategy, disjoint, induced, self.time_unit
+        )
+        how["just_before"] = time is not None
+        if time is not None and time_window is None:
+            windows = self._client.rules(self._epoch)[1]
+            sampled = self._schema.fanouts(fanouts)
+            how["time_window"] = self._schema.default_time_window(sampled, windows)
+        draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
+
+        def read(ids: list[Ids]) -> tuple[_pairs.Paired, NDArray[np.bool_]]:
+            count = len(ids[0])
+            if len(ids[1]) != count:
+                raise InvalidArgument(
+                    f"src has {count} ids and dst {len(ids[1])}: they must pair up"
+                )
+            times = None if time is None else self._as_of("time", time, count)
+            seeds, times = _pairs.ends_by_type(key, ids[:1], ids[1:], times)
+            seeds, places = _pairs.without_repeats(seeds, how["disjoint"])
+            fields = draw(list(seeds.items()), None if times is None else times.tobytes())
+            ends = zip(key[::2], (places[:count], places[count:]), strict=True)
+            absent = np.concatenate([fields["nodes"][of]["missing"][at] for of, at in ends])
+            fields |= {"padding": 0, "loss_scale": 1.0, "skipped": 0}
+            return _pairs.assemble(fields, key, np.arange(count), places, times), absent
+
+        return self._with_ids(named, missing, read, deadline)
 
     def features(
         self,
@@ -217,6 +276,7 @@ class Reader:
         features: Features = True,
         input_time: Any = None,
         dtype: Any = None,
+        missing: str = "raise",
         min_epoch: int | str | None = None,
         timeout: float | None = None,
     ) -> Rows:
@@ -227,19 +287,24 @@ class Reader:
         deadline = self._names.deadline(timeout)
         self._reach(min_epoch, deadline)
         of, given = self._schema.split("ids", ids)
-        ids = self._names_of[of.name].ids("ids", given, deadline)
-        times, dtype = self._input_time(input_time, len(ids)), _checks.dtype(dtype)
+        dtype, has_zeros = _checks.dtype(dtype), _has_zeros(missing)
+        source = self._source.with_dtype(dtype)
 
-        def read(groups: list[Group]) -> dict[str, Any]:
-            source, tables = self._source.with_dtype(dtype), [it.table for it in groups]
-            return source.features(of.table, tables, ids.tobytes(), times, deadline.left())
+        def read(ids: list[Ids]) -> tuple[Rows, NDArray[np.bool_]]:
+            nodes, count = (of.table, ids[0].tobytes()), len(ids[0])
+            times = self._input_time(input_time, count)
 
-        fields = self._explaining(
-            lambda: self._with_groups(features, of.name, read, deadline), [given], deadline
-        )
-        rows = self._rows(fields.pop("features"), len(ids), dtype)
-        x: Any = rows.get("x")
-        return Rows(x=x, features=rows, history=self.history, **fields)
+            def fetch(groups: list[Group]) -> dict[str, Any]:
+                tables = [it.table for it in groups]
+                return source.features(nodes, tables, times, has_zeros, deadline.left())
+
+            fields = self._with_groups(features, of.name, fetch, deadline)
+            rows = self._rows(fields.pop("features"), count, dtype)
+            fields["missing"] = _marks(fields["missing"], count)
+            x: Any = rows.get("x")
+            return Rows(x=x, features=rows, history=self.history, **fields), fields["missing"]
+
+        return self._with_ids([("ids", of, given)], missing, read, deadline)
 
     def degree(
         self, ids: Nodes, edge_type: Any = None, *, timeout: float | None = None
@@ -298,6 +363,74 @@ class Reader:
     def horizon(self) -> Any:
         """Where the window begins, which no edge is older than. None without a window."""
         return self._by_relation(self._source.horizons()) if self._has_time else self.window
+
+    def _drawing(
+        self,
+        how: dict[str, Any],
+        fanouts: Fanouts,
+        seed: Any,
+        features: Features,
+        dtype: Any,
+        sampler: Any,
+        missing: Any,
+        deadline: Deadline,
+    ) -> Callable[[list[tuple[str, Ids]], bytes | None], dict[str, Any]]:
+        """Checks a batch's options. The result draws its fields, from seeds by type and times."""
+        how = how | {"fanouts": self._schema.fanouts(fanouts)}
+        only = DISJOINT_SAMPLER if how["disjoint"] else SAMPLER
+        if sampler is not None and _checks.text("sampler", sampler) != only:
+            raise InvalidArgument(f"there is no sampler {sampler!r} for this batch: only {only!r}")
+        dtype, seed, has_zeros = _checks.dtype(dtype), _checks.seed(seed), _has_zeros(missing)
+        source = self._source if dtype is None else self._source.with_dtype(dtype)
+
+        def draw(seeds: list[tuple[str, Ids]], times: bytes | None) -> dict[str, Any]:
+            types = self._schema.node_types
+            lists = [(types[of].table, ids.tobytes()) for of, ids in seeds]
+
+            def read(groups: list[Group]) -> dict[str, Any]:
+                own = {"groups": [it.table for it in groups], "timeout": deadline.left()}
+                return source.sample(lists, times, seed, how | own, has_zeros)
+
+            fields = self._hand_over(self._with_groups(features, None, read, deadline), dtype)
+            marks = fields["missing"] = _marks(fields["missing"], sum(len(it) for _, it in seeds))
+            for part in fields["nodes"].values():
+                part["missing"] = marks[:0]
+            for of, ids in seeds:
+                part, own, marks = fields["nodes"][of], marks[: len(ids)], marks[len(ids) :]
+                part["missing"] = np.append(part["missing"], own) if len(part["missing"]) else own
+            return fields
+
+        return draw
+
+    def _with_ids(
+        self,
+        named: list[tuple[str, NodeType, Any]],
+        missing: Any,
+        read: Callable[[list[Ids]], tuple[T, NDArray[np.bool_]]],
+        deadline: Deadline,
+    ) -> T:
+        """Calls `read` with the ids in some arguments, each given with its name and its type.
+
+        That returns its answer, and which of all the ids were missing.
+        """
+        given = [it for _, _, it in named]
+        if not (_has_zeros(missing) and self._names.exist):
+            ids = [self._names_of[of.name].ids(name, it, deadline) for name, of, it in named]
+            return self._explaining(lambda: read(ids), given, deadline)[0]
+
+        def look_up() -> tuple[list[Ids], list[bool]]:
+            own = [self._names_of[of.name].likely_ids(name, it, deadline) for name, of, it in named]
+            return [ids for ids, _ in own], [it for _, guesses in own for it in guesses]
+
+        ids, are_guesses = look_up()
+        while True:
+            answer, absent = self._explaining(lambda: read(ids), given, deadline)  # noqa: B023
+            if absent[are_guesses].all():
+                return answer
+            # A node has an id that no string had a moment ago. It may be another string's.
+            guessed, (ids, are_guesses) = ids, look_up()
+            if all(map(np.array_equal, guessed, ids)):
+                return answer
 
     def _reach(self, min_epoch: Any, deadline: Deadline) -> None:
         """Makes sure that the next read is of this epoch or a later one."""
@@ -399,7 +532,7 @@ class Reader:
         return self._as_of("input_time", value, count).tobytes()
 
     def _as_of(self, name: str, value: Any, count: int) -> _times.Times:
-        return _times.as_of(name, value, count, self._client, self._source)
+        return _times.as_of(name, value, count, self.time_unit, self._has_zone, self._source)
 
     def _hand_over(self, fields: dict[str, Any], dtype: str | None) -> dict[str, Any]:
         """Wraps a batch's buffers in NumPy arrays, without copying them, and names its parts."""
@@ -439,6 +572,17 @@ class Reader:
             it.name: view(buffer, _checks.NUMPY_DTYPES[it.read_as(dtype)]).reshape(count, it.dim)
             for it, buffer in groups
         }
+
+
+def _has_zeros(missing: Any) -> bool:
+    if not isinstance(missing, str) or missing not in ("raise", "zeros"):
+        raise InvalidArgument(f"missing must be 'raise' or 'zeros', not {missing!r}")
+    return missing == "zeros"
+
+
+def _marks(missing: list[bool], count: int) -> NDArray[np.bool_]:
+    """Whether each of so many seeds is missing. The list is empty if none is."""
+    return np.array(missing) if missing else np.zeros(count, bool)
 
 
 def view(buffer: _native.Buffer, dtype: Any) -> NDArray[Any]:

@@ -30,6 +30,8 @@ class BatchNodes:
     """`[n]`: with `input_time` or `disjoint=True`, the position of each node's seed."""
     num_sampled_nodes: list[int]
     """The number of seeds, then of the nodes first reached at each hop."""
+    missing: NDArray[np.bool_] | None = field(default=None, kw_only=True)
+    """For each seed, whether `missing="zeros"` has stood in for it. A loader's batch has None."""
 
     def __repr__(self) -> str:
         return f"BatchNodes({self.num_sampled_nodes}, features={list(self.features)})"
@@ -110,6 +112,8 @@ class TypedBatch(Drawn):
     edges: dict[EdgeType, BatchEdges]
     """The edges of every relation. Row 0 of each `edge_index` has positions among the nodes of the
     relation's first type, and row 1 among those of its last."""
+    missing: NDArray[np.bool_] | None = field(default=None, kw_only=True)
+    """As each type's own `missing`, for all the seeds in the order in which they were given."""
 
     @overload
     def __getitem__(self, key: str) -> BatchNodes: ...
@@ -176,6 +180,7 @@ def batch_of(fields: dict[str, Any], kinds: tuple[type[Any], type[Any]]) -> Any:
     fields = dict(fields)
     nodes, edges = fields.pop("nodes"), fields.pop("edges")
     if "" in nodes:
+        fields.pop("missing", None)
         return kinds[0](
             **fields, **nodes[""], **edges[PLAIN_EDGES], x=nodes[""]["features"].get("x")
         )
@@ -201,6 +206,8 @@ class Rows(Stamped):
     lag: float
     """How stale the result may be. It includes every write that was acknowledged more than `lag`
     seconds before you received it."""
+    missing: NDArray[np.bool_]
+    """`[len(ids)]`: whether `missing="zeros"` has stood in for each node."""
 
 
 @dataclass(frozen=True)

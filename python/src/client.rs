@@ -6,10 +6,9 @@ use std::str::FromStr;
 use std::time::Instant;
 
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyDict;
-use shoal_client::{
-    At, Bookmark, Call, Epoch, Error, Options, PartitionId, Subgraphs, TimeRules, TypedSample,
-};
+use shoal_client::{At, Bookmark, Call, Epoch, Error, Options, PartitionId, TypedSample};
 use shoal_types::{Column, ColumnSet, Dtype, TableId};
 
 use crate::call::{self, call, duration};
@@ -376,40 +375,39 @@ impl Source {
         times: Option<&[u8]>,
         seed: u64,
         sampling: Sampling,
+        zeros_for_missing: bool,
     ) -> PyResult<Bound<'py, PyDict>> {
         let (recipe, seeds, times) =
             (sampling.recipe()?, sampling::seeds(&seeds), times.map(call::ids));
-        let sample = recipe.sample(&seeds, times.as_deref(), seed);
-        results::batch(py, call(py, sampling.timeout, |call| self.0.sample_typed(&sample, call))?)
+        let sample =
+            TypedSample { zeros_for_missing, ..recipe.sample(&seeds, times.as_deref(), seed) };
+        let mut batch = call(py, sampling.timeout, |call| self.0.sample_typed(&sample, call))?;
+        let missing = std::mem::take(&mut batch.missing);
+        let fields = results::batch(py, batch)?;
+        fields.set_item("missing", missing).map(|()| fields)
     }
 
     /// The rows of some `groups` of the type `nodes`, all at one epoch.
     fn features<'py>(
         &self,
         py: Python<'py>,
-        nodes: u32,
+        nodes: (u32, PyBackedBytes),
         groups: Vec<u32>,
-        ids: &[u8],
         times: Option<&[u8]>,
+        zeros_for_missing: bool,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyDict>> {
-        let (ids, times) = (call::ids(ids), times.map(call::ids));
-        let (groups, nodes) = (Vec::from_iter(groups.into_iter().map(TableId)), TableId(nodes));
-        if let [group] = groups[..] {
-            let rows = call(py, timeout, |call| match &times {
-                Some(times) => self.0.table(group)?.features_as_of(&ids, times, call),
-                None => self.0.table(group)?.features(&ids, call),
-            })?;
-            return results::rows(py, vec![(group, rows.x)], rows.epoch, rows.lag);
-        }
-        let subgraphs = times
-            .as_deref()
-            .map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, TimeRules::ROWS_ALONE));
-        let sample =
-            TypedSample { seeds: vec![(nodes, &ids)], groups, subgraphs, ..Default::default() };
-        let batch = call(py, timeout, |call| self.0.sample_typed(&sample, call))?;
-        let features = batch.nodes.into_iter().flat_map(|it| it.features).collect();
-        results::rows(py, features, batch.epoch, batch.lag)
+        let (ids, times) = (call::ids(&nodes.1), times.map(call::ids));
+        let (groups, how) =
+            (groups.into_iter().map(TableId).collect(), (times.as_deref(), zeros_for_missing));
+        let found =
+            call(py, timeout, |call| self.0.groups((TableId(nodes.0), &ids), groups, how, call))?;
+        let fields = results::rows(py, found.rows, found.epoch, found.lag)?;
+        fields.set_item("missing", found.missing).map(|()| fields)
+    }
+
+    fn check_unit(&self, py: Python, name: &str, times: [i64; 2]) -> PyResult<()> {
+        call(py, None, |call| self.0.check_unit(name, &times, call))
     }
 
     /// Each node's community. Communities are numbered over the whole graph, with those of partition 0

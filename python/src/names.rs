@@ -30,6 +30,17 @@ impl Names {
         ids.map(Buffer::new)
     }
 
+    /// The id that each string has or would get, and whether it has none yet.
+    fn likely_ids(
+        &self,
+        py: Python,
+        names: Vec<PyBackedStr>,
+        timeout: f64,
+    ) -> PyResult<Vec<(i64, bool)>> {
+        let names = Vec::from_iter(names.iter().map(|name| &**name));
+        call(py, Some(timeout), |call| self.0.likely_ids(&names, call))
+    }
+
     fn catch_up(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
         call(py, timeout, |call| self.0.catch_up(call))
     }

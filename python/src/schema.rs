@@ -36,7 +36,6 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
     fields.set_item("has_time", timed.is_some())?;
     fields.set_item("time_unit", timed.and_then(|timed| Some(timed.unit?.to_string())))?;
     fields.set_item("has_zone", timed.is_some_and(|it| it.has_zone))?;
-    fields.set_item("imported_times", timed.and_then(|it| it.first_time.zip(it.last_time)))?;
     Ok(fields)
 }
 

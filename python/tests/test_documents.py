@@ -123,7 +123,7 @@ def test_time():
     run(sys.executable, "-W", "error::UserWarning", "-c", feeds)
 
 
-@pytest.mark.parametrize("page", ["long-history", "window"])
+@pytest.mark.parametrize("page", ["long-history", "scoring", "window"])
 def test_a_page_with_one_example(page):
     ((_, program),) = code_blocks(f"docs/{page}.md")
     run(sys.executable, "-c", program)

@@ -61,8 +61,8 @@ def test_a_token_is_held_to_its_graph_and_its_priority(tmp_path, monkeypatch, st
         headers = {"shoal-graph-name": graph, "shoal-priority": "high"}
         return call(channel, method, headers | {"authorization": "Bearer write-for-ours"}, **fields)
 
-    assert by_grpc("Describe", "ours").nodes
-    for method in ["Write", "Describe", "Unpin"]:
+    assert by_grpc("Sample", "ours", seeds=[{"type": "device", "names": ["phone-1"]}]).nodes
+    for method in ["Sample", "Features", "Write", "Describe", "Unpin"]:
         with pytest.raises(grpc.RpcError, match=r"not for .*theirs"):
             by_grpc(method, "theirs")
     with pytest.raises(shoal.Unauthorized, match="theirs"):

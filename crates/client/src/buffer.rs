@@ -208,6 +208,12 @@ fn no_memory(error: std::io::Error) -> Error {
     Error::unavailable(format!("no memory for the answer ({error}): ask for less, or keep fewer"))
 }
 
+impl AsRef<[u8]> for Buffer<u8> {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
 impl Buffer<u8> {
     /// The array as a matrix to be filled, and its shared memory file, through which a server on this
     /// host can fill some rows.

@@ -1,21 +1,22 @@
 //! The client, which remembers the newest epoch that it has seen so that its reads never go back.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use shoal_protocol::{Error, ServerId};
 use shoal_scheduler::Location;
-use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema, TableId};
+use shoal_types::{Dtype, Epoch, GraphId, Handle, PartitionId, Schema, TableId};
 
 use crate::cluster::Cluster;
 use crate::focus::Focus;
 use crate::freshness::Answer;
+use crate::net::{Proof, discover};
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::read::{Reader, Wanted, Workspaces};
 use crate::{
-    Batch, Call, HistoryId, Mark, Options, Rows, Sample, TypedBatch, TypedSample, history,
+    Batch, Call, HistoryId, Mark, Names, Options, Rows, Sample, TypedBatch, TypedSample, history,
 };
 
 /// How long a read may spend on making sure that a node is unknown.
@@ -29,6 +30,8 @@ pub struct Client {
     /// The newest epoch that this client has seen or written to.
     min_epoch: Arc<AtomicU64>,
     pub(crate) focus: Focus,
+    /// The table of string ids, once a gRPC message has needed it.
+    pub(crate) names: Arc<OnceLock<Names>>,
 }
 
 impl Client {
@@ -43,11 +46,25 @@ impl Client {
         let deadline = Deadline::new(call, &options);
         let cluster = Arc::new(Cluster::connect(addresses, options, deadline)?);
         Ok(Self {
-            focus: Focus { schema: cluster.schema.clone(), table: None, dtype: None },
+            focus: Focus {
+                schema: cluster.schema.clone(),
+                table: None,
+                dtype: None,
+                memory_bytes: usize::MAX,
+            },
             cluster,
             workspaces: Arc::default(),
+            names: Arc::default(),
             min_epoch: Arc::new(min_epoch.0.into()),
         })
+    }
+
+    /// The id of the graph that has the name in `options`. It fails rather than guess.
+    pub fn find_graph(addresses: &str, options: &Options, call: &Call) -> Result<GraphId, Error> {
+        let (dialer, deadline) = (options.dialer()?, Deadline::new(call, options));
+        let found =
+            discover(addresses, options, &Default::default(), &dialer, Proof::Certain, deadline);
+        Ok(found?.schema.graph)
     }
 
     /// A client that shares this one's connections, but keeps its own record of the newest epoch seen.
@@ -63,6 +80,13 @@ impl Client {
     #[must_use]
     pub fn with_dtype(&self, dtype: Dtype) -> Self {
         Self { focus: Focus { dtype: Some(dtype), ..self.focus.clone() }, ..self.clone() }
+    }
+
+    /// The same client, whose reads fail as [too large](Error::too_large) before they take about this much memory.
+    /// A quarter of it is for the rows.
+    #[must_use]
+    pub fn with_memory(&self, memory_bytes: usize) -> Self {
+        Self { focus: Focus { memory_bytes, ..self.focus.clone() }, ..self.clone() }
     }
 
     /// The same client, whose reads that name no table are about this one. Its [schema](Self::schema) is what
@@ -205,7 +229,7 @@ impl Client {
             seed,
             groups: Vec::from_iter(features.then(|| self.focus.group(&schema)).transpose()?),
             subgraphs,
-            induced: false,
+            ..TypedSample::default()
         })
     }
 

@@ -23,7 +23,7 @@ use crate::history::Seen;
 use crate::net::{self, Connections, Found, Proof};
 use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
-use crate::read::{Depot, KnownSeeds};
+use crate::read::{Depot, KnownSeeds, Shuttles};
 use crate::write_router::WriteRouter;
 
 /// A call spends at most this long on asking for a newer map, and at most a quarter of its time.
@@ -57,6 +57,7 @@ pub struct Process {
     pub health: Mutex<Health>,
     pub admission: Admission,
     pub depot: Depot,
+    pub shuttles: Shuttles,
     pub known_seeds: Mutex<KnownSeeds>,
     pub buffers: Arc<Pool>,
     pub caches: Caches,

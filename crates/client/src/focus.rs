@@ -13,12 +13,14 @@ pub struct Focus {
     pub table: Option<TableId>,
     /// The type that rows of floats are read in, if it is not their own.
     pub dtype: Option<Dtype>,
+    /// About the most memory that a read may take.
+    pub memory_bytes: usize,
 }
 
 impl Focus {
     /// The same, looking at a table of the `whole` schema.
     pub fn on(&self, table: TableId, whole: &Schema) -> Result<Self, Error> {
-        Ok(Self { schema: only(whole, table)?, table: Some(table), dtype: self.dtype })
+        Ok(Self { schema: only(whole, table)?, table: Some(table), ..*self })
     }
 
     /// The type in which rows that are stored as this one are read.

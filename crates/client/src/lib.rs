@@ -27,6 +27,7 @@
 //! | the reads that a client and a snapshot both offer | `source` |
 //! | reads and writes of types and of named features | `typed`, `focus`, `features` |
 //! | string ids | `names` |
+//! | what a server does for gRPC's `Sample` and `Features`, and for strings in `Write` | `messages` |
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
 
@@ -46,6 +47,7 @@ mod focus;
 mod freshness;
 mod history;
 mod loader;
+mod messages;
 mod names;
 mod net;
 mod options;
@@ -83,6 +85,6 @@ pub use shoal_types::{
     Dtype, Epoch, PartitionId, Position, Schema, TableId, Time, TimeUnit, Timed,
 };
 pub use snapshot::{At, Snapshot};
-pub use source::Source;
+pub use source::{Groups, Source};
 pub use typed::{BatchEdges, BatchNodes, TypedBatch, TypedSample, WriteEdges, WriteNodes};
 pub use write::{Ack, Bookmark, Write, Writers};

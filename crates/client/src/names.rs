@@ -13,7 +13,7 @@ use shoal_types::PartitionId;
 use shoal_types::names::{NameTable, candidate};
 
 use crate::options::Deadline;
-use crate::{At, Call, Client, Options, Write};
+use crate::{At, Call, Client, Options, Source, Write};
 
 /// The most rows, in bytes, that one call to the table reads or writes.
 const PAGE_BYTES: usize = 2 << 20;
@@ -42,6 +42,13 @@ pub enum Found {
     /// The name has no id yet. A name has a sequence of possible ids, and this is the first that no
     /// other name has taken.
     Free(i64),
+}
+
+/// Whether the catalog is asked before an id counts as free. That takes several more rounds.
+#[derive(Clone, Copy, PartialEq)]
+enum Sure {
+    Yes,
+    No,
 }
 
 impl Client {
@@ -98,7 +105,32 @@ impl Names {
     pub fn find(&self, names: &[&str], call: &Call) -> Result<Vec<Found>, Error> {
         let deadline = self.client.deadline(call);
         let is_incomplete = |all: &Vec<_>| all.iter().any(|it| matches!(it, Found::Free(_)));
-        self.look_up(|| self.search(names, deadline, call), is_incomplete, deadline, call)
+        self.look_up(
+            || self.search(names, Sure::Yes, deadline, call),
+            is_incomplete,
+            deadline,
+            call,
+        )
+    }
+
+    /// The id that each name has or would get, for a read in which a node may be missing, and whether it has none yet.
+    /// As any read, it may be a moment behind other clients' writes.
+    ///
+    /// Another name may take such an id. So if a node turns out to have it, call this again and compare.
+    pub fn likely_ids(&self, names: &[&str], call: &Call) -> Result<Vec<(i64, bool)>, Error> {
+        let deadline = self.client.deadline(call);
+        let is_incomplete = |all: &Vec<_>| all.iter().any(|it| matches!(it, Found::Free(_)));
+        let all = self.look_up(
+            || self.search(names, Sure::No, deadline, call),
+            is_incomplete,
+            deadline,
+            call,
+        )?;
+        let id = |found| match found {
+            Found::Id(id) => (id, false),
+            Found::Free(id) => (id, true),
+        };
+        Ok(all.into_iter().map(id).collect())
     }
 
     /// Asks the catalog, so that later look-ups find every name that has an id by now.
@@ -143,9 +175,12 @@ impl Names {
         while !open.is_empty() {
             let sought = Vec::from_iter(open.iter().map(|&at| names[at]));
             let mut claims = HashMap::default();
-            for (at, found) in
-                std::mem::take(&mut open).into_iter().zip(self.search(&sought, deadline, call)?)
-            {
+            for (at, found) in std::mem::take(&mut open).into_iter().zip(self.search(
+                &sought,
+                Sure::No,
+                deadline,
+                call,
+            )?) {
                 match found {
                     Found::Id(id) => ids[at] = id,
                     // It is how a missing value is written, and would link all that have one.
@@ -181,8 +216,12 @@ impl Names {
     pub fn names_if_any(&self, ids: &[i64], call: &Call) -> Result<Vec<Option<String>>, Error> {
         let deadline = self.client.deadline(call);
         let is_incomplete = |held: &HashMap<_, _>| ids.iter().any(|id| !held.contains_key(id));
-        let held =
-            self.look_up(|| self.read(ids, deadline, call), is_incomplete, deadline, call)?;
+        let held = self.look_up(
+            || self.read(ids, Sure::Yes, deadline, call),
+            is_incomplete,
+            deadline,
+            call,
+        )?;
         Ok(ids.iter().map(|id| Some(String::from_utf8_lossy(held.get(id)?).into_owned())).collect())
     }
 
@@ -195,7 +234,12 @@ impl Names {
         let ids = numbers.filter(|it| it.len() >= LEAST_DIGITS).filter_map(|it| it.parse().ok());
         let (ids, deadline) = (Vec::from_iter(ids), self.client.deadline(call));
         let is_incomplete = |held: &HashMap<_, _>| ids.iter().any(|id| !held.contains_key(id));
-        let held = self.look_up(|| self.read(&ids, deadline, call), is_incomplete, deadline, call);
+        let held = self.look_up(
+            || self.read(&ids, Sure::Yes, deadline, call),
+            is_incomplete,
+            deadline,
+            call,
+        );
         held.unwrap_or_default().iter().fold(message.to_owned(), |message, (id, name)| {
             message.replace(&id.to_string(), &format!("{:?}", String::from_utf8_lossy(name)))
         })
@@ -224,7 +268,13 @@ impl Names {
     }
 
     /// Follows each name's candidates, until one holds that name or is free.
-    fn search(&self, names: &[&str], deadline: Deadline, call: &Call) -> Result<Vec<Found>, Error> {
+    fn search(
+        &self,
+        names: &[&str],
+        sure: Sure,
+        deadline: Deadline,
+        call: &Call,
+    ) -> Result<Vec<Found>, Error> {
         let (mut found, mut open) =
             (vec![Found::Free(0); names.len()], Vec::from_iter(0..names.len()));
         for attempt in 0.. {
@@ -232,7 +282,7 @@ impl Names {
                 break;
             }
             let candidates = Vec::from_iter(open.iter().map(|&at| candidate(names[at], attempt)));
-            let held = self.read(&candidates, deadline, call)?;
+            let held = self.read(&candidates, sure, deadline, call)?;
             for (at, id) in std::mem::take(&mut open).into_iter().zip(candidates) {
                 match held.get(&id) {
                     None => found[at] = Found::Free(id),
@@ -248,6 +298,7 @@ impl Names {
     fn read(
         &self,
         ids: &[i64],
+        sure: Sure,
         deadline: Deadline,
         call: &Call,
     ) -> Result<HashMap<i64, Box<[u8]>>, Error> {
@@ -257,6 +308,17 @@ impl Names {
         distinct.sort_unstable();
         distinct.dedup();
         for page in distinct.chunks(PAGE_BYTES / width) {
+            if sure == Sure::No {
+                let (table, schema) = (Source::Live(self.client.clone()), self.client.schema());
+                let (nodes, groups) =
+                    (schema.node_type().table, vec![self.client.focus.group(schema)?]);
+                let found =
+                    table.groups((nodes, page), groups, (None, true), &rest(deadline, call))?;
+                let rows = page.iter().zip(found.rows[0].1.chunks(width)).enumerate();
+                let named = rows.filter(|it| found.missing.get(it.0) != Some(&true));
+                held.extend(named.map(|(_, (&id, row))| (id, NameTable::name_in(row).into())));
+                continue;
+            }
             let mut page = page.to_vec();
             while !page.is_empty() {
                 match self.client.features(&page, &rest(deadline, call)) {

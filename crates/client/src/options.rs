@@ -131,6 +131,12 @@ impl<'a> Deadline<'a> {
         self.at.saturating_duration_since(Instant::now())
     }
 
+    /// A further call that ends when this one must.
+    pub fn rest(&self) -> Call<'a> {
+        let left = self.timeout.saturating_sub(self.began.elapsed());
+        Call { timeout: Some(left), interrupted: self.interrupted }
+    }
+
     pub fn passed(&self) -> bool {
         self.left().is_zero()
     }

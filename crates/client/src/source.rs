@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use shoal_protocol::Error;
-use shoal_types::{Dtype, PartitionId, TableId, Time};
+use shoal_types::{Dtype, Epoch, PartitionId, TableId, Time, Timed};
 
-use crate::batch::{Batch, Rows, Sample};
+use crate::batch::{Batch, Rows, Sample, Subgraphs, TimeRules};
+use crate::buffer::Buffer;
 use crate::client::Client;
-use crate::freshness::Answer;
+use crate::freshness::{Answer, Lag};
 use crate::options::Call;
 use crate::read::{Reader, Wanted};
 use crate::snapshot::Snapshot;
@@ -16,6 +17,22 @@ use crate::typed::{TypedBatch, TypedSample};
 /// How long the first partition may take to tell the clock before the next is asked. Each later one
 /// gets longer, in case it is the link that is slow.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
+
+/// So few rows are read as a batch without hops, which can share its calls with other small reads.
+const FEW_ROWS: usize = 16;
+const TEN_YEARS: Duration = Duration::from_secs(3653 * 24 * 3600);
+
+/// The rows of some nodes in some groups of features, all at one epoch.
+pub struct Groups {
+    /// Each group, with a row for each node.
+    pub rows: Vec<(TableId, Buffer<u8>)>,
+    /// As in a [`TypedBatch`].
+    pub missing: Vec<bool>,
+    /// The epoch that held all of them.
+    pub epoch: Epoch,
+    /// How far behind the writes that is.
+    pub lag: Lag,
+}
 
 /// The live graph or a snapshot, for code that reads from either.
 #[derive(Clone)]
@@ -81,6 +98,67 @@ impl Source {
         self.read(call, |reader, wanted| reader.features_as_of(ids, times, wanted))
     }
 
+    /// The rows that nodes of one type have in each of some groups, perhaps as of their `times`.
+    pub fn groups(
+        &self,
+        (nodes, ids): (TableId, &[i64]),
+        groups: Vec<TableId>,
+        (times, zeros_for_missing): (Option<&[Time]>, bool),
+        call: &Call,
+    ) -> Result<Groups, Error> {
+        if let ([group], false) = (&groups[..], zeros_for_missing || ids.len() <= FEW_ROWS) {
+            let Rows { x, epoch, lag, .. } = match times {
+                Some(times) => self.table(*group)?.features_as_of(ids, times, call),
+                None => self.table(*group)?.features(ids, call),
+            }?;
+            return Ok(Groups { rows: vec![(*group, x)], missing: Vec::new(), epoch, lag });
+        }
+        let subgraphs =
+            times.map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, TimeRules::ROWS_ALONE));
+        let seeds = vec![(nodes, ids)];
+        let sample =
+            TypedSample { seeds, groups, subgraphs, zeros_for_missing, ..Default::default() };
+        let TypedBatch { nodes, missing, epoch, lag, .. } = self.sample_typed(&sample, call)?;
+        Ok(Groups {
+            rows: nodes.into_iter().flat_map(|it| it.features).collect(),
+            missing,
+            epoch,
+            lag,
+        })
+    }
+
+    /// Refuses plain integers that are over ten years from the graph's own timestamps. They are probably in another
+    /// unit, and would read nothing or everything. `name` is the argument that has them.
+    pub fn check_unit(&self, name: &str, times: &[Time], call: &Call) -> Result<(), Error> {
+        let Some((timed, unit)) = self.client().schema().timed.and_then(|it| Some((it, it.unit?)))
+        else {
+            return Ok(());
+        };
+        let mut own = Vec::from_iter(
+            timed.first_time.zip(timed.last_time).into_iter().flat_map(<[_; 2]>::from),
+        );
+        let stray = |own: &[Time]| {
+            let is_far = |time| match own.iter().min().zip(own.iter().max()) {
+                Some((&first, &last)) => {
+                    timed.is_gap_over(TEN_YEARS, time, first)
+                        || timed.is_gap_over(TEN_YEARS, last, time)
+                }
+                None => true,
+            };
+            times.iter().copied().find(|&time| is_far(time))
+        };
+        if stray(&own).is_some() {
+            own.extend(Some(self.clock(call)?).filter(|&it| Timed::is_valid(it)));
+        }
+        match stray(&own).zip(own.iter().max()) {
+            None => Ok(()),
+            Some((stray, last)) => Err(Error::InvalidArgument(format!(
+                "{name} holds {stray}, which in this graph's unit ({unit} since 1970) is over ten years from its own \
+                 times, such as {last}: pass datetimes, or count in that unit"
+            ))),
+        }
+    }
+
     /// The time of each node's first row. It is [`Time::MIN`] if that row had no time, or is no later than
     /// the horizon.
     pub fn created(&self, ids: &[i64], call: &Call) -> Result<Vec<Time>, Error> {
@@ -113,7 +191,7 @@ impl Source {
         Ok(schema.relations.iter().map(|it| horizon(schema.only(it.table)?)).collect())
     }
 
-    fn epoch_and_clock(&self, call: &Call) -> Result<(shoal_types::Epoch, Time), Error> {
+    fn epoch_and_clock(&self, call: &Call) -> Result<(Epoch, Time), Error> {
         let (client, deadline) = (self.client(), self.client().deadline(call));
         let partitions = client.schema().partitions;
         let ask_in_turn = |_: Reader, wanted| {

@@ -28,6 +28,9 @@ pub struct TypedSample<'a> {
     /// Whether the batch has every edge among its nodes, in place of those that were sampled. The seeds must
     /// share one subgraph.
     pub induced: bool,
+    /// Whether a seed that is unknown, or does not exist yet at its time, has zeros and no neighbors. It is off
+    /// because a mistyped id would go unnoticed. Turn it on for scoring. See journal/scoring.md.
+    pub zeros_for_missing: bool,
 }
 
 /// A sampled subgraph, exact at one epoch.
@@ -41,6 +44,8 @@ pub struct TypedBatch {
     pub epoch: Epoch,
     /// The random seed of the sampling.
     pub seed: u64,
+    /// With [`TypedSample::zeros_for_missing`], whether each seed is missing. It is empty if none is.
+    pub missing: Vec<bool>,
     /// How far behind the writes `epoch` is.
     pub lag: Lag,
     /// What it cost.
@@ -99,7 +104,7 @@ impl TypedBatch {
 
     /// The batch of a graph without types, with the last of its groups.
     pub fn plain(self) -> Batch {
-        let Self { mut nodes, mut edges, epoch, seed, lag, stats } = self;
+        let Self { mut nodes, mut edges, epoch, seed, lag, stats, .. } = self;
         let BatchNodes { n_id, mut features, batch, num_sampled_nodes, .. } = nodes.remove(0);
         let BatchEdges { edge_index, values: edges, num_sampled_edges, .. } = edges.remove(0);
         let x = features.pop().map(|(_, rows)| rows);
@@ -176,6 +181,7 @@ impl WriteNodes<'_> {
             row_known_at: self.row_known_at.to_vec(),
             near: self.near.to_vec(),
             near_type: self.near_type.into(),
+            ..Default::default()
         }
     }
 }
@@ -197,6 +203,7 @@ impl WriteEdges<'_> {
             dst_near: self.near[1].to_vec(),
             src_near_type: self.near_types[0].into(),
             dst_near_type: self.near_types[1].into(),
+            ..Default::default()
         }
     }
 }

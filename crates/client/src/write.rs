@@ -307,6 +307,7 @@ impl Client {
             backfill,
             encoded_for: write.encoded_for.to_vec(),
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
+            ..Default::default()
         };
         let bytes = request.checked_size()?;
         let (has_times, (edges, rows)) = (request.times().next().is_some(), request.counts());

@@ -105,6 +105,13 @@ impl crate::proto::WriteRequest {
         Ok(bytes)
     }
 
+    /// How many string ids it has.
+    pub fn strings(&self) -> usize {
+        let of_edges = self.edges.iter().flat_map(|it| [&it.src_names, &it.dst_names]);
+        let lists = of_edges.chain(self.nodes.iter().map(|it| &it.names));
+        lists.chain([&self.names, &self.src_names, &self.dst_names]).map(Vec::len).sum()
+    }
+
     /// How many edges and how many rows it has, of all types.
     pub fn counts(&self) -> (usize, usize) {
         let edges = self.edges.iter().map(|it| it.src.len()).sum::<usize>() + self.src.len();

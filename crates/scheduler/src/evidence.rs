@@ -75,6 +75,14 @@ impl Evidence {
         self.touched[partition.index()] = true;
     }
 
+    pub fn untouch(&mut self, partition: PartitionId) {
+        self.touched[partition.index()] = false;
+    }
+
+    pub fn is_touched(&self, partition: PartitionId) -> bool {
+        self.touched[partition.index()]
+    }
+
     pub fn touched(&self) -> impl Iterator<Item = PartitionId> {
         (0..).map(PartitionId).zip(&self.touched).filter_map(|(at, &is)| is.then_some(at))
     }

@@ -37,6 +37,6 @@ mod window;
 pub use call::Ask;
 pub use health::{Health, Location};
 pub use lag::Lag;
-pub use read::{Next, Read, Wanted};
+pub use read::{Burden, Next, Read, Wanted};
 pub use round::{Action, Context, Limits, Round, Stop};
 pub use step::Step;

@@ -76,6 +76,13 @@ enum Phase {
     ReplacingWitnesses(Result<(), Error>),
 }
 
+/// What a read has taken on for others.
+#[must_use]
+pub struct Burden {
+    foreign: Vec<PartitionId>,
+    deadline: Instant,
+}
+
 /// The state of one read.
 pub struct Read {
     phase: Phase,
@@ -150,6 +157,28 @@ impl Read {
     /// Notes that the answer depends on a partition, even if no round has a piece of it.
     pub fn touch(&mut self, partition: PartitionId) {
         self.round.terms.evidence.touch(partition);
+    }
+
+    /// Says that the next rounds also carry other reads' work, on these `partitions`. If this read does not depend on
+    /// one of them, it must not fail for it, so those rounds get only half of its time. [`Read::unburden`] ends that.
+    pub fn burden(
+        &mut self,
+        partitions: impl Iterator<Item = PartitionId>,
+        now: Instant,
+    ) -> Burden {
+        let Terms { evidence, limits, .. } = &mut self.round.terms;
+        let foreign = Vec::from_iter(partitions.filter(|&it| !evidence.is_touched(it)));
+        let deadline = limits.deadline;
+        if !foreign.is_empty() {
+            limits.deadline -= deadline.saturating_duration_since(now) / 2;
+        }
+        Burden { foreign, deadline }
+    }
+
+    /// Gives the read its own deadline again, and has it need no majority of the others' partitions.
+    pub fn unburden(&mut self, Burden { foreign, deadline }: Burden) {
+        (self.round.terms.limits.deadline, self.round.deadline) = (deadline, deadline);
+        foreign.into_iter().for_each(|it| self.round.terms.evidence.untouch(it));
     }
 
     /// Begins a round, as part of locating or fetching.

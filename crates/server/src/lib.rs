@@ -12,6 +12,7 @@
 //! | how memory and disk are shared out | [`budget`] |
 //! | what is started for each of the cluster's graphs | `hosted`, `graph_folders` |
 //! | how a batch's calls are answered | [`reads`] |
+//! | how gRPC's `Sample` and `Features` are answered | `samplers` |
 //! | Raft, the mirror, and what the leader does by itself | `catalog` |
 //! | how a server with an empty folder is kept from founding a second cluster | `claims` |
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
@@ -55,6 +56,7 @@ pub mod replicas;
 mod restore;
 mod rooms;
 mod routes;
+mod samplers;
 mod server;
 mod serving;
 mod shortage;

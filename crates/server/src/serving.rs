@@ -17,6 +17,7 @@ use crate::peers::line::Lines;
 use crate::reads::Reads;
 use crate::replicas::ReplicaReport;
 use crate::replicas::answering::Answering;
+use crate::samplers::Samplers;
 
 /// What those parts are given.
 #[derive(Clone)]
@@ -38,6 +39,7 @@ pub(crate) struct Serving {
     pub me: Receipt,
     pub graphs: Arc<Graphs>,
     pub intake: Intake,
+    pub samplers: Samplers,
     reads: Reads,
     routes: axum::Router,
 }
@@ -51,13 +53,14 @@ impl Serving {
         crate::budget::rivals::watch(&budget)?;
         let intake = Intake::new(budget.clone());
         let peers = Arc::new(Lines::new(mirror.clone(), keys.dialer(), intake.clone()));
+        let samplers = Samplers::new(mirror.clone(), keys.clone(), budget.clone());
         let (graphs, working) =
             Graphs::open(me, &data, (mirror, proposer), peers, budget.clone()).await?;
         let asked = graphs.clone();
         let answering = Answering(Arc::new(move |id| Some(asked.get(id)?.replicas.clone())));
         let routes = answering.routes(intake.clone());
         let reads = Reads::start(graphs.clone(), keys, budget, Memory::now().total_bytes)?;
-        Ok((Self { me, graphs, intake, reads, routes }, working))
+        Ok((Self { me, graphs, intake, samplers, reads, routes }, working))
     }
 
     /// The gRPC service through which other servers reach the replicas.

@@ -14,7 +14,7 @@ from . import _inference  # noqa: F401
 from .backend import FeatureStore, GraphStore, NeighborSampler
 from .distributed import in_step
 from .importing import import_data
-from .link_loader import LinkNeighborLoader
+from .link_loader import LinkNeighborLoader, to_data
 from .loader import NeighborLoader
 
 __all__ = [
@@ -25,4 +25,5 @@ __all__ = [
     "NeighborSampler",
     "import_data",
     "in_step",
+    "to_data",
 ]

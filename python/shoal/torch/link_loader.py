@@ -11,7 +11,8 @@ from torch_geometric.sampler import NegativeSampling
 
 from .. import _checks, _seeds
 from .._checks import Ids
-from .._links import Links, Negatives, Paired
+from .._links import Links, Negatives
+from .._pairs import Paired
 from .._schema import PLAIN_EDGES, EdgeType, is_edge_type
 from .._seeds import Population
 from ..errors import InvalidArgument
@@ -24,6 +25,8 @@ from ._base import BaseLoader
 from ._gpu import Delivery
 from ._stores import Local, edge_stores, node_stores, store
 from ._tensors import labels_tensor
+
+LABEL_FIELDS = ("edge_label_index", "edge_label_time")
 
 
 class LinkNeighborLoader(BaseLoader):
@@ -92,7 +95,7 @@ class LinkNeighborLoader(BaseLoader):
         by_type = self._read_negatives(neg_sampling, negatives, lenient)
         self._negatives = by_type.get(self._key[2])
         self._labels = self._read_labels(edge_label)
-        links = Links(src, self._dst, (self._key[0], self._key[2]), by_type, ends)
+        links = Links(src, self._dst, self._key, by_type, ends)
         fanouts = _arguments.fanouts(num_neighbors, self.graph)
         self._wrap(Loader(self.graph, fanouts, links, **options), options)
 
@@ -192,12 +195,8 @@ class LinkNeighborLoader(BaseLoader):
         return labels + 1 if how and len(labels) and labels.min() == 0 else labels
 
     def _mark(self, data: Local, batch: Loaded) -> None:
-        _batches.put(store(data, self._key), batch, ("input_id",))
-        for nodes in data.node_stores:
-            if "batch" in nodes and batch.batch_size:
-                nodes.batch %= batch.batch_size
-        if self._key != PLAIN_EDGES:
-            data.input_type = self._key
+        assert isinstance(batch, Paired)
+        _mark(data, batch)
 
     def _complete(self, data: Local, batch: Loaded) -> None:
         assert isinstance(batch, Paired)
@@ -213,14 +212,35 @@ class LinkNeighborLoader(BaseLoader):
             # Clear any that were copied from the user's `Data`, as `RandomLinkSplit` sets them.
             own.edge_label_index = own.edge_label_time = None
             return
-        own.edge_label_index = ends.view(2, len(ends) // 2)
-        own.edge_label_time = None if times is None else times[: len(ends) // 2]
+        _batches.put(own, batch, LABEL_FIELDS)
         labels = None if self._labels is None else self._labels[own.input_id]
         if self._negatives:
             labels = torch.ones(pairs) if labels is None else labels
             zeros = labels.new_zeros(len(ends) // 2 - pairs, *labels.shape[1:])
             labels = torch.cat([labels, zeros])
         own.edge_label = labels
+
+
+def to_data(batch: Paired) -> Local:
+    """What `graph.sample_pairs` has returned, as the `Data` or `HeteroData` that a model takes.
+
+    It is what `LinkNeighborLoader` yields for those pairs, and shares the batch's memory.
+    """
+    if not isinstance(batch, Paired):
+        raise InvalidArgument(f"expected what sample_pairs returns, not a {type(batch).__name__}")
+    is_induced = any(
+        it.edge_index.size and not it.num_sampled_edges for it in batch._parts()[1].values()
+    )
+    data = _batches.to_data(batch, None, is_induced)
+    _mark(data, batch)
+    _batches.put(store(data, batch.edge_type), batch, LABEL_FIELDS)
+    return data
+
+
+def _mark(data: Local, batch: Paired) -> None:
+    _batches.put(store(data, batch.edge_type), batch, ("input_id",))
+    if batch.edge_type != PLAIN_EDGES:
+        data.input_type = batch.edge_type
 
 
 def _cumulative(weight: Any, count: int) -> NDArray[np.float64] | None:

@@ -90,6 +90,7 @@ impl TypedRecipe {
             groups: self.groups.clone(),
             subgraphs: subgraphs(times, self.time_rules, self.disjoint),
             induced: self.induced,
+            ..TypedSample::default()
         }
     }
 }

@@ -10,7 +10,7 @@ mod warm_up;
 
 pub use self::discover::{Found, Proof, discover};
 pub use self::link::{Link, Straggler, wait};
-pub use self::pool::{Connections, Lease};
+pub use self::pool::{CONNECTIONS_PER_SERVER, Connections, Lease};
 pub use self::successor::has_successor;
 pub use self::ticket::Ticket;
 pub use self::warm_up::warm_up;

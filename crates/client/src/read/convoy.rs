@@ -68,7 +68,7 @@ impl Session<'_> {
             ..*task
         };
         let listeners = self.listeners.clone();
-        let outcome = run(self, &joint, &mut |chunk| {
+        let sink: &mut Sink = &mut |chunk| {
             let Some(at) = firsts.iter().rposition(|&first| first <= chunk.section) else {
                 return sink(chunk);
             };
@@ -77,7 +77,8 @@ impl Session<'_> {
             let own = Chunk { section: chunk.section - firsts[at], nodes, ..chunk };
             listeners[at].send(Parcel::of(own)).ok();
             Ok(())
-        });
+        };
+        let outcome = self.for_others(joint.pieces, |session| run(session, &joint, sink));
         self.listeners.clear();
         match outcome {
             Ok(()) => self.role = Role::Leader(present),

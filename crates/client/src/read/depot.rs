@@ -130,7 +130,7 @@ impl Drop for Trip<'_> {
 }
 
 /// The epochs that two batches both accept.
-fn both(one: Wanted, other: Wanted) -> Option<Wanted> {
+pub fn both(one: Wanted, other: Wanted) -> Option<Wanted> {
     match (one, other) {
         (Wanted::Newest(one), Wanted::Newest(other)) => Some(Wanted::Newest(one.max(other))),
         (Wanted::Exactly(own), Wanted::Exactly(other)) if own == other => Some(one),

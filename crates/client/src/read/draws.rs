@@ -31,7 +31,9 @@ pub fn fetch(
 ) -> Result<(), Stop> {
     outputs.iter_mut().for_each(|(draws, _)| draws.clear(session.schema.partitions));
     let most = task.sections.iter().map(|it| EdgeCollector::max_edges(&it.schema));
-    let room = most.fold(MAX_BATCH_EDGES, usize::min).saturating_sub(earlier);
+    let room = most
+        .fold(MAX_BATCH_EDGES.min(session.focus.memory_bytes / 64), usize::min)
+        .saturating_sub(earlier);
     let (sections, mut total) = (task.sections, 0);
     let sink: &mut Sink = &mut |Chunk { partition, section, nodes, body, .. }| {
         let (Section { schema, work, .. }, (draws, values)) =

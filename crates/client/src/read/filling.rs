@@ -73,7 +73,7 @@ pub fn deal(
         session.look_at(want.table)?;
         let section = Section::new(want.table, session.schema.clone(), want.work, Vec::new());
         bytes = bytes.saturating_add(want.nodes.len().saturating_mul(section.row_bytes()));
-        if bytes > MAX_BATCH_ROW_BYTES {
+        if bytes > MAX_BATCH_ROW_BYTES.min(session.focus.memory_bytes / 4) {
             return Err(Error::too_large());
         }
         let (nodes, deadline) = ((0..).zip(fetched_ahead(want.nodes)), &session.deadline);

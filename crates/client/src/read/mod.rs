@@ -15,7 +15,7 @@
 //! when each seed has a subgraph of its own. For a batch as of a time, [`past_rows`] adds a round to the fetch.
 //!
 //! Each step is a [task](task), which the [session](session) sends to the servers in one round of
-//! calls. The calling thread does all of it, unless a [`convoy`] or a [`crew`] brings it some answers. The
+//! calls. The calling thread does all of it, unless a [`convoy`] or a [`crew`] brings it some answers, or a [`shuttle`] all. The
 //! `shoal-scheduler` crate decides which replicas are asked, and at which epoch.
 
 mod buckets;
@@ -38,6 +38,7 @@ mod invalidations;
 mod known_seeds;
 mod labels;
 mod listing;
+mod missing;
 mod past_rows;
 mod pieces;
 mod plan;
@@ -46,6 +47,8 @@ mod relay;
 mod rounds;
 mod sample;
 mod session;
+mod shuttle;
+mod split;
 mod steps;
 mod subgraphs;
 mod tables;
@@ -59,3 +62,4 @@ pub use self::depot::Depot;
 pub use self::device::Assembly;
 pub use self::known_seeds::KnownSeeds;
 pub use self::reader::{Reader, Workspaces};
+pub use self::shuttle::Shuttles;

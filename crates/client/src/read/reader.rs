@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use foldhash::fast::FixedState;
-use shoal_protocol::Error;
 use shoal_protocol::reads::Work;
+use shoal_protocol::{Error, Priority};
 use shoal_scheduler::{Next, Wanted};
 use shoal_types::{Epoch, Group, Handle, PartitionId, TableId, Time};
 
@@ -14,6 +14,7 @@ use super::depot::Role;
 use super::device::DeviceCaches;
 use super::plan::Plan;
 use super::session::{Session, Stop};
+use super::shuttle::RIDER_NODES;
 use super::steps::{Given, Scratch, Steps};
 use super::times::{check_request, require_times};
 use super::turn::wait_for_turn;
@@ -70,11 +71,11 @@ impl Workspaces {
 
 /// One request.
 pub struct Reader<'a> {
-    cluster: &'a Cluster,
-    process: Arc<Process>,
-    workspaces: &'a Workspaces,
+    pub(super) cluster: &'a Cluster,
+    pub(super) process: Arc<Process>,
+    pub(super) workspaces: &'a Workspaces,
     pub(super) focus: &'a Focus,
-    deadline: Deadline<'a>,
+    pub(super) deadline: Deadline<'a>,
     /// Given the epoch that the request has chosen, returns the one to try first.
     agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
     role: Role,
@@ -104,6 +105,17 @@ impl<'a> Reader<'a> {
         let shape = (seeds, &sample.fanouts, &sample.groups, kind, sample.induced);
         let (shape, nodes) =
             (FixedState::default().hash_one(shape), |most| plan.most_nodes(seeds, most));
+        // An epoch that nobody has seen may never come, and other batches must not wait for it.
+        let (Wanted::Newest(epoch) | Wanted::Exactly(epoch)) = wanted;
+        let (is_seen, options) = (epoch <= self.cluster.seen.mark().epoch, &self.cluster.options);
+        let always = options.always_teamwork;
+        let is_plain = self.agree.is_none() && self.workspaces.own_buffers.is_none();
+        if nodes(u32::MAX) <= RIDER_NODES
+            && (is_seen && is_plain && !sample.induced && !self.deadline.is_patient)
+            && (!always || options.priority == Priority::High)
+        {
+            return self.by_shuttle(sample, &plan, wanted);
+        }
         let _first = process.admission.ramp_up(nodes(u32::MAX), &self.deadline)?;
         let mut admitted = process.admission.admit(shape, &self.deadline)?;
         let mut turn = None;
@@ -118,17 +130,15 @@ impl<'a> Reader<'a> {
         self.deadline = process.admission.renewed(self.deadline);
         let timeout = self.deadline.timeout;
         let _trip;
-        // An epoch that nobody has seen may never come, and other batches must not wait for it.
-        let (Wanted::Newest(epoch) | Wanted::Exactly(epoch)) = wanted;
-        let always = self.cluster.options.always_teamwork;
-        if (is_large || always) && self.cluster.is_wide() && epoch <= self.cluster.seen.mark().epoch
-        {
+        if (is_large || always) && self.cluster.is_wide() && is_seen {
             let rounds = (!always).then_some((plan.hops, &sample.groups, kind));
             let shape =
                 FixedState::default().hash_one((rounds, self.focus.dtype.map(|it| it as u8)));
             (_trip, self.role, wanted) = process.depot.join(shape, wanted, &self.deadline)?;
         }
-        let outcome = self.read(&sample.seeds, wanted, |steps| steps.sample(sample, &plan));
+        let outcome = self.read(&sample.seeds, wanted, |steps| {
+            steps.sample_all(sample, &plan, &[(seeds, sample.seed)])
+        });
         let verdict = match &outcome {
             Ok(batch) => {
                 let nodes = batch.nodes.iter().map(|nodes| nodes.n_id.len()).sum();

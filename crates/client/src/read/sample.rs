@@ -1,5 +1,6 @@
 //! Samples a batch, one hop after another, and then fetches its rows.
 
+use std::iter::repeat_n;
 use std::ops::Range;
 
 use shoal_memory::fetched_ahead;
@@ -66,8 +67,16 @@ impl Hop<'_> {
 
 impl Steps<'_> {
     /// Samples a batch around the seed nodes of `sample`, whose handles have been looked up already.
-    pub fn sample(&mut self, sample: &TypedSample, plan: &Plan) -> Result<TypedBatch, Stop> {
-        let disjoint = self.begin(sample, plan)?;
+    ///
+    /// The seeds may be those of several `reads`, each given by its number of seeds and its random seed. No two of
+    /// those then share a subgraph.
+    pub fn sample(
+        &mut self,
+        sample: &TypedSample,
+        plan: &Plan,
+        reads: &[(usize, u64)],
+    ) -> Result<TypedBatch, Stop> {
+        let disjoint = self.begin(sample, plan, reads)?;
         let (disjoint, seed) = (disjoint.as_ref(), sample.seed);
 
         // The last hop reaches nearly every partition, so it also asks which cached rows have changed.
@@ -121,13 +130,19 @@ impl Steps<'_> {
             edges,
             epoch,
             seed,
+            missing: Vec::new(),
             lag,
             stats: std::mem::take(&mut self.session.stats),
         })
     }
 
     /// Starts a batch that has only its seeds. Returns `None` if they share one subgraph.
-    fn begin(&mut self, sample: &TypedSample, plan: &Plan) -> Result<Option<Disjoint>, Stop> {
+    fn begin(
+        &mut self,
+        sample: &TypedSample,
+        plan: &Plan,
+        reads: &[(usize, u64)],
+    ) -> Result<Option<Disjoint>, Stop> {
         let (until, time_rules, created) = match sample.subgraphs {
             Subgraphs::AsOf(times, rules) => {
                 let [until, created] =
@@ -147,7 +162,8 @@ impl Steps<'_> {
             let own = lists.iter().filter(move |list| list.0 == table);
             own.flat_map(|list| list.1.clone()).map(|at| (at, given[at]))
         };
-        if matches!(sample.subgraphs, Subgraphs::Shared) {
+        let is_shared = matches!(sample.subgraphs, Subgraphs::Shared);
+        if is_shared && reads.len() == 1 {
             labels.resize_with(types.len(), Labels::default);
             for (nodes, labels) in types.iter().zip(labels) {
                 let seeds = Vec::from_iter(seeds_of(nodes.table).map(|it| it.1));
@@ -156,17 +172,23 @@ impl Steps<'_> {
             return Ok(None);
         }
         forests.resize_with(types.len(), Forest::default);
-        types
-            .iter()
-            .zip(forests)
-            .for_each(|(nodes, it)| it.begin(given.len(), seeds_of(nodes.table)));
+        let read_of = reads.iter().enumerate().flat_map(|(at, it)| repeat_n(at, it.0));
+        let read_of = Vec::from_iter(read_of);
         let ids = sample.seeds.iter().flat_map(|&(table, ids)| {
             let salt = self.session.tables.type_of(table).map_or(0, |nodes| nodes.salt());
-            ids.iter().map(move |&id| (sample.seed ^ salt, NodeId(id)))
+            ids.iter().map(move |&id| (salt, NodeId(id)))
         });
-        let seed_of =
-            |(at, (seed, id)): (usize, _)| subgraph_seed(seed, id, until.as_ref().map(|it| it[at]));
-        let seeds = ids.enumerate().map(seed_of).collect();
+        let seed_of = |(at, (salt, id)): (usize, (u64, _))| {
+            subgraph_seed(reads[read_of[at]].1 ^ salt, id, until.as_ref().map(|it| it[at]))
+        };
+        let seeds: Vec<u64> = match is_shared {
+            true => reads.iter().map(|it| it.1).collect(),
+            false => ids.enumerate().map(seed_of).collect(),
+        };
+        let in_subgraph = |(at, node): (usize, _)| (if is_shared { read_of[at] } else { at }, node);
+        for (nodes, forest) in types.iter().zip(forests) {
+            forest.begin(seeds.len(), seeds_of(nodes.table).map(in_subgraph));
+        }
         Ok(Some(Disjoint { seeds, until, time_rules, created }))
     }
 

@@ -147,7 +147,7 @@ impl Steps<'_> {
     }
 
     /// The epoch's clock, and the time at which each given node was created.
-    fn given_creation(&mut self, confirm: bool) -> Result<(Time, Vec<Time>), Stop> {
+    pub fn given_creation(&mut self, confirm: bool) -> Result<(Time, Vec<Time>), Stop> {
         let Scratch { given, lists, pieces, .. } = &mut *self.scratch;
         let pick = |places: Range<usize>| places.map(|at| (at as u32, given[at]));
         let sections = &Self::deal_given(&self.session, (pieces, lists), Work::Created, pick)?;

@@ -223,7 +223,7 @@ pub struct Round {
     began: Instant,
     /// The idle clock when it began.
     waited_before: Duration,
-    deadline: Instant,
+    pub(crate) deadline: Instant,
 
     /// For each partition, for how many nodes of its piece the answer has come.
     done: Vec<usize>,

@@ -12,7 +12,7 @@ use std::collections::HashMap;
 use std::fmt::Display;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ring::digest::{SHA256, digest};
@@ -41,6 +41,7 @@ struct Loaded {
     tls: Arc<ServerConfig>,
     reads_tls: Arc<ServerConfig>,
     dialer: Dialer,
+    authority: PathBuf,
     /// What each accepted token allows, by the token's [`fingerprint`].
     rights: HashMap<String, Arc<Grant>>,
 }
@@ -95,6 +96,7 @@ impl Keys {
             tls: tls.into(),
             reads_tls: reads_tls.into(),
             dialer,
+            authority: folder.join(AUTHORITY),
             rights,
         }))))
     }
@@ -130,6 +132,11 @@ impl Keys {
     pub(crate) fn redeem(&self, socket: Pass, shown: &[u8]) -> Option<Arc<Grant>> {
         let mut grants = self.0.as_ref()?.rights.values();
         grants.find(|it| socket.for_holder(it.holder).is_shown_by(shown)).cloned()
+    }
+
+    /// The file with which a client in this server checks the others' certificates.
+    pub(crate) fn authority(&self) -> Option<PathBuf> {
+        Some(self.0.as_ref()?.authority.clone())
     }
 
     /// Lets a caller do what needs this right, or says why not.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use shoal_catalog::{Command, Digest, GroupChange, Outcome, Refusal, State};
+use shoal_client::Client;
 use shoal_protocol::access::Right;
 use shoal_protocol::bookmarks::{WRITES_PREFIX, is_for_operators};
 use shoal_protocol::history::Mark;
@@ -19,6 +20,7 @@ use shoal_protocol::proto::{
     SetFeedsReply, SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply,
     WithdrawRequest, WriteReply, WriteRequest,
 };
+use shoal_protocol::proto::{FeaturesReply, FeaturesRequest, SampleReply, SampleRequest};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Relation, Repeats, TableId};
 use tokio::time::{Instant, timeout};
@@ -56,6 +58,7 @@ impl Graph for Server {
         let (graph, deadline) = self.target(&request).await?;
         let call = super::writes::call_of(&request, deadline)?;
         let (began, write) = (Instant::now(), request.into_inner());
+        let write = self.number_strings(graph, write, call).await?;
         let (edges, _) = write.counts();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
         let answer = serving.write(write, call).await;
@@ -64,6 +67,22 @@ impl Graph for Server {
         reply.metadata_mut().insert(GATEWAY_HEADER, serving.next_gateway().0.into());
         reply.metadata_mut().insert(MAP_HEADER, serving.map_version().into());
         Ok(reply)
+    }
+
+    async fn sample(
+        &self,
+        request: Request<SampleRequest>,
+    ) -> Result<Response<SampleReply>, Status> {
+        let least = Epoch(request.get_ref().min_epoch);
+        Ok(Response::new(self.read(request, least, Client::answer_sample).await?))
+    }
+
+    async fn features(
+        &self,
+        request: Request<FeaturesRequest>,
+    ) -> Result<Response<FeaturesReply>, Status> {
+        let least = Epoch(request.get_ref().min_epoch);
+        Ok(Response::new(self.read(request, least, Client::answer_features).await?))
     }
 
     async fn backlog(

@@ -11,6 +11,7 @@ mod graph;
 mod guard;
 mod import;
 mod pages;
+mod samples;
 mod status_page;
 mod table;
 mod writes;

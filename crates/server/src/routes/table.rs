@@ -23,7 +23,7 @@ pub(super) struct Route {
 pub(super) enum Size {
     /// The call and its reply count against the memory of the caller's [room](crate::rooms).
     Small,
-    /// As `Small`, but the request is a list of names.
+    /// As `Small`, but the request is a list of names or ids.
     List,
     /// A small request that makes much work or a large reply. The holders of each right have at most this
     /// many answered at once, and the others wait.
@@ -51,6 +51,8 @@ pub(super) const ROUTES: &[Route] = &[
     route("/metrics", Read, Costly(2)),
     route("/shoal.v1.Graph/Resolve", Read, Small),
     route("/shoal.v1.Graph/Describe", Read, Costly(32)),
+    route("/shoal.v1.Graph/Sample", Read, List),
+    route("/shoal.v1.Graph/Features", Read, List),
     route(WRITE, Write, Bulk),
     route("/shoal.v1.Graph/Backlog", Write, Small),
     route("/shoal.v1.Graph/Withdraw", Write, Small),

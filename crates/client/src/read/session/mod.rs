@@ -30,7 +30,7 @@ use crate::process::lock;
 pub struct Session<'a> {
     pub cluster: &'a Cluster,
     pub process: &'a Process,
-    focus: &'a Focus,
+    pub focus: &'a Focus,
     /// The graph's whole schema.
     pub tables: Arc<Schema>,
     /// The table that the read is [looking at](Session::look_at), and the schema as that sees it, but with the
@@ -201,6 +201,19 @@ impl<'a> Session<'a> {
         for (partition, _) in (0..).zip(pieces).filter(|(_, piece)| !piece.is_empty()) {
             self.read.touch(PartitionId(partition));
         }
+    }
+
+    /// Does `work` that is partly for other reads, whose `pieces` must not make this one fail.
+    pub fn for_others<T>(
+        &mut self,
+        pieces: &[Vec<Handle>],
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let partitions = (0..).zip(pieces).filter(|it| !it.1.is_empty());
+        let burden = self.read.burden(partitions.map(|it| PartitionId(it.0)), Instant::now());
+        let outcome = work(self);
+        self.read.unburden(burden);
+        outcome
     }
 
     /// The partitions that no working server on this host has, in ascending order. Only their rows are cached.

@@ -162,6 +162,8 @@ impl Session<'_> {
         let schemas = task.sections.iter().map(|it| &it.schema).chain([&self.schema]);
         let width: usize = schemas.map(|it| edge_data::widths(it).iter().sum()).max().unwrap_or(0);
         let most = MAX_REPLY_BYTES + (MAX_BATCH_EDGES * width).min(MAX_BATCH_ROW_BYTES);
+        // A neighbor comes in four bytes, and takes about sixteen times that in a batch.
+        let most = most.min(self.focus.memory_bytes / (64 + 4 * width) * (4 + width));
         let copies = || self.map.placement.iter().map(Vec::len).fold(1, usize::max);
         if self.taken_bytes + pending_bytes > most
             && self.taken_bytes + pending_bytes / copies() > most

@@ -1,0 +1,4 @@
+//! What a server does for gRPC callers, who name what the client's own calls number.
+
+mod reads;
+mod strings;

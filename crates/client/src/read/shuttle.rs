@@ -1,0 +1,280 @@
+//! Lets the small reads of a process share their calls.
+//!
+//! A small read's calls cost far more than its nodes. So only a few are under way at a time, each on a *shuttle*. Reads
+//! that find no shuttle free wait, and the first of them then *drives* the next, with the others as its *riders*. The driver
+//! samples for all of them as one batch, in which each has its own subgraphs, and [splits](super::split) that.
+//! Nobody waits for company, and a rider's thread wakes only once.
+//!
+//! One rider's lost partition must not fail the others. So a shared batch gets little time, and if anything goes
+//! wrong, each read goes alone. So does one that has waited long for a shuttle, or that must fail for an unknown seed.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::sync::mpsc::{Sender, channel};
+use std::time::{Duration, Instant};
+
+use shoal_protocol::Error;
+use shoal_scheduler::Wanted;
+use shoal_types::{Dtype, TableId, Time};
+
+use super::depot::both;
+use super::plan::Plan;
+use super::reader::Reader;
+use super::split::split;
+use crate::focus::Focus;
+use crate::net::CONNECTIONS_PER_SERVER;
+use crate::options::Deadline;
+use crate::process::lock;
+use crate::{Subgraphs, TimeRules, TypedBatch, TypedSample};
+
+/// The most nodes that a rider, and that all on one shuttle, are likely to get.
+pub const RIDER_NODES: usize = 8192;
+const SHUTTLE_NODES: usize = 8 * RIDER_NODES;
+const MOST_RIDERS: usize = 32;
+/// A shared batch gets at most this long, and this share of its driver's time.
+const LONGEST_TRIP: (Duration, u32) = (Duration::from_millis(250), 8);
+/// A shuttle that has been away for this long is not waited for.
+const OVERDUE: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Shuttles(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// When each shuttle that is away left.
+    away: Vec<Instant>,
+    waiting: VecDeque<Rider>,
+    arrivals: u64,
+}
+
+/// What the reads on one shuttle have in common.
+#[derive(Clone, PartialEq)]
+struct Shape {
+    fanouts: Vec<(TableId, Vec<i32>)>,
+    groups: Vec<TableId>,
+    rules: Option<TimeRules>,
+    are_disjoint: bool,
+    dtype: Option<Dtype>,
+}
+
+/// A read that waits, and what sets it apart from others of its `shape`.
+struct Rider {
+    number: u64,
+    shape: Shape,
+    nodes: usize,
+    wanted: Wanted,
+    seeds: Vec<(TableId, Vec<i64>)>,
+    times: Vec<Time>,
+    seed: u64,
+    tell: Sender<Word>,
+}
+
+enum Word {
+    /// It has the shuttle that left at this time.
+    Drive(Instant),
+    Done(Box<TypedBatch>),
+}
+
+/// What a read is to do.
+enum Boarding<'a> {
+    Drive(Trip<'a>),
+    Done(Box<TypedBatch>),
+    Alone,
+}
+
+/// The use of a shuttle, until this is dropped.
+struct Trip<'a> {
+    shuttles: &'a Shuttles,
+    left: Instant,
+    riders: Vec<Rider>,
+    /// The epochs that they and the driver all accept.
+    wanted: Wanted,
+}
+
+impl Shuttles {
+    /// Waits for a shuttle, for a read of about this many `nodes`. A driver that `dawdles` waits for riders.
+    fn board(
+        &self,
+        (sample, shape, nodes): (&TypedSample, &Shape, usize),
+        wanted: Wanted,
+        deadline: &Deadline,
+        dawdles: bool,
+    ) -> Result<Boarding<'_>, Error> {
+        let drive = |left| {
+            dawdles.then(|| std::thread::sleep(OVERDUE / 2));
+            let mut trip = Trip { shuttles: self, left, riders: Vec::new(), wanted };
+            trip.fill(shape, nodes);
+            Ok(Boarding::Drive(trip))
+        };
+        let (mut state, now) = (lock(&self.0), Instant::now());
+        state.away.retain(|&left| now < left + OVERDUE);
+        if state.away.len() < if dawdles { 1 } else { CONNECTIONS_PER_SERVER } {
+            state.away.push(now);
+            drop(state);
+            return drive(now);
+        }
+        state.arrivals += 1;
+        let ((tell, told), number, seed) = (channel(), state.arrivals, sample.seed);
+        let seeds = sample.seeds.iter().map(|&(nodes, ids)| (nodes, ids.to_vec())).collect();
+        let times = times_of(sample);
+        state.waiting.push_back(Rider {
+            number,
+            shape: shape.clone(),
+            nodes,
+            wanted,
+            seeds,
+            times,
+            seed,
+            tell,
+        });
+        drop(state);
+
+        let mut word = deadline.share(LONGEST_TRIP.1).within(OVERDUE).receive(&told);
+        if !matches!(word, Ok(Some(_))) {
+            let (mut state, now) = (lock(&self.0), Instant::now());
+            if let Some(at) = state.waiting.iter().position(|it| it.number == number) {
+                state.waiting.remove(at);
+                word?;
+                state.away.push(now);
+                drop(state);
+                return drive(now);
+            }
+            drop(state);
+            word = word.and_then(|_| for_trip(deadline).receive(&told));
+        }
+        match word? {
+            Some(Word::Drive(left)) => drive(left),
+            Some(Word::Done(batch)) => Ok(Boarding::Done(batch)),
+            None => Ok(Boarding::Alone),
+        }
+    }
+}
+
+/// The part of a read's time that may go to a shared batch.
+fn for_trip<'a>(deadline: &Deadline<'a>) -> Deadline<'a> {
+    deadline.share(LONGEST_TRIP.1).within(LONGEST_TRIP.0)
+}
+
+impl Trip<'_> {
+    /// Takes on the waiting reads that can go with the driver's, which has this `shape` and this many `nodes`.
+    fn fill(&mut self, shape: &Shape, mut nodes: usize) {
+        let waiting = &mut lock(&self.shuttles.0).waiting;
+        for rider in std::mem::take(waiting) {
+            let has_room = nodes + rider.nodes <= SHUTTLE_NODES && self.riders.len() < MOST_RIDERS;
+            match both(self.wanted, rider.wanted).filter(|_| has_room && rider.shape == *shape) {
+                Some(wanted) => {
+                    (self.wanted, nodes) = (wanted, nodes + rider.nodes);
+                    self.riders.push(rider);
+                }
+                None => waiting.push_back(rider),
+            }
+        }
+    }
+
+    /// Frees the shuttle, and gives each rider its batch.
+    fn end(mut self, batches: impl Iterator<Item = TypedBatch>) {
+        let riders = std::mem::take(&mut self.riders);
+        drop(self);
+        riders.iter().zip(batches).for_each(|(it, own)| drop(it.tell.send(Word::Done(own.into()))));
+    }
+}
+
+impl Drop for Trip<'_> {
+    fn drop(&mut self) {
+        let (mut state, now) = (lock(&self.shuttles.0), Instant::now());
+        let Some(at) = state.away.iter().position(|&left| left == self.left) else { return };
+        state.away.swap_remove(at);
+        if let Some(next) = state.waiting.pop_front() {
+            state.away.push(now);
+            drop(state);
+            next.tell.send(Word::Drive(now)).ok();
+        }
+    }
+}
+
+impl Reader<'_> {
+    /// Samples a small batch, together with others if any are waiting.
+    pub(super) fn by_shuttle(
+        self,
+        sample: &TypedSample,
+        plan: &Plan,
+        wanted: Wanted,
+    ) -> Result<TypedBatch, Error> {
+        // A further field of a request either belongs to its shape, or keeps it off the shuttles.
+        let TypedSample {
+            seeds: _,
+            seed,
+            fanouts,
+            groups,
+            subgraphs,
+            induced: _,
+            zeros_for_missing,
+        } = sample;
+        let shape = Shape {
+            fanouts: fanouts.iter().map(|it| (it.0, it.1.to_vec())).collect(),
+            groups: groups.clone(),
+            rules: if let Subgraphs::AsOf(_, rules) = subgraphs { Some(*rules) } else { None },
+            are_disjoint: !matches!(subgraphs, Subgraphs::Shared),
+            dtype: self.focus.dtype,
+        };
+        let (process, own) = (self.process.clone(), [(sample.seed_count(), *seed)]);
+        let read = (sample, &shape, plan.most_nodes(own[0].0, u32::MAX));
+        let dawdles = self.cluster.options.always_teamwork;
+        // A read that is alone keeps its shuttle until it ends.
+        let (shared, _trip) = match process.shuttles.board(read, wanted, &self.deadline, dawdles)? {
+            Boarding::Done(batch) => (Some(*batch), None),
+            Boarding::Drive(trip) if trip.riders.is_empty() => (None, Some(trip)),
+            Boarding::Drive(trip) => (self.drive(trip, (sample, &shape), plan)?, None),
+            Boarding::Alone => (None, None),
+        };
+        match shared.filter(|it| *zeros_for_missing || it.missing.is_empty()) {
+            Some(batch) => Ok(batch),
+            None => self.read(&sample.seeds, wanted, |steps| steps.sample_all(sample, plan, &own)),
+        }
+    }
+
+    /// Samples for a driver and its riders. Returns the driver's batch, unless anything has gone wrong.
+    fn drive(
+        &self,
+        trip: Trip,
+        (sample, shape): (&TypedSample, &Shape),
+        plan: &Plan,
+    ) -> Result<Option<TypedBatch>, Error> {
+        let mut lists = Vec::from_iter(sample.seeds.iter().map(|it| (it.0, it.1.to_vec())));
+        let (mut reads, mut times) = (vec![(sample.seed_count(), sample.seed)], times_of(sample));
+        for rider in &trip.riders {
+            reads.push((rider.seeds.iter().map(|it| it.1.len()).sum(), rider.seed));
+            times.extend(&rider.times);
+            for (nodes, ids) in &rider.seeds {
+                match lists.last_mut().filter(|last| last.0 == *nodes) {
+                    Some(last) => last.1.extend(ids),
+                    None => lists.push((*nodes, ids.clone())),
+                }
+            }
+        }
+        let all = TypedSample {
+            seeds: lists.iter().map(|it| (it.0, &it.1[..])).collect(),
+            subgraphs: shape.rules.map_or(sample.subgraphs, |it| Subgraphs::AsOf(&times, it)),
+            zeros_for_missing: true,
+            ..sample.clone()
+        };
+        let memory_bytes = self.focus.memory_bytes.saturating_mul(reads.len());
+        let focus = Focus { memory_bytes, ..self.focus.clone() };
+        let reader = Reader::new(self.cluster, self.workspaces, &focus, for_trip(&self.deadline));
+        let whole =
+            reader.read(&all.seeds, trip.wanted, |steps| steps.sample_all(&all, plan, &reads));
+        let (schema, pool) = (&self.cluster.schema, &self.process.buffers);
+        match whole.and_then(|it| split(it, (&reads, shape.are_disjoint), schema, pool)) {
+            Ok(mut batches) => {
+                trip.end(batches.drain(1..));
+                Ok(batches.pop())
+            }
+            Err(Error::Interrupted) => Err(Error::Interrupted),
+            Err(_) => Ok(None),
+        }
+    }
+}
+
+fn times_of(sample: &TypedSample) -> Vec<Time> {
+    if let Subgraphs::AsOf(times, _) = sample.subgraphs { times.to_vec() } else { Vec::new() }
+}

@@ -1,0 +1,83 @@
+//! The calls `Sample` and `Features`: which graph they are about, and whether the caller may read it.
+//! And the string ids in a `Write`, which need the same client.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_client::{Call, Client};
+use shoal_protocol::limits::DEFAULT_GRAPH;
+use shoal_protocol::proto::WriteRequest;
+use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER};
+use shoal_types::{Epoch, GraphId};
+use tokio::time::Instant;
+use tonic::Request;
+
+use super::{deadline, grant_of, priority_of};
+use crate::gateway;
+use crate::samplers::Terms;
+use crate::server::Server;
+
+/// How long a read waits for the catalog to confirm a graph's name, before it asks the other servers.
+const CONFIRMATION: Duration = Duration::from_millis(300);
+
+/// The most string ids in a write, and the memory that each takes while it is looked up.
+const MOST_STRINGS: usize = 250_000;
+const STRING_BYTES: usize = 1 << 10;
+
+impl Server {
+    /// The same write, with integers in place of its string ids.
+    pub(super) async fn number_strings(
+        &self,
+        graph: GraphId,
+        write: WriteRequest,
+        gateway::Call { priority, deadline, .. }: gateway::Call,
+    ) -> Result<WriteRequest, Error> {
+        let strings = write.strings();
+        if strings == 0 {
+            return Ok(write);
+        } else if strings > MOST_STRINGS {
+            return Err(Error::InvalidArgument(format!(
+                "a write of {strings} string ids is over the limit of {MOST_STRINGS}: split it"
+            )));
+        }
+        let write = Mutex::new(write);
+        let number = move |client: &Client, call: &Call| {
+            let write = &mut *write.lock();
+            client.number_strings(write, call).map(|()| std::mem::take(write))
+        };
+        let terms = Terms { priority, deadline, bytes: strings * STRING_BYTES };
+        self.started()?.samplers.read((&self.address, graph), terms, number).await
+    }
+
+    pub(super) async fn read<Q: Send + Sync + 'static, R: Send + 'static>(
+        &self,
+        request: Request<Q>,
+        min_epoch: Epoch,
+        answer: fn(&Client, &Q, &Call) -> Result<R, Error>,
+    ) -> Result<R, Error> {
+        let (deadline, priority) = (deadline(&request), priority_of(&request)?);
+        let ((mut headers, extensions, request), samplers) =
+            (request.into_parts(), &self.started()?.samplers);
+        let soon = deadline.min(Instant::now() + CONFIRMATION);
+        let graph = match self.meant_graph(&headers, soon).await {
+            Err(Error::Unavailable { .. }) => {
+                if !headers.contains_key(GRAPH_HEADER) {
+                    let name = headers.get(GRAPH_NAME_HEADER);
+                    let name = name.map_or(DEFAULT_GRAPH, |it| it.to_str().unwrap_or_default());
+                    let found = samplers.find(&self.address, name, deadline).await?;
+                    headers.insert(GRAPH_HEADER, found.0.into());
+                }
+                self.meant_graph(&headers, deadline).await?
+            }
+            found => found?,
+        };
+        grant_of(&extensions).cover(|| self.mirror.name_of(graph))?;
+        // An epoch that this server knows of exists, so the client need not ask.
+        let is_known = self.mirror.graph(graph).is_some_and(|it| it.state().newest() >= min_epoch);
+        let read = move |client: &Client, call: &Call| {
+            is_known.then(|| client.advance_to(min_epoch));
+            answer(client, &request, call)
+        };
+        samplers.read((&self.address, graph), Terms { priority, deadline, bytes: 0 }, read).await
+    }
+}
