@@ -41,7 +41,9 @@ fn methods() -> Vec<String> {
 /// As docs/security.md has it.
 fn documented_right(method: &str) -> Right {
     match method.split_once('/').unwrap() {
-        ("Graph", "Resolve" | "Describe") | ("Admin", "Status") => Right::Read,
+        ("Graph", "Resolve" | "Describe" | "Sample" | "Features") | ("Admin", "Status") => {
+            Right::Read
+        }
         ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules") => Right::Admin,
         ("Graph", _) => Right::Write,
         ("Admin" | "Backup" | "Import", _) => Right::Admin,
