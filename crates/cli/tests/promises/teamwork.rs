@@ -3,9 +3,11 @@
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
-use shoal_client::{Batch, Call, Client, Options, Sample};
+use shoal_client::{Batch, Call, Client, Options, Priority, Sample};
 use shoal_protocol::Error;
+use shoal_types::NodeId;
 
 use crate::common::*;
 
@@ -103,6 +105,32 @@ fn one_batchs_mistake_or_interruption_fails_no_other() {
     }
     batches.retain(|it| !matches!(it, (n, Err(Error::Interrupted)) if n % 7 == 1));
     assert_all_exact(&service, &batches);
+}
+
+#[test]
+fn no_read_fails_for_the_lost_partitions_of_another() {
+    let mut service = Service::holding(payments(), 5, 5, &[]);
+    let (ids, away) = (service.graph.ids.clone(), service.placement()[0][..2].to_vec());
+    let (lost, alone) = (service.lost_without(&away), service.client());
+    let (owners, shards) = (alone.owner(&ids, &CALL).unwrap(), alone.schema().owners());
+    let needs_lost =
+        |at: usize| [owners[at], shards.shard_of(NodeId(ids[at]))].map(|it| lost.contains(&it));
+    let [doomed, sound] =
+        [true, false].map(|it| (0..ids.len()).find(|&at| needs_lost(at) == [it; 2]).unwrap());
+    let clients = [Priority::Normal, Priority::High].map(|priority| {
+        service.client_with(Options { always_teamwork: true, priority, ..Options::default() })
+    });
+    away.iter().for_each(|&server| service.cluster.kill(server));
+    let call = || Call { timeout: Some(Duration::from_secs(4)), ..Call::default() };
+    for client in &clients {
+        // Whichever read comes first leads the others, and most of them are sound.
+        for (n, batch) in together(3, |n| {
+            let seeds = &[ids[if n % (THREADS + 1) == 0 { doomed } else { sound }]];
+            client.sample(&Sample { seeds, features: true, ..Sample::default() }, &call())
+        }) {
+            assert_eq!(batch.is_err(), n % (THREADS + 1) == 0, "{batch:?}");
+        }
+    }
 }
 
 #[test]
