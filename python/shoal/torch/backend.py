@@ -27,9 +27,8 @@ from torch_geometric.sampler import (
     SamplerOutput,
 )
 
-from .. import _checks, _seeds
+from .. import _checks, _pairs, _seeds
 from .._lag import Read
-from .._pairs import distinct
 from .._schema import PLAIN_EDGES
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
@@ -261,7 +260,7 @@ class NeighborSampler(CheckedSampler):
 
     def _sample(self, seeds: dict[str, torch.Tensor], metadata: tuple[Any, ...]) -> Any:
         seed = int(torch.randint(2**63 - 1, ()))
-        found = {name: distinct(_checks.ids("seeds", ids)) for name, ids in seeds.items()}
+        found = {name: _pairs.distinct(_checks.ids("seeds", ids)) for name, ids in seeds.items()}
         distinct = {name: ids for name, (ids, _) in found.items()}
         batch = self._reader(seeds).sample(distinct, self.num_neighbors, seed, features=False)
         nodes, edges = ({key: vars(it) for key, it in parts.items()} for parts in batch._parts())
