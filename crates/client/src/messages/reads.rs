@@ -60,7 +60,6 @@ impl Client {
                     subgraphs,
                     induced: request.induced,
                     zeros_for_missing,
-                    ..TypedSample::default()
                 };
                 let batch = source.sample_typed(&sample, call)?;
                 let types = sampled.iter().flat_map(|it| std::iter::repeat_n(it.0, it.1.len()));
