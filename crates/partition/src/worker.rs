@@ -21,7 +21,7 @@ use crate::task::{Peers, Set, Task, encode};
 use crate::{Error, threads};
 
 /// The stages of an import, in order, each with what its tasks are told.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
 pub(crate) enum Stage {
     ReadRows { table: usize },
     CountNodes,
@@ -53,6 +53,13 @@ pub struct Order {
     pub(crate) spent: Vec<Set>,
     pub(crate) stage: Stage,
     pub(crate) need: Need,
+}
+
+impl Order {
+    /// The name of its stage, for logs.
+    pub fn name(&self) -> &'static str {
+        (&self.stage).into()
+    }
 }
 
 /// One process that runs tasks.

@@ -1,5 +1,7 @@
 //! The workers that an importer has hired.
 
+use std::time::Instant;
+
 use futures::future::join_all;
 use parking_lot::Mutex;
 use shoal_partition::{Crew, Order};
@@ -52,6 +54,7 @@ impl Crew for Servers<'_> {
     ) -> shoal_partition::Result<()> {
         let (mut links, targets) = (self.links.lock(), &*self.targets.lock());
         let crew = &Vec::from_iter(links.iter().map(|it| it.address.clone()));
+        let began = Instant::now();
         let running = links.iter_mut().enumerate().map(async |(own, link)| {
             let mut left =
                 Vec::from_iter(tasks.iter().copied().filter(|&it| it as usize % crew.len() == own));
@@ -66,7 +69,11 @@ impl Crew for Servers<'_> {
                     targets,
                 }))
             };
-            let failure = link.insist(self.cluster, &mut left, request, done).await.err()?;
+            let share = left.len();
+            let outcome = link.insist(self.cluster, &mut left, request, done).await;
+            let (stage, seconds) = (order.name(), began.elapsed().as_secs_f64());
+            tracing::debug!(stage, worker = crew[own], share, seconds, "a worker ended its stage");
+            let failure = outcome.err()?;
             if let Failure::Unfit(_) = failure {
                 self.unfit.lock().push(link.address.clone());
             }

@@ -1,0 +1,166 @@
+"""Shows where the time of many machines goes.
+
+usage.py record > NAME.usage          on each machine, until it is killed
+usage.py import FOLDER IMPORTER.log   the stages of an import that ran with the options below
+usage.py run FOLDER LABEL.json        the phases of a run of `shoal bench`
+
+FOLDER has every machine's record. The importer needs SHOAL_LOG=info,shoal_import=debug and
+SHOAL_LOG_FORMAT=json. The machines' clocks must agree.
+"""
+
+import bisect
+import json
+import os
+import statistics
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from datetime import datetime
+from pathlib import Path
+
+ROLES = {b"serve": "server", b"import-worker": "worker", b"trainer": "trainer", b"writer": "writer"}
+STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+TICKS = os.sysconf("SC_CLK_TCK")
+
+Sample = dict[str, float]
+
+
+def processes() -> Iterator[tuple[str, str, int, int]]:
+    """Each of Shoal's processes: its id, its role, and its ticks in the program and the kernel."""
+    for folder in Path("/proc").glob("[0-9]*"):
+        try:
+            words = (folder / "cmdline").read_bytes().split(b"\0")
+            fields = (folder / "stat").read_text().rpartition(")")[2].split()
+        except OSError:
+            continue
+        if b"shoal" in words[0]:
+            role = next((ROLES[it] for it in words if it in ROLES), "rest")
+            yield folder.name, role, int(fields[11]), int(fields[12])
+
+
+def machine() -> Sample:
+    """The counters of the whole machine."""
+
+    def lines(name: str) -> list[list[str]]:
+        return [it.split() for it in Path("/proc", name).read_text().splitlines()]
+
+    links = [it for it in lines("net/dev")[2:] if it[0] != "lo:"]
+    disks = [it for it in lines("diskstats") if Path("/sys/block", it[2], "device").exists()]
+    return dict(zip(STATES, map(int, lines("stat")[0][1:]), strict=False)) | {
+        "time": time.time(),
+        "received": max(int(it[1]) for it in links),
+        "sent": max(int(it[9]) for it in links),
+        "disk_bytes": 512 * sum(int(it[5]) + int(it[9]) for it in disks),
+        "disk_busy_ms": sum(int(it[12]) for it in disks),
+        "free_kib": next(int(it[1]) for it in lines("meminfo") if it[0] == "MemAvailable:"),
+    }
+
+
+def record() -> None:
+    seen: dict[str, tuple[str, int, int]] = {}
+    while True:
+        seen |= {pid: (role, own, kernel) for pid, role, own, kernel in processes()}
+        ticks: Counter[str] = Counter()
+        for role, own, kernel in seen.values():
+            ticks.update({role: own, "kernel": kernel})
+        print(json.dumps(machine() | ticks, separators=(",", ":")), flush=True)
+        time.sleep(0.5)
+
+
+class Machines:
+    """The records of all machines that ran a server or a trainer."""
+
+    def __init__(self, folder: str) -> None:
+        self.records: dict[str, list[Sample]] = {}
+        for path in Path(folder).rglob("*.usage"):
+            samples = [json.loads(it) for it in path.read_text().split("\n")[:-1]]
+            if samples[-1].keys() & {"server", "trainer"}:
+                self.records[path.stem] = samples
+
+    def used(self, name: str, spans: Iterable[tuple[float, float]]) -> Counter[str]:
+        """How far one machine's counters rose in these spans of time."""
+        samples, total = self.records[name], Counter[str]()
+        for span in spans:
+            for sign, moment in zip((-1, 1), span, strict=True):
+                at = bisect.bisect(samples, moment, 1, len(samples) - 1, key=lambda it: it["time"])
+                before, after = samples[at - 1 : at + 1]
+                part = min(1, max(0, (moment - before["time"]) / (after["time"] - before["time"])))
+                for key, value in after.items():
+                    total[key] += sign * (before.get(key, 0) * (1 - part) + value * part)
+        return total
+
+    def shares(self, spans: list[tuple[float, float]], names: Iterable[str] = ()) -> str:
+        """The cores' time in those spans by what took it, and each machine's traffic."""
+        used = Counter[str]()
+        for name in names or self.records:
+            used.update(self.used(name, spans))
+        ticks = sum(used[it] for it in STATES) or 1
+        own = {it: used[it] for it in [*ROLES.values(), "rest", "kernel"]}
+        waits = {it: used[it] for it in ("iowait", "steal", "idle")}
+        others = {"other processes": ticks - sum(own.values()) - sum(waits.values())}
+        parts = [f"{k} {v / ticks:.0%}" for k, v in (own | others | waits).items() if v > ticks / 200]
+        seconds = used["time"] or 1
+        rates = [f"{it} {used[it] / seconds / 1e6:.0f} MB/s" for it in ("sent", "disk_bytes")]
+        return ", ".join([*parts, *rates, f"disk busy {used['disk_busy_ms'] / seconds / 1e3:.0%}"])
+
+
+def stages(log: str) -> Iterator[tuple[str, float, dict[str, float]]]:
+    """Each stage's name, when it began, and the seconds that each worker's machine took."""
+    name, began, took = "", 0.0, dict[str, float]()
+    for line in Path(log).read_text().splitlines():
+        if "a worker ended its stage" not in line:
+            continue
+        event = json.loads(line)
+        fields = event["fields"]
+        host = fields["worker"].rpartition(":")[0]
+        if host in took:
+            yield name, began, took
+            took = {}
+        name, took[host] = fields["stage"], fields["seconds"]
+        began = datetime.fromisoformat(event["timestamp"]).timestamp() - fields["seconds"]
+    yield name, began, took
+
+
+def show_import(machines: Machines, log: str) -> None:
+    runs: dict[str, list[tuple[float, dict[str, float]]]] = {}
+    for name, began, took in stages(log):
+        runs.setdefault(name, []).append((began, took))
+    print("| stage | runs | half, s | 90%, s | last, s | up to the 90% | most often last |")
+    print("| --- " * 7 + "|")
+    for name, own in runs.items():
+
+        def done(took: dict[str, float], part: float) -> float:
+            return sorted(took.values())[round(part * (len(took) - 1))]
+
+        seconds = " | ".join(f"{sum(done(it, p) for _, it in own):.1f}" for p in (0.5, 0.9, 1))
+        shares = machines.shares([(began, began + done(it, 0.9)) for began, it in own])
+        last, times = Counter(max(it, key=it.__getitem__) for _, it in own).most_common(1)[0]
+        spans = [(began, began + done(it, 1)) for began, it in own]
+        work = {it: machines.used(it, spans)["worker"] for it in machines.records}
+        ratio = work.get(last, 0) / (statistics.median(work.values()) or 1)
+        why = f"{last}, {times} times, with {ratio:.2f} of the median's CPU"
+        print(f"| {name} | {len(own)} | {seconds} | {shares} | {why} |")
+
+
+def show_run(machines: Machines, path: str) -> None:
+    report = json.loads(Path(path).read_text())
+    for phase in report["phases"]:
+        began = report["began_unix_s"] + phase["from_s"]
+        span = [(began, began + phase["seconds"])]
+        order = sorted(machines.records, key=lambda it: machines.used(it, span)["idle"])
+        print(f"{phase['phase']}: {machines.shares(span)}")
+        for label, at in ("busiest", 0), ("90%", len(order) // 10), ("median", len(order) // 2):
+            print(f"  {label}, {order[at]}: {machines.shares(span, [order[at]])}")
+
+
+if __name__ == "__main__":
+    match sys.argv[1:]:
+        case ["record"]:
+            record()
+        case ["import", folder, log]:
+            show_import(Machines(folder), log)
+        case ["run", folder, path]:
+            show_run(Machines(folder), path)
+        case _:
+            sys.exit(__doc__)
