@@ -75,3 +75,9 @@ fault there would be in both; the generator's own tests check its distributions.
 The first run of the whole system had 879 of 879 batches right, which could as well have meant a check
 that cannot fail. So tests import a graph with one bit changed, and one with one neighbor changed, and
 require the run to fail.
+
+## A graph that does not fit
+
+The oracle would need 110 GB for ten billion edges. The streaming one samples all its batches together, a hop at a time. One pass over the generator counts the lists of the nodes just reached, and further passes collect as many of
+them as fit in a quarter of the memory. The generator takes 70% of the time, so the cost is the number of passes, and that falls with more memory. With 64 GB, 1,000 batches of XL took 3.1 hours of CPU, or 371 s.
+With 2 GB, 125 batches of a graph an eighth as large had not finished after 52 minutes of CPU. Dividing the batches among machines does not help, since each would make the same passes.

@@ -1,16 +1,17 @@
 """Shows where the time of many machines goes.
 
 usage.py record > NAME.usage          on each machine, until it is killed
-usage.py import FOLDER IMPORTER.log   the stages of an import that ran with the options below
+usage.py import FOLDER IMPORTER.log   the stages of an import
 usage.py run FOLDER LABEL.json        the phases of a run of `shoal bench`
 
-FOLDER has every machine's record. The importer needs SHOAL_LOG=info,shoal_import=debug and
-SHOAL_LOG_FORMAT=json. The machines' clocks must agree.
+FOLDER has every machine's record. The importer needs SHOAL_LOG=info,shoal_cli=debug.
+The machines' clocks must agree.
 """
 
 import bisect
 import json
 import os
+import re
 import statistics
 import sys
 import time
@@ -22,6 +23,7 @@ from pathlib import Path
 ROLES = {b"serve": "server", b"import-worker": "worker", b"trainer": "trainer", b"writer": "writer"}
 STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 TICKS = os.sysconf("SC_CLK_TCK")
+STAGE = r'(\S+Z) DEBUG .* stage: "(\w+)".* finished: (\[.*?\])'
 
 Sample = dict[str, float]
 
@@ -105,42 +107,22 @@ class Machines:
         return ", ".join([*parts, *rates, f"disk busy {used['disk_busy_ms'] / seconds / 1e3:.0%}"])
 
 
-def stages(log: str) -> Iterator[tuple[str, float, dict[str, float]]]:
-    """Each stage's name, when it began, and the seconds that each worker's machine took."""
-    name, began, took = "", 0.0, dict[str, float]()
-    for line in Path(log).read_text().splitlines():
-        if "a worker ended its stage" not in line:
-            continue
-        event = json.loads(line)
-        fields = event["fields"]
-        host = fields["worker"].rpartition(":")[0]
-        if host in took:
-            yield name, began, took
-            took = {}
-        name, took[host] = fields["stage"], fields["seconds"]
-        began = datetime.fromisoformat(event["timestamp"]).timestamp() - fields["seconds"]
-    yield name, began, took
-
-
 def show_import(machines: Machines, log: str) -> None:
-    runs: dict[str, list[tuple[float, dict[str, float]]]] = {}
-    for name, began, took in stages(log):
-        runs.setdefault(name, []).append((began, took))
-    print("| stage | runs | half, s | 90%, s | last, s | up to the 90% | most often last |")
+    runs: dict[str, list[tuple[float, list[float]]]] = {}
+    for at, name, ends in re.findall(STAGE, Path(log).read_text()):
+        finished = json.loads(ends)
+        began = datetime.fromisoformat(at).timestamp() - finished[2]
+        runs.setdefault(name, []).append((began, finished))
+    print("| stage | runs | half, s | 90%, s | last, s | up to the 90% | busiest worker |")
     print("| --- " * 7 + "|")
     for name, own in runs.items():
-
-        def done(took: dict[str, float], part: float) -> float:
-            return sorted(took.values())[round(part * (len(took) - 1))]
-
-        seconds = " | ".join(f"{sum(done(it, p) for _, it in own):.1f}" for p in (0.5, 0.9, 1))
-        shares = machines.shares([(began, began + done(it, 0.9)) for began, it in own])
-        last, times = Counter(max(it, key=it.__getitem__) for _, it in own).most_common(1)[0]
-        spans = [(began, began + done(it, 1)) for began, it in own]
-        work = {it: machines.used(it, spans)["worker"] for it in machines.records}
-        ratio = work.get(last, 0) / (statistics.median(work.values()) or 1)
-        why = f"{last}, {times} times, with {ratio:.2f} of the median's CPU"
-        print(f"| {name} | {len(own)} | {seconds} | {shares} | {why} |")
+        seconds = " | ".join(f"{sum(it[at] for _, it in own):.1f}" for at in range(3))
+        shares = machines.shares([(began, began + it[1]) for began, it in own])
+        spans = [(began, began + it[2]) for began, it in own]
+        used = [machines.used(it, spans) for it in machines.records]
+        work = [it["worker"] + it["kernel"] + it["steal"] for it in used]
+        ratio = max(work) / (statistics.median(work) or 1)
+        print(f"| {name} | {len(own)} | {seconds} | {shares} | {ratio:.2f} of the median |")
 
 
 def show_run(machines: Machines, path: str) -> None:

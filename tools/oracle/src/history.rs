@@ -55,7 +55,8 @@ pub struct History {
     /// The generator of the imported graph, if it was generated. Its nodes and edges are then
     /// recomputed rather than stored.
     pub(crate) generator: Option<Graph>,
-    /// By node.
+    /// The number of the first node that `ids` and `first_rows` have. Earlier ones are left to the generator.
+    pub(crate) first_stored: usize,
     pub(crate) ids: Vec<i64>,
     pub(crate) first_rows: Vec<RowHash>,
     /// The nodes that the generator does not have.
@@ -78,6 +79,7 @@ impl History {
         Self {
             rules,
             generator: None,
+            first_stored: 0,
             ids: Vec::new(),
             first_rows: Vec::new(),
             numbers: FxHashMap::default(),
@@ -107,6 +109,14 @@ impl History {
             first_rows,
             ..Self::empty(Rules::default())
         };
+        history.close(Self::IMPORT);
+        history
+    }
+
+    /// A generated graph, of which nothing is stored.
+    pub(crate) fn of_writes_to(graph: &Graph) -> Self {
+        let (generator, first_stored) = (Some(graph.clone()), graph.spec().nodes as usize);
+        let mut history = Self { generator, first_stored, ..Self::empty(Rules::default()) };
         history.close(Self::IMPORT);
         history
     }
@@ -143,7 +153,7 @@ impl History {
             if let Some(node) = self.number(id) {
                 self.written_rows.push((node, row));
             } else {
-                self.numbers.insert(id, self.ids.len() as u32);
+                self.numbers.insert(id, (self.first_stored + self.ids.len()) as u32);
                 self.ids.push(id);
                 self.first_rows.push(row);
             }
@@ -168,7 +178,7 @@ impl History {
             |len: usize| u32::try_from(len).expect("the oracle holds under 2^32 of each thing");
         self.extents.push(Extent {
             epoch,
-            nodes: count(self.ids.len()),
+            nodes: count(self.first_stored + self.ids.len()),
             written_edges: count(self.written_edges.len()),
             written_rows: count(self.written_rows.len()),
         });
@@ -178,6 +188,12 @@ impl History {
     pub(crate) fn number(&self, id: i64) -> Option<u32> {
         let generated = self.generator.as_ref().and_then(|graph| graph.node(id));
         generated.map(|node| node.0 as u32).or_else(|| self.numbers.get(&id).copied())
+    }
+
+    /// The numbers of nodes that must exist.
+    pub(crate) fn find(&self, extent: Extent, ids: &[i64]) -> Result<Vec<u32>, UnknownNode> {
+        let find = |&id| self.number(id).filter(|&node| node < extent.nodes).ok_or(UnknownNode(id));
+        ids.iter().map(find).collect()
     }
 
     /// The counts after every write up to `epoch` had been applied.

@@ -17,6 +17,7 @@ mod lists;
 mod rounding;
 mod rule_changes;
 mod sample;
+mod streaming;
 pub mod timed;
 pub mod typed;
 
@@ -26,3 +27,4 @@ pub use rounding::rounded;
 pub use rule_changes::NewRules;
 pub use sample::{Batch, Oracle};
 pub use shoal_digest::{Digest, Parts, RowHash, digest, row_hashes};
+pub use streaming::{Question, Streaming};

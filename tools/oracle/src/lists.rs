@@ -35,30 +35,42 @@ impl Lists {
         entries_of: impl Fn(u64, &mut Vec<Entry>) + Sync,
         key: impl Fn(u32) -> K + Sync,
     ) -> Self {
-        let each_chunk = |visit: &(dyn Fn(&[Entry]) + Sync)| {
-            (0..items.div_ceil(CHUNK)).into_par_iter().for_each_init(Vec::new, |entries, chunk| {
-                entries.clear();
-                (chunk * CHUNK..items.min((chunk + 1) * CHUNK))
-                    .for_each(|item| entries_of(item, entries));
-                visit(entries);
-            });
-        };
+        let entries_of =
+            |items: Range<u64>, entries: &mut _| items.for_each(|item| entries_of(item, entries));
+        Self::of_lengths(&Self::lengths(nodes, items, entries_of), items, entries_of, key)
+    }
 
-        // Each node's cursor first counts its entries. It is then set to the start of its list, and
-        // moves to the end as the entries are stored.
-        let mut cursors: Vec<AtomicUsize> = (0..=nodes).map(|_| AtomicUsize::new(0)).collect();
-        each_chunk(&|entries| {
-            for entry in entries {
-                cursors[entry.node as usize + 1].fetch_add(1, Relaxed);
+    /// The first half of [`Lists::new`], which counts each node's entries. Here `entries_of` takes several items.
+    pub(crate) fn lengths(
+        nodes: usize,
+        items: u64,
+        entries_of: impl Fn(Range<u64>, &mut Vec<Entry>) + Sync,
+    ) -> Vec<usize> {
+        let lengths: Vec<AtomicUsize> = (0..nodes).map(|_| AtomicUsize::new(0)).collect();
+        each_chunk(items, entries_of, |entries| {
+            for (_, length) in prefetched(&lengths, entries, |entry| entry.node as usize) {
+                length.fetch_add(1, Relaxed);
             }
         });
-        let mut total = 0;
-        for cursor in &mut cursors {
-            total += std::mem::replace(cursor.get_mut(), total);
-        }
+        lengths.into_iter().map(AtomicUsize::into_inner).collect()
+    }
+
+    /// The second half, which stores the entries and sorts them.
+    pub(crate) fn of_lengths<K: Ord + Copy>(
+        lengths: &[usize],
+        items: u64,
+        entries_of: impl Fn(Range<u64>, &mut Vec<Entry>) + Sync,
+        key: impl Fn(u32) -> K + Sync,
+    ) -> Self {
+        // Each node's cursor begins at the start of its list, and moves to the end as the entries are stored.
+        let (mut cursors, mut total) = (vec![AtomicUsize::new(0)], 0);
+        cursors.extend(lengths.iter().map(|length| {
+            total += length;
+            AtomicUsize::new(total - length)
+        }));
         let values: Vec<AtomicU32> =
             (0..total).into_par_iter().map(|_| AtomicU32::new(0)).collect();
-        each_chunk(&|entries| {
+        each_chunk(items, entries_of, |entries| {
             // This takes two loops, because an atomic addition would have to wait for the cache miss of
             // the store before it.
             let places: Vec<usize> = entries
@@ -115,6 +127,18 @@ impl Lists {
     pub(crate) fn values(&self) -> &[u32] {
         &self.values
     }
+}
+
+fn each_chunk(
+    items: u64,
+    entries_of: impl Fn(Range<u64>, &mut Vec<Entry>) + Sync,
+    visit: impl Fn(&[Entry]) + Sync,
+) {
+    (0..items.div_ceil(CHUNK)).into_par_iter().for_each_init(Vec::new, |entries, chunk| {
+        entries.clear();
+        entries_of(chunk * CHUNK..items.min((chunk + 1) * CHUNK), entries);
+        visit(entries);
+    });
 }
 
 /// Each of `keys` with its element of `table`, which was prefetched.

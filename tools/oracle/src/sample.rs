@@ -102,7 +102,7 @@ impl Oracle {
     /// The hashes of these nodes' rows at `epoch`, to compare with [`row_hashes`](crate::row_hashes).
     pub fn rows(&self, epoch: u64, ids: &[i64]) -> Result<Vec<RowHash>, UnknownNode> {
         let extent = self.history.at(epoch);
-        Ok(self.rows_of(extent, &self.find(extent, ids)?))
+        Ok(self.rows_of(extent, &self.history.find(extent, ids)?))
     }
 
     /// The batch that distinct `seeds` give at `epoch`.
@@ -114,7 +114,7 @@ impl Oracle {
         seed: u64,
     ) -> Result<Batch, UnknownNode> {
         let extent = self.history.at(epoch);
-        let mut nodes = self.find(extent, seeds)?;
+        let mut nodes = self.history.find(extent, seeds)?;
         let mut n_id = seeds.to_vec();
         let (mut neighbors, mut drawers) = (Vec::new(), Vec::new());
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![seeds.len()], Vec::new());
@@ -198,12 +198,5 @@ impl Oracle {
             rows[at] = row;
         }
         rows
-    }
-
-    fn find(&self, extent: Extent, ids: &[i64]) -> Result<Vec<u32>, UnknownNode> {
-        let find = |&id| {
-            self.history.number(id).filter(|&node| node < extent.nodes).ok_or(UnknownNode(id))
-        };
-        ids.iter().map(find).collect()
     }
 }

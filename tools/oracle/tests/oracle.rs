@@ -1,8 +1,10 @@
 //! The oracle against answers worked out by hand, and the digest against every small change.
 
 use shoal_oracle::{
-    History, Oracle, Parts, Rules, UnknownNode, Write, digest, positions, row_hashes,
+    History, Oracle, Parts, Question, Rules, Streaming, UnknownNode, Write, digest, positions,
+    row_hashes,
 };
+use shoal_types::Dtype;
 use shoal_workload::{Graph, Shape, Spec, Stream, WriteMix};
 
 #[test]
@@ -133,5 +135,42 @@ fn every_bit_and_every_position_moves_the_digest() {
         arrays[array].push(0);
         assert!(seen.insert(of(&arrays, &x)));
         arrays[array].pop();
+    }
+}
+
+#[test]
+fn streaming_gives_the_batches_of_the_whole_oracle() {
+    let spec = Spec {
+        shape: Shape::Payments,
+        nodes: 3000,
+        edges: 20_000,
+        dim: 4,
+        seed: 5,
+        rows: Default::default(),
+    };
+    let graph = Graph::new(spec).unwrap();
+    let (mut history, mut streaming) =
+        (History::generated(&graph), Streaming::new(&graph, Dtype::Float32));
+    let old = Vec::from_iter(graph.node_ids(0..200));
+    for epoch in 2..6 {
+        // A new node with many edges and a loop, and a new row for an old node.
+        let (ids, x) = (&[epoch as i64, old[epoch as usize % 2]], &[epoch as u8; 32]);
+        let src = &[&old[..50], &ids[..1]].concat();
+        let write = Write { ids, x, src, dst: &[ids[0]; 51] };
+        history.apply(epoch, &write).and(streaming.apply(epoch, &write)).unwrap();
+    }
+    let asked: [(_, &[i64], &[i32]); 5] = [
+        (1, &old, &[5, 4, 3]),
+        (3, &old[..9], &[-1, 2]),
+        (5, &[4, 2], &[-1, 3, 3]),
+        (2, &[4], &[1]),
+        (4, &old, &[]),
+    ];
+    let questions =
+        asked.map(|(epoch, seeds, fanouts)| Question { epoch, seeds, fanouts, seed: epoch });
+    let oracle = Oracle::new(history);
+    let expected = questions.map(|it| oracle.sample(it.epoch, it.seeds, it.fanouts, it.seed));
+    for most_entries in [1000, usize::MAX] {
+        assert!(streaming.sample_all(&questions, most_entries, |batch| batch) == expected);
     }
 }
