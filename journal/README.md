@@ -104,6 +104,7 @@ in the history, at the commit that its entry names.
 | [packing](packing.md) | Rows cross the network without the values that are usual in their columns. |
 | [row-path](row-path.md) | Prefetching on the servers, look-ups in the cache, and one round for all groups. |
 | [halos](halos.md), [shared-randomness](shared-randomness.md) | Two ways to save bytes that were built, measured and removed. |
+| [where-the-time-goes](where-the-time-goes.md) | What bounds the import and the batch on separate machines. |
 | [full-size](full-size.md) | What showed only with 64 servers and 200 trainers. |
 
 | loading and operating | decided |

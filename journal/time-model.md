@@ -25,7 +25,7 @@ The seeds mix types, a relation without times, groups, string ids, steps, window
 | --- | --- |
 | Waiting only for nodes that are alive by the clock is not enough. A feed that is over a window ahead must also wait to create a node, which a slower feed may create and leave idle. | Fixed. About one wait in seven is of this kind. |
 | A sequence's record without a time kept a node that would have gone idle between the records. | Fixed. |
-| With a row step, an `import_features` row from just before its node's creation read as zeros until the next step. | Fixed, [but for nodes that are ahead of the clock](bugs/imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md). |
+| With a row step, an `import_features` row from just before its node's creation read as zeros until the next step. | [Fixed](bugs/imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md). |
 | A copy's `ack.superseded` leaves out a waiting row that no read could see. | [Open](bugs/copy_counts_fewer_superseded_rows.md). |
 | A copy refused a wholly late sequence that its original took. | Fixed. |
 | While rule changes were being built, `keep_rows` replaced rows in a graph without times. The simulation's model showed it. | Fixed before it was merged. |

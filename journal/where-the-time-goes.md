@@ -2,3 +2,41 @@
 
 **The question.** No single machine holds the user's graph, and no typed or timed batch had crossed a network. What bounds the import and the batch when every server's memory is needed: the cores, the links, or waiting for others?
 The smallest cluster that answers it has an eighth of the graph on an eighth of the machines, so that each machine carries what it would at full size.
+
+## An eighth of the full size, before any speed work
+
+The code is that of c32ce017. There were 32 servers and an importer, each on a virtual machine of four cores and 16 GiB, with three replicas and TLS. The trainers ran beside the servers, and 200,000 edges were written each second.
+These machines' network is a tunnel that runs on their own cores. [usage.py](../benchmarks/full-size/usage.py) sampled every machine twice a second. Each figure is from one run.
+
+- **F/8** has 375 million nodes with 128 features of 8 bits, and 5 billion edges. It fills 10.8 GB of each server.
+- **U8** has 44 million nodes of three types and 880 million timed edges, with four feeds, of which one lags by 4 s.
+
+In the shares of the cores' time, *computing* is Shoal's own code. *Sending* is the tunnel, and the kernel on Shoal's behalf, which also counts its work on files and page faults. *Stolen* is what the hypervisor gave to others.
+The limit of a batch is its bytes at the 7.1 GB/s that bare TCP moved among these machines in 8 s. That of an import is a network that moves each record once to its partition and each file to two more replicas, with no partitioner.
+
+| phase | took | limit | half, 90% and the last had finished | computing, sending, on disk, stolen, idle (%) | why the last were last, or what the idle waited for |
+| --- | --- | --- | --- | --- | --- |
+| **import F/8** | **302 s** | 45 s | | | |
+| reading | 22 s | | 14.5, 17.4, 22.5 s | 43, 36, 1, 2, 19 for edges | One slow machine, with 1.08 times the median's CPU time |
+| sorting | 60 s | | 42, 49, 60 s | 49, 24, 0, 9, 18 | The same machine |
+| clustering, in 16 rounds | 48 s | | 30, 37, 48 s | 24, 28, 1, 9, 39 | Each round waits for the slowest, and each task for what it fetches |
+| refining, in 16 rounds | 26 s | | 17, 21, 26 s | 33, 23, 0, 7, 38 | The same |
+| building and sending | 85 s | 30 s | 70, 81, 85 s | 13, 34, 3, 6, 44 | A machine has one task, which fetches, builds and sends in turn |
+| **import U8** | **316 s** | 30 s | | | 82 s passed before the first stage, probably while the generator counted its edges on the importer |
+| building and sending | 146 s | 25 s | 84, 118, 146 s | 11, 25, 1, 10, 54 | One task again. The last had 1.26 times the median's CPU time |
+| **F/8, 25 trainers** | **135 a second** | 141 | a batch takes 348 ms, and the slowest 1% 657 | 24, 35, 0, 9, 32 | Two batches in flight for each trainer |
+| with a barrier | 91 a second | 141 | trainers' means: 278, 319, 478 ms | 18, 26, 0, 8, 48 | The slowest trainer's machine. The busiest lost 38% of its time to the hypervisor |
+| **F/8, 100 trainers** | **162 a second** | 146 | 1,194 and 1,769 ms | 32, 41, 0, 13, 14 | The links. A trainer's own server needs none, so the limit is passed |
+| with a server killed | 160 a second | 146 | 1,191 and 1,680 ms | 32, 40, 0, 13, 15 | |
+| **U8, 25 trainers** | **22.2 a second** | 27.5 | 2,119 and 3,629 ms | 26, 33, 0, 19, 22 | The busiest machine lost 56% of its time to the hypervisor |
+| with a barrier | 18.7 a second | 27.5 | trainers' means: 1,651, 2,112, 2,299 ms | 23, 30, 0, 14, 32 | |
+| without writes | 24.3 a second | 27.4 | 1,909 and 3,119 ms | not recorded | |
+
+A write was acknowledged within 214 ms at p99 beside 25 trainers, 475 ms beside 100, and 1,009 ms on U8. One read failed, of about 24,000: it took 5.3 s at the cold start of 100 trainers, which is four times the load that the size calls for.
+
+**What it says.**
+
+- Batches are at the limit of these links, so on such machines only fewer bytes help. A batch of F has 49 MB, and a cache of 0.5% already saves a quarter of its rows. One of U8 has 258 MB, and its cache of 2% saves 2%.
+  On the user's links of 200 Gbit/s the cores bind first: U8 took 1,550 ms of the servers' CPU here, and 480 ms of the trainer's.
+- The import mostly waits. Its tails add up to 46 s of the 302, and its cores are idle for a third of the rest. Overlapping a task's fetching, building and sending comes first, and then fewer rounds.
+- Half a minute after a cold start, a server of U8 still spent more time loading old rows, and clearing pages for them, than answering reads.

@@ -10,7 +10,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [copy_counts_fewer_superseded_rows](copy_counts_fewer_superseded_rows.md) | A copy does not count a hidden row that its original leaves out | no |
-| [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step (fixed in part) | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
 | [checkpoint_of_expired_rows_never_fits](checkpoint_of_expired_rows_never_fits.md) | A checkpoint of expired rows never fits, if another program has taken its room | no |
@@ -37,6 +36,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step | no |
 | [follower_reports_a_backup_that_is_gone](follower_reports_a_backup_that_is_gone.md) | A follower reported a backup whose folder had been moved away | no |
 | [compressed_write_is_in_doubt_for_ever](compressed_write_is_in_doubt_for_ever.md) | A compressed write was in doubt for ever | no |
 | [grpc_write_after_a_renewal_stops_every_backup](grpc_write_after_a_renewal_stops_every_backup.md) | One gRPC write after a renewal stopped every export | no |

@@ -1,6 +1,6 @@
 # An imported feature from just before its node was hidden until the next step
 
-**Status:** fixed in part
+**Status:** fixed
 
 **Found by.** The model of time.
 
@@ -14,8 +14,14 @@
 
 A new seed of the model then showed that a copy took every old node to be created at its horizon, and so gave such a row sooner than its original.
 
-**What is left.** A node that was created at or before the horizon therefore keeps the old rule. So does one whose creation is still after the clock, since a slower feed may yet create it sooner. It has zeros or an older row for the rest of that step, and never a later one.
+A node that was created at or before the horizon therefore has no such first row, and the manual says so. No copy could know more.
 
-**Test.** `regressions/test_dating.py`: `test_a_node_begins_with_its_oldest_imported_features_if_those_are_older`. The test after it is an expected failure for what is left.
+**Ahead of the clock.** The first fix left out every node whose creation was after the clock, since a slower feed may yet create it sooner, and the row would then leak. That was too careful in two cases, which a replica now tells apart:
+the row is no later than the clock, or the node was imported, so that nothing brings it forward. In the third case nobody can know yet, so the command waits for the clock to reach the row, and otherwise refuses.
+Storing the row and deciding later was rejected: a node's first version cannot be replaced, and the rows of a hidden group have no waitlist.
 
-**Cost.** None.
+The first fix also went by the clock at the end of the epoch, although a later write of the same epoch can still create the node sooner. It now goes by the clock before the epoch.
+
+**Test.** `regressions/test_dating.py`: `test_a_node_begins_with_its_oldest_imported_features_if_those_are_older`, and the two after it. The model no longer imports rows for which the command would wait.
+
+**Cost.** While a feed lags, the command reads its sorted rows once or twice more.

@@ -3,6 +3,7 @@
 //! The table is checked and sorted by time before the cluster hears of it. The group is hidden while it is
 //! filled, and then appears in one epoch. A run that fails shows nothing, and the next one begins again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -120,6 +121,8 @@ fn import(args: &Args) -> Result<(u64, u64)> {
         check_latest(&client, latest)?;
         check_nodes(client.table(nodes.table)?, &sorted, source.row_bytes()).map_err(explain)?;
     }
+    wait_for_creations(client.table(nodes.table)?, &sorted, source.row_bytes(), *args.patience)
+        .map_err(explain)?;
 
     let Features { columns, dtype, .. } = source.groups().remove(0);
     let time = source.time_of_rows();
@@ -229,6 +232,55 @@ fn check_nodes(of_type: Client, sorted: &Sorted, row_bytes: usize) -> Result<()>
         ids.sort_unstable();
         ids.dedup();
         graph.community(&ids, &Call::default())?;
+    }
+    Ok(())
+}
+
+/// Waits until it is known which nodes begin with their oldest row. A slower feed may yet create a node before a row
+/// that is ahead of the clock, and that row then holds only from the next `--row-step`.
+fn wait_for_creations(
+    of_type: Client,
+    sorted: &Sorted,
+    row_bytes: usize,
+    patience: Duration,
+) -> Result<()> {
+    let (began, call, schema) = (Instant::now(), Call::default(), of_type.schema());
+    let times = || -> Result<[Time; 2]> {
+        let status = of_type.writers(&call)?.clock;
+        Ok(status.map_or([None; 2], |it| [it.time, it.latest]).map(|it| it.unwrap_or(Time::MIN)))
+    };
+    let ([clock, latest], steps) = (times()?, schema.row_steps());
+    if latest <= clock {
+        return Ok(());
+    }
+    let (mut oldest, of_node) = (BTreeMap::new(), |it: &[u8]| (number(it, 1), number(it, 0)));
+    for page in sorted.share(0)? {
+        for (id, time) in page?.chunks_exact(HEAD_BYTES + row_bytes).map(of_node) {
+            if clock < time && time <= latest {
+                oldest.entry(id).or_insert(time);
+            }
+        }
+    }
+    oldest.retain(|_, time| steps.floor(*time) < *time);
+    if oldest.is_empty() {
+        return Ok(());
+    }
+    for page in sorted.share(0)? {
+        let rows = page?;
+        let stored = rows.chunks_exact(HEAD_BYTES + row_bytes).map(of_node);
+        stored.filter(|it| it.1 <= clock).for_each(|(id, _)| _ = oldest.remove(&id));
+    }
+    let ids = Vec::from_iter(oldest.keys().copied());
+    let created = shoal_client::Source::Live(of_type.clone()).created(&ids, &call)?;
+    let open = oldest.into_values().zip(created).filter(|&(time, at)| time <= at && at <= latest);
+    let Some((until, _)) = open.max() else { return Ok(()) };
+    while times()?[0] < until {
+        ensure!(
+            began.elapsed() < patience,
+            "a slower feed may yet create a node before its first row, which is from {}: run this again once the clock has reached that time",
+            format_time(until, schema.timed.and_then(|it| it.unit))
+        );
+        std::thread::sleep(SEND_AGAIN);
     }
     Ok(())
 }

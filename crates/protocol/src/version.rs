@@ -73,6 +73,8 @@ impl Level {
     pub const NODE_RANGES: Self = Self(1);
     /// Handles may have 40 bits.
     pub const WIDE_HANDLES: Self = Self(1);
+    /// A node that is ahead of the clock begins with its oldest imported features, as others do.
+    pub const FIRST_ROWS_AHEAD: Self = Self(1);
     /// The level of this release.
     const SUPPORTED: Self = Self(1);
 

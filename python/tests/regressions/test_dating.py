@@ -271,26 +271,36 @@ def test_a_node_begins_with_its_oldest_imported_features_if_those_are_older(clus
     assert found == [[None, 9, 9, 9], [None, 1, 1, 9], [None, 1, 1, 7]]
 
 
-class HiddenUntilTheNextStep(Exception):
-    """A node has zeros in its first step, although an imported row is older than the node."""
-
-
-@pytest.mark.xfail(raises=HiddenUntilTheNextStep, strict=True, reason="a feed may create it sooner")
 def test_so_does_a_node_that_was_created_ahead_of_the_clock(cluster):
-    nodes, edges = {"id": [1], "t": [0], "x": [0.0]}, {"src": [1], "dst": [1], "t": [40]}
-    graph = load(cluster, nodes, edges, name="ahead", row_step=10)
+    nodes = {"id": [1, 3], "t": [0, 58], "x": [0.0] * 2}
+    graph = load(cluster, nodes, {"src": [1], "dst": [1], "t": [52]}, name="ahead", row_step=10)
     fast, slow = declare(graph)
     fast(ids=[2], x=[[1.0]], row_time=55)
-    past = {"id": [2], "t": [54], "v": [9.0]}
+    past = {"id": [2, 3], "t": [51, 57], "v": [9.0, 8]}
     graph = shoal.import_features(cluster.address, past, name="v", time="t", graph="ahead")
     for write in fast, slow:
         write(src=[1], dst=[1], time=100)
     graph.bookmark("any")
-    before, first, later = rows(graph, 2, [54, 55, 60], "v")
-    assert (before, later) == (None, 9)
-    if first == 0:
-        raise HiddenUntilTheNextStep
-    assert first == 9
+    assert rows(graph, 2, [54, 55, 60], "v") == [None, 9, 9]
+    assert rows(graph, 3, [57, 58, 60], "v") == [None, 8, 8]
+
+
+@pytest.mark.parametrize(("is_sooner", "expected"), [(False, [None, 9, 9]), (True, [0, 0, 9])])
+def test_imported_features_wait_while_a_feed_may_create_their_node(cluster, is_sooner, expected):
+    nodes, edges = {"id": [1], "t": [0], "x": [0.0]}, {"src": [1], "dst": [1], "t": [40]}
+    graph = load(cluster, nodes, edges, name=(name := next(NAMES)), row_step=10)
+    fast, slow = declare(graph)
+    fast(ids=[2], x=[[1.0]], row_time=55)
+    past = {"id": [2], "t": [54], "v": [9.0]}
+    add = partial(shoal.import_features, cluster.address, past, name="v", time="t")
+    with pytest.raises(shoal.InvalidArgument, match="once the clock has reached"):
+        add(graph=name, patience="2s")
+    with ThreadPoolExecutor() as threads:
+        adding = threads.submit(add, graph=name)
+        slow(src=[1], dst=[2 if is_sooner else 1], time=52)
+        for write in fast, slow:
+            write(src=[1], dst=[1], time=100)
+        assert rows(adding.result(), 2, [54, 55, 60], "v") == expected
 
 
 def test_rows_that_the_first_edge_would_make_idle_are_refused(cluster):

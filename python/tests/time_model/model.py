@@ -244,6 +244,19 @@ class Model:
         for row in rows:
             self._add(Dated(row, given_or(row, ALWAYS), -math.inf, BACKFILL, self.era))
 
+    def may_precede(self, rows: Iterable[Row]) -> set[Node]:
+        """The nodes that a slower feed may yet create before their oldest row, in mid-step."""
+        oldest: dict[Node, int] = {}
+        for row in sorted(rows, key=lambda it: given_or(it, ALWAYS)):
+            oldest.setdefault(row.node, given_or(row, ALWAYS))
+        return {
+            node
+            for node, time in oldest.items()
+            if (life := self.life(node))
+            and self.clock < time <= life.created <= self.latest
+            and self.step_start(time) < time
+        }
+
     # What keeps a write from being committed.
 
     def time_of(self, writer: str) -> int:
@@ -344,8 +357,11 @@ class Model:
         """As of `time`, or the newest. A node has zeros before it exists."""
         if time is None:
             return life.value(group, math.inf)
+        return life.value(group, self.step_start(time)) if life.created <= time else 0
+
+    def step_start(self, time: int) -> int:
         since, length = max(it for it in self.steps if it[0] <= time)
-        return life.value(group, max(since, time - time % length)) if life.created <= time else 0
+        return max(since, time - time % length)
 
     def edges_of(self, relation: Relation) -> list[Dated]:
         edges = [it for it in self.edges.values() if it.record.relation == relation]

@@ -183,6 +183,8 @@ class Play:
 
     def import_features(self, rows: tuple[Row, ...]) -> None:
         rows = tuple(it for it in rows if self.model.life(it.node))
+        # For those the command would wait, and this thread is also that of the feeds.
+        rows = tuple(it for it in rows if it.node not in self.model.may_precede(rows))
         tables = {of: [it for it in rows if it.node[0] == of] for of in self.scenario.types}
         if BACKFILLED in self.groups or not all(tables.values()):
             return

@@ -35,6 +35,8 @@ pub struct Part {
     pub is_backfill: bool,
     /// Whether a node begins with the oldest such row if that is no later than its creation, as from format 15 on.
     pub fills_first_steps: bool,
+    /// Whether that holds for a node that is ahead of the clock too, if no write can create it before that row.
+    pub fills_steps_ahead: bool,
     /// Whether its edges with neither a time nor a `known_at` are known no earlier than the latest time that the graph has been given.
     pub edges_follow_latest: bool,
     /// Whether it was converted from a format that kept no `row_time`, so that its rows supersede no later ones.
@@ -46,7 +48,7 @@ pub struct Part {
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps; may_wait, dating, position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps, 1201: fills_steps_ahead; may_wait, dating, position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.

@@ -95,6 +95,11 @@ impl<'a> Births<'a> {
             || self.open.get(&slots[at]).is_some_and(|it| it.is_new)
     }
 
+    /// Whether a later write, of this epoch or another, may bring a node's creation forward.
+    fn may_come_sooner(&self, slot: u32) -> bool {
+        self.changed.contains_key(&slot) || self.tables.unborn(slot, &self.before).is_some()
+    }
+
     fn mentions(&mut self, slot: u32) -> Option<&mut Mentions> {
         let unborn = self.tables.waiting.get(self.held.of_type);
         let was_unborn = || {
@@ -168,7 +173,7 @@ impl<'a> Births<'a> {
         &self,
         group: &'a RowsState,
         (part, slots): Placed<'a, '_>,
-        &Part { position: write, is_backfill, fills_first_steps, .. }: &Part,
+        &Part { position: write, is_backfill, fills_first_steps, fills_steps_ahead, .. }: &Part,
         rows: &mut Vec<Arrival<'a>>,
     ) {
         let zeros = |slot, time| {
@@ -192,7 +197,11 @@ impl<'a> Births<'a> {
                 let (created, last) = (self.of(slot), rows.last().map(|it| it.slot));
                 // A copy knows of an earlier creation only that it was no later than the horizon.
                 let is_older = time == created || (time < created && created > self.before.horizon);
-                let is_innate = created <= self.clock
+                let is_certain = match fills_steps_ahead {
+                    true => time <= self.before.clock || !self.may_come_sooner(slot),
+                    false => created <= self.clock,
+                };
+                let is_innate = is_certain
                     && match have_rows.get(at) {
                         Some(has_rows) => is_older && !has_rows && last != Some(slot),
                         None => is_backfill && self.may_wait && time == created,

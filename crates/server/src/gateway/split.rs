@@ -7,9 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+use shoal_catalog::Layout;
 use shoal_catalog::{Listing, Unsettled};
 use shoal_graph::{Part, RowTraits};
 use shoal_protocol::Error;
+use shoal_protocol::version::Level;
 use shoal_types::dating::TIMELESS;
 use shoal_types::{Epoch, Handle, Node, PartitionId, Schema, TableId, Time};
 
@@ -55,8 +57,8 @@ impl Gateway {
         room: Reservation,
         Placed { write, resolved, homes }: Placed,
     ) -> Result<(Split, Write), Error> {
-        let (schema, uses_15) = (job.schema.clone(), self.ports().state().layout.uses(15));
-        let work = move || (Split::new(&schema, &write, resolved, &homes, uses_15), write);
+        let (schema, layout) = (job.schema.clone(), self.ports().state().layout.clone());
+        let work = move || (Split::new(&schema, &write, resolved, &homes, &layout), write);
         self.compute(&room, job.bytes, job.call.deadline, work).await
     }
 }
@@ -69,13 +71,21 @@ impl Split {
         write: &Write,
         resolved: Resolved,
         homes: &[PartitionId],
-        uses_15: bool,
+        layout: &Layout,
     ) -> Self {
+        let uses_15 = layout.uses(15);
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let edges_follow_latest = write.times.edges_follow_latest();
         let (is_backfill, fills_first_steps) = (write.is_backfill, write.is_backfill && uses_15);
-        let empty = Part { is_backfill, fills_first_steps, edges_follow_latest, ..Part::default() };
+        let fills_steps_ahead = is_backfill && layout.has(Level::FIRST_ROWS_AHEAD);
+        let empty = Part {
+            is_backfill,
+            fills_first_steps,
+            fills_steps_ahead,
+            edges_follow_latest,
+            ..Part::default()
+        };
         let mut parts = vec![empty; schema.partitions as usize];
         let mut unborn = HashMap::with_capacity(created.len());
         for (&node, &home) in created.iter().zip(homes) {
