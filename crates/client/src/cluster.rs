@@ -9,6 +9,7 @@ use arc_swap::ArcSwap;
 use shoal_protocol::history::{Claim, Mark};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
+use shoal_protocol::urgency::Urgency;
 use shoal_protocol::version::Versions;
 use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
@@ -22,7 +23,7 @@ use crate::history::Seen;
 use crate::net::{self, Connections, Found, Proof};
 use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
-use crate::read::{Depot, KnownSeeds};
+use crate::read::{Depot, KnownSeeds, Shuttles};
 use crate::write_router::WriteRouter;
 
 /// A call spends at most this long on asking for a newer map, and at most a quarter of its time.
@@ -56,6 +57,7 @@ pub struct Process {
     pub health: Mutex<Health>,
     pub admission: Admission,
     pub depot: Depot,
+    pub shuttles: Shuttles,
     pub known_seeds: Mutex<KnownSeeds>,
     pub buffers: Arc<Pool>,
     pub caches: Caches,
@@ -70,7 +72,7 @@ pub struct Process {
 impl Cluster {
     /// Finds the graph through any one of the addresses, and then connects to every server.
     pub fn connect(addresses: &str, options: Options, deadline: Deadline) -> Result<Self, Error> {
-        let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
+        let dialer = options.dialer()?;
         let per_process = PerProcess::<Process>::default();
         let process = per_process.get();
         let Found { schema, map, proof } = net::discover(
@@ -168,7 +170,7 @@ impl Cluster {
             sections: Vec::new(),
             changes_since: Vec::new(),
             usual_rows: Vec::new(),
-            urgency: Default::default(),
+            urgency: Urgency { priority: Some(self.options.priority), ..Urgency::default() },
             knows_rule_changes: true,
         }
     }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use shoal_catalog::{Command, Digest, GroupChange, Outcome, Refusal, State};
+use shoal_client::Client;
 use shoal_protocol::access::Right;
 use shoal_protocol::bookmarks::{WRITES_PREFIX, is_for_operators};
 use shoal_protocol::history::Mark;
@@ -19,13 +20,14 @@ use shoal_protocol::proto::{
     SetFeedsReply, SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply,
     WithdrawRequest, WriteReply, WriteRequest,
 };
+use shoal_protocol::proto::{FeaturesReply, FeaturesRequest, SampleReply, SampleRequest};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Relation, Repeats, TableId};
 use tokio::time::{Instant, timeout};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
 
-use super::{deadline, features};
+use super::{deadline, features, grant_of};
 use crate::catalog::ProposeError;
 use crate::gateway::future::refuse_future;
 use crate::meters::METERS;
@@ -39,7 +41,7 @@ const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(30);
 fn guard_proof(request: &Request<WriteRequest>) -> Result<(), Error> {
     match request.get_ref().bookmark.as_ref().map(|it| &it.name) {
         Some(name)
-            if is_for_operators(name) && request.extensions().get() < Some(&Right::Admin) =>
+            if is_for_operators(name) && grant_of(request.extensions()).right < Right::Admin =>
         {
             Err(Error::Unauthorized(format!(
                 "swaps rely on the bookmark {name:?}, so moving it needs the admin right"
@@ -54,8 +56,9 @@ impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
         guard_proof(&request)?;
         let (graph, deadline) = self.target(&request).await?;
-        let call = super::writes::call_of(&request, deadline);
+        let call = super::writes::call_of(&request, deadline)?;
         let (began, write) = (Instant::now(), request.into_inner());
+        let write = self.number_strings(graph, write, call).await?;
         let (edges, _) = write.counts();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
         let answer = serving.write(write, call).await;
@@ -64,6 +67,22 @@ impl Graph for Server {
         reply.metadata_mut().insert(GATEWAY_HEADER, serving.next_gateway().0.into());
         reply.metadata_mut().insert(MAP_HEADER, serving.map_version().into());
         Ok(reply)
+    }
+
+    async fn sample(
+        &self,
+        request: Request<SampleRequest>,
+    ) -> Result<Response<SampleReply>, Status> {
+        let least = Epoch(request.get_ref().min_epoch);
+        Ok(Response::new(self.read(request, least, Client::answer_sample).await?))
+    }
+
+    async fn features(
+        &self,
+        request: Request<FeaturesRequest>,
+    ) -> Result<Response<FeaturesReply>, Status> {
+        let least = Epoch(request.get_ref().min_epoch);
+        Ok(Response::new(self.read(request, least, Client::answer_features).await?))
     }
 
     async fn backlog(
@@ -406,7 +425,9 @@ impl Server {
     /// The graph that a call is about, and the call's deadline, which includes the time to find it.
     async fn target<T>(&self, request: &Request<T>) -> Result<(GraphId, Instant), Error> {
         let deadline = deadline(request);
-        Ok((self.meant_graph(request.metadata(), deadline).await?, deadline))
+        let graph = self.meant_graph(request.metadata(), deadline).await?;
+        grant_of(request.extensions()).cover(|| self.mirror.name_of(graph))?;
+        Ok((graph, deadline))
     }
 
     /// The graph that a call is about. It refuses a client of another graph or history, such as one
