@@ -38,5 +38,5 @@ A write was acknowledged within 214 ms at p99 beside 25 trainers, 475 ms beside 
 
 - Batches are at the limit of these links, so on such machines only fewer bytes help. A batch of F has 49 MB, and a cache of 0.5% already saves a quarter of its rows. One of U8 has 258 MB, and its cache of 2% saves 2%.
   On the user's links of 200 Gbit/s the cores bind first: U8 took 1,550 ms of the servers' CPU here, and 480 ms of the trainer's.
-- The import mostly waits. Its tails add up to 46 s of the 302, and its cores are idle for a third of the rest. Overlapping a task's fetching, building and sending comes first, and then fewer rounds.
+- The import mostly waits. Its tails add up to 42 s of the 302, and its cores are idle for a third of the rest. Overlapping a task's fetching, building and sending comes first, and then fewer rounds.
 - Half a minute after a cold start, a server of U8 still spent more time loading old rows, and clearing pages for them, than answering reads.

@@ -101,7 +101,9 @@ class Machines:
         own = {it: used[it] for it in [*ROLES.values(), "rest", "kernel"]}
         waits = {it: used[it] for it in ("iowait", "steal", "idle")}
         others = {"other processes": ticks - sum(own.values()) - sum(waits.values())}
-        parts = [f"{k} {v / ticks:.0%}" for k, v in (own | others | waits).items() if v > ticks / 200]
+        parts = [
+            f"{k} {v / ticks:.0%}" for k, v in (own | others | waits).items() if v > ticks / 200
+        ]
         seconds = used["time"] or 1
         rates = [f"{it} {used[it] / seconds / 1e6:.0f} MB/s" for it in ("sent", "disk_bytes")]
         return ", ".join([*parts, *rates, f"disk busy {used['disk_busy_ms'] / seconds / 1e3:.0%}"])
