@@ -131,6 +131,12 @@ impl<'a> Deadline<'a> {
         self.at.saturating_duration_since(Instant::now())
     }
 
+    /// A further call that ends when this one must.
+    pub fn rest(&self) -> Call<'a> {
+        let left = self.timeout.saturating_sub(self.began.elapsed());
+        Call { timeout: Some(left), interrupted: self.interrupted }
+    }
+
     pub fn passed(&self) -> bool {
         self.left().is_zero()
     }
@@ -157,6 +163,12 @@ impl<'a> Deadline<'a> {
 
     pub fn patient(self) -> Self {
         Self { is_patient: true, ..self }
+    }
+
+    /// Makes the same deadline for other threads, which do not look for an interruption.
+    pub fn for_threads(&self) -> impl Fn() -> Deadline<'static> + Sync + use<> {
+        let Self { timeout, began, at, is_patient, .. } = *self;
+        move || Deadline { timeout, began, at, is_patient, interrupted: None }
     }
 
     /// The deadline of the same call, had it been made at another time.

@@ -1,5 +1,6 @@
 //! Samples a batch, one hop after another, and then fetches its rows.
 
+use std::iter::repeat_n;
 use std::ops::Range;
 
 use shoal_memory::fetched_ahead;
@@ -68,9 +69,18 @@ impl Hop<'_> {
 
 impl Steps<'_> {
     /// Samples a batch around the seed nodes of `sample`, whose handles have been looked up already.
-    pub fn sample(&mut self, sample: &TypedSample, plan: &Plan) -> Result<TypedBatch, Stop> {
-        let disjoint = self.begin(sample, plan)?;
+    ///
+    /// The seeds may be those of several `reads`, each given by its number of seeds and its random seed. No two of
+    /// those then share a subgraph.
+    pub fn sample(
+        &mut self,
+        sample: &TypedSample,
+        plan: &Plan,
+        reads: &[(usize, u64)],
+    ) -> Result<TypedBatch, Stop> {
+        let disjoint = self.begin(sample, plan, reads)?;
         let (disjoint, seed) = (disjoint.as_ref(), sample.seed);
+        let _in_flight = self.session.process.cores.begin_batch();
 
         // The last hop reaches nearly every partition, so it also asks which cached rows have changed.
         let (map, mut caches) = (self.session.cluster.map.load_full(), Vec::new());
@@ -123,13 +133,19 @@ impl Steps<'_> {
             edges,
             epoch,
             seed,
+            missing: Vec::new(),
             lag,
             stats: std::mem::take(&mut self.session.stats),
         })
     }
 
     /// Starts a batch that has only its seeds. Returns `None` if they share one subgraph.
-    fn begin(&mut self, sample: &TypedSample, plan: &Plan) -> Result<Option<Disjoint>, Stop> {
+    fn begin(
+        &mut self,
+        sample: &TypedSample,
+        plan: &Plan,
+        reads: &[(usize, u64)],
+    ) -> Result<Option<Disjoint>, Stop> {
         let (until, time_rules, created) = match sample.subgraphs {
             Subgraphs::AsOf(times, rules) => {
                 let [until, created] =
@@ -149,7 +165,8 @@ impl Steps<'_> {
             let own = lists.iter().filter(move |list| list.0 == table);
             own.flat_map(|list| list.1.clone()).map(|at| (at, given[at]))
         };
-        if matches!(sample.subgraphs, Subgraphs::Shared) {
+        let is_shared = matches!(sample.subgraphs, Subgraphs::Shared);
+        if is_shared && reads.len() == 1 {
             labels.resize_with(types.len(), Labels::default);
             for (nodes, labels) in types.iter().zip(labels) {
                 let seeds = Vec::from_iter(seeds_of(nodes.table).map(|it| it.1));
@@ -158,17 +175,23 @@ impl Steps<'_> {
             return Ok(None);
         }
         forests.resize_with(types.len(), Forest::default);
-        types
-            .iter()
-            .zip(forests)
-            .for_each(|(nodes, it)| it.begin(given.len(), seeds_of(nodes.table)));
+        let read_of = reads.iter().enumerate().flat_map(|(at, it)| repeat_n(at, it.0));
+        let read_of = Vec::from_iter(read_of);
         let ids = sample.seeds.iter().flat_map(|&(table, ids)| {
             let salt = self.session.tables.type_of(table).map_or(0, |nodes| nodes.salt());
-            ids.iter().map(move |&id| (sample.seed ^ salt, NodeId(id)))
+            ids.iter().map(move |&id| (salt, NodeId(id)))
         });
-        let seed_of =
-            |(at, (seed, id)): (usize, _)| subgraph_seed(seed, id, until.as_ref().map(|it| it[at]));
-        let seeds = ids.enumerate().map(seed_of).collect();
+        let seed_of = |(at, (salt, id)): (usize, (u64, _))| {
+            subgraph_seed(reads[read_of[at]].1 ^ salt, id, until.as_ref().map(|it| it[at]))
+        };
+        let seeds: Vec<u64> = match is_shared {
+            true => reads.iter().map(|it| it.1).collect(),
+            false => ids.enumerate().map(seed_of).collect(),
+        };
+        let in_subgraph = |(at, node): (usize, _)| (if is_shared { read_of[at] } else { at }, node);
+        for (nodes, forest) in types.iter().zip(forests) {
+            forest.begin(seeds.len(), seeds_of(nodes.table).map(in_subgraph));
+        }
         Ok(Some(Disjoint { seeds, until, time_rules, created }))
     }
 
@@ -236,24 +259,25 @@ impl Steps<'_> {
 
     /// Labels the neighbors that a hop has drawn, and appends how many they are to each relation's `counts`.
     fn label(&mut self, hop: &Hop, counts: &mut [Vec<usize>]) -> Result<(), Stop> {
-        let Scratch { labels, forests, relations, handles, .. } = &mut *self.scratch;
+        let Scratch { labels, forests, relations, .. } = &mut *self.scratch;
         let (buffers, deadline) = (&self.session.process.buffers, &self.session.deadline);
         let mut by_source = Vec::from_iter(hop.frontiers.iter().map(|_| Vec::new()));
         for ((relation, all), counts) in hop.plan.relations.iter().zip(relations).zip(counts) {
             counts.push(if hop.samples(relation) { all.draws.edges() } else { 0 });
             if hop.samples(relation) {
-                let (Sampled { source, target, .. }, Collected { draws, edges, .. }) =
+                let (Sampled { source, target, .. }, Collected { draws, merged, edges, .. }) =
                     (relation, all);
                 let frontier = hop.frontiers[*target].clone();
                 edges.counts.resize(frontier.start, 0);
-                by_source[*source].push(Growth { target: *target, frontier, draws, edges });
+                by_source[*source].push(Growth { target: *target, frontier, draws, merged, edges });
             }
         }
         for (source, own) in by_source.iter_mut().enumerate() {
-            match hop.disjoint {
-                Some(_) => Forest::grow((forests, source), own, handles, deadline)?,
+            let team = || self.session.team(own.iter().map(|it| it.draws.edges()).sum());
+            match hop.disjoint.map(|_| team()) {
+                Some(team) => Forest::grow((forests, source), own, team)?,
                 None => own.iter_mut().try_for_each(|growth| {
-                    Labels::grow((labels, source), growth, handles, buffers, deadline)
+                    Labels::grow((labels, source), growth, buffers, deadline)
                 })?,
             }
         }
@@ -337,26 +361,23 @@ impl Steps<'_> {
         counts: Vec<Vec<usize>>,
     ) -> Result<Vec<BatchEdges>, Error> {
         let Scratch { labels, forests, relations, fetcher, .. } = &*self.scratch;
-        let (buffers, deadline) = (&fetcher.buffers, &self.session.deadline);
-        let mut all = Vec::from_iter(plan.relations.iter().zip(relations).zip(counts));
+        let (buffers, mut all) =
+            (&fetcher.buffers, Vec::from_iter(plan.relations.iter().zip(relations).zip(counts)));
         all.sort_by_key(|((relation, _), _)| relation.place);
-        let finish =
-            |((relation, Collected { edges, values, .. }), counts): ((&Sampled, &_), _)| {
-                let targets = nodes(labels, forests, disjoint, relation.target);
-                Ok(BatchEdges {
-                    table: relation.table(),
-                    edge_index: edges.index(buffers, deadline)?,
-                    values: values.finish(
-                        &relation.schema,
-                        targets,
-                        &edges.counts,
-                        buffers,
-                        deadline,
-                    )?,
-                    num_sampled_edges: counts,
-                })
-            };
-        all.into_iter().map(finish).collect()
+        let team = self.session.team(relations.iter().map(|it| it.edges.neighbors.len()).sum());
+        let targets = Vec::from_iter(
+            (0..self.session.tables.node_types.len())
+                .map(|at| nodes(labels, forests, disjoint, at)),
+        );
+        team.map(all, |((relation, Collected { edges, values, .. }), counts), deadline| {
+            let (schema, targets) = (&relation.schema, targets[relation.target]);
+            Ok(BatchEdges {
+                table: relation.table(),
+                edge_index: edges.index(buffers, deadline)?,
+                values: values.finish(schema, targets, &edges.counts, buffers, deadline)?,
+                num_sampled_edges: counts,
+            })
+        })
     }
 }
 
