@@ -15,7 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
-from . import _lag, _native, _prefetch
+from . import _lag, _native, _outlook, _prefetch
 from ._checks import Ids
 from ._inputs import Nodes, Request
 from ._plan import Plan, Step, Timing
@@ -93,7 +93,7 @@ class Fetcher:
 
     @functools.cached_property
     def _source(self) -> _native.Source:
-        source = self._inputs.graph._source.with_dtype(self._dtype)
+        source = _native.Loader.announcing(self._inputs.graph._source.with_dtype(self._dtype))
         if not self.has_own_buffers and self.device_cache_bytes is None:
             return source
         return _native.Loader.own_buffers_for(source, self.device_cache_bytes)
@@ -236,6 +236,8 @@ class _Ahead:
     """Each of them, with the time at which it was asked for."""
     has_taken: bool = False
     pid: int = field(default_factory=os.getpid)
+    taken_at: deque[float] = field(default_factory=deque)
+    """With `time_slice`, when batches were taken in the last few seconds."""
 
 
 class Loop(Steps[Loaded]):
@@ -320,11 +322,21 @@ class Loop(Steps[Loaded]):
 
     def _fill(self, ahead: _Ahead) -> None:
         end = min(ahead.first + self._fetcher.depth.batches, len(self))
+        self._announce(ahead, end)
         for number in range(ahead.first + len(ahead.asked), end):
             if number % LOOK_AHEAD == 0:
                 self._fetcher.expect(ahead.queue, self.planned.positions(number + 1, LOOK_AHEAD))
             step = self.planned.step(number)
             ahead.asked.append((step, self._fetcher.ask(ahead.queue, step), time.monotonic()))
+
+    def _announce(self, ahead: _Ahead, end: int) -> None:
+        """Tells the servers the slices of the steps before `end`, and of the next few seconds."""
+        if (outlook := self.planned.outlook) is not None:
+            ahead.taken_at.append(now := time.monotonic())
+            while ahead.taken_at[0] < now - _outlook.SECONDS_AHEAD:
+                ahead.taken_at.popleft()
+            places = (it * self._plan.batch_size for it in (ahead.first, end, len(ahead.taken_at)))
+            ahead.queue.announce(outlook.at(*places))
 
     def _fetch_patiently(self) -> tuple[Step, Loaded]:
         seconds = self._fetcher.retry_for

@@ -19,6 +19,7 @@ from . import _checks, _cursors, _dealing, _native, _seeds, _times
 from ._checks import Ids
 from ._course import Course, Place, Progress
 from ._inputs import Nodes, digest
+from ._outlook import Outlook
 from .errors import InvalidArgument
 from .graph import Graph, Snapshot, live_graph
 
@@ -180,7 +181,7 @@ class Plan:
         else:
             homes = [self._home(share) for share in shares]
             planned = BalancedPass(self, start, shares, homes, job.balance)
-        planned.drawn = drawn
+        planned.drawn, planned.outlook = drawn, self._outlook(planned, len(order))
         if self.is_shared:
             planned.is_coupled = job.balance is not None or (is_drawn and not is_reordered)
             planned.deal = self._identify_deal(planned, is_reordered)
@@ -319,6 +320,16 @@ class Plan:
 
         return [in_order(share, rank) for share, rank in zip(shares, ranks, strict=True)]
 
+    def _outlook(self, of: "Pass", count: int) -> Outlook | None:
+        """This rank's way through the slices, in a pass over `count` inputs."""
+        times, size = self.inputs.times, self.job.world_size if self.job.shares_inputs else 1
+        if times is None or self.time_slice is None:
+            return None
+        places = _cursors.of_places(count, self.time_cursors, size)[self.job.rank % size :: size]
+        slices = times[of.positions(0, of.length)[: len(places)]] // self.time_slice
+        shift = int(self.inputs.is_just_before)
+        return Outlook(slices, places[: len(slices)], self.time_slice, shift)
+
     def _home(self, share: _dealing.Share) -> int | None:
         """The partition that most of a share belongs to, if the inputs are dealt by partition."""
         if self._communities is None:
@@ -450,6 +461,7 @@ class Pass(Progress):
         self._rank, self._batch_size, self._share = plan.job.rank, plan.batch_size, share
         self.seed = plan.seed
         self.drawn: str | None = None  # A digest of the order, if a sampler drew it.
+        self.outlook: Outlook | None = None  # With `time_slice`, its way through the slices.
         self.deal = 0  # See `Plan._identify_deal`. It is 0 if the inputs are not shared.
 
     def step(self, number: int) -> Step:

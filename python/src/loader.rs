@@ -4,7 +4,7 @@ use std::sync::{Mutex, PoisonError};
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::Epoch;
+use shoal_client::{Epoch, TimeCursor};
 
 use crate::call::{self, exception, interruptibly};
 use crate::client::Source;
@@ -33,6 +33,18 @@ impl Loader {
     #[staticmethod]
     fn own_buffers_for(source: &Source, device_cache_bytes: Option<usize>) -> Source {
         Source(source.0.with_own_buffers(device_cache_bytes))
+    }
+
+    /// A source for one loader, which may `announce`.
+    #[staticmethod]
+    fn announcing(source: &Source) -> Source {
+        Source(source.0.announcing())
+    }
+
+    /// Each cursor is the start and the end of its present times, and then of its next.
+    fn announce(&mut self, cursors: Vec<[i64; 4]>) {
+        let cursor = |[a, b, c, d]: [i64; 4]| TimeCursor { now: a..b, next: c..d };
+        self.inner().announce(cursors.into_iter().map(cursor).collect());
     }
 
     fn advance_to(&mut self, epoch: u64) {

@@ -43,7 +43,12 @@ impl Client {
         let deadline = Deadline::new(call, &options);
         let cluster = Arc::new(Cluster::connect(addresses, options, deadline)?);
         Ok(Self {
-            focus: Focus { schema: cluster.schema.clone(), table: None, dtype: None },
+            focus: Focus {
+                schema: cluster.schema.clone(),
+                table: None,
+                dtype: None,
+                announcer: None,
+            },
             cluster,
             workspaces: Arc::default(),
             min_epoch: Arc::new(min_epoch.0.into()),
@@ -63,6 +68,21 @@ impl Client {
     #[must_use]
     pub fn with_dtype(&self, dtype: Dtype) -> Self {
         Self { focus: Focus { dtype: Some(dtype), ..self.focus.clone() }, ..self.clone() }
+    }
+
+    /// The same client, for one reader that will [announce](Self::announce) its slices of time.
+    #[must_use]
+    pub fn announcing(&self) -> Self {
+        let announcer = Some(Arc::new(crate::announcing::Announcer::new()));
+        Self { focus: Focus { announcer, ..self.focus.clone() }, ..self.clone() }
+    }
+
+    /// If it is [announcing](Self::announcing), its reads from now on tell the servers of these cursors. Servers whose
+    /// history does not fit in memory then keep those times, and load the next ahead. No batch changes.
+    pub fn announce(&self, cursors: Vec<shoal_types::TimeCursor>) {
+        if let Some(announcer) = &self.focus.announcer {
+            announcer.announce(cursors);
+        }
     }
 
     /// The same client, whose reads that name no table are about this one. Its [schema](Self::schema) is what

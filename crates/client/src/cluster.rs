@@ -170,6 +170,7 @@ impl Cluster {
             usual_rows: Vec::new(),
             urgency: Default::default(),
             knows_rule_changes: true,
+            outlook: None,
         }
     }
 

@@ -3,8 +3,12 @@
 //! In a graph without types, that is its nodes, its relation and its group `x`. [`Client::table`](crate::Client::table)
 //! gives a client that looks at any one table.
 
+use std::sync::Arc;
+
 use shoal_protocol::Error;
 use shoal_types::{Dtype, Group, Schema, TableId};
+
+use crate::announcing::Announcer;
 
 #[derive(Clone)]
 pub struct Focus {
@@ -13,12 +17,19 @@ pub struct Focus {
     pub table: Option<TableId>,
     /// The type that rows of floats are read in, if it is not their own.
     pub dtype: Option<Dtype>,
+    /// Which slices of time its reads are about, if it is a loader's.
+    pub announcer: Option<Arc<Announcer>>,
 }
 
 impl Focus {
     /// The same, looking at a table of the `whole` schema.
     pub fn on(&self, table: TableId, whole: &Schema) -> Result<Self, Error> {
-        Ok(Self { schema: only(whole, table)?, table: Some(table), dtype: self.dtype })
+        Ok(Self {
+            schema: only(whole, table)?,
+            table: Some(table),
+            dtype: self.dtype,
+            announcer: self.announcer.clone(),
+        })
     }
 
     /// The type in which rows that are stored as this one are read.

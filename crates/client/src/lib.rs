@@ -21,7 +21,7 @@
 //! | how many batches are in flight, and what is refused under load | `admission` |
 //! | when the cache is used, and where a batch's arrays come from | `caching`, `buffer` |
 //! | what rows are packed by | `usual_rows` |
-//! | fetching ahead | `loader` |
+//! | fetching ahead, and telling the servers of the next slices of time | `loader`, `announcing` |
 //! | writes, and the server that they go through | `write`, `write_router`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
 //! | the reads that a client and a snapshot both offer | `source` |
@@ -32,6 +32,7 @@
 
 pub mod admin;
 mod admission;
+mod announcing;
 mod batch;
 mod buffer;
 mod caching;
@@ -80,7 +81,7 @@ pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};
 pub use shoal_protocol::{Error, Full, Lack, Resource, ServerId};
 pub use shoal_types::{
-    Dtype, Epoch, PartitionId, Position, Schema, TableId, Time, TimeUnit, Timed,
+    Dtype, Epoch, PartitionId, Position, Schema, TableId, Time, TimeCursor, TimeUnit, Timed,
 };
 pub use snapshot::{At, Snapshot};
 pub use source::Source;

@@ -123,6 +123,12 @@ impl Snapshot {
         Self { client: self.client.with_dtype(dtype), ..self.clone() }
     }
 
+    /// See [`Client::announcing`].
+    #[must_use]
+    pub fn announcing(&self) -> Self {
+        Self { client: self.client.announcing(), ..self.clone() }
+    }
+
     /// The same snapshot, with memory of its own. See [`Client::with_own_buffers`].
     #[must_use]
     pub fn with_own_buffers(&self, device_cache_bytes: Option<usize>) -> Self {

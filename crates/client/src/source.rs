@@ -36,6 +36,15 @@ impl Source {
         }
     }
 
+    /// See [`Client::announcing`].
+    #[must_use]
+    pub fn announcing(&self) -> Self {
+        match self {
+            Self::Live(client) => Self::Live(client.announcing()),
+            Self::Snapshot(snapshot) => Self::Snapshot(snapshot.announcing()),
+        }
+    }
+
     /// The same source, with memory of its own. See [`Client::with_own_buffers`].
     #[must_use]
     pub fn with_own_buffers(&self, device_cache_bytes: Option<usize>) -> Self {

@@ -21,6 +21,7 @@
 //! | `carried` | what an import takes of those from an export |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
 //! | `part`, `record`, `sections` | what a write or an epoch changes, with a section for each table |
+//! | `division`, `outlooks` | what deserves memory, and the slices of time that loaders have announced |
 //! | `price` | the terms in which each table says what it takes |
 //! | `machine` | prefetching, and memory that grows without moving |
 //!
@@ -33,6 +34,7 @@ compile_error!("Shoal's files are little-endian, and are read in place");
 mod archive;
 mod carried;
 mod disk;
+mod division;
 pub mod draw;
 mod edge_data;
 mod envelope;
@@ -41,6 +43,7 @@ mod former;
 mod lists;
 mod machine;
 mod nodes;
+mod outlooks;
 mod packed;
 mod part;
 mod pile;
@@ -58,6 +61,7 @@ mod view;
 pub use disk::descriptor::{Permit, fit_descriptors};
 pub use disk::scattered::{observe_disk_waits, take_disk_reads};
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
+pub use division::{Claimant, Tier, Wishes, divide_memory};
 pub use edge_data::EdgeData;
 pub use error::{
     ApplyError, BrokenInvariant, Damage, DecodeError, ReadError, StoreError, ViewError,

@@ -15,7 +15,7 @@
 
 use std::time::Duration;
 
-use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId, TableId};
+use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, Outlook, PartitionId, TableId};
 
 use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId, Mark};
@@ -103,12 +103,14 @@ pub struct Read {
     pub urgency: Urgency,
     /// Some sections, by number, each with its usual row in the type that is asked for. The server may then send [`Reply::PackedChunk`]s.
     pub usual_rows: Vec<(u32, Vec<u8>)>,
+    /// The slices of time that the call's loader is reading, and will read next.
+    pub outlook: Option<Outlook>,
 }
 shoal_wire::message! {
     Read {
         1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
         9: pieces, 10: changes_since, 11: urgency, 12: knows_rule_changes, 20: sections,
-        30: usual_rows
+        30: usual_rows, 340: outlook
     }
 }
 

@@ -106,6 +106,7 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
         per_node: Default::default(),
         sections: Vec::new(),
         knows_rule_changes: true,
+        outlook: None,
         changes_since: vec![],
         usual_rows: Vec::new(),
         urgency: Default::default(),

@@ -143,6 +143,7 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
         per_node: Default::default(),
         sections: Vec::new(),
         knows_rule_changes: true,
+        outlook: None,
         changes_since: vec![],
         usual_rows: Vec::new(),
         urgency: Default::default(),

@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
-use shoal_types::{Epoch, TableId, Time};
+use shoal_types::{Epoch, TableId, Time, TimeCursor};
 
 use self::choices::Choices;
 use crate::batch::{Subgraphs, TimeRules};
@@ -205,6 +205,11 @@ impl Loader {
     /// See [`Client::expect_seeds`].
     pub fn expect_seeds(&self, nodes: TableId, ids: impl Iterator<Item = i64>) {
         self.origin.expect_seeds(nodes, ids);
+    }
+
+    /// See [`Client::announce`].
+    pub fn announce(&self, cursors: Vec<TimeCursor>) {
+        self.origin.announce(cursors);
     }
 
     /// Starts to fetch a batch, as of its seeds' times if there are any.

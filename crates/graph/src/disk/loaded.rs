@@ -63,6 +63,20 @@ impl Loaded {
         Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory })
     }
 
+    /// Makes a part of the file at `path`, of about the `likely` size. `fill` is given the `most` that it can be, as
+    /// zeros, and returns how much of that it has used.
+    pub fn filled_up_to(
+        [likely, most]: [usize; 2],
+        path: &Path,
+        fill: impl FnOnce(&mut [u8]) -> Result<usize, Damage>,
+    ) -> Result<Self, StoreError> {
+        let mut memory =
+            Mapping::with_huge_pages(most + PADDING, likely).map_err(StoreError::at(path))?;
+        let bytes = fill(&mut memory[..most])?;
+        memory.truncate(bytes + PADDING);
+        Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory })
+    }
+
     /// Whether the bytes are still those that were read or made.
     pub fn is_intact(&self) -> bool {
         xxh3_64(self.bytes()) == self.checksum

@@ -17,7 +17,12 @@ pub(crate) struct Mapping {
 impl Mapping {
     /// Maps `len` bytes. The end gets a huge page too if it would fill at least half of one.
     pub fn new(len: usize) -> io::Result<Self> {
-        let huge_bytes = (len + HUGE_PAGE_BYTES / 2) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        Self::with_huge_pages(len, len + HUGE_PAGE_BYTES / 2)
+    }
+
+    /// Maps `len` bytes, with as many huge pages as fit in the first `filled`. The rest takes memory only as it is used.
+    pub fn with_huge_pages(len: usize, filled: usize) -> io::Result<Self> {
+        let huge_bytes = filled / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         if huge_bytes == 0 {
             return Ok(Self { memory: MmapMut::map_anon(len)?, len });
         }
@@ -27,6 +32,11 @@ impl Mapping {
         #[cfg(target_os = "linux")]
         let _ = memory.advise_range(memmap2::Advice::HugePage, 0, huge_bytes);
         Ok(Self { memory, len })
+    }
+
+    /// Keeps only the first `len` bytes.
+    pub fn truncate(&mut self, len: usize) {
+        self.len = self.len.min(len);
     }
 }
 

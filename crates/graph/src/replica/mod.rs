@@ -13,6 +13,7 @@ mod archive;
 mod births;
 mod checkpoint;
 mod draft;
+mod excerpts;
 mod groups;
 mod lingering;
 mod load;

@@ -10,7 +10,9 @@ use super::work::RowJob;
 use crate::disk::by_group::ByGroup;
 use crate::rows::RowStore;
 use crate::state::RowsState;
-use crate::{Damage, Epoch, RowMemory, StoreError, TableId, Time};
+use crate::{
+    Claimant, Damage, Epoch, Outlook, RowMemory, StoreError, TableId, Tier, Time, divide_memory,
+};
 
 impl Replica {
     /// A partition that holds this many unsealed versions of rows must be sent no more. Writes that are already
@@ -61,26 +63,38 @@ impl Replica {
     /// Sets how much memory the feature rows may take. Rows that do not fit are read from disk. Until
     /// this is called there is no limit. A lower limit takes effect through [`Replica::evict`].
     ///
-    /// Each group gets a share in proportion to what it wants. Sealed versions get only what the others leave.
+    /// It is divided among the groups [by how often their rows are read](Tier).
     pub fn limit_row_memory(&self, bytes: u64) {
-        let mut stores = Vec::from_iter(self.stores().map(|store| (store.memory(), store)));
-        // A group that had exactly its size would count as crowded, and evict rows for the sake of another's past.
-        if stores.iter().any(|it| it.0.wanted_past_bytes > 0) {
-            let others = stores.iter_mut().filter(|it| it.0.wanted_past_bytes == 0);
-            others.for_each(|(own, _)| own.wanted_bytes += own.wanted_bytes / 8);
-        }
-        let all: RowMemory = stores.iter().map(|it| it.0).sum();
-        let first = bytes.min(all.wanted_bytes);
-        let share = |bytes: u64, own: u64, all: u64| {
-            let all = u128::from(all) + stores.len() as u128;
-            (u128::from(bytes) * (u128::from(own) + 1) / all) as u64
-        };
+        let stores = Vec::from_iter(self.stores().map(|store| (store.memory(), store)));
+        let has_past = stores.iter().any(|it| it.0.wanted_past_bytes > 0);
+        let claimants = Vec::from_iter(stores.iter().map(|(own, _)| {
+            let mut wishes = own.wishes;
+            // A group that had exactly its size would count as crowded, and evict rows for the sake of another's past.
+            if has_past && own.wanted_past_bytes == 0 {
+                let tier = if wishes[Tier::Cold] > 0 { Tier::Cold } else { Tier::Hot };
+                wishes[tier] += own.wanted_bytes / 8;
+            }
+            Claimant { wishes, ..Claimant::default() }
+        }));
+        let shares = divide_memory(bytes, &claimants);
         // Any surplus is room to grow, which a group without a past needs too.
-        let past = (bytes - first).min(all.wanted_past_bytes);
-        let surplus = (bytes - first - past) / stores.len().max(1) as u64;
-        for (own, store) in &stores {
-            let for_past = share(past, own.wanted_past_bytes, all.wanted_past_bytes);
-            store.limit(share(first, own.wanted_bytes, all.wanted_bytes) + for_past + surplus);
+        let surplus = (bytes - shares.iter().sum::<u64>()) / stores.len().max(1) as u64;
+        stores.iter().zip(shares).for_each(|((_, store), share)| store.limit(share + surplus));
+    }
+
+    /// Notes that a loader is reading so many `nodes` of a group or a relation, and what it will read next. That decides
+    /// what stays in memory if not all the history fits, and never changes an answer.
+    pub fn expect(&self, table: TableId, outlook: &Outlook, window: Option<i64>, nodes: usize) {
+        self.sealed.outlooks.renew(table, outlook, window, nodes);
+    }
+
+    /// Brings up to date how often its data is read, and which slices of time. Call it twice a second, and say whether
+    /// any history on this server does not fit.
+    pub fn count_tick(&self, is_contested: bool) {
+        self.sealed.outlooks.tick();
+        self.sealed.cache.is_contested.store(is_contested, std::sync::atomic::Ordering::Relaxed);
+        for rows in &self.state.load_full().rows {
+            rows.store.count_tick(&self.sealed.outlooks.of(rows.table()), is_contested);
         }
     }
 

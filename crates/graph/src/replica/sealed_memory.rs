@@ -1,9 +1,12 @@
 //! Keeps a replica's sealed neighbor lists within the memory that they are given, and loads those that
 //! [deserve it](crate::lists::sealed::residency).
 //!
+//! Jobs that announce their slices of time get [excerpts](super::excerpts), within the same limit.
+//!
 //! Which segments are in memory is part of the replica's state, so readers pay nothing for that changing.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
@@ -15,8 +18,9 @@ use crate::lists::sealed::cache::PageCache;
 use crate::lists::sealed::residency::{self, Claim};
 use crate::lists::sealed::segment::{Reader, Segment, Stored};
 use crate::lists::sealed::shelf::Shelf;
+use crate::outlooks::Outlooks;
 use crate::state::{ListsState, State};
-use crate::{Damage, StoreError};
+use crate::{Damage, StoreError, Tier, Time, Wishes};
 
 /// While segments are being read from the disk, their pages may take this much beyond the limit. A pick can then
 /// use the page that its search has read.
@@ -33,9 +37,11 @@ pub struct ListMemory {
     pub all_bytes: u64,
     /// With this much, those that readers of the newest graph keep busy are in memory.
     pub newest_bytes: u64,
-    /// With this much more, so are those of the times that are being read, and the next. It is zero if those
-    /// times are scattered.
+    /// With this much more, so are those of the times that are being read with no announcement, and the next. It is
+    /// zero if those times are scattered.
     pub focus_bytes: u64,
+    /// How much they deserve memory, by those two and by the slices that have been announced.
+    pub wishes: Wishes,
     /// About how many sealed entries have been read lately, unless all fit.
     pub demand: f64,
 }
@@ -43,11 +49,12 @@ pub struct ListMemory {
 #[derive(Default)]
 pub(super) struct SealedMemory {
     pub cache: Arc<PageCache>,
-    plan: Mutex<Plan>,
+    pub outlooks: Outlooks,
+    pub plan: Mutex<Plan>,
 }
 
 #[derive(Default)]
-struct Plan {
+pub(super) struct Plan {
     limit: Option<u64>,
     /// Its `used_bytes` are only those of the whole segments.
     memory: ListMemory,
@@ -57,6 +64,25 @@ struct Plan {
     loading: Vec<Arc<Stored>>,
     /// Those that have been evicted, with their sizes.
     evicted: Vec<(Weak<Loaded>, u64)>,
+    /// What the announced slices could use, what the next could, and what whole segments for both would add.
+    pub announced: [u64; 3],
+    /// What the excerpts take, and what is set aside for them.
+    pub excerpt_bytes: u64,
+    pub excerpt_room: u64,
+    /// The excerpts that are to be made, from the last on, and the memory that those being made will take.
+    pub jobs: Vec<Job>,
+    making_bytes: u64,
+}
+
+/// An excerpt that is to be made.
+pub(super) struct Job {
+    pub relation: usize,
+    pub shelf: u32,
+    pub times: Range<Time>,
+    /// About how much new memory it takes.
+    pub bytes: u64,
+    /// All the times of its shelf that reads need.
+    pub needed: Vec<Range<Time>>,
 }
 
 impl Plan {
@@ -65,14 +91,41 @@ impl Plan {
         self.evicted.iter().filter(|it| it.0.strong_count() > 0).map(|it| it.1).sum()
     }
 
-    fn has_room_for(&self, segment: &Stored, cached: u64) -> bool {
+    fn has_room_for(&self, bytes: u64, cached: u64) -> bool {
         let loading: u64 = self.loading.iter().map(|it| it.entry.bytes).sum();
         let taken = self.memory.used_bytes
+            + self.excerpt_bytes
             + self.leaving_bytes()
             + loading
+            + self.making_bytes
             + cached.saturating_sub(LEAST_CACHE_BYTES);
-        self.limit.is_none_or(|limit| taken + segment.entry.bytes <= limit)
+        self.limit.is_none_or(|limit| taken + bytes <= limit)
     }
+
+    /// The memory that excerpts may take, which is all that readers of the newest graph leave.
+    pub fn room_for_excerpts(&self) -> u64 {
+        self.limit.unwrap_or(u64::MAX).saturating_sub(self.memory.newest_bytes)
+    }
+
+    fn next_job(&self, cached: u64) -> Option<usize> {
+        self.jobs.iter().rposition(|it| self.has_room_for(it.bytes, cached))
+    }
+}
+
+/// Holds the room for an excerpt that is being made.
+pub(super) struct Making<'a>(&'a Mutex<Plan>, u64);
+
+impl Drop for Making<'_> {
+    fn drop(&mut self) {
+        self.0.lock().making_bytes -= self.1;
+    }
+}
+
+/// Each different piece of memory, by its address.
+fn distinct<'a>(
+    all: impl Iterator<Item = &'a Arc<Loaded>>,
+) -> HashMap<*const Loaded, &'a Arc<Loaded>> {
+    all.map(|it| (Arc::as_ptr(it), it)).collect()
 }
 
 /// Holds the room for a segment that is not in the replica's state yet.
@@ -94,7 +147,7 @@ impl Replica {
         let cached = self.sealed.cache.bytes() + self.recalls.cache.lock().bytes();
         let plan = self.sealed.plan.lock();
         ListMemory {
-            used_bytes: plan.memory.used_bytes + plan.leaving_bytes() + cached,
+            used_bytes: plan.memory.used_bytes + plan.excerpt_bytes + plan.leaving_bytes() + cached,
             ..plan.memory
         }
     }
@@ -115,7 +168,7 @@ impl Replica {
         self.sealed.cache.is_short.load(Relaxed)
     }
 
-    /// Works out which segments should be in memory. Returns the ids of those, and their size.
+    /// Works out which segments should be in memory. Returns the ids of those, and their size with the excerpts'.
     pub(super) fn plan_segments(&self) -> (HashSet<u64>, u64) {
         let mut plan = self.sealed.plan.lock();
         let (state, limit) = (self.state.load(), plan.limit.unwrap_or(u64::MAX));
@@ -128,15 +181,31 @@ impl Replica {
         let focus = bytes(&claims, |it| it.busy_for == Some(Reader::Past));
         let newest_bytes = residency::room_for(newest).min(all_bytes);
         let focus_bytes = if 2 * focus <= all_bytes { residency::room_for(focus) } else { 0 };
+        let (focus_bytes, [now, next, whole]) =
+            (focus_bytes.min(all_bytes - newest_bytes), plan.announced);
+        let tiers = [
+            (Tier::Hot, newest_bytes),
+            (Tier::Slices, focus_bytes + now),
+            (Tier::Next, next),
+            (Tier::Busy, whole),
+        ];
         plan.memory = ListMemory {
             used_bytes: bytes(&claims, |it| it.segment.memory.is_some()),
             all_bytes,
             newest_bytes,
-            focus_bytes: focus_bytes.min(all_bytes - newest_bytes),
+            focus_bytes,
+            wishes: Wishes::default().with(all_bytes, &tiers, Tier::Rest),
             demand: plan.memory.demand,
         };
+        let mut in_excerpts = distinct(shelves(&state).flat_map(Shelf::in_excerpts));
+        for whole in claims.iter().flat_map(|it| &it.segment.memory) {
+            in_excerpts.remove(&Arc::as_ptr(whole));
+        }
+        plan.excerpt_bytes = in_excerpts.values().map(|it| it.bytes().len() as u64).sum();
         self.sealed.cache.is_short.store(limit < all_bytes, Relaxed);
-        residency::choose(&mut claims, limit);
+        let for_excerpts =
+            if limit < all_bytes { plan.excerpt_room.max(plan.excerpt_bytes) } else { 0 };
+        residency::choose(&mut claims, limit.saturating_sub(for_excerpts));
         let cold = claims
             .iter()
             .rev()
@@ -144,26 +213,19 @@ impl Replica {
             .map(|it| &it.segment.stored);
         plan.cold =
             cold.filter(|it| plan.loading.iter().all(|other| other.id != it.id)).cloned().collect();
-        (claims.iter().map(|it| it.segment.stored.id).collect(), bytes(&claims, |_| true))
+        (
+            claims.iter().map(|it| it.segment.stored.id).collect(),
+            bytes(&claims, |_| true) + for_excerpts,
+        )
     }
 
-    /// Frees what is over the limit, or less read than something that it keeps out.
-    pub(super) fn evict_lists(&self) {
-        let reads: u64 = shelves(&self.state.load()).map(residency::fade).sum();
+    /// Frees what is over the limit, or less read than something that it keeps out. There have been so many new `reads`.
+    pub(super) fn evict_segments(&self, reads: u64) {
         let (chosen, bytes) = self.plan_segments();
         let is_evicted = |it: &Segment| it.memory.is_some() && !chosen.contains(&it.stored.id);
-        let weak =
-            |it: &Segment| Some((Arc::downgrade(it.memory.as_ref()?), it.stored.entry.bytes));
-        let evicted = Vec::from_iter(
-            shelves(&self.state.load())
-                .flat_map(|it| &it.segments)
-                .filter(|it| is_evicted(it))
-                .filter_map(weak),
-        );
         self.set_memory(|it| is_evicted(it).then_some(None));
         let mut plan = self.sealed.plan.lock();
         plan.evicted.retain(|it| it.0.strong_count() > 0);
-        plan.evicted.extend(evicted);
         plan.memory.demand = FADING * plan.memory.demand + reads as f64;
         let least = if plan.memory.demand >= 1.0 { LEAST_CACHE_BYTES } else { 0 };
         let room = plan.limit.unwrap_or(u64::MAX).saturating_sub(bytes).max(least);
@@ -175,11 +237,13 @@ impl Replica {
 
     pub(super) fn are_lists_cold(&self) -> bool {
         let plan = self.sealed.plan.lock();
-        plan.cold.last().is_some_and(|it| plan.has_room_for(it, self.sealed.cache.bytes()))
+        let cached = self.sealed.cache.bytes();
+        plan.next_job(cached).is_some()
+            || plan.cold.last().is_some_and(|it| plan.has_room_for(it.entry.bytes, cached))
     }
 
     /// Loads segments until none is cold, or it has read about `bytes`.
-    pub(super) fn warm_lists(&self, mut bytes: u64) -> Result<(), Damage> {
+    pub(super) fn warm_segments(&self, mut bytes: u64) -> Result<(), Damage> {
         while bytes > 0
             && let Some(loading) = self.begin_loading(|plan| plan.cold.last().cloned())
         {
@@ -188,6 +252,15 @@ impl Replica {
             bytes = bytes.saturating_sub(loading.1.entry.bytes);
         }
         Ok(())
+    }
+
+    /// Takes the next excerpt that is to be made and has room.
+    pub(super) fn begin_excerpt(&self) -> Option<(Job, Making<'_>)> {
+        let mut plan = self.sealed.plan.lock();
+        let job = plan.next_job(self.sealed.cache.bytes()).map(|at| plan.jobs.remove(at))?;
+        plan.making_bytes += job.bytes;
+        let making = Making(&self.sealed.plan, job.bytes);
+        Some((job, making))
     }
 
     /// Loads the segment that a step has just given a shelf, if its entries' readers would otherwise be new to the disk.
@@ -238,7 +311,8 @@ impl Replica {
         choose: impl FnOnce(&Plan) -> Option<Arc<Stored>>,
     ) -> Option<Loading<'_>> {
         let mut plan = self.sealed.plan.lock();
-        let chosen = choose(&plan).filter(|it| plan.has_room_for(it, self.sealed.cache.bytes()))?;
+        let chosen = choose(&plan)
+            .filter(|it| plan.has_room_for(it.entry.bytes, self.sealed.cache.bytes()))?;
         plan.cold.retain(|it| it.id != chosen.id);
         plan.loading.push(chosen.clone());
         Some(Loading(&self.sealed.plan, chosen))
@@ -246,25 +320,43 @@ impl Replica {
 
     /// Publishes a state in which the segments have the memory that `change` gives them, if it gives any.
     fn set_memory(&self, change: impl Fn(&Segment) -> Option<Option<Arc<Loaded>>>) {
-        let is_changed = |shelf: &Shelf| shelf.segments.iter().any(|it| change(it).is_some());
-        let changed = |shelf: &Arc<Shelf>| {
-            let mut shelf = Shelf::clone(shelf);
-            shelf
-                .segments
-                .iter_mut()
-                .for_each(|it| it.memory = change(it).unwrap_or(it.memory.clone()));
-            shelf
+        self.change_shelves(|_, shelf| {
+            shelf.segments.iter().any(|it| change(it).is_some()).then(|| {
+                let mut shelf = shelf.clone();
+                shelf
+                    .segments
+                    .iter_mut()
+                    .for_each(|it| it.memory = change(it).unwrap_or(it.memory.clone()));
+                shelf
+            })
+        });
+    }
+
+    /// Publishes a state with the shelves that `change` gives in place of a relation's present ones, if it gives any.
+    /// They may differ only in what they have in memory.
+    pub(super) fn change_shelves(&self, change: impl Fn(usize, &Shelf) -> Option<Shelf>) {
+        let changed = |relation, lists: &ListsState| {
+            Vec::from_iter(lists.shelves.iter().filter_map(|it| change(relation, it)))
         };
-        if shelves(&self.state.load()).any(is_changed) {
-            self.publish(&mut self.applier.lock(), |state| {
-                for lists in &mut state.lists {
-                    let new = Vec::from_iter(
-                        lists.shelves.iter().filter(|it| is_changed(it)).map(changed),
-                    );
-                    self.replace_shelves(lists, new);
-                }
-            });
-            self.plan_segments();
+        if self.state.load().lists.iter().enumerate().all(|(at, it)| changed(at, it).is_empty()) {
+            return;
         }
+        let mut evicted = Vec::new();
+        self.publish(&mut self.applier.lock(), |state| {
+            for (relation, lists) in state.lists.iter_mut().enumerate() {
+                let new = changed(relation, lists);
+                for new in &new {
+                    let old = lists.shelves.get(new.layout.number).into_iter();
+                    let mut gone = distinct(old.flat_map(|it| it.in_memory()));
+                    new.in_memory().for_each(|it| _ = gone.remove(&Arc::as_ptr(it)));
+                    evicted.extend(
+                        gone.values().map(|it| (Arc::downgrade(it), it.bytes().len() as u64)),
+                    );
+                }
+                self.replace_shelves(lists, new);
+            }
+        });
+        self.sealed.plan.lock().evicted.extend(evicted);
+        self.plan_segments();
     }
 }

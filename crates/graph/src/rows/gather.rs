@@ -248,7 +248,7 @@ impl<'a> Gathered<'a> {
             let (steps, keys, first_miss) = (&rows.steps, &rows.keys, misses.len());
             let table = |at: usize| &sealed.tables[steps[at] as usize];
             prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(keys[at])));
-            if store.heat.is_crowded() {
+            if store.heat.is_counting() {
                 store.heat.count_reads(rows.unsealed.iter().map(|at| store.index.place(slots[at])));
             }
             rows.unsealed.retain(|at| {

@@ -23,6 +23,7 @@
 //! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
 //! | `garbage` | what waits for readers to finish before it is freed |
 //! | `price` | what the rows take |
+//! | `following` | which sealed rows stay, and loading the announced slices ahead |
 //! | `heat` | how often each node is read |
 //! | `cold` | what has yet to be loaded after a start |
 //! | `packing` | when to give back the memory of a past peak |
@@ -44,6 +45,7 @@ mod cold;
 mod compaction;
 mod file;
 mod files;
+mod following;
 mod garbage;
 mod gather;
 mod heap;

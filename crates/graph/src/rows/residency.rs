@@ -18,13 +18,14 @@ use super::history::records_for;
 use super::lease::Lease;
 use super::ledger::{GROUP, Ledger};
 use super::price::{CHECKSUM_BYTES, FIRST_PAGES_BYTES, LEAST_FILE_BYTES, STORE_BYTES};
-use super::sealed::FrameTable;
+use super::sealed::{FrameTable, Needs};
 use super::store::RowStore;
 use super::version::{Stamp, Version};
 use crate::machine::{HUGE_PAGE_BYTES, Vacant};
+use crate::outlooks::Announced;
 use crate::price::{Cost, Owed};
 use crate::retention::Retention;
-use crate::{Damage, Epoch, mix};
+use crate::{Claimant, Damage, Epoch, Tier, Wishes, divide_memory, mix};
 
 /// This many nodes are sampled to estimate the count of reads below which a row is cold, and to tell
 /// whether evicted rows have come back.
@@ -44,8 +45,8 @@ pub struct RowMemory {
     pub wanted_bytes: u64,
     /// The sealed versions would take this much more, if all of them were in memory.
     pub wanted_past_bytes: u64,
-    /// With this much of that, those of the slice of time that is being read, and of the next, are in memory.
-    pub focus_bytes: u64,
+    /// How much those two deserve memory.
+    pub wishes: Wishes,
     /// The index of the rows takes this much. No limit applies to it.
     pub index_bytes: u64,
     /// The size of the rows that are not in a checkpoint yet, and so cannot be evicted.
@@ -64,7 +65,7 @@ impl std::iter::Sum for RowMemory {
             all.past_bytes += group.past_bytes;
             all.wanted_bytes += group.wanted_bytes;
             all.wanted_past_bytes += group.wanted_past_bytes;
-            all.focus_bytes += group.focus_bytes;
+            all.wishes += group.wishes;
             all.index_bytes += group.index_bytes;
             all.unsaved_bytes += group.unsaved_bytes;
             all.checksum_bytes += group.checksum_bytes;
@@ -93,11 +94,7 @@ impl RowMemory {
 impl RowStore {
     pub fn memory(&self) -> RowMemory {
         let (ledger, row_bytes) = (self.ledger.lock(), self.arena.frames.row_bytes as u64);
-        let recent = u64::from(self.index.nodes(ledger.nodes)) + ledger.replaced.len() as u64;
-        let used = u64::from(self.arena.frames.used());
-        let unsealed = used.max(if self.step.is_some() { ledger.versions } else { recent });
-        // History will take all that is left, so the newest rows ask for room to grow.
-        let wanted = if self.is_past_short() { used.max(recent) * 9 / 8 } else { unsealed };
+        let [newest, past] = self.wishes(&ledger);
         let frames = [&self.arena, &self.past.arena].map(|it| u64::from(it.frames.last()));
         let (all_frames, sealed) = (frames.iter().sum::<u64>(), self.sealed());
         let (index, table_bytes) = (
@@ -105,20 +102,47 @@ impl RowStore {
             sealed.table_bytes(),
         );
         let given_back = frames.map(|frames| frames.saturating_sub(LEAST_GIVEN_BACK.into()));
-        let [past_row, row] = self.frame_costs();
+        let mut wishes = newest;
+        wishes += past;
         RowMemory {
             used_bytes: all_frames * row_bytes,
             past_bytes: frames[1] * row_bytes,
-            wanted_bytes: wanted * row_bytes,
-            wanted_past_bytes: ((sealed.versions() * past_row).div_ceil(row)
-                + unsealed.saturating_sub(wanted))
-                * row_bytes,
-            focus_bytes: (self.past.focus_rows.load(Relaxed) * past_row).div_ceil(row) * row_bytes,
+            wanted_bytes: newest.total() * row_bytes,
+            wanted_past_bytes: past.total() * row_bytes,
+            wishes: wishes.map(|frames| frames * row_bytes),
             index_bytes: index + sealed.index_bytes() + all_frames * CHECKSUM_BYTES + table_bytes,
             unsaved_bytes: ledger.unsaved.len() as u64 * self.shape.version_bytes(),
             checksum_bytes: given_back.iter().sum::<u64>() * CHECKSUM_BYTES + table_bytes,
             row_bytes,
         }
+    }
+
+    /// How many frames the newest rows could use, and how many more the old ones.
+    fn wishes(&self, ledger: &Ledger) -> [Wishes; 2] {
+        let nodes = u64::from(self.index.nodes(ledger.nodes));
+        let (recent, used) =
+            (nodes + ledger.replaced.len() as u64, u64::from(self.arena.frames.used()));
+        let unsealed = used.max(if self.step.is_some() { ledger.versions } else { recent });
+        // History will take all that is left, so the newest rows ask for room to grow.
+        let with_room = |rows: u64| rows * 9 / 8;
+        let wanted = if self.is_past_short() { with_room(used.max(recent)) } else { unsealed };
+        let [hot, read] = self.heat.nodes_read().map_or([wanted; 2], |counts| {
+            // Rows that have not been saved cannot leave, and a node that is read may have old versions here too.
+            let besides = 2 * ledger.unsaved.len() as u64;
+            let versions = |count: u64| count + (unsealed - nodes.min(unsealed)).min(count);
+            counts.map(|count| with_room(versions(count)) + besides)
+        });
+        let newest = [(Tier::Hot, hot), (Tier::Warm, read.saturating_sub(hot))];
+
+        let (Needs { now, ahead, others }, [past_row, row]) =
+            (self.past.needs(), self.frame_costs());
+        let past = [(Tier::Slices, now), (Tier::Next, ahead), (Tier::Busy, others)];
+        let past = Wishes::default().with(self.sealed().versions(), &past, Tier::Rest);
+        let past = past.map(|rows| (rows * past_row).div_ceil(row));
+        [
+            Wishes::default().with(wanted, &newest, Tier::Cold),
+            past.with(unsealed.saturating_sub(wanted), &[], Tier::Rest),
+        ]
     }
 
     /// The further memory that the index takes while its longest history is pruned, or when it is loaded
@@ -149,7 +173,7 @@ impl RowStore {
 
     /// Sets how much memory the rows may take. [`RowStore::evict`] gives back what is over.
     pub fn limit(&self, bytes: u64) {
-        self.arena.limit(bytes);
+        self.limit_bytes.store(bytes, Relaxed);
         self.share_with_past();
     }
 
@@ -159,12 +183,27 @@ impl RowStore {
         [row + FrameTable::ROW_BYTES, row]
     }
 
-    /// Gives the sealed rows the memory that the others leave, once each node has its newest.
+    /// Gives the sealed rows the memory that they deserve before the newest, and whatever those leave.
     fn share_with_past(&self) {
-        let taken = self.arena.frames.last().max(self.index.nodes(self.ledger.lock().nodes));
+        let (ledger, row_bytes) = (self.ledger.lock(), self.arena.frames.row_bytes.max(1) as u64);
+        let (nodes, wishes) = (self.index.nodes(ledger.nodes), self.wishes(&ledger));
+        drop(ledger);
+        let limit = self.limit_bytes.load(Relaxed) / row_bytes;
+        let claimants = wishes.map(|wishes| Claimant { wishes, ..Claimant::default() });
+        let deserved =
+            divide_memory(limit, &claimants)[1].min(wishes[1].total() - wishes[1][Tier::Rest]);
+        self.arena.limit((limit - deserved) * row_bytes);
+        let taken = self.arena.frames.last().max(nodes);
         let (left, [past_row, row]) =
             (self.arena.capacity().saturating_sub(taken), self.frame_costs());
-        self.limit_past(u64::from(left) * row / past_row);
+        self.limit_past((deserved + u64::from(left)) * row / past_row);
+    }
+
+    /// Call it twice a second, with the cursors that are reading it, and whether any history competes for memory.
+    pub fn count_tick(&self, announced: &[Announced], is_contested: bool) {
+        let slots = self.ledger.lock().nodes;
+        self.heat.tick(self.index.places(slots), is_contested);
+        self.follow(announced);
     }
 
     /// Puts rows that were read from disk in memory, as far as there is room.
@@ -269,7 +308,10 @@ impl RowStore {
         }
         if is_crowded {
             let (ran_out, cutoff) = (self.arena.is_nearly_full(0), self.cold_heat());
-            let excess = self.resident().saturating_sub(capacity - capacity / SLACK);
+            // Rows that nobody reads make way faster for those that are waiting.
+            let is_stale = ran_out && cutoff == 0 && self.heat.is_contested();
+            let free = capacity / SLACK * if is_stale { 4 } else { 1 };
+            let excess = self.resident().saturating_sub(capacity - free);
             self.evict_where(excess, |slot, _| self.heat.of(self.index.place(slot)) <= cutoff);
             self.heat.adjust_admission(cutoff, ran_out);
         }

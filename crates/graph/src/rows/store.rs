@@ -65,6 +65,8 @@ pub(crate) struct RowStore {
     pub(super) index: Index,
     pub(super) arena: Arena,
     pub(super) past: Past,
+    /// The memory that both may take together.
+    pub(super) limit_bytes: std::sync::atomic::AtomicU64,
     pub(super) files: Files,
     pub(super) generation: Generation,
     pub(super) heat: Heat,
@@ -95,6 +97,7 @@ impl RowStore {
             },
             arena: Arena::new(row_bytes),
             past: Past::new(row_bytes),
+            limit_bytes: u64::MAX.into(),
             files: Files::new(folder.clone()),
             generation: Generation::new(kept.clone(), Sealed::default()),
             heat: Heat::default(),

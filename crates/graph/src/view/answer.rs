@@ -5,7 +5,6 @@
 //! put in their places afterwards: those from segments on disk, and those that are not sealed.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::picks::{CAPACITY, Picker, Picks};
 use super::wholes::{Whole, Wholes};
@@ -147,7 +146,7 @@ impl<'a> Answer<'a> {
         let wanted = Some(&mut *edges).filter(|_| columns.edges.is_some());
         let unsealed =
             Picks::new(wholes.lists, wholes.waiting, expected as usize, neighbors, wanted);
-        let is_counted = wholes.lists.shelves.cache.is_short.load(Relaxed);
+        let is_counted = wholes.lists.shelves.cache.is_counting();
         let mut picks = WholePicks {
             wholes,
             columns,

@@ -142,6 +142,8 @@ impl<'a> Runs<'a> {
                 let Some(shelf) = self.shelves.get(shelf_of(slot)) else { return Reach::default() };
                 let is_all = until < shelf.layout.through;
                 let (node, until) = (slot - shelf.first_slot, until.min(clock));
+                let shelf =
+                    if self.newest_horizon.is_some() { shelf } else { shelf.as_of(since, until) };
                 let within = shelf.between(since, until);
                 let ([starts, ends], segments) =
                     (shelf.runs(node, within.clone()), &shelf.segments[within]);

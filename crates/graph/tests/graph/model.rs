@@ -277,7 +277,7 @@ impl Model {
         self.clocks.iter().rfind(|clock| clock.0 <= epoch).unwrap().1
     }
 
-    fn exists(&self, node: Handle, epoch: Epoch) -> bool {
+    pub fn exists(&self, node: Handle, epoch: Epoch) -> bool {
         let horizon = self.schema.horizon(epoch, self.clock(epoch));
         let is_active = |&(at, time): &(Epoch, Time)| at <= epoch && time >= horizon;
         self.row(node, epoch).is_some()

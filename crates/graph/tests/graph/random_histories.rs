@@ -30,6 +30,8 @@ enum Step {
     /// Gives the rows memory for this many, and the sealed lists as many KiB.
     LimitMemory(u64),
     Warm,
+    /// A loader reads the slices that end this long before the clock, with this window, while the lists do not all fit.
+    Announce(Vec<Time>, i64),
     /// Moves the horizon on. It may pass what has been applied, as when a replica is behind.
     Expire(u64),
     Pin(u64),
@@ -56,6 +58,7 @@ fn step() -> impl Strategy<Value = Step> {
            8 => (0..4_u64).prop_map(Step::Evict),
            2 => (0..200_u64).prop_map(Step::LimitMemory),
            1 => Just(Step::Warm),
+           2 => (prop::collection::vec(-9..120_i64, 1..4), 0..40_i64).prop_map(|it| Step::Announce(it.0, it.1)),
            1 => Just(Step::DropViews),
            2 => (0..8_u64).prop_map(Step::Expire),
            2 => (0..6_u64).prop_map(Step::Pin),
@@ -135,6 +138,36 @@ impl Run {
                 replica.limit_list_memory(rows << 10);
             }
             Step::Warm => replica.warm(u64::MAX).unwrap(),
+            Step::Announce(..) if model.schema.timed.is_none() => (),
+            Step::Announce(ago, window) => {
+                let clock = model.clock(applied).max(0);
+                let cursor = |end: Time| TimeCursor { now: end - 9..end, next: end..end + 4 };
+                let outlook = Outlook {
+                    loader: 1,
+                    cursors: ago.iter().map(|it| cursor(clock - it)).collect(),
+                };
+                replica.limit_list_memory(replica.list_memory().all_bytes.saturating_sub(1));
+                // The checks have read the newest graph, which would otherwise keep all the memory.
+                while replica.list_memory().newest_bytes > 0 {
+                    replica.evict(Epoch::IMPORT);
+                }
+                let (view, nodes) = (replica.view(applied).unwrap(), &model.handles);
+                let nodes =
+                    Vec::from_iter(nodes.iter().copied().filter(|&it| model.exists(it, applied)));
+                for table in [TableId::ROWS, model.schema.relation().table] {
+                    replica.expect(table, &outlook, Some(window), 1000);
+                }
+                for end in ago.iter().map(|it| clock - it).filter(|&it| it > view.horizon()) {
+                    let (seeds, until) = (&vec![0; nodes.len()], &vec![end - 1; nodes.len()]);
+                    let subgraphs =
+                        Some(Subgraphs { seeds, until, window: Some(window), last: false });
+                    let draw = Draw { seed: 0, fanout: Fanout::ALL, limit: usize::MAX, subgraphs };
+                    _ = view.draw_with(&nodes, draw, &mut vec![], &mut vec![], None);
+                }
+                replica.count_tick(true);
+                replica.evict(Epoch::IMPORT);
+                replica.warm(u64::MAX).unwrap();
+            }
             Step::DropViews => self.held.clear(),
             Step::Expire(epochs) => self.horizon.0 = (self.horizon.0 + epochs).min(applied.0 + 2),
             Step::Pin(after) => self.pins.push(Epoch(self.horizon.0 + after)),
@@ -236,6 +269,7 @@ fn check_history(
                 | Step::ChangeRules(..)
                 | Step::Merge
                 | Step::Evict(_)
+                | Step::Announce(..)
                 | Step::Restart
                 | Step::Copy
         );

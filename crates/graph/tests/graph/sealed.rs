@@ -82,9 +82,13 @@ impl Days {
 
     /// Checks every node's row as of a day, and returns how many reads that asked of the disk.
     fn read(&self, day: Time) -> u64 {
+        self.read_first(NODES, day)
+    }
+
+    fn read_first(&self, count: u32, day: Time) -> u64 {
         let view = self.replica.view(self.replica.applied()).unwrap();
-        let (times, mut slot) = (vec![day * DAY + DAY / 2; NODES as usize], 0);
-        let mut rows = view.rows_as_of(&self.nodes, &times);
+        let (times, mut slot) = (vec![day * DAY + DAY / 2; count as usize], 0);
+        let mut rows = view.rows_as_of(&self.nodes[..count as usize], &times);
         take_disk_reads();
         let check = |id, found: &[u8]| {
             let since = (0..=day).rfind(|&day| written(slot, day).is_some()).unwrap();
@@ -97,8 +101,18 @@ impl Days {
 
     /// Does what a server does twice a second.
     fn tick(&self) {
+        self.replica.count_tick(self.replica.has_old_rows_on_disk());
         self.replica.evict(self.replica.applied());
         self.replica.warm(u64::MAX).unwrap();
+    }
+
+    /// Says that a loader is reading these days, and will read the day after each.
+    fn announce(&self, days: &[Time]) {
+        let of = |day: Time| day * DAY..(day + 1) * DAY;
+        let cursors =
+            days.iter().map(|&day| TimeCursor { now: of(day), next: of(day + 1) }).collect();
+        let table = self.replica.schema().group().table;
+        self.replica.expect(table, &Outlook { loader: 1, cursors }, None, NODES as usize);
     }
 
     fn files(&self, kind: &str) -> Vec<FileEntry> {
@@ -165,6 +179,7 @@ fn the_next_day_is_loaded_ahead_and_old_reads_evict_none_of_the_newest_rows() {
     assert!(days.replica.is_cold() && days.replica.has_old_rows_on_disk());
     days.tick();
     for day in 2..12 {
+        days.announce(&[day]);
         for _ in 0..4 {
             (0..4).for_each(|_| _ = days.read(day));
             days.tick();
@@ -183,6 +198,28 @@ fn the_next_day_is_loaded_ahead_and_old_reads_evict_none_of_the_newest_rows() {
     days.replica.limit_row_memory(limit / 2);
     (0..2).for_each(|_| days.tick());
     assert!(days.replica.row_memory().used_bytes <= limit / 2 + limit / 50);
+}
+
+#[test]
+fn four_cursors_get_the_rows_that_they_read_in_place_of_newest_rows_that_nobody_reads() {
+    // Not even the newest rows fit. A tenth of the nodes are read, as of four days and now.
+    let (days, read) = (Days::new(60, None), NODES / 10);
+    let limit = 7 * u64::from(NODES) / 8 * ROW_BYTES as u64;
+    days.replica.limit_row_memory(limit);
+    days.tick();
+    for step in 0..10 {
+        let cursors = [2, 14, 26, 38].map(|first| first + step);
+        days.announce(&cursors);
+        let read_all =
+            || cursors.iter().chain(&[61]).map(|&day| days.read_first(read, day)).sum::<u64>();
+        assert!(read_all() == 0 || step < 3, "step {step}");
+        for _ in 0..4 {
+            read_all();
+            days.tick();
+        }
+        assert!(days.replica.row_memory().used_bytes <= limit);
+    }
+    days.replica.scrub_memory(&mut |_| ()).unwrap();
 }
 
 #[test]
@@ -238,6 +275,7 @@ fn short_steps_are_sealed_in_spans_which_are_loaded_ahead_and_leave_the_window()
     let ends: u64 = days.files("sealed-ends").iter().map(|file| file.bytes).sum();
     assert!(ends < 2 * replica.sealed_versions());
 
+    days.announce(&[9]);
     for _ in 0..6 {
         (0..4).for_each(|_| read(9));
         days.tick();

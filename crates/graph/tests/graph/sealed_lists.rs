@@ -77,6 +77,56 @@ fn a_reader_that_goes_slice_by_slice_finds_the_next_one_loaded() {
     }
 }
 
+/// Says that a loader's cursors are at these times, and does what a server does twice a second.
+fn announce(replica: &Replica, loader: u64, times: &[Time], window: i64) {
+    let cursor = |&at: &Time| TimeCursor { now: at..at + 1, next: at + 1..at + 2 };
+    let outlook = Outlook { loader, cursors: times.iter().map(cursor).collect() };
+    replica.expect(replica.schema().relation().table, &outlook, Some(window), 1000);
+    replica.count_tick(true);
+    replica.evict(Epoch::IMPORT);
+    replica.warm(u64::MAX).unwrap();
+}
+
+#[test]
+fn two_jobs_with_two_cursors_each_need_memory_only_for_the_days_of_their_windows() {
+    // Each cursor needs four times of a hundred, but the segments that it touches would not fit.
+    let pair = long_history();
+    let room = pair.replica.list_memory().all_bytes / 4;
+    limit(&pair.replica, room);
+    for step in 0..16 {
+        let cursors = [5, 25, 45, 65].map(|first| first + step);
+        let mut from_disk = 0;
+        for (job, own) in (0..).zip(cursors.chunks(2)) {
+            announce(&pair.replica, job, own, 2);
+            from_disk += own.iter().map(|&at| reads(&pair, at - 2, at)).sum::<u64>();
+        }
+        assert_eq!(from_disk > 0, step == 0, "step {step}");
+        assert!(step < 2 || pair.replica.list_memory().wishes[Tier::Slices] < room);
+        assert!(pair.replica.list_memory().used_bytes <= room + (6 << 20));
+    }
+    pair.check_all();
+    pair.replica.scrub_memory(&mut |_| ()).unwrap();
+}
+
+#[test]
+fn announced_lists_that_are_not_read_are_not_loaded_and_those_of_a_dead_job_are_freed() {
+    let pair = long_history();
+    let (replica, all) = (&pair.replica, pair.replica.list_memory().all_bytes);
+    limit(replica, all / 2);
+    announce(replica, 1, &[50], 20);
+    assert_eq!(replica.list_memory().used_bytes, 0);
+    reads(&pair, 30, 50);
+    announce(replica, 1, &[50], 20);
+    assert!(replica.list_memory().wishes[Tier::Slices] > all / 5 && reads(&pair, 30, 50) == 0);
+
+    // A lower limit trims it to the present slice, and then takes it.
+    announce(replica, 1, &[50], 20);
+    limit(replica, all * 27 / 100);
+    assert_eq!(reads(&pair, 30, 50), 0);
+    (0..100).for_each(|_| announce(replica, 2, &[], 0));
+    assert_eq!(replica.list_memory().wishes[Tier::Slices], 0);
+}
+
 #[test]
 fn a_reader_of_the_past_evicts_nothing_that_the_newest_graph_needs() {
     // With no room for whole segments, the newest graph has single pages.

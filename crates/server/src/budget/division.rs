@@ -1,20 +1,17 @@
 //! Divides the memory that a server has to spare among its replicas' rows and sealed lists.
 //!
-//! The newest graph comes first, so that no reader of the past can evict what that needs. Then come the slices of
-//! time that are being read, and then the rest of the history. Clients ask only one replica of a partition for
-//! history that does not fit, so the replicas that are being read come before the others.
+//! Memory goes to data [by how often it is read](shoal_graph::Tier). Clients ask only one replica of a partition for
+//! history that does not fit, so the history of the replicas that are being read comes before that of the others.
+
+use shoal_graph::{Claimant, Wishes, divide_memory};
 
 /// A replica is being read if it has one in this many of the reads that the busiest has.
-const READ_SHARE: f64 = 2.0;
+const READ_SHARE: f64 = 5.0;
 
 /// What one replica's rows, or its sealed lists, could use.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Wish {
-    /// What reads of the newest graph need.
-    pub newest_bytes: u64,
-    /// All the rest, and the part of that which the present slice of time and the next need.
-    pub past_bytes: u64,
-    pub focus_bytes: u64,
+    pub wishes: Wishes,
     /// How much of its history has been read lately.
     pub demand: f64,
 }
@@ -24,62 +21,34 @@ pub(super) struct Wish {
 pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
     let demand = |[rows, lists]: &[Wish; 2]| rows.demand + lists.demand;
     let most = replicas.iter().map(demand).fold(0.0, f64::max);
-    let is_read = |at: usize| READ_SHARE * demand(&replicas[at / 2]) >= most;
-    let wishes = replicas.as_flattened();
-    let mut division = Division { left: budget, wishes, given: vec![0; wishes.len()] };
-    let all = |it: &Wish| it.newest_bytes + it.past_bytes;
-    let by_size = |_: &Wish, lacking: u64| lacking as f64;
-    // A batch reads about as often from lists as from rows, so a byte spares the disk more in the smaller of the two.
-    let newest = |kind: usize| replicas.iter().map(|it| it[kind].newest_bytes).sum::<u64>();
-    let first = usize::from(newest(1) < newest(0));
-    division.raise(|at, it| it.newest_bytes * u64::from(at % 2 == first), by_size);
-    division.raise(|_, it| it.newest_bytes, by_size);
-    let slice = |it: &Wish| it.newest_bytes + it.focus_bytes.min(it.past_bytes);
-    division.raise(|at, it| slice(it) * u64::from(is_read(at) && at % 2 == 0), by_size);
-    division.raise(|at, it| slice(it) * u64::from(is_read(at)), by_size);
-    division.raise(|at, it| all(it) * u64::from(is_read(at)), |it, _| it.demand);
-    division.raise(|_, it| all(it), by_size);
-
-    let may_grow = |at: &usize| at.is_multiple_of(2) || all(&wishes[*at]) > 0;
-    let growing = Vec::from_iter((0..wishes.len()).filter(may_grow));
-    growing.iter().for_each(|&at| division.given[at] += division.left / growing.len() as u64);
-    division.given.as_chunks().0.to_vec()
-}
-
-struct Division<'a> {
-    left: u64,
-    wishes: &'a [Wish],
-    given: Vec<u64>,
-}
-
-impl Division<'_> {
-    /// Raises each share to its `aim`. If too little is left for that, each gets a part by its `weight`.
-    fn raise(&mut self, aim: impl Fn(usize, &Wish) -> u64, weight: impl Fn(&Wish, u64) -> f64) {
-        let mut open = Vec::from_iter(self.wishes.iter().enumerate().filter_map(|(at, wish)| {
-            let lacking = aim(at, wish).saturating_sub(self.given[at]);
-            Some((at, lacking, weight(wish, lacking))).filter(|it| lacking > 0 && it.2 >= 1.0)
-        }));
-        // Those that need less than their part come first, and leave the rest to the others.
-        open.sort_by(|a, b| (a.1 as f64 / a.2).total_cmp(&(b.1 as f64 / b.2)));
-        let is_enough = open.iter().map(|it| it.1).sum::<u64>() <= self.left;
-        let mut weights: f64 = open.iter().map(|it| it.2).sum();
-        for (at, lacking, weight) in open {
-            let part =
-                if is_enough { lacking } else { (self.left as f64 * weight / weights) as u64 };
-            let more = lacking.min(part).min(self.left);
-            self.given[at] += more;
-            (self.left, weights) = (self.left - more, weights - weight);
-        }
-    }
+    let claimants = Vec::from_iter(replicas.iter().flat_map(|replica| {
+        let is_stray = READ_SHARE * demand(replica) < most;
+        replica.iter().zip([false, true]).map(move |(&Wish { wishes, demand }, is_lists)| {
+            Claimant { wishes, is_lists, is_stray, demand }
+        })
+    }));
+    let mut given = divide_memory(budget, &claimants);
+    let surplus = budget - given.iter().sum::<u64>();
+    let may_grow = |at: &usize| !claimants[*at].is_lists || claimants[*at].wishes.total() > 0;
+    let growing = Vec::from_iter((0..claimants.len()).filter(may_grow));
+    growing.iter().for_each(|&at| given[at] += surplus / growing.len() as u64);
+    given.as_chunks().0.to_vec()
 }
 
 #[cfg(test)]
 mod tests {
+    use shoal_graph::Tier;
+
     use super::*;
+
+    fn wish(tiers: &[(Tier, u64)], past_bytes: u64, demand: f64) -> Wish {
+        let all = past_bytes + tiers.iter().map(|it| it.1).sum::<u64>();
+        Wish { wishes: Wishes::default().with(all, tiers, Tier::Rest), demand }
+    }
 
     fn of_rows(budget: u64, rows: [(u64, u64, f64); 3]) -> Vec<u64> {
         let wishes = rows.map(|(newest_bytes, past_bytes, demand)| {
-            [Wish { newest_bytes, past_bytes, focus_bytes: 0, demand }, Wish::default()]
+            [wish(&[(Tier::Hot, newest_bytes)], past_bytes, demand), Wish::default()]
         });
         divide(budget, &wishes).into_iter().map(|[rows, _]| rows).collect()
     }
@@ -95,7 +64,7 @@ mod tests {
 
     #[test]
     fn the_smaller_of_the_newest_rows_and_the_newest_lists_comes_first() {
-        let wish = |newest_bytes| Wish { newest_bytes, ..Wish::default() };
+        let wish = |newest_bytes| wish(&[(Tier::Hot, newest_bytes)], 0, 0.0);
         assert_eq!(divide(500, &[[wish(1000), wish(100)]]), [[400, 100]]);
         assert_eq!(divide(500, &[[wish(100), wish(1000)]]), [[100, 400]]);
     }
@@ -109,16 +78,29 @@ mod tests {
 
     #[test]
     fn a_slice_comes_after_the_newest_graph_and_before_other_history() {
-        let wish = |newest_bytes, focus_bytes, demand| Wish {
-            newest_bytes,
-            past_bytes: 900,
-            focus_bytes,
-            demand,
+        let wish = |newest_bytes, focus_bytes, demand| {
+            wish(
+                &[(Tier::Hot, newest_bytes), (Tier::Slices, focus_bytes)],
+                900 - focus_bytes,
+                demand,
+            )
         };
         let wishes =
             [[wish(10, 20, 900.0), wish(0, 100, 100.0)], [wish(10, 20, 0.0), wish(50, 100, 9.0)]];
         assert_eq!(divide(60, &wishes), [[10, 0], [10, 40]]);
         assert_eq!(divide(190, &wishes), [[30, 100], [10, 50]]);
         assert_eq!(divide(290, &wishes), [[120, 110], [10, 50]]);
+    }
+
+    #[test]
+    fn newest_rows_that_nobody_reads_give_way_to_slices_and_share_with_other_old_reads() {
+        let unread = [wish(&[(Tier::Hot, 10), (Tier::Cold, 4000)], 0, 0.0), Wish::default()];
+        let shares = |budget, tier| {
+            let read = [100, 200].map(|bytes| wish(&[(tier, bytes)], 900, 50.0));
+            divide(budget, &[unread, read])
+        };
+        assert_eq!(shares(310, Tier::Slices), [[10, 0], [100, 200]]);
+        assert_eq!(shares(310, Tier::Busy), [[160, 0], [50, 100]]);
+        assert_eq!(shares(1000, Tier::Busy), [[700, 0], [100, 200]]);
     }
 }

@@ -25,7 +25,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_graph::{Epoch, ListMemory, Memory, MergeRoom, Replica};
+use shoal_graph::{Epoch, Memory, MergeRoom, Replica};
 use shoal_protocol::Resource;
 use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
@@ -392,17 +392,9 @@ impl Budget {
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
-            let of_rows = Wish {
-                newest_bytes: rows.with_checksums(rows.wanted_bytes),
-                past_bytes: rows.with_checksums(rows.wanted_past_bytes),
-                focus_bytes: rows.with_checksums(rows.focus_bytes),
-                demand: replica.demand_for_old_rows(),
-            };
-            let ListMemory { newest_bytes, all_bytes, focus_bytes, demand, .. } = *lists;
-            [
-                of_rows,
-                Wish { newest_bytes, past_bytes: all_bytes - newest_bytes, focus_bytes, demand },
-            ]
+            let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
+            let of_rows = Wish { wishes, demand: replica.demand_for_old_rows() };
+            [of_rows, Wish { wishes: lists.wishes, demand: lists.demand }]
         });
         let wishes = Vec::from_iter(wishes);
         let shares = division::divide(budget, &wishes);

@@ -7,7 +7,7 @@ use shoal_graph::View;
 use shoal_protocol::history::{HistoryId, Mark};
 use shoal_protocol::reads::{Refusal, Reply, Witness};
 use shoal_protocol::{ClusterMap, ServerId};
-use shoal_types::{Epoch, GraphId, PartitionId};
+use shoal_types::{Epoch, GraphId, Outlook, PartitionId, TableId};
 
 /// Which epoch a read will accept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +64,8 @@ pub trait Holdings: Send + Sync + 'static {
     fn is_loading_rows(&self) -> bool {
         false
     }
+    /// Tells a replica what the loader that is reading these numbers of nodes of some tables will read next.
+    fn expect(&self, _: PartitionId, _: &Outlook, _window: Option<i64>, _: &[(TableId, usize)]) {}
     /// Reports that a read met bytes that fail their checksum.
     fn damaged(&self, partition: PartitionId, damage: &shoal_graph::Damage);
 }

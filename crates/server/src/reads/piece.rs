@@ -98,6 +98,11 @@ impl Piece<'_> {
                 return Ok(Err(refusal));
             }
         }
+        if let Some(outlook) = &read.outlook {
+            let sections = self.sections.iter().filter(|it| !it.nodes.is_empty());
+            let reads = Vec::from_iter(sections.map(|it| (it.table, it.nodes.len())));
+            self.holdings.expect(self.partition, outlook, read.per_node.window, &reads);
+        }
         // How many neighbors the next chunk may have, if it has needed memory of its own.
         let mut large_draw: Option<(usize, Reservation)> = None;
         let mut next = 0;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use shoal_graph::{Outlook, TableId};
 use shoal_graph::{View, ViewError};
 use shoal_protocol::ClusterMap;
 use shoal_protocol::reads::{Refusal, Witness};
@@ -87,6 +88,18 @@ impl Holdings for Held {
     fn is_short_of_memory(&self) -> bool {
         let slots = self.replicas.slots.read();
         slots.values().any(|slot| slot.serving().is_some_and(|replica| replica.has_evicted_rows()))
+    }
+
+    fn expect(
+        &self,
+        partition: PartitionId,
+        outlook: &Outlook,
+        window: Option<i64>,
+        reads: &[(TableId, usize)],
+    ) {
+        if let Some(replica) = self.replicas.slot(partition).and_then(|it| it.serving()) {
+            reads.iter().for_each(|&(table, nodes)| replica.expect(table, outlook, window, nodes));
+        }
     }
 
     fn damaged(&self, partition: PartitionId, damage: &shoal_graph::Damage) {

@@ -104,9 +104,11 @@ impl Replicas {
         // this graph.
         let replicas = self.budget.divide(&*self.ports.disk);
         let spare = self.budget.loadable_bytes() / RECALLED_SHARE / replicas.len().max(1) as u64;
+        let is_contested = replicas.iter().any(|it| it.has_old_rows_on_disk());
         for replica in replicas {
             if state.schema().is_some_and(|own| own.graph == replica.schema().graph) {
                 replica.limit_recalled_memory(spare.max(self.budget.unsaved_bytes()));
+                replica.count_tick(is_contested);
                 replica.evict(in_use);
             }
         }

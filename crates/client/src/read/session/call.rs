@@ -73,6 +73,7 @@ impl Session<'_> {
         head.urgency = Urgency { age: self.deadline.began.elapsed(), pace };
         head.per_node = task.per_node();
         head.dtype = self.focus.dtype;
+        head.outlook = self.focus.announcer.as_ref().and_then(|it| it.outlook_for(&head));
         head.sections = match task.sections {
             [] => vec![(self.table, call.work)],
             _ => task.works(call.arrays).collect(),

@@ -48,8 +48,9 @@ pub(crate) struct PageCache {
     shards: [Mutex<Shard>; SHARDS],
     shard_limit: AtomicU64,
     tick: AtomicU32,
-    /// Whether not all segments fit in memory. Reads are counted only then.
+    /// Whether not all segments fit in memory, and whether any history on this server does not.
     pub is_short: AtomicBool,
+    pub is_contested: AtomicBool,
 }
 
 #[derive(Default)]
@@ -119,6 +120,12 @@ impl PageCache {
         }
         wanted.clear();
         Ok(())
+    }
+
+    /// Whether reads add to the heat of their segments.
+    #[inline]
+    pub fn is_counting(&self) -> bool {
+        self.is_short.load(Relaxed) | self.is_contested.load(Relaxed)
     }
 
     /// The memory that it takes.

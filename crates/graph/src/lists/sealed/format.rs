@@ -75,6 +75,8 @@ pub(crate) struct Format {
     /// No entry is earlier than `first` or later than `last`.
     pub first: Time,
     pub last: Time,
+    /// Times are stored as distances from this one. It is `first`, unless the segment has been trimmed.
+    origin: Time,
     /// Multiplying by this, and dropping 64 bits, divides by `page_entries`.
     reciprocal: u64,
     /// Which bits of a word are the neighbor, the time, the delay and the tie.
@@ -103,6 +105,7 @@ impl Format {
         Self {
             first,
             last,
+            origin: first,
             reciprocal: u64::MAX / page_entries as u64 + 1,
             masks: widths.map(|bytes| u64::MAX.unbounded_shr(64 - 8 * u32::from(bytes))),
             ties,
@@ -136,10 +139,16 @@ impl Format {
         (page, position - page * self.page_entries)
     }
 
+    /// Where the `index`th entry of a page begins.
+    #[inline(always)]
+    pub fn offset(&self, page: u32, index: u32) -> usize {
+        page as usize * self.page_bytes() + index as usize * self.stride()
+    }
+
     /// The time of the entry with which `bytes` begin. They must go on to the end of its page.
     #[inline(always)]
     pub fn time(&self, bytes: &[u8]) -> Time {
-        self.first.wrapping_add_unsigned(word(bytes, self.offsets[0].into()) & self.masks[1])
+        self.origin.wrapping_add_unsigned(word(bytes, self.offsets[0].into()) & self.masks[1])
     }
 
     /// The same for all the entries from there on.
@@ -151,7 +160,7 @@ impl Format {
             bytes: &bytes[end - WORD_BYTES..],
             stride: self.stride(),
             shift,
-            earliest: self.first,
+            earliest: self.origin,
         }
     }
 
@@ -177,7 +186,7 @@ impl Format {
         let [time, delay, tie, data] = self.offsets.map(usize::from);
         let numbers = [
             edge.neighbor.0,
-            edge.known_at.abs_diff(self.first),
+            edge.known_at.abs_diff(self.origin),
             edge.delay,
             if edge.tied_until > self.ties[1] {
                 0
@@ -206,6 +215,7 @@ impl<'a> Packed<'a> {
         format: &Format {
             first: 0,
             last: 0,
+            origin: 0,
             reciprocal: 0,
             masks: [0; 4],
             ties: [Epoch(0); 2],

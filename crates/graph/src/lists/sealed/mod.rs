@@ -18,7 +18,9 @@
 //! | `spool` | sealing the shelves of an import |
 //! | `writer` | writing a shelf's files |
 //! | `rule` | when a shelf is sealed, and where its segments end |
-//! | `residency` | which segments are in memory |
+//! | `slices` | which times of each shelf are in memory for the jobs that have announced them |
+//! | `excerpt` | the copy in memory of such times |
+//! | `residency` | which whole segments are in memory for other readers |
 //! | `shelf` | the shelves, as readers find them |
 //! | `cache` | single pages of the other segments |
 //! | `segment` | one segment and its file |
@@ -27,12 +29,14 @@
 //! | `layout` | what the manifest says |
 
 pub(crate) mod cache;
+pub(crate) mod excerpt;
 pub(crate) mod format;
 pub(crate) mod layout;
 pub(crate) mod residency;
 pub(crate) mod rule;
 pub(crate) mod segment;
 pub(crate) mod shelf;
+pub(crate) mod slices;
 pub(crate) mod spool;
 mod tally;
 pub(crate) mod writer;

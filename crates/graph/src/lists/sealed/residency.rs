@@ -4,15 +4,20 @@
 //! a segment is *busy*, and worth loading, once a good share of its pages is being asked for. Those that are busy
 //! for the newest graph come first, and then those with most reads for their size. The segment after one that is busy
 //! for the past counts as busy too, so a reader that goes slice by slice finds it loaded.
+//!
+//! Reads of the slices that have been announced make no segment busy, since they get [excerpts](super::slices).
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::segment::{Reader, Segment};
 use super::shelf::Shelf;
-use crate::PAGE_BYTES;
+use crate::outlooks::overlap;
+use crate::{PAGE_BYTES, Time};
 
-/// For each kind of [`Reader`], the share of its heat that a segment keeps each half second.
-const FADING: [f64; 2] = [0.97, 0.75];
+/// For each kind of [`Reader`] and for announced reads, the share of its heat that a segment keeps each half second.
+const FADING: [f64; 3] = [0.97, 0.75, 0.97];
+const ANNOUNCED: usize = 2;
 /// A segment is busy if it has this much heat for each page.
 const BUSY: f64 = 1.0 / 16.0;
 /// A segment counts as having this share of the heat of the one before.
@@ -37,15 +42,23 @@ impl Claim<'_> {
     }
 }
 
-/// Adds the latest reads to the heat of a shelf's segments, and returns their number.
-pub(crate) fn fade(shelf: &Shelf) -> u64 {
-    let of_segment = |Segment { stored, .. }: &Segment| {
-        let (reads, mut heat) =
+/// Adds the latest reads to the heat of a shelf's segments, and returns their number. Some times have been `announced`.
+pub(crate) fn fade(shelf: &Shelf, announced: &[Range<Time>]) -> u64 {
+    let of_segment = |segment @ Segment { stored, .. }: &Segment| {
+        let ([newest, past], mut heat) =
             (stored.reads.each_ref().map(|it| it.swap(0, Relaxed)), stored.heat.lock());
+        let is_announced = announced.iter().any(|it| !overlap(it, &segment.times()).is_empty());
+        let reads = if is_announced { [newest, 0, past] } else { [newest, past, 0] };
         *heat = std::array::from_fn(|at| FADING[at] * heat[at] + reads[at] as f64);
-        reads.iter().sum::<u64>()
+        newest + past
     };
     shelf.segments.iter().map(of_segment).sum()
+}
+
+/// Whether a cursor that makes this `share` of a shelf's announced reads keeps so many `bytes` of it busy.
+pub(crate) fn is_worth_loading(shelf: &Shelf, share: f64, bytes: u64) -> bool {
+    let heat: f64 = shelf.segments.iter().map(|it| it.stored.heat.lock()[ANNOUNCED]).sum();
+    share * heat >= BUSY * (bytes / PAGE_BYTES as u64).max(1) as f64
 }
 
 /// Gives a new segment the heat of the one that was last before it.
@@ -57,7 +70,7 @@ pub(crate) fn inherit(old: &Segment, new: &Segment) {
 pub(crate) fn claims(shelf: &Shelf) -> impl Iterator<Item = Claim<'_>> {
     shelf.segments.iter().scan(0.0, |last, segment| {
         let pages = (segment.stored.entry.bytes / PAGE_BYTES as u64) as f64;
-        let [newest, past] = segment.stored.heat.lock().map(|heat| heat / pages);
+        let [newest, past, _] = segment.stored.heat.lock().map(|heat| heat / pages);
         let before: f64 = std::mem::replace(last, past);
         let busy = [(newest, Reader::Newest), (past.max(before), Reader::Past)];
         let busy_for = busy.into_iter().find(|it| it.0 >= BUSY).map(|it| it.1);

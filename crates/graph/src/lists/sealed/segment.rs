@@ -1,5 +1,6 @@
 //! One segment: the entries that a shelf's lists have in one range of times, in order of slot.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +13,7 @@ use super::layout::SegmentLayout;
 use super::tally::Tally;
 use crate::disk::folder::{FileEntry, Kind};
 use crate::disk::loaded::Loaded;
-use crate::disk::scattered::ScatteredFile;
+use crate::disk::scattered::{self, ScatteredFile};
 use crate::lists::count::EntryCount;
 use crate::lists::cuts::{Cut, Ticks};
 use crate::machine::SharedWords;
@@ -32,7 +33,7 @@ pub(crate) enum Reader {
 #[derive(Clone)]
 pub(crate) struct Segment {
     pub format: Format,
-    /// All of its file, if that is in memory.
+    /// All of its file if that is in memory, or in an [excerpt](super::excerpt) its entries of fewer times.
     pub memory: Option<Arc<Loaded>>,
     pub stored: Arc<Stored>,
     ticks: Ticks,
@@ -51,8 +52,8 @@ pub(crate) struct Stored {
     cuts: OnceLock<Option<SharedWords>>,
     /// For each kind of [`Reader`], about how many entries it has read since the heat was last worked out.
     pub(super) reads: [AtomicU64; 2],
-    /// Those numbers, added up as they fade.
-    pub(super) heat: Mutex<[f64; 2]>,
+    /// Those numbers, added up as they fade, and last the reads of the past while it was in an announced slice.
+    pub(super) heat: Mutex<[f64; 3]>,
 }
 
 impl Segment {
@@ -89,8 +90,28 @@ impl Segment {
     #[inline(always)]
     pub fn in_memory(&self, position: u32) -> Option<(&[u8], u32)> {
         let (format, (page, index)) = (&self.format, self.format.place(position));
-        let offset = page as usize * format.page_bytes() + index as usize * format.stride();
-        Some((&self.memory.as_ref()?.padded()[offset..], format.page_entries - index))
+        let bytes = &self.memory.as_ref()?.padded()[format.offset(page, index)..];
+        Some((bytes, format.page_entries - index))
+    }
+
+    /// The times that its entries may have.
+    pub fn times(&self) -> Range<Time> {
+        self.format.first..self.format.last.saturating_add(1)
+    }
+
+    /// About the size of its entries with some of its times, if they are spread evenly.
+    pub fn bytes_within(&self, times: &Range<Time>) -> u64 {
+        let all =
+            self.memory.as_ref().map_or(self.stored.entry.bytes, |it| it.bytes().len() as u64);
+        let span = |times: &Range<Time>| u128::from(times.end.abs_diff(times.start));
+        (u128::from(all) * span(times) / span(&self.times()).max(1)) as u64
+    }
+
+    /// The segment whose `memory` has just its entries with some of its times.
+    pub(super) fn trimmed(&self, times: &Range<Time>, memory: Arc<Loaded>) -> Self {
+        let mut trimmed = Self { memory: Some(memory), ..self.clone() };
+        (trimmed.format.first, trimmed.format.last) = (times.start, times.end - 1);
+        trimmed
     }
 
     /// The cut of the `node`th of its shelf's `nodes`. The first call makes room for all of them.
@@ -127,14 +148,13 @@ impl Stored {
         Loaded::read(&self.dir, Some(&self.entry)).map(Arc::new)
     }
 
+    pub fn path(&self) -> PathBuf {
+        self.dir.join(&self.entry.name)
+    }
+
     /// Checks a page that has come from the disk.
     pub fn check(&self, page: &[u8], number: u32) -> Result<(), Damage> {
-        let damage = || {
-            Damage::new(
-                &self.dir.join(&self.entry.name),
-                format!("page {number} fails its checksum"),
-            )
-        };
+        let damage = || Damage::new(&self.path(), format!("page {number} fails its checksum"));
         is_intact(page, self.entry.salt, number).then_some(()).ok_or_else(damage)
     }
 
@@ -149,30 +169,62 @@ impl Stored {
     }
 }
 
-/// Reads all of a segment's entries from the disk, in order.
+/// Reads all of a segment's entries, in order.
 pub(crate) struct Scan<'a> {
     segment: &'a Segment,
+    /// Whether it may use the segment's memory, in place of the disk.
+    is_checked: bool,
     position: u32,
+    /// The pages that it last read, and the number of the first.
     pages: Vec<u8>,
+    first: Option<u32>,
 }
 
 impl<'a> Scan<'a> {
+    /// It reads the disk.
     pub fn new(segment: &'a Segment) -> Self {
-        Self { segment, position: 0, pages: Vec::new() }
+        Self { segment, is_checked: false, position: 0, pages: Vec::new(), first: None }
+    }
+
+    /// It reads the segment's memory if there is any, once that has been found intact.
+    pub fn checked(segment: &'a Segment) -> Result<Self, Damage> {
+        match segment.memory.as_ref().is_none_or(|it| it.is_intact()) {
+            true => Ok(Self { is_checked: true, ..Self::new(segment) }),
+            false => {
+                Err(Damage::new(&segment.stored.path(), "it has changed in this machine's memory"))
+            }
+        }
     }
 
     /// The next entry, which must exist.
     pub fn next(&mut self) -> Result<Edge<'_>, Damage> {
-        let Segment { format, stored, .. } = self.segment;
-        let ((page, index), size) = (format.place(self.position), format.page_bytes());
-        let within = page as usize % SCAN_PAGES * size + index as usize * format.stride();
-        if within == 0 {
-            let offset = u64::from(page) * size as u64;
-            self.pages.resize((SCAN_PAGES * size).min((stored.entry.bytes - offset) as usize), 0);
-            stored.file.read_at(&mut self.pages, offset)?;
-            self.pages.chunks(size).zip(page..).try_for_each(|(it, at)| stored.check(it, at))?;
-        }
+        let (format, position) = (&self.segment.format, self.position);
         self.position += 1;
-        Ok(format.edge(&self.pages[within..]))
+        Ok(format.edge(self.entries_from(position)?.0))
+    }
+
+    /// As [`Segment::in_memory`], wherever the segment is.
+    #[inline]
+    pub fn entries_from(&mut self, position: u32) -> Result<(&[u8], u32), Damage> {
+        let segment @ Segment { format, stored, .. } = self.segment;
+        if let Some(found) = self.is_checked.then(|| segment.in_memory(position)).flatten() {
+            return Ok(found);
+        }
+        let ((page, index), size) = (format.place(position), format.page_bytes());
+        let first = page - page % SCAN_PAGES as u32;
+        if self.first != Some(first) {
+            let offset = u64::from(first) * size as u64;
+            self.pages.resize((SCAN_PAGES * size).min((stored.entry.bytes - offset) as usize), 0);
+            match self.is_checked {
+                // What is to stay in memory should not be in the kernel's cache too.
+                true => {
+                    scattered::read(vec![(&stored.file, offset, &mut self.pages[..])], true, 1)?
+                }
+                false => stored.file.read_at(&mut self.pages, offset)?,
+            }
+            self.pages.chunks(size).zip(first..).try_for_each(|(it, at)| stored.check(it, at))?;
+            self.first = Some(first);
+        }
+        Ok((&self.pages[format.offset(page - first, index)..], format.page_entries - index))
     }
 }

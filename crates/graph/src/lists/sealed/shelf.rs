@@ -31,6 +31,34 @@ pub(crate) struct Shelf {
     /// The first time of each segment.
     firsts: Vec<Time>,
     pub first_slot: u32,
+    pub excerpts: Vec<Excerpt>,
+}
+
+/// A copy in memory of all of a shelf's sealed entries with some times. [`excerpt`](super::excerpt) makes it.
+#[derive(Clone)]
+pub(crate) struct Excerpt {
+    pub times: Range<Time>,
+    pub shelf: Arc<Shelf>,
+}
+
+impl Excerpt {
+    /// What is left of it for a `new` shelf, which has taken the place of the `old` one.
+    pub fn carried(&self, old: &Shelf, new: &Shelf) -> Option<Self> {
+        let mut times = self.times.clone();
+        if new.layout.through != old.layout.through {
+            times.end = times.end.min(old.layout.through);
+        }
+        // Segments leave at the start of a shelf, and are joined at its end.
+        let mut is_start = true;
+        for segment in &self.shelf.segments {
+            match new.segments.iter().any(|it| it.stored.id == segment.stored.id) {
+                true => is_start = false,
+                false if is_start => times.start = times.start.max(segment.times().end),
+                false => times.end = times.end.min(segment.format.first),
+            }
+        }
+        (!times.is_empty()).then(|| Self { times, shelf: self.shelf.clone() })
+    }
 }
 
 impl Shelf {
@@ -56,6 +84,7 @@ impl Shelf {
             firsts: layout.segments.iter().map(|it| it.first).collect(),
             first_slot: slots_of(layout.number, u32::MAX).start,
             layout,
+            excerpts: Vec::new(),
         };
         let path = dir.join(shelf.layout.files.of(Kind::Runs));
         match shelf.is_sound() {
@@ -75,6 +104,36 @@ impl Shelf {
                 .iter()
                 .zip(&starts[width..])
                 .fold(true, |all, it| all & (number(it.0) <= number(it.1)))
+    }
+
+    /// The same lists with other segments, which have this index.
+    pub(super) fn with_segments(&self, segments: Vec<Segment>, index: Loaded) -> Self {
+        Self {
+            layout: ShelfLayout { segments: Vec::new(), ..self.layout },
+            firsts: segments.iter().map(|it| it.format.first).collect(),
+            segments,
+            index: Arc::new(index),
+            first_slot: self.first_slot,
+            excerpts: Vec::new(),
+        }
+    }
+
+    pub fn with_excerpts(&self, excerpts: Vec<Excerpt>) -> Self {
+        Self { excerpts, ..self.clone() }
+    }
+
+    /// Where a read from `since` to `until` should look: in an excerpt that has those times, or else here. An
+    /// entry's position in a segment differs between the two.
+    #[inline(always)]
+    pub fn as_of(&self, since: Time, until: Time) -> &Self {
+        let has = |it: &&Excerpt| it.times.start <= since.min(until) && until < it.times.end;
+        self.excerpts.iter().find(has).map_or(self, |it| &it.shelf)
+    }
+
+    /// Where the run of its `node`th list begins in a segment. Past the last list, that is the segment's end.
+    pub(super) fn start(&self, node: u32, segment: usize) -> u32 {
+        let row = node.min(self.layout.nodes) as usize * self.segments.len();
+        u32::from_le_bytes(self.index.numbers()[row + segment])
     }
 
     /// The segments that may have entries from `since` to `until`.
@@ -102,10 +161,20 @@ impl Shelf {
             let same = other.segments.iter().find(|it| it.stored.id == segment.stored.id);
             same.inspect(|it| segment.memory.clone_from(&it.memory));
         }
+        self.excerpts = other.excerpts.iter().filter_map(|it| it.carried(other, self)).collect();
     }
 
     /// All that it has in memory.
     pub fn in_memory(&self) -> impl Iterator<Item = &Arc<Loaded>> {
+        self.own_memory().chain(self.in_excerpts())
+    }
+
+    /// The part of that which its excerpts have. They may share some with each other, and with its segments.
+    pub fn in_excerpts(&self) -> impl Iterator<Item = &Arc<Loaded>> {
+        self.excerpts.iter().flat_map(|it| it.shelf.own_memory())
+    }
+
+    fn own_memory(&self) -> impl Iterator<Item = &Arc<Loaded>> {
         self.segments.iter().flat_map(|it| &it.memory).chain([&self.index])
     }
 }
@@ -161,6 +230,7 @@ impl Shelves {
         self.with(self.iter().map(|shelf| {
             let mut shelf = Shelf::clone(shelf);
             shelf.segments.iter_mut().for_each(|it| it.memory = None);
+            shelf.excerpts.clear();
             shelf
         }))
     }

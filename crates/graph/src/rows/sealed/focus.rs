@@ -1,93 +1,127 @@
-//! Finds the times that most reads are as of, when not all sealed rows fit in memory.
+//! Which sealed rows the [announced](crate::outlooks) slices of time need, when not all fit in memory.
 //!
-//! A loader with `time_slice` reads one slice after another. The *focus* is the steps that it is reading, and as
-//! many again after them. If all the rows that are valid in those fit, they are loaded ahead and not evicted.
-//! Readers need not announce anything.
+//! A node is *followed* by a cursor if one of its versions in the cursor's present slices is in memory and has been
+//! read. The *focus* is all the versions that such nodes have in the present slices and the next. So the first read of
+//! a node takes the disk, and from then on its new rows are loaded ahead of the cursor, day after day. A node that
+//! nobody reads is never loaded, however many rows it has.
 
-use std::ops::RangeInclusive;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::ops::Range;
 
-use super::step::SealedStep;
 use super::steps::Sealed;
 use crate::Time;
+use crate::outlooks::{Announced, merged, overlap};
 
-/// Fewer samples of reads than this say nothing.
-const LEAST_READS: u64 = 16;
 /// This many slots are sampled to estimate how many rows a focus has.
-const SAMPLES: u32 = 2048;
+const SAMPLES: u32 = 4096;
 
-/// The reads whose searches begin at the steps with these ends.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(in crate::rows) struct Focus(Vec<Cursor>);
+
+/// All the announced cursors whose present times touch.
 #[derive(Clone, PartialEq, Eq)]
-pub(in crate::rows) struct Focus(RangeInclusive<Time>);
+struct Cursor {
+    now: Range<Time>,
+    next: Vec<Range<Time>>,
+}
 
-impl Focus {
-    /// What follows the `last` focus, given the reads since. It has no more than `room` rows of these `slots`.
-    /// It comes with the room that it should have, which is none if the reads are scattered.
-    pub fn next(last: Option<Self>, sealed: &Sealed, slots: u32, room: u32) -> (Option<Self>, u64) {
-        let take = |step: &Arc<SealedStep>| {
-            let reads = step.reads.load(Relaxed);
-            step.reads.store(reads / 2, Relaxed);
-            u64::from(reads)
-        };
-        let fits = |focus: &Self| focus.rows(sealed, slots) <= room.into();
-        let Some((first, width)) = busiest(&Vec::from_iter(sealed.steps.iter().map(take))) else {
-            let wanted = last.as_ref().map_or(0, |last| last.rows(sealed, slots));
-            return (last.filter(fits), wanted);
-        };
-        let of_width = |width: usize| {
-            Self(sealed.end(first)..=sealed.end((first + width - 1).min(sealed.len() - 1)))
-        };
-        let wanted =
-            if 4 * width <= sealed.len() { of_width(2 * width).rows(sealed, slots) } else { 0 };
-        ([2 * width, width + 1, width].into_iter().map(of_width).find(fits), wanted)
-    }
+/// A version that is in the focus.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::rows) struct Followed {
+    pub step: usize,
+    pub key: u32,
+    /// Whether only the next slices have it.
+    pub is_ahead: bool,
+    pub slot: u32,
+    /// The heat of the version by which it is followed.
+    pub heat: u8,
+}
 
-    /// Whether it has all the rows of another.
-    pub fn covers(&self, other: &Self) -> bool {
-        self.0.contains(other.0.start()) && self.0.contains(other.0.end())
-    }
-
-    /// The step and the key of each of its versions of a slot.
-    pub fn versions_of(&self, sealed: &Sealed, slot: u32) -> impl Iterator<Item = (usize, u32)> {
-        let mut is_done = false;
-        sealed.versions_after(slot, sealed.start_of(*self.0.start())).take_while(
-            move |&(step, key)| {
-                !std::mem::replace(&mut is_done, sealed.steps[step].end_of(key) >= *self.0.end())
-            },
-        )
-    }
-
-    /// Whether it has the version with this key in a step.
-    pub fn has(&self, sealed: &Sealed, step: usize, key: u32) -> bool {
-        let start = || sealed.start(sealed.steps[step].slot_of(key), step, key);
-        sealed.end(step) >= *self.0.start()
-            && (sealed.end(step) <= *self.0.end() || start().is_none_or(|it| it < *self.0.end()))
-    }
-
-    /// All the versions of its steps, and an estimate of those that begin before its end and end later.
-    fn rows(&self, sealed: &Sealed, slots: u32) -> u64 {
-        let own = sealed.steps.iter().filter(|step| self.0.contains(&step.listed.end));
-        let stride = slots.div_ceil(SAMPLES).max(1);
-        let later = (0..slots).step_by(stride as usize).filter(|&slot| {
-            let next = sealed.versions_after(slot, *self.0.end()).next();
-            next.is_some_and(|(step, key)| self.has(sealed, step, key))
-        });
-        own.map(|step| u64::from(step.versions())).sum::<u64>()
-            + later.count() as u64 * u64::from(stride)
+impl Followed {
+    pub fn is_missing(&self, sealed: &Sealed) -> bool {
+        sealed.tables[self.step].heat(self.key).is_none()
     }
 }
 
-/// The start and the length of the shortest run that has seven eighths of the reads.
-fn busiest(reads: &[u64]) -> Option<(usize, usize)> {
-    let all = Some(reads.iter().sum::<u64>()).filter(|&all| all >= LEAST_READS)?;
-    let (wanted, mut first, mut within) = (all - all / 8, 0, 0);
-    let runs = reads.iter().enumerate().filter_map(|(last, count)| {
-        within += count;
-        while within - reads[first] >= wanted {
-            (within, first) = (within - reads[first], first + 1);
+/// About how many rows a focus has.
+#[derive(Clone, Copy, Default)]
+pub(in crate::rows) struct Extent {
+    pub now: u64,
+    pub ahead: u64,
+    /// How many of both are not in memory.
+    pub missing: u64,
+}
+
+impl Focus {
+    pub fn of(announced: &[Announced]) -> Self {
+        let cursors = || announced.iter().map(|it| &it.cursor);
+        let with_next = |now: Range<Time>| {
+            let own = cursors().filter(|it| now.contains(&it.now.start));
+            Cursor { next: merged(own.map(|it| it.next.clone())), now }
+        };
+        Self(merged(cursors().map(|it| it.now.clone())).into_iter().map(with_next).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Appends a slot's versions that it has, each once.
+    pub fn versions_of(&self, sealed: &Sealed, slot: u32, found: &mut Vec<Followed>) {
+        let first = found.len();
+        for Cursor { now, next } in &self.0 {
+            let heats =
+                within(sealed, slot, now).filter_map(|(it, key)| sealed.tables[it].heat(key));
+            let Some(heat @ 1..) = heats.max() else { continue };
+            for (times, is_ahead) in next.iter().map(|it| (it, true)).chain([(now, false)]) {
+                for (step, key) in within(sealed, slot, times) {
+                    match found[first..].iter_mut().find(|it| (it.step, it.key) == (step, key)) {
+                        Some(same) => same.is_ahead &= is_ahead,
+                        None => found.push(Followed { step, key, is_ahead, slot, heat }),
+                    }
+                }
+            }
         }
-        (within >= wanted).then_some((first, last + 1 - first))
-    });
-    runs.min_by_key(|run| run.1)
+    }
+
+    /// Whether the version with this key in a step holds at any of its times, followed or not.
+    pub fn has(&self, sealed: &Sealed, step: usize, key: u32) -> bool {
+        let end = sealed.steps[step].end_of(key);
+        // Of the ranges that begin before the version ends, the one that ends last has it, if any has.
+        let last = self.times().filter(|it| it.start < end).map(|it| it.end).max();
+        let start = || sealed.start(sealed.steps[step].slot_of(key), step, key);
+        last.is_some_and(|last| end <= last || start().is_none_or(|start| start < last))
+    }
+
+    /// Whether it has any of the times for which a search begins at a step.
+    pub fn reaches(&self, sealed: &Sealed, step: usize) -> bool {
+        let own = sealed.start_of(sealed.end(step))..sealed.end(step);
+        self.times().any(|it| !overlap(it, &own).is_empty())
+    }
+
+    pub fn extent(&self, sealed: &Sealed) -> Extent {
+        let (stride, mut found) = (sealed.slots().div_ceil(SAMPLES).max(1), Vec::new());
+        for slot in (0..sealed.slots()).step_by(stride as usize) {
+            self.versions_of(sealed, slot, &mut found);
+        }
+        let count = |test: &dyn Fn(&Followed) -> bool| {
+            found.iter().filter(|it| test(it)).count() as u64 * u64::from(stride)
+        };
+        Extent {
+            now: count(&|it| !it.is_ahead),
+            ahead: count(&|it| it.is_ahead),
+            missing: count(&|it| it.is_missing(sealed)),
+        }
+    }
+
+    fn times(&self) -> impl Iterator<Item = &Range<Time>> {
+        self.0.iter().flat_map(|it| it.next.iter().chain([&it.now]))
+    }
+}
+
+/// The step and the key of each of a slot's sealed versions that hold at some of these `times`.
+fn within(sealed: &Sealed, slot: u32, times: &Range<Time>) -> impl Iterator<Item = (usize, u32)> {
+    let (mut is_done, end) = (false, times.end);
+    sealed.versions_after(slot, times.start).take_while(move |&(step, key)| {
+        !std::mem::replace(&mut is_done, sealed.steps[step].end_of(key) >= end)
+    })
 }

@@ -6,25 +6,24 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 
-use super::focus::Focus;
+use super::focus::{Extent, Focus};
 use super::steps::Sealed;
 use crate::Time;
+use crate::outlooks::FADING;
 use crate::rows::arena::Arena;
 use crate::rows::version::Location;
-
-/// The demand fades to this share each time, so it halves in about ten seconds.
-const FADING: f64 = 31.0 / 32.0;
 
 pub(in crate::rows) struct Past {
     pub arena: Arena,
     /// Whether not all the sealed rows fit.
     is_short: AtomicBool,
-    /// How many sealed rows have been read since the last eviction, and the bits of a float that adds up the
+    /// How many sealed rows have been read since the last tick, and the bits of a float that adds up the
     /// earlier counts as they fade.
     reads: AtomicU64,
     demand: AtomicU64,
-    /// The capacity with which the whole focus would fit.
-    pub focus_rows: AtomicU64,
+    /// How many have come from the disk since then.
+    pub missed: AtomicU64,
+    needs: Mutex<Needs>,
     /// Only its holder may change the sealed steps or their tables. It is taken before the ledger's lock.
     pub work: Mutex<Work>,
 }
@@ -33,19 +32,50 @@ pub(in crate::rows) struct Past {
 pub(in crate::rows) struct Work {
     /// The end of each step that has not been loaded yet, and the first location to load. The last goes first.
     pub cold: Vec<(Time, Location)>,
-    pub focus: Option<Focus>,
+    pub focus: Focus,
+    pub extent: Extent,
     /// The slot at which loading the focus goes on, round all slots, and how many are left.
     pub ahead: (u32, u32),
-    /// Whether some rows of the focus have found no frame or lost it, so that it must be loaded again.
-    pub has_gaps: bool,
+    /// Whether that has run out of frames since the last tick.
+    pub is_waiting: bool,
+    /// How many rows reads have fetched since it last began.
+    pub missed: u64,
+    /// How many rows have lately been read as of times outside the focus.
+    pub others: f64,
     /// The step and the turn at which eviction goes on.
     pub hand: (usize, usize),
+    /// How far it must go on until it has seen every row since the focus last moved.
+    pub unswept: usize,
+    /// Which share of the rows was last cooled.
+    pub cooling: usize,
+}
+
+impl Work {
+    pub fn is_loading_ahead(&self) -> bool {
+        self.ahead.1 > 0 && !self.is_waiting
+    }
+}
+
+/// The frames that the present slices could use, the next ones, and the reads that were not announced.
+#[derive(Clone, Copy, Default)]
+pub(in crate::rows) struct Needs {
+    pub now: u64,
+    pub ahead: u64,
+    pub others: u64,
 }
 
 impl Past {
     pub fn new(row_bytes: usize) -> Self {
-        let (is_short, reads, demand, focus_rows, work) = Default::default();
-        Self { arena: Arena::new(row_bytes), is_short, reads, demand, focus_rows, work }
+        let (is_short, reads, demand, missed, needs, work) = Default::default();
+        Self { arena: Arena::new(row_bytes), is_short, reads, demand, missed, needs, work }
+    }
+
+    pub fn needs(&self) -> Needs {
+        *self.needs.lock()
+    }
+
+    pub fn set_needs(&self, needs: Needs) {
+        *self.needs.lock() = needs;
     }
 
     /// Notes that this many sealed rows are being read, one of them as of this time.
@@ -61,10 +91,11 @@ impl Past {
         f64::from_bits(self.demand.load(Relaxed))
     }
 
-    /// Call it about twice a second.
-    pub fn fade(&self) {
-        let demand = FADING * self.demand() + self.reads.swap(0, Relaxed) as f64;
-        self.demand.store(demand.to_bits(), Relaxed);
+    /// Call it about twice a second. Returns how many rows have been read since the last call.
+    pub fn fade(&self) -> u64 {
+        let reads = self.reads.swap(0, Relaxed);
+        self.demand.store((FADING * self.demand() + reads as f64).to_bits(), Relaxed);
+        reads
     }
 
     pub fn set_short(&self, is_short: bool) {

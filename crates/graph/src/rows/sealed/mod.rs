@@ -18,7 +18,7 @@
 //! | `table` | which of one step's rows are in memory |
 //! | `memory` | the frames of those rows, and how much they are read |
 //! | `backlog` | how many versions wait to be sealed, and when that is worth doing |
-//! | `focus` | which times are being read, and so which rows to load ahead |
+//! | `focus` | which rows the announced slices of time need |
 
 mod backlog;
 mod bitmap;
@@ -30,8 +30,8 @@ mod steps;
 mod table;
 
 pub(super) use backlog::{Backlog, is_worth_sealing, least_span};
-pub(super) use focus::Focus;
-pub(super) use memory::{Past, Work};
+pub(super) use focus::{Extent, Focus, Followed};
+pub(super) use memory::{Needs, Past, Work};
 pub(super) use span::Span;
 pub(super) use step::{Listing, NewSteps, SealedStep, StepWriter};
 pub(super) use steps::Sealed;

@@ -125,6 +125,11 @@ impl Sealed {
         self.tables.iter().map(|table| table.bytes()).sum()
     }
 
+    /// No slot from this one on has a sealed version.
+    pub fn slots(&self) -> u32 {
+        self.planes.iter().map(|plane| plane.slots.load(Relaxed)).max().unwrap_or(0) as u32
+    }
+
     pub fn versions(&self) -> u64 {
         self.steps.iter().map(|step| u64::from(step.versions())).sum()
     }

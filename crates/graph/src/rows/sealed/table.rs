@@ -80,9 +80,18 @@ impl FrameTable {
         frame_of(entry)
     }
 
+    /// The heat of a key's row, if it has that.
+    pub fn heat(&self, key: u32) -> Option<u8> {
+        self.find(key).map(|(_, entry)| ((entry & HOTTEST) / HEAT) as u8)
+    }
+
     /// Adds a row that it lacks, and has [room](FrameTable::room) for.
-    pub fn insert(&self, key: u32, frame: Frame) {
-        self.add(u64::from(key) << 32 | u64::from(frame.number()));
+    pub fn insert(&self, key: u32, frame: Frame, heat: u8) {
+        self.add(
+            u64::from(key) << 32
+                | (u64::from(heat) * HEAT).min(HOTTEST)
+                | u64::from(frame.number()),
+        );
     }
 
     pub fn remove(&self, key: u32) -> Option<Frame> {
@@ -193,7 +202,7 @@ mod tests {
             if table.count() == table.room() {
                 table = table.resized(table.count() + 1);
             }
-            table.insert(key, frame);
+            table.insert(key, frame, (at % 4) as u8);
             map.insert(key, frame);
         }
         assert_eq!(BTreeMap::from_iter(table.rows(0..usize::MAX)), map);

@@ -1,0 +1,81 @@
+//! Chooses the [excerpts](super::excerpt) for the slices of time that have been announced.
+//!
+//! Memory goes first to each cursor's present slices with their window, then to the next slices, and last to the rest
+//! of the segments in which those lie, which would otherwise be read again each day. It goes shelf by shelf, so a
+//! slice that needs a tenth more than there is reads only some of its lists from the disk. A shelf gets nothing unless
+//! the cursor really reads it here.
+
+use std::ops::Range;
+
+use super::excerpt::parts;
+use super::residency::is_worth_loading;
+use super::shelf::{Excerpt, Shelf};
+use crate::Time;
+use crate::outlooks::{Announced, merged, overlap};
+
+/// What one shelf should have in memory.
+#[derive(Clone, Default)]
+pub(crate) struct Choice {
+    /// The times that reads need.
+    pub needed: Vec<Range<Time>>,
+    /// Those of its excerpts, which take in the needed ones.
+    pub excerpts: Vec<Range<Time>>,
+    bytes: u64,
+}
+
+/// The sealed times that a cursor's draws need now, and next. Without a window there is no end to those.
+pub(crate) fn times_of(shelf: &Shelf, announced: &Announced) -> [Range<Time>; 2] {
+    let sealed =
+        shelf.segments.first().map_or(Time::MAX, |it| it.format.first)..shelf.layout.through;
+    [&announced.cursor.now, &announced.cursor.next].map(|times| match announced.window {
+        Some(window @ 0..) if !times.is_empty() => {
+            let times = times.start.saturating_sub(window)..times.end;
+            // A read may begin before the first segment or end after the last, and needs nothing sealed there.
+            if overlap(&times, &sealed).is_empty() { 0..0 } else { times }
+        }
+        _ => 0..0,
+    })
+}
+
+/// Divides `limit` bytes among some shelves, each of which comes with its relation's cursors. It also returns what has
+/// been spent after each of the three rounds.
+pub(crate) fn choose(shelves: &[(&Shelf, &[Announced])], limit: u64) -> (Vec<Choice>, [u64; 3]) {
+    let (mut choices, mut taken) = (vec![Choice::default(); shelves.len()], 0);
+    let mut admit = |choice: &mut Choice, shelf: &Shelf, times: Range<Time>, limit: u64| {
+        let excerpts = merged(choice.excerpts.iter().cloned().chain([times]));
+        let bytes: u64 = excerpts.iter().map(|it| Excerpt::bytes_of(shelf, it)[0]).sum();
+        let all = taken - choice.bytes + bytes;
+        if all <= limit {
+            (taken, choice.bytes, choice.excerpts) = (all, bytes, excerpts);
+        }
+        all <= limit
+    };
+    let total = |choices: &[Choice]| choices.iter().map(|it| it.bytes).sum();
+    let mut wanted = Vec::new();
+    for (at, (shelf, cursors)) in shelves.iter().enumerate() {
+        for (rank, cursor) in cursors.iter().enumerate() {
+            let times = times_of(shelf, cursor);
+            if is_worth_loading(shelf, cursor.share, Excerpt::bytes_of(shelf, &times[0])[0]) {
+                wanted.push((cursor.is_stale, rank, at, times));
+            }
+        }
+    }
+    wanted.sort_by_key(|it| (it.0, it.1, it.2));
+    let mut spent = [0; 3];
+    for round in 0..2 {
+        wanted.retain(|(.., at, times)| {
+            admit(&mut choices[*at], shelves[*at].0, times[round].clone(), limit)
+        });
+        spent[round] = total(&choices);
+    }
+    for (choice, (shelf, _)) in choices.iter_mut().zip(shelves) {
+        choice.needed = choice.excerpts.clone();
+        for times in choice.needed.clone() {
+            let whole = parts(shelf, &times).map(|(at, _)| shelf.segments[at].times());
+            // This leaves a margin, so that a passing fall in the limit takes nothing.
+            whole.for_each(|it| _ = admit(choice, shelf, it, limit - limit / 8));
+        }
+    }
+    spent[2] = total(&choices);
+    (choices, spent)
+}
