@@ -59,6 +59,7 @@ mod rules;
 mod scan;
 mod snapshot;
 mod source;
+mod thrift;
 mod typed;
 mod usual_rows;
 mod write;

@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod bookmarks;
+pub mod columns;
 mod dial;
 pub mod edge_data;
 mod error;

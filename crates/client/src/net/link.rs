@@ -71,6 +71,8 @@ pub struct Link {
     /// Where the last request starts in `outbox`, until all of it has been sent.
     request_start: Option<usize>,
     opened: Instant,
+    /// What the last report on this connection said. The server may be of another release by the next connection.
+    pub takes_tables: bool,
     is_first: bool,
     pub inbox: Inbox,
 }
@@ -125,6 +127,7 @@ impl Link {
             sent: 0,
             request_start: None,
             opened: Instant::now(),
+            takes_tables: false,
             is_first: false,
             inbox: Inbox::new(MAX_FRAME_BYTES),
         }
