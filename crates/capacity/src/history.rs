@@ -3,9 +3,9 @@
 use serde::Serialize;
 use shoal_graph::{History as RowHistory, ListHistory};
 
-use crate::memory::{SPARE, node_bytes};
+use crate::memory::{SPARE, node_bytes, string_bytes};
 use crate::speed::USABLE;
-use crate::{Batch, Estimate, Scenario};
+use crate::{Batch, Estimate, Load, Scenario};
 
 const DAY_S: f64 = 86_400.0;
 /// The days that are modelled for a graph without a window.
@@ -14,6 +14,8 @@ const DAYS_WITHOUT_WINDOW: f64 = 180.0;
 const BUSY: (f64, f64) = (0.02, 0.4);
 /// What parity and checksums add to a file.
 const COMPANIONS: f64 = 1.025;
+/// A server asks for this much more memory than its slices take, for them to grow and to be replaced.
+const SLICE_ROOM: f64 = 7.0 / 6.0;
 /// For each node of a batch whose seeds have shuffled times, the distinct rows and the distinct pages of lists.
 const ROWS_A_NODE: f64 = 1.0;
 const PAGES_A_NODE: f64 = 0.8;
@@ -31,6 +33,8 @@ pub struct Past {
     pub step_s: f64,
     /// How far back from its own time a seed looks, if not to the start of the history.
     pub time_window_days: Option<f64>,
+    /// How many slices of a day are read at once, over all jobs.
+    pub time_cursors: u32,
     /// The small random reads a second that one server's disks can do.
     pub disk_reads_per_s: f64,
 }
@@ -42,14 +46,20 @@ pub struct History {
     pub versions_per_day: f64,
     /// The days for which the figures below hold: the window, or else 180.
     pub days: f64,
+    /// The nodes that the graph has by then.
+    pub nodes: f64,
     /// The files of the rows.
     pub row_disk_bytes: f64,
     /// The files of the lists.
     pub list_disk_bytes: f64,
-    /// The memory for the nodes, the newest rows, the indexes and the reserve, with none for the history itself.
+    /// The memory for the nodes, the indexes and the reserve, with none for rows or for the history itself.
     pub least_memory_bytes: f64,
     /// The further memory with which `time_slice` needs no random reads.
     pub slice_bytes: f64,
+    /// The further memory with which reads of the newest graph find the rows of all active nodes, on every replica.
+    pub newest_row_bytes: f64,
+    /// The memory with which all the history is in memory once, so that seeds can simply be shuffled.
+    pub all_memory_bytes: f64,
     /// The reads for a batch whose seeds have shuffled times.
     pub shuffled_reads: f64,
     /// The batches a second of that kind.
@@ -62,7 +72,11 @@ impl History {
         let Scenario { graph, load, server_memory_bytes, .. } = *scenario;
         let (days, servers) =
             (graph.window_days.unwrap_or(DAYS_WITHOUT_WINDOW), f64::from(scenario.servers.count));
-        let (changed, nodes) = (past.share_changed(graph.nodes), graph.nodes / servers);
+        let changed = past.share_changed(graph.nodes, past.step_s);
+        let [imported, written] =
+            [graph.nodes, load.nodes_per_s * DAY_S * days].map(|it| it / servers);
+        let (nodes, of_all) =
+            (imported + written, |each: [f64; 2]| imported * each[0] + written * each[1]);
         let per_s =
             if past.step_s >= 1.0 { changed * graph.nodes / past.step_s } else { past.rows_per_s };
 
@@ -77,39 +91,55 @@ impl History {
         let lists = ListHistory {
             lists: (nodes * graph.lists) as u32,
             entries: (2.0 * graph.edges.max(load.edges_per_s * DAY_S * days) / servers) as u64,
-            neighbors: graph.nodes as u64,
+            neighbors: (nodes * servers) as u64,
             span: (days * DAY_S * 1e3) as u64,
             data_bytes: graph.edge_data_bytes as usize - size_of::<i64>(),
         };
         let shares = (SPARE * scenario.share_held()).min(1.0) * servers;
         let machine =
             shoal_memory::Memory { total_bytes: server_memory_bytes as u64, available_bytes: None };
-        let newest_bytes = nodes * (node_bytes(&graph) + graph.row_bytes);
+        let node_bytes = of_all(node_bytes(&graph));
         let least_memory_bytes = machine.row_reserve_bytes() as f64
-            + shares * (newest_bytes + (rows.index_bytes() + lists.resting_bytes()) as f64);
+            + shares * (node_bytes + (rows.index_bytes() + lists.resting_bytes()) as f64);
+        let on_disk = node_bytes
+            + nodes * graph.row_bytes
+            + if graph.drop_idle { of_all(string_bytes(&graph)) } else { 0.0 };
 
-        // A slice needs the segments that its times begin and end in, and the next.
-        let looked_at =
-            past.time_window_days.unwrap_or(days) / days + 2.0 / lists.segments() as f64;
-        let slice_bytes = nodes * (1.0 + changed) * rows.cached_row_bytes() as f64
-            + looked_at.min(1.0) * lists.loaded_bytes() as f64;
+        // Only rows that are read take memory. The imported nodes are taken to be read all the time, and a written
+        // one while it is within a seed's window. Each cursor needs its window, its own day and the next.
+        let (cursors, looked_at) =
+            (f64::from(past.time_cursors), past.time_window_days.unwrap_or(days) + 2.0);
+        let recent = written * (looked_at / days).min(1.0);
+        let in_between = past.share_changed(graph.nodes, days * DAY_S / cursors);
+        let versions =
+            1.0 + (cursors - 1.0) * in_between + cursors * past.share_changed(graph.nodes, DAY_S);
+        let slice_rows = imported * versions + written.min(cursors * recent);
+        let slice_lists = (cursors * looked_at / days).min(1.0) * lists.loaded_bytes() as f64;
+        let slice_bytes = SLICE_ROOM * slice_rows * rows.cached_row_bytes() as f64 + slice_lists;
 
-        let all_bytes = (rows.versions * rows.cached_row_bytes() + lists.loaded_bytes()) as f64;
+        let all_rows = (rows.versions + nodes as u64) * rows.cached_row_bytes();
+        let all_bytes = (all_rows + lists.loaded_bytes()) as f64;
         let free_bytes = server_memory_bytes - estimate.memory.trainers_bytes - least_memory_bytes;
         let hits = (free_bytes / all_bytes).clamp(0.0, 1.0);
         let sampled = load.batch_nodes.unwrap_or(Batch::MOST_NODES);
         let misses = sampled * (ROWS_A_NODE + PAGES_A_NODE) * (1.0 - hits);
         let reads = misses / (1.0 + misses * NEAR_BYTES / (servers * all_bytes));
         let reads_per_s = past.disk_reads_per_s.min(scenario.servers.cores / DISK_READ_S);
+        // Seeds with shuffled times share no version of a row, so a trainer's cache finds nothing.
+        let uncached = Scenario { load: Load { cache_hits: Some(0.0), ..load }, ..*scenario };
         Self {
             versions_per_day: per_s * DAY_S,
             days,
-            row_disk_bytes: shares * COMPANIONS * (newest_bytes + rows.disk_bytes() as f64),
+            nodes: nodes * servers,
+            row_disk_bytes: shares * COMPANIONS * (on_disk + rows.disk_bytes() as f64),
             list_disk_bytes: shares * COMPANIONS * lists.disk_bytes() as f64,
             least_memory_bytes,
-            slice_bytes,
+            slice_bytes: slice_bytes.min(all_bytes),
+            newest_row_bytes: shares * (imported + recent) * graph.row_bytes,
+            all_memory_bytes: least_memory_bytes + all_bytes,
             shuffled_reads: reads,
-            shuffled_batches_per_s: estimate
+            shuffled_batches_per_s: uncached
+                .estimate()
                 .speed
                 .batches_per_s
                 .min(USABLE * servers * reads_per_s / reads),
@@ -118,11 +148,11 @@ impl History {
 }
 
 impl Past {
-    /// The share of the nodes that get a new row in one step.
-    fn share_changed(self, all_nodes: f64) -> f64 {
+    /// The share of the nodes that get a new row in so many `seconds`.
+    fn share_changed(self, all_nodes: f64, seconds: f64) -> f64 {
         // A node's rate follows a gamma distribution, which fits a simulation of 1 hour to 30 days within 13%.
         let changed = |(nodes, rows): (f64, f64)| {
-            let each = rows * self.rows_per_s * self.step_s / (nodes * all_nodes);
+            let each = rows * self.rows_per_s * seconds / (nodes * all_nodes);
             nodes * (1.0 - (1.0 + each / 2.0).powi(-2))
         };
         changed(BUSY) + changed((1.0 - BUSY.0, 1.0 - BUSY.1))

@@ -7,8 +7,8 @@ use crate::{Batch, Graph, Scenario};
 
 /// What has been written and not yet compacted, as a share of the nodes and lists.
 const UNMERGED: f64 = 0.12;
-/// The number of nodes that writes create for each edge that they add.
-const NODES_AN_EDGE: f64 = 1.0 / 200.0;
+/// What the table of strings takes for an imported id and for a written one, besides the string.
+const STRING_BYTES: [f64; 2] = [95.0, 248.0];
 /// The factor by which a server needs more memory than its three replicas take. It needs room for a
 /// fourth, so that it can take over a replica from a dead server.
 pub(crate) const SPARE: f64 = 4.0 / 3.0;
@@ -88,7 +88,7 @@ impl Memory {
         let needed_bytes = SPARE * replicas_bytes;
 
         let edges_per_day = load.edges_per_s * DAY_S;
-        let new_nodes = SPARE * held_at(written_bytes, edges_per_day * NODES_AN_EDGE, 0.0);
+        let new_nodes = SPARE * held_at(written_bytes, load.nodes_per_s * DAY_S, 0.0);
         let written = new_nodes + SPARE * held(0.0, edges_per_day);
         let expiring = graph.window_days.map_or(0.0, |days| SPARE * held(0.0, graph.edges / days));
         let growth_bytes_per_day = written - expiring;
@@ -118,9 +118,15 @@ impl Memory {
     }
 }
 
-/// What an imported node takes, besides its row and its entries.
-pub(crate) fn node_bytes(graph: &Graph) -> f64 {
-    unit_bytes(graph)[0] * (1.0 + UNMERGED)
+/// What an imported node and a written one take, besides their rows and their entries.
+pub(crate) fn node_bytes(graph: &Graph) -> [f64; 2] {
+    let [imported, written, _] = unit_bytes(graph);
+    [imported, written].map(|it| it * (1.0 + UNMERGED))
+}
+
+/// What the string ids of an imported node and of a written one take on disk, or in memory if they are kept there.
+pub(crate) fn string_bytes(graph: &Graph) -> [f64; 2] {
+    STRING_BYTES.map(|table| graph.string_id_bytes.map_or(0.0, |own| own + table))
 }
 
 /// What one more imported node, written node and entry take, besides their rows and their edge data.
@@ -140,7 +146,9 @@ fn unit_bytes(graph: &Graph) -> [f64; 3] {
     let schema = Schema { timed, ..plain.clone() };
     let entry =
         |entries| Counts { imported_nodes: 1, entries, ..Counts::default() }.resting_bytes(&plain);
-    [more(&schema, 1, 0), more(&schema, 0, 1), (entry(4) - entry(3)) as f64]
+    // A graph that drops idle nodes keeps its strings on disk.
+    let [imported, written] = if drop_idle { [0.0; 2] } else { string_bytes(graph) };
+    [more(&schema, 1, 0) + imported, more(&schema, 0, 1) + written, (entry(4) - entry(3)) as f64]
 }
 
 /// The most bytes of lists and tables of nodes that fit in `free_bytes`. A server accepts writes only

@@ -43,6 +43,8 @@ pub struct Graph {
     /// Whether idle nodes are dropped. The model assumes that only nodes created by writes become idle,
     /// and that imported nodes stay.
     pub drop_idle: bool,
+    /// The mean length of a node's id, if the ids are strings.
+    pub string_id_bytes: Option<f64>,
 }
 
 /// Batches of 1,024 seeds with fanouts 15, 10 and 5, and writes that mix edges, new nodes and rows as
@@ -51,6 +53,8 @@ pub struct Graph {
 pub struct Load {
     /// New edges a second.
     pub edges_per_s: f64,
+    /// New nodes a second.
+    pub nodes_per_s: f64,
     /// The width of a row in the type that trainers ask for.
     pub row_bytes: f64,
     /// The size of the cache that a trainer reads, which is its own or shared by its host.

@@ -15,6 +15,8 @@ use self::types::Size;
 use crate::text::labelled;
 
 const GBIT_BYTES: f64 = 1e9 / 8.0;
+/// The benchmark's writes create a node for this many edges.
+const EDGES_A_NODE: f64 = 200.0;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,6 +56,9 @@ pub struct Args {
     /// Each edge has an id.
     #[arg(long)]
     edge_id: bool,
+    /// The nodes' ids are strings, of this many bytes on average.
+    #[arg(long, value_name = "BYTES", num_args = 0..=1, default_missing_value = "22", value_parser = positive)]
+    string_ids: Option<f64>,
     // JSON is for scripts, and no gain was measured. It is off because people read text more
     // easily. Turn it on when a program reads the output. It has no journal entry.
     /// Print the estimate as JSON.
@@ -83,12 +88,18 @@ pub struct Args {
     /// New edges a second.
     #[arg(long, default_value = "200000", value_parser = rate, help_heading = "Load")]
     edges_per_second: f64,
+    /// New nodes a second [default: one for every 200 new edges].
+    #[arg(long, value_parser = rate, help_heading = "Load")]
+    nodes_per_second: Option<f64>,
     /// New rows a second.
     #[arg(long, default_value = "20000", value_parser = rate, help_heading = "Load")]
     rows_per_second: f64,
     /// The loader's `time_window`, such as 30d [default: the whole history].
     #[arg(long, value_name = "TIME", help_heading = "Load")]
     time_window: Option<humantime::Duration>,
+    /// The loader's `time_cursors`, added up over the jobs that run at once.
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..), help_heading = "Load")]
+    time_cursors: u32,
     /// The number of nodes in a batch of your own graph [default: as in the generated payments graph].
     #[arg(long, value_name = "N", value_parser = positive, help_heading = "Load")]
     batch_nodes: Option<f64>,
@@ -186,9 +197,11 @@ impl Args {
                 timed,
                 window_days: self.window.map(days),
                 drop_idle: self.drop_idle,
+                string_id_bytes: self.string_ids,
             },
             load: Load {
                 edges_per_s: self.edges_per_second,
+                nodes_per_s: self.nodes_per_second.unwrap_or(self.edges_per_second / EDGES_A_NODE),
                 row_bytes: self.dtype.map_or(row_bytes, |it| dim * it.bytes() as f64),
                 cache_bytes: self.cache.as_u64() as f64,
                 home_seeds: self.home_seeds,
@@ -217,6 +230,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         rows_per_s: args.rows_per_second,
         step_s: args.row_step.map_or(0.0, |step| step.as_secs_f64()).max(1e-3),
         time_window_days: args.time_window.map(days),
+        time_cursors: args.time_cursors,
         disk_reads_per_s: args.disk_reads,
     };
     let history = scenario.graph.timed.then(|| History::of(&scenario, &estimate, past));
@@ -236,10 +250,19 @@ fn describe_history(history: History) -> String {
     let (least, slice) = (size(history.least_memory_bytes), size(history.slice_bytes));
     let lines = [
         format!("Once memory is full, history stays on disk. For {days:.0} days of it:"),
-        format!("{:.1} million versions of rows a day", history.versions_per_day / 1e6),
+        format!(
+            "{:.1} million nodes by then, and {:.1} million versions of rows a day",
+            history.nodes / 1e6,
+            history.versions_per_day / 1e6
+        ),
         format!("{rows} of disk a server for rows, and {lists} for lists"),
         format!("{least} of memory a server at least"),
         format!("{slice} more, for time_slice to need no random reads"),
+        format!(
+            "{} more, for the newest features of all active nodes",
+            size(history.newest_row_bytes)
+        ),
+        format!("{} in all, for shuffled times to need no disk", size(history.all_memory_bytes)),
         format!(
             "{shuffled_batches_per_s:.1} batches/s with shuffled times, at {shuffled_reads:.0} reads each"
         ),

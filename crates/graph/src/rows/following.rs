@@ -6,12 +6,14 @@
 //! does not take.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::arena::SLACK;
 use super::file::{RowFile, read_cells};
+use super::lease::Lease;
 use super::past::{PastRow, TURNS};
-use super::sealed::{Extent, Focus, Followed, Needs, Sealed};
+use super::sealed::{Extent, Focus, Followed, FrameTable, Needs, Sealed};
 use super::store::RowStore;
 use crate::Damage;
 use crate::machine::{Frame, HUGE_PAGE_BYTES};
@@ -25,6 +27,8 @@ const COOLING_TICKS: usize = 240;
 const SWEPT: usize = 2048;
 /// The focus is gone through again once reads have added one in this many of its rows.
 const NEW_SHARE: u64 = 32;
+/// In one tick the focus asks for no more than twice its rows, and this many.
+const LEAST_GROWTH: u64 = 4096;
 
 impl RowStore {
     /// Takes up what the loaders now announce, and works out how much memory that needs. Call it twice a second.
@@ -56,10 +60,14 @@ impl RowStore {
                 table.rows(first..end).for_each(|(key, _)| _ = table.cool(key));
             }
         }
-        // What the focus needs falls slowly, since frames above a lower limit are lost whatever they hold. While reads
-        // still find rows that are new to it, it asks for room to grow.
+        // What the focus needs falls slowly, since the rows in frames above a lower limit must move. If reads
+        // fetch rows that find no frame, it asks for room to grow, or has other rows make way.
         let held = |last: u64, rows: u64| (rows + rows / 6).max(last - last.div_ceil(16));
-        let (last, growth) = (self.past.needs(), if focus.is_empty() { 0 } else { 2 * missed });
+        let turned_away = self.past.turned_away.swap(0, Relaxed).min(extent.now + LEAST_GROWTH);
+        let turned_away = if focus.is_empty() { 0 } else { turned_away };
+        let is_full = 4 * (extent.now + extent.ahead) >= 3 * u64::from(self.past.arena.capacity());
+        let (last, growth) = (self.past.needs(), if is_full { turned_away } else { 0 });
+        let extent = Extent { missing: extent.missing + turned_away - growth, ..extent };
         let now = held(last.now, extent.now + growth);
         let ahead = held(last.now + last.ahead, extent.now + growth + extent.ahead) - now;
         self.past.set_needs(Needs { now, ahead, others: work.others as u64 });
@@ -67,7 +75,7 @@ impl RowStore {
     }
 
     /// Evicts sealed rows until they are within their limit, and leave room for what is to be loaded ahead.
-    pub(super) fn evict_past(&self) {
+    pub(super) fn evict_past(self: &Arc<Self>) {
         let (arena, is_short) = (&self.past.arena, self.past.is_short());
         let (capacity, mut work) = (arena.capacity(), self.past.work.lock());
         for (step, table) in self.sealed().tables.iter().enumerate() {
@@ -78,7 +86,7 @@ impl RowStore {
         arena.give_back_checksums();
         let (focus, extent) = (work.focus.clone(), work.extent);
         // With other readers about, a row outside the focus may be theirs.
-        let is_alone = !focus.is_empty() && (work.others as u64) < extent.now / u64::from(SLACK);
+        let is_alone = !focus.is_empty() && work.others as u64 <= extent.now / u64::from(SLACK);
         let swept = if is_alone { work.unswept.min(SWEPT) } else { 0 };
         work.unswept -= swept;
         drop(work);
@@ -86,7 +94,11 @@ impl RowStore {
         self.evict_past_rows(u64::MAX, swept, |sealed, step, key, _| !focus.has(sealed, step, key));
         // Memory can be returned to the kernel only from the end.
         if arena.is_over() {
-            self.evict_past_rows(u64::MAX, usize::MAX, |_, _, _, frame| frame.number() > capacity);
+            self.evict_past_rows(u64::MAX, usize::MAX, |sealed, step, key, frame| {
+                frame.number() > capacity
+                    && !(focus.has(sealed, step, key)
+                        && self.move_down(&sealed.tables[step], key, frame))
+            });
         }
         if !is_short {
             return;
@@ -102,6 +114,17 @@ impl RowStore {
                 _ => table.cool(key),
             }
         });
+    }
+
+    /// Moves a row to a frame within the limit, if one is free. The caller must hold the lock of the tables.
+    fn move_down(self: &Arc<Self>, table: &FrameTable, key: u32, old: Frame) -> bool {
+        let arena = &self.past.arena;
+        let Some(vacant) = arena.frames.take(1, arena.capacity()).pop() else { return false };
+        let new = vacant.fill(Lease::for_upkeep(self).past_row(old));
+        arena.copy_checksum(old, new);
+        table.replace(key, new);
+        self.discard([old]);
+        true
     }
 
     /// Evicts about `count` rows whose step, key and frame pass `test`. It goes on from where it last stopped, for at

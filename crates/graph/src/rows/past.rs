@@ -4,6 +4,7 @@
 //! which stay.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::file::Cell;
@@ -94,19 +95,20 @@ impl RowStore {
         let mut distinct = rows.to_vec();
         distinct.sort_unstable_by_key(|row| (row.end, row.key));
         distinct.dedup_by_key(|row| (row.end, row.key));
-        self.past.missed.fetch_add(distinct.len() as u64, std::sync::atomic::Ordering::Relaxed);
         // One read is enough for a cursor to follow a node. Among scattered reads it takes two for a row to stay.
         let heat = u8::from(self.past.needs().now > 0);
-        self.load_past(&distinct, |_| heat, Some(OFFER_PATIENCE));
+        let kept = self.load_past(&distinct, |_| heat, Some(OFFER_PATIENCE));
+        self.past.missed.fetch_add(distinct.len() as u64, Relaxed);
+        self.past.turned_away.fetch_add((distinct.len() - kept) as u64, Relaxed);
     }
 
-    /// Gives the rows frames, as far as there are any, and each the `heat` for its index.
+    /// Gives the rows frames, as far as there are any, and each the `heat` for its index. Returns how many got one.
     pub(super) fn load_past(
         &self,
         rows: &[PastRow],
         heat: impl Fn(usize) -> u8,
         patience: Option<Duration>,
-    ) {
+    ) -> usize {
         let (arena, work) = (&self.past.arena, &self.past.work);
         let vacant = arena.frames.take(rows.len(), arena.capacity());
         let fill = |(vacant, row): (Vacant, &PastRow)| vacant.fill(row.cell.row);
@@ -148,6 +150,7 @@ impl RowStore {
             }
             self.discard(unused);
         }
+        frames.len()
     }
 
     pub(super) fn resize(&self, work: &mut Work, step: usize, rows: u32) -> Arc<Sealed> {

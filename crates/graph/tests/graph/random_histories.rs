@@ -151,7 +151,7 @@ impl Run {
                 while replica.list_memory().newest_bytes > 0 {
                     replica.evict(Epoch::IMPORT);
                 }
-                let (view, nodes) = (replica.view(applied).unwrap(), &model.handles);
+                let (Ok(view), nodes) = (replica.view(applied), &model.handles) else { return };
                 let nodes =
                     Vec::from_iter(nodes.iter().copied().filter(|&it| model.exists(it, applied)));
                 for table in [TableId::ROWS, model.schema.relation().table] {

@@ -110,6 +110,10 @@ impl Replicas {
                 replica.limit_recalled_memory(spare.max(self.budget.unsaved_bytes()));
                 replica.count_tick(is_contested);
                 replica.evict(in_use);
+                if is_contested && tracing::enabled!(tracing::Level::TRACE) {
+                    let (rows, lists) = (replica.row_memory(), replica.list_memory());
+                    tracing::trace!(partition = %replica.partition(), fixed = replica.fixed_bytes(), ?rows, ?lists);
+                }
             }
         }
     }

@@ -21,8 +21,9 @@ pub(in crate::rows) struct Past {
     /// earlier counts as they fade.
     reads: AtomicU64,
     demand: AtomicU64,
-    /// How many have come from the disk since then.
+    /// How many have come from the disk since then, and how many of those found no frame.
     pub missed: AtomicU64,
+    pub turned_away: AtomicU64,
     needs: Mutex<Needs>,
     /// Only its holder may change the sealed steps or their tables. It is taken before the ledger's lock.
     pub work: Mutex<Work>,
@@ -66,8 +67,17 @@ pub(in crate::rows) struct Needs {
 
 impl Past {
     pub fn new(row_bytes: usize) -> Self {
-        let (is_short, reads, demand, missed, needs, work) = Default::default();
-        Self { arena: Arena::new(row_bytes), is_short, reads, demand, missed, needs, work }
+        let (is_short, reads, demand, missed, turned_away, needs, work) = Default::default();
+        Self {
+            arena: Arena::new(row_bytes),
+            is_short,
+            reads,
+            demand,
+            missed,
+            turned_away,
+            needs,
+            work,
+        }
     }
 
     pub fn needs(&self) -> Needs {

@@ -122,6 +122,12 @@ impl FrameTable {
         );
     }
 
+    /// Gives a row that it has another frame.
+    pub fn replace(&self, key: u32, frame: Frame) {
+        let (at, entry) = self.find(key).expect("it has the row");
+        self.entries()[at].store(entry & !(HEAT - 1) | u64::from(frame.number()), Release);
+    }
+
     pub fn remove(&self, key: u32) -> Option<Frame> {
         let (at, entry) = self.find(key)?;
         self.remove_at(at);
