@@ -19,17 +19,15 @@ pub struct Focus {
     pub dtype: Option<Dtype>,
     /// Which slices of time its reads are about, if it is a loader's.
     pub announcer: Option<Arc<Announcer>>,
+    /// About the most memory that a read may take.
+    pub memory_bytes: usize,
 }
 
 impl Focus {
     /// The same, looking at a table of the `whole` schema.
     pub fn on(&self, table: TableId, whole: &Schema) -> Result<Self, Error> {
-        Ok(Self {
-            schema: only(whole, table)?,
-            table: Some(table),
-            dtype: self.dtype,
-            announcer: self.announcer.clone(),
-        })
+        let announcer = self.announcer.clone();
+        Ok(Self { schema: only(whole, table)?, table: Some(table), announcer, ..*self })
     }
 
     /// The type in which rows that are stored as this one are read.
