@@ -123,6 +123,28 @@ class Cluster:
         self.benches.append(subprocess.Popen(self.shoal(f"bench {words}")))
         return self.benches[-1]
 
+    def measure(self, label: str, words: str, figures: dict[str, object]) -> None:
+        """Runs a benchmark, and notes what the machine does meanwhile."""
+
+        def counts() -> list[float]:
+            stats = (
+                Path(f"/proc/{it.pid}/stat").read_text().split() for it in self.servers.values()
+            )
+            servers = sum(int(it[13]) + int(it[14]) for it in stats)
+            machine = list(map(int, Path("/proc/stat").read_text().split()[1:8]))
+            ticks = [servers, sum(machine) - machine[3] - machine[4]]
+            return [it / os.sysconf("SC_CLK_TCK") for it in ticks] + [
+                disk_counts(self.folder)[1] / 1e6
+            ]
+
+        load = self.bench(label, words)
+        time.sleep(self.options.warm_up + 2)
+        before = counts()
+        time.sleep(seconds := self.options.seconds - 4)
+        rates = [round((b - a) / seconds, 1) for a, b in zip(before, counts(), strict=True)]
+        figures[f"{label}: cores of servers, of all; MB/s read"] = rates
+        load.wait()
+
 
 def random_reads(files: list[int], depth: int = 128, seconds: float = 3) -> float:
     """Random direct reads of 4 KiB a second, with so many under way. The calls are x86-64's."""
@@ -173,7 +195,7 @@ def write_unread(cluster: Cluster, size: int) -> int:
     return count
 
 
-def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
+def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
     cluster.restart(options.memory << 20)
     words = f"import --cluster {cluster.address} --generate payments {cluster.graph} --partitions 3"
     words += " --with-times=history --row-step=86400000"
@@ -182,11 +204,13 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
         (cluster.folder / "logs").mkdir()
     files = cluster.sealed_files()
     data = sum(os.fstat(it).st_size for it in files)
-    figures: dict[str, float] = {"sealed data over memory": round(data / (options.memory << 20), 1)}
+    figures: dict[str, object] = {
+        "sealed data over memory": round(data / (options.memory << 20), 1)
+    }
     steps = options.steps.split(",")
     sliced = {name: words for name, words in SLICES.items() if name in steps}
     for name, words in sliced.items():
-        cluster.bench(name, words).wait()
+        cluster.measure(name, words, figures)
     if "shuffled" in steps:
         figures["reads/s that the disk can do"] = disk_reads(files)
         load = cluster.bench("shuffled", SHUFFLED)
@@ -216,7 +240,7 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
         cluster.limit(2 * data + (1 << 30))
         time.sleep(3 * options.warm_up)
         for name, words in sliced.items():
-            cluster.bench(f"ample-{name}", words).wait()
+            cluster.measure(f"ample-{name}", words, figures)
     if "unread" in steps:
         if "ample" in steps:
             cluster.restart(options.memory << 20)
@@ -224,7 +248,7 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
         figures["unread nodes"] = write_unread(cluster, int(options.unread * options.memory) << 20)
         figures["seconds to write them"] = round(time.monotonic() - began)
         for name, words in sliced.items():
-            cluster.bench(f"unread-{name}", words).wait()
+            cluster.measure(f"unread-{name}", words, figures)
     return figures
 
 
