@@ -45,6 +45,7 @@ mod machine;
 mod nodes;
 mod outlooks;
 mod packed;
+mod parallel;
 mod part;
 mod pile;
 mod price;

@@ -103,6 +103,7 @@ impl Replicas {
         // The budget also has the replicas of other graphs. Skip those, since `in_use` is an epoch of
         // this graph.
         let replicas = self.budget.divide(&*self.ports.disk);
+        self.budget.adjust_brake();
         let spare = self.budget.loadable_bytes() / RECALLED_SHARE / replicas.len().max(1) as u64;
         let is_contested = replicas.iter().any(|it| it.has_old_rows_on_disk());
         for replica in replicas {
