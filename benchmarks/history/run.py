@@ -197,8 +197,8 @@ def write_unread(cluster: Cluster, size: int) -> int:
 
 def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
     cluster.restart(options.memory << 20)
-    words = f"import --cluster {cluster.address} --generate payments {cluster.graph} --partitions 3"
-    words += " --with-times=history --row-step=86400000"
+    words = f"import --cluster {cluster.address} --generate payments {cluster.graph}"
+    words += f" --partitions {options.partitions} --with-times=history --row-step=86400000"
     if not (cluster.folder / "logs").exists():
         subprocess.run(cluster.shoal(words), check=True)
         (cluster.folder / "logs").mkdir()
@@ -259,6 +259,7 @@ def main() -> None:
     parser.add_argument("out", type=Path, help="a new folder for the reports")
     parser.add_argument("--steps", default=",".join(STEPS))
     parser.add_argument("--memory", type=int, default=750, help="MiB for each server")
+    parser.add_argument("--partitions", type=int, default=6)
     parser.add_argument("--divisor", type=int, default=1, help="of the nodes and edges")
     parser.add_argument("--seconds", type=int, default=30, help="for each figure")
     parser.add_argument("--warm-up", type=int, default=10, help="seconds before each")

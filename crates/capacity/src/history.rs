@@ -115,7 +115,7 @@ impl History {
             1.0 + (cursors - 1.0) * in_between + cursors * past.share_changed(graph.nodes, DAY_S);
         let slice_rows = imported * versions + written.min(cursors * recent);
         let slice_lists = (cursors * looked_at / days).min(1.0) * lists.loaded_bytes() as f64;
-        let slice_bytes = SLICE_ROOM * slice_rows * rows.cached_row_bytes() as f64 + slice_lists;
+        let slice_bytes = SLICE_ROOM * (slice_rows * rows.cached_row_bytes() as f64 + slice_lists);
 
         let all_rows = (rows.versions + nodes as u64) * rows.cached_row_bytes();
         let all_bytes = (all_rows + lists.loaded_bytes()) as f64;

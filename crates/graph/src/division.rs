@@ -100,6 +100,11 @@ pub fn divide_memory(budget: u64, claimants: &[Claimant]) -> Vec<u64> {
     };
     let are_lists_first = hot(true) < hot(false);
     division.meet(Tier::Hot, |it| it.is_lists == are_lists_first);
+    if !are_lists_first && hot(true) > division.left {
+        // Draws from the whole history could use any amount, and gain less from it than the newest rows do.
+        division.meet(Tier::Warm, all);
+        division.grant(Tier::Cold, division.left / 2, |_, lacking| lacking as f64);
+    }
     division.meet(Tier::Hot, all);
     for tier in [Tier::Slices, Tier::Next] {
         division.meet(tier, |it| is_read(it) && !it.is_lists);

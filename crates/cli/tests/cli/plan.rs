@@ -145,7 +145,7 @@ fn it_counts_the_lists_and_the_features_of_each_type() {
 fn it_expects_the_disk_and_the_reads_of_half_of_h() {
     let arguments = "--nodes 50e3 --edges 52.2e6 --dim 256 --edge-attr 2 --row-step 1d --servers 3 \
                      --edges-per-second 3.36 --rows-per-second 0.087 --trainers 4 \
-                     --server-memory 500MiB --batch-nodes 118500";
+                     --server-memory 500MiB --batch-nodes 118500 --nodes-per-second 0";
     let history = &plan(arguments)["history"];
     for (key, measured) in
         [("list_disk_bytes", 2.0e9), ("row_disk_bytes", 1.05e9), ("shuffled_reads", 89_800.0)]
@@ -153,4 +153,22 @@ fn it_expects_the_disk_and_the_reads_of_half_of_h() {
         let ratio = number(&history[key]) / measured;
         assert!((0.75..1.25).contains(&ratio), "{key}: {ratio}");
     }
+}
+
+#[test]
+fn a_history_grows_with_new_nodes_strings_and_cursors_and_shuffled_times_get_no_cache() {
+    let history = |more: &str, key: &str| {
+        let graph =
+            "--nodes 3e9 --edges 40e9 --dim 256 --window 180d --row-step 1d --time-window 7d";
+        let machines = "--trainers 200 --servers 64 --server-memory 16TiB --no-readers";
+        number(&plan(&format!("{graph} {machines} {more}"))["history"][key])
+    };
+    assert_eq!(history("--nodes-per-second 1000", "nodes"), 3e9 + 1000.0 * 86_400.0 * 180.0);
+    let least =
+        ["--nodes-per-second 0", "", "--string-ids"].map(|it| history(it, "least_memory_bytes"));
+    assert!(1.5 * least[0] < least[1] && least[1] < least[2], "{least:?}");
+    let slices = ["--time-cursors 1", ""].map(|it| history(it, "slice_bytes"));
+    assert!((3.0..4.0).contains(&(slices[1] / slices[0])), "{slices:?}");
+    let shuffled = ["--cache 0B", "--cache 600GB"].map(|it| history(it, "shuffled_batches_per_s"));
+    assert_eq!(shuffled[0], shuffled[1]);
 }
