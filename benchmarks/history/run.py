@@ -84,7 +84,7 @@ class Cluster:
             group.limit.write_text(str(memory))
 
     def restart(self, memory: int) -> None:
-        """Starts all servers under this limit. The kernel would kill a running one that is over it."""
+        """Starts all servers under this limit. A running one that is over it would be killed."""
         for server in self.servers:
             self.kill(server)
         self.limit(memory)

@@ -36,7 +36,7 @@ class Outlook:
             self._runs.append((reached[firsts].tolist(), own[firsts].tolist()))
 
     def at(self, first: int, end: int, ahead: int) -> list[Cursor]:
-        """The cursors while the places from `first` to `end` are read, with `ahead` more to come."""
+        """The cursors while the places from `first` to `end` are read, and then `ahead` more."""
         cursors = []
         for slices, starts in self._runs:
             begun = bisect_left(starts, end)
