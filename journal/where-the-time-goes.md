@@ -40,3 +40,7 @@ A write was acknowledged within 214 ms at p99 beside 25 trainers, 475 ms beside 
   On the user's links of 200 Gbit/s the cores bind first: U8 took 1,550 ms of the servers' CPU here, and 480 ms of the trainer's.
 - The import mostly waits. Its tails add up to 42 s of the 302, and its cores are idle for a third of the rest. Overlapping a task's fetching, building and sending comes first, and then fewer rounds.
 - Half a minute after a cold start, a server of U8 still spent more time loading old rows, and clearing pages for them, than answering reads.
+
+## The full size
+
+**The question.** At an eighth, a batch makes 96 calls and a write has 32 parts. Do the import, the batch and the write still run at the limit of the links with eight times the machines, or does something grow with their number?
