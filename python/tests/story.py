@@ -237,6 +237,7 @@ def observe(snapshot: Any) -> dict[str, Any]:
             continue
         for key, part in (batch.nodes | batch.edges).items():
             arrays = vars(part) | getattr(part, "features", {})
+            assert not np.any(arrays.pop("missing", False))
             for field, array in arrays.items():
                 if isinstance(array, np.ndarray):
                     data = (

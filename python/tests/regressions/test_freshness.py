@@ -43,6 +43,7 @@ def unknown(read):
 # Every way to read the live graph from its replicas.
 READS = {
     "sample": lambda graph: graph.sample([1], [1]),
+    "sample_pairs": lambda graph: graph.sample_pairs([1], [1], [1]),
     "features": lambda graph: graph.features([1]),
     "features as of a time": lambda graph: graph.features([1], input_time=5),
     "no group of features": lambda graph: graph.features([1], features=[]),
