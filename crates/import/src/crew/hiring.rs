@@ -182,6 +182,7 @@ impl<'a> Hiring<'a> {
             room_bytes: 0,
             targets,
             builders,
+            paces: Mutex::new(vec![0.0; addresses.len()]),
             unfit,
         };
         // The disks of workers that are taken up again hold some of the import already.

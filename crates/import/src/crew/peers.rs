@@ -12,7 +12,7 @@ use super::messages::Run;
 use crate::Error;
 use crate::cluster::{CALL_TIMEOUT, Cluster, RETRY_PAUSE, answer};
 
-/// How many servers one task fetches from at once.
+/// How many servers one task fetches from at once, or a quarter of them if that is more. Each then has little.
 const AT_ONCE: usize = 16;
 
 pub(super) struct Fetcher<'a> {
@@ -60,7 +60,7 @@ impl Peers for Fetcher<'_> {
                 shoal_partition::Result::Ok(Some((reply.frames, rest)))
             }))
         });
-        let mut replies = stream::iter(replies).flatten_unordered(AT_ONCE);
+        let mut replies = stream::iter(replies).flatten_unordered(AT_ONCE.max(crew.len() / 4));
         while let Some(frames) = self.cluster.runtime.block_on(replies.try_next())? {
             frames.iter().try_for_each(|frame| each(frame.task, &frame.data))?;
         }

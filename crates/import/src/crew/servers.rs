@@ -1,16 +1,18 @@
 //! The workers that an importer has hired.
 
+use std::time::Instant;
+
 use futures::future::join_all;
 use parking_lot::Mutex;
 use shoal_partition::{Crew, Order};
 
+use super::dealing::builders;
 use super::link::Link;
 use super::messages::{Failure, Request, Run};
 use crate::Error;
 use crate::cluster::{Cluster, Placement};
 
-/// Task `n` of every stage runs on worker `n` modulo their number. But a partition is built where one of its replicas
-/// will be, if that keeps the work even, so that one copy of three need not cross the network.
+/// Task `n` of every stage runs on worker `n` modulo their number, unless it [builds](super::dealing) a partition.
 pub(crate) struct Servers<'a> {
     pub(super) cluster: &'a Cluster<'a>,
     pub(super) job: u64,
@@ -22,6 +24,8 @@ pub(crate) struct Servers<'a> {
     pub(super) targets: Mutex<(u64, Vec<Vec<String>>)>,
     /// Which worker builds each of those partitions.
     pub(super) builders: Mutex<Vec<usize>>,
+    /// The seconds that each worker has needed for an even share of the stages so far.
+    pub(super) paces: Mutex<Vec<f64>>,
     /// The servers whose workers have failed for good.
     pub(super) unfit: Mutex<Vec<String>>,
 }
@@ -31,7 +35,7 @@ impl Servers<'_> {
     pub fn deliver_to(&self, placement: &Placement) {
         let addresses = placement.partitions.iter().map(|it| it.addresses.clone());
         let targets = Vec::from_iter(addresses);
-        *self.builders.lock() = builders(&self.addresses, &targets);
+        *self.builders.lock() = builders(&self.addresses, &self.paces.lock(), &targets);
         *self.targets.lock() = (placement.graph.0, targets);
     }
 
@@ -73,7 +77,13 @@ impl Crew for Servers<'_> {
                     targets,
                 }))
             };
-            let failure = link.insist(self.cluster, &mut left, request, done).await.err()?;
+            let (start, share) =
+                (Instant::now(), (left.len() * crew.len()) as f64 / tasks.len() as f64);
+            let outcome = link.insist(self.cluster, &mut left, request, done).await;
+            if tasks.len() >= crew.len() && !order.builds() && share > 0.0 {
+                self.paces.lock()[own] += start.elapsed().as_secs_f64() / share;
+            }
+            let failure = outcome.err()?;
             if let Failure::Unfit(_) = failure {
                 self.unfit.lock().push(link.address.clone());
             }
@@ -107,76 +117,5 @@ impl Crew for Servers<'_> {
     fn worker_of(&self, order: &Order, task: u32) -> usize {
         let builder = self.builders.lock().get(task as usize).copied().filter(|_| order.builds());
         builder.unwrap_or(task as usize % self.addresses.len())
-    }
-}
-
-/// Deals partitions evenly among the `crew`, as many as possible to one of their own `targets`.
-fn builders(crew: &[String], targets: &[Vec<String>]) -> Vec<usize> {
-    let own =
-        |of: &Vec<String>| Vec::from_iter((0..crew.len()).filter(|&it| of.contains(&crew[it])));
-    let mut deal = Deal {
-        choices: targets.iter().map(own).collect(),
-        most: targets.len().div_ceil(crew.len()),
-        hands: vec![Vec::new(); crew.len()],
-    };
-    let mut left = Vec::from_iter(0..targets.len());
-    left.retain(|&partition| !deal.place(partition, &mut vec![false; crew.len()]));
-    for partition in left {
-        deal.hands
-            .iter_mut()
-            .min_by_key(|it| it.len())
-            .into_iter()
-            .for_each(|it| it.push(partition));
-    }
-    let mut builders = vec![0; targets.len()];
-    for (worker, hand) in deal.hands.iter().enumerate() {
-        hand.iter().for_each(|&partition| builders[partition] = worker);
-    }
-    builders
-}
-
-/// A matching of partitions to workers.
-struct Deal {
-    /// The workers that each partition may go to.
-    choices: Vec<Vec<usize>>,
-    most: usize,
-    hands: Vec<Vec<usize>>,
-}
-
-impl Deal {
-    /// Gives a partition to a worker that has not been `tried`, and moves others to make room if need be.
-    fn place(&mut self, partition: usize, tried: &mut [bool]) -> bool {
-        let mut choices = self.choices[partition].clone();
-        choices.sort_by_key(|&worker| self.hands[worker].len());
-        for worker in choices {
-            if std::mem::replace(&mut tried[worker], true) {
-                continue;
-            } else if self.hands[worker].len() < self.most {
-                self.hands[worker].push(partition);
-                return true;
-            } else if let Some(at) =
-                (0..self.most).find(|&at| self.place(self.hands[worker][at], tried))
-            {
-                self.hands[worker][at] = partition;
-                return true;
-            }
-        }
-        false
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn partitions_are_built_evenly_and_beside_a_replica() {
-        let deal = |crew: &str, targets: &[&str]| {
-            let names = |all: &str| Vec::from_iter(all.chars().map(String::from));
-            builders(&names(crew), &Vec::from_iter(targets.iter().map(|it| names(it))))
-        };
-        assert_eq!(deal("abc", &["abc", "ab", "a"]), [2, 1, 0]);
-        assert_eq!(deal("abc", &["bx", "bx", "xy"]), [1, 0, 2]);
-        assert_eq!(deal("ab", &["ab"; 4]), [0, 1, 0, 1]);
     }
 }

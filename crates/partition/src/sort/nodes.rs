@@ -154,8 +154,9 @@ pub(crate) fn count(task: &Task<'_>) -> Result<Counted> {
     let mut shard =
         Shard { task, nodes: Nodes::default(), lives: Vec::new(), counted: Counted::default() };
     for table in 0..task.job.row_tables.len() {
-        shard.sort(table)?;
-        shard.find_places(table)?;
+        let keys = &mut Keys { task, table, kept: None };
+        shard.sort(keys)?;
+        shard.find_places(keys)?;
     }
     let Shard { nodes, lives, counted, .. } = shard;
     task.save(Set::Nodes, &[nodes.ids.as_bytes(), &encode(&nodes.types), &encode(&lives)])?;
@@ -176,14 +177,12 @@ struct Shard<'a> {
 
 impl Shard<'_> {
     /// Sorts a table's keys to find any that is there twice. A type's first table also adds its nodes.
-    fn sort(&mut self, table: usize) -> Result<()> {
-        let Self { task, nodes, lives, counted } = self;
+    fn sort(&mut self, keys: &mut Keys<'_>) -> Result<()> {
+        let (Self { task, nodes, lives, counted }, table) = (self, keys.table);
         let RowTable { source, is_first, .. } = task.job.row_tables[table];
         let mut sorter =
             KeySorter::new(task, source.shape().nodes / task.job.shards.count() as u64);
-        gather_keys(task, table, |_, keys| {
-            keys.iter().try_for_each(|(key, _)| sorter.push(key.0))
-        })?;
+        keys.each(|_, keys| keys.iter().try_for_each(|(key, _)| sorter.push(key.0)))?;
         let (start, mut last) = (nodes.ids.len(), None::<RowKey>);
         let mut add = |&key: &u128| {
             let key = RowKey(key);
@@ -202,15 +201,15 @@ impl Shard<'_> {
         Ok(())
     }
 
-    fn find_places(&mut self, table: usize) -> Result<()> {
-        let Self { task, nodes, lives, counted } = self;
+    fn find_places(&mut self, keys: &mut Keys<'_>) -> Result<()> {
+        let (Self { task, nodes, lives, counted }, table) = (self, keys.table);
         let RowTable { source, node_type, .. } = task.job.row_tables[table];
         let (known, width) =
             (nodes.places(node_type), Width::below(nodes.types[node_type].end as u64));
         let row_bytes = source.row_bytes() as u64;
         let mut file = task.create(Set::RowPlaces(table), task.job.row_slices(table).all().len());
         let (mut ids, mut places) = (Vec::new(), Vec::new());
-        gather_keys(task, table, |slice, keys| {
+        keys.each(|slice, keys| {
             ids.clear();
             ids.extend(keys.iter().map(|(key, _)| key.id()));
             known.find(&ids, &mut places);
@@ -233,24 +232,41 @@ impl Shard<'_> {
     }
 }
 
-/// Hands over a shard's keys of one table, some of one slice at a time, each with its time of activity.
-fn gather_keys(
-    task: &Task<'_>,
+/// A shard's keys of one table, which it goes through twice.
+struct Keys<'a> {
+    task: &'a Task<'a>,
     table: usize,
-    mut each: impl FnMut(u32, &[(RowKey, Time)]) -> Result<()>,
-) -> Result<()> {
-    let (slices, mut keys) = (task.job.row_slices(table).all(), Vec::new());
-    task.gather(Set::Keys(table), slices, task.number as usize, |slice, frame| {
-        keys.clear();
-        match task.job.outline.schema.timed.map(|_| task.job.outline.schema.drops_idle()) {
-            None => {
-                keys.extend(records(frame).map(|id| (RowKey::new(id, Time::MIN, 1), Time::MIN)))
+    /// Each frame with its slice, if all fit in the quarter of the buffer that sorting leaves.
+    kept: Option<Vec<(u32, Vec<u8>)>>,
+}
+
+impl Keys<'_> {
+    /// Hands them over, some of one slice at a time, each with its time of activity.
+    fn each(&mut self, mut each: impl FnMut(u32, &[(RowKey, Time)]) -> Result<()>) -> Result<()> {
+        let (task, table, mut keys) = (self.task, self.table, Vec::new());
+        let mut decode = |slice, frame: &[u8]| {
+            keys.clear();
+            match task.job.outline.schema.timed.map(|_| task.job.outline.schema.drops_idle()) {
+                None => {
+                    keys.extend(records(frame).map(|id| (RowKey::new(id, Time::MIN, 1), Time::MIN)))
+                }
+                Some(false) => keys.extend(records(frame).map(|key| (RowKey(key), Time::MIN))),
+                Some(true) => keys.extend(records(frame).map(|[low, high, active]: [i64; 3]| {
+                    (RowKey(zerocopy::transmute!([low, high])), active)
+                })),
             }
-            Some(false) => keys.extend(records(frame).map(|key| (RowKey(key), Time::MIN))),
-            Some(true) => keys.extend(records(frame).map(|[low, high, active]: [i64; 3]| {
-                (RowKey(zerocopy::transmute!([low, high])), active)
-            })),
+            each(slice, &keys)
+        };
+        if let Some(kept) = &self.kept {
+            return kept.iter().try_for_each(|(slice, frame)| decode(*slice, frame));
         }
-        each(slice, &keys)
-    })
+        let (slices, mut bytes) = (task.job.row_slices(table).all(), 0);
+        self.kept = task.peers.map(|_| Vec::new());
+        task.gather(Set::Keys(table), slices, task.number as usize, |slice, frame| {
+            bytes += frame.len();
+            self.kept.take_if(|_| bytes > task.buffer_bytes / 4);
+            self.kept.iter_mut().for_each(|kept| kept.push((slice, frame.to_vec())));
+            decode(slice, frame)
+        })
+    }
 }
