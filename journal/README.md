@@ -85,6 +85,8 @@ in the history, at the commit that its entry names.
 | [ranks](ranks.md) | Each rank has the same seeds in every pass. What needs one pass on all ranks takes it from `set_epoch` or `in_step`. |
 | [balance](balance.md) | Slow ranks leave some of each step's seeds to the others, by how long their batches take to fetch. |
 | [time](time.md) | A late edge counts from its arrival, so the past never changes, and each version of a row is fetched once. |
+| [mirror](mirror.md) | A cached row keeps the times for which it holds, so the cache can mirror the partition of a trainer. |
+| [time-of-a-batch](time-of-a-batch.md) | Where the CPU of a typed and timed batch goes, beside its limit, and how a batch is split over threads. |
 | [hot-rows](hot-rows.md), [time-search](time-search.md) | As of a time, only popular rows are deduplicated, and a search guesses before it reads. |
 | [late-edges](late-edges.md) | A late edge keeps its own time in a sparse column beside its list. |
 | [feeds](feeds.md) | The clock follows the slowest feed, and edges that are ahead of it wait beside their lists, where reads find them. |

@@ -49,8 +49,8 @@ const BLOCK: usize = 128;
 pub struct Version {
     /// The node.
     pub node: Handle,
-    /// It is the node's row at these times and all between them. None of them may be before the node was created, since
-    /// its handle may then have been another's, and all must be before the graph's clock.
+    /// It is the node's row at these times and all between them. None of them may be before the node was created, when
+    /// it has zeros, and all must be before the graph's clock.
     pub start: Time,
     /// The last of those times.
     pub end: Time,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use shoal_client::{Batch, Call, Client, Options, Priority, Sample};
+use shoal_client::{Batch, Call, Client, Options, Priority, Sample, Subgraphs};
 use shoal_protocol::Error;
 use shoal_types::NodeId;
 
@@ -152,4 +152,19 @@ fn expected_seeds_are_looked_up_once_and_change_no_batch() {
     let seeds = [seeds_of(&service, 4), &[unknown]].concat();
     let refused = client.sample(&sample(&seeds, 0), &Call::default());
     assert!(matches!(refused, Err(Error::UnknownNode { ids, .. }) if ids == [unknown]));
+}
+
+#[test]
+fn subgraphs_that_are_labelled_on_several_threads_are_those_of_one() {
+    let service = Service::holding(payments(), 3, 12, &[]);
+    let clients = [team(&service), service.client_with(Options::default())];
+    for (number, count) in [1, 3, SEEDS].into_iter().enumerate() {
+        let seeds = &seeds_of(&service, number)[..count];
+        let sample = Sample { subgraphs: Subgraphs::Disjoint, ..sample(seeds, number) };
+        let [split, whole] = clients.each_ref().map(|client| {
+            let Batch { n_id, edge_index, batch, x, .. } = client.sample(&sample, &CALL).unwrap();
+            (n_id.to_vec(), edge_index.to_vec(), batch.unwrap().to_vec(), x.unwrap().to_vec())
+        });
+        assert_eq!(split, whole);
+    }
 }

@@ -70,7 +70,7 @@ impl Fetcher {
         wants: &[Want],
     ) -> Result<Vec<Fetched>, Stop> {
         let mut fetched = self.fetch_by(session, wants, TimeRules::default())?;
-        for (want, (ids, rows)) in wants.iter().zip(&mut fetched).filter(|it| !it.1.1.is_empty()) {
+        for (want, (_, rows)) in wants.iter().zip(&mut fetched).filter(|it| !it.1.1.is_empty()) {
             let Some(as_of) = want.as_of.filter(|it| !it.newborn.is_empty()) else { continue };
             let places = as_of.newborn.iter().map(|&place| place as usize);
             let (nodes, times): (Vec<_>, Vec<_>) =
@@ -79,9 +79,7 @@ impl Fetcher {
             let rules = TimeRules { just_before: true, ..TimeRules::default() };
             let first = self.fetch_by(session, &[Want { nodes: &nodes, as_of, ..*want }], rules)?;
             let width = rows.len() / want.nodes.len();
-            // Just before a node is created, its handle may be another's in the cache.
-            for (at, &id, row) in izip!(places, &*first[0].0, first[0].1.chunks(width)) {
-                ids[at] = id;
+            for (at, row) in places.zip(first[0].1.chunks(width)) {
                 rows[at * width..][..width].copy_from_slice(row);
             }
         }

@@ -190,7 +190,7 @@ impl PastRows {
         let Self { hot, spans, seen, distinct, repeats, .. } = self;
         seen.clear();
         distinct.clear();
-        let reuses_handles = past.schema.all_rules().any(|it| it.drop_idle);
+        let may_begin_again = past.schema.all_rules().any(|it| it.drop_idle);
         let rows = izip!(&hot.nodes[partition], &hot.places[partition], &hot.numbers[partition]);
         for (at, ((&node, &place, &number), &(start, end))) in
             rows.zip(&spans.rows[partition]).enumerate()
@@ -206,11 +206,11 @@ impl PastRows {
                 }
                 Entry::Vacant(entry) => {
                     entry.insert(distinct.len() as u32);
-                    // A server that gives no end may give a start that is before the node was created. Nor does any
-                    // server know when a node was created if that was before the horizon.
-                    let end = end.or((!reuses_handles).then_some(time));
+                    // A node that was idle may begin again with the same handle, and the spans of its two lives must not
+                    // meet. Only a server that gives an end sees to that, and only from the horizon on.
+                    let end = end.or((!may_begin_again).then_some(time));
                     let version = match end.zip(past.clock.checked_sub(1)) {
-                        Some((end, last)) if reuses_handles => {
+                        Some((end, last)) if may_begin_again => {
                             Version { node, start: start.max(horizon), end: end.min(last) }
                         }
                         Some((end, last)) => Version { node, start, end: end.min(last) },
