@@ -26,7 +26,7 @@ const FEW_STEPS: usize = 2;
 const OVERBOOKING: f64 = 1.5;
 /// What some work costs client and server together, in nanoseconds, of which a byte of a row costs about one.
 const COUNTING_NS: usize = 8;
-const ASKING_NS: usize = 150;
+const ASKING_NS: usize = 300;
 const FETCHING_NS: usize = 120;
 
 /// How the times of a request are spread over the steps of `--row-step`.
