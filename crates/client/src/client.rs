@@ -50,6 +50,7 @@ impl Client {
                 schema: cluster.schema.clone(),
                 table: None,
                 dtype: None,
+                announcer: None,
                 memory_bytes: usize::MAX,
             },
             cluster,
@@ -80,6 +81,21 @@ impl Client {
     #[must_use]
     pub fn with_dtype(&self, dtype: Dtype) -> Self {
         Self { focus: Focus { dtype: Some(dtype), ..self.focus.clone() }, ..self.clone() }
+    }
+
+    /// The same client, for one reader that will [announce](Self::announce) its slices of time.
+    #[must_use]
+    pub fn announcing(&self) -> Self {
+        let announcer = Some(Arc::new(crate::announcing::Announcer::new()));
+        Self { focus: Focus { announcer, ..self.focus.clone() }, ..self.clone() }
+    }
+
+    /// If it is [announcing](Self::announcing), its reads from now on tell the servers of these cursors. Servers whose
+    /// history does not fit in memory then keep those times, and load the next ahead. No batch changes.
+    pub fn announce(&self, cursors: Vec<shoal_types::TimeCursor>) {
+        if let Some(announcer) = &self.focus.announcer {
+            announcer.announce(cursors);
+        }
     }
 
     /// The same client, whose reads fail as [too large](Error::too_large) before they take about this much memory.
