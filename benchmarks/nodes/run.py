@@ -1,6 +1,7 @@
 """Measures one partition with many nodes: its memory, its restart, and how long writes wait.
 
 The graph has three types, three relations with their reverses, times and `--drop-idle`.
+The first run imports it, and each later one measures it as the last has left it.
 47 million nodes need 12 GB of a real disk in FOLDER. Run it with a Python that can import shoal.
 """
 
@@ -36,9 +37,6 @@ class Server:
         self.address, self.data = f"127.0.0.1:{options.port}", options.folder / "data"
         self.words = [options.shoal, "serve", f"--listen={self.address}", f"--data={self.data}"]
         self.words += [f"--cluster={self.address}", "--retention=10s"]
-        self.start()
-
-    def start(self) -> None:
         began, self.process = time.monotonic(), subprocess.Popen(self.words, stderr=subprocess.PIPE)
         ThreadPoolExecutor(1).submit(self.process.communicate)
         while True:
@@ -73,12 +71,10 @@ class Server:
         resource.prlimit(self.process.pid, resource.RLIMIT_RSS, (-1, -1))
         return least
 
-    def restart(self, label: str) -> None:
-        self.kill()
-        self.start()
+    def report_start(self) -> None:
         seconds = f"{self.started_in:.1f} s and {self.cpu_seconds():.1f} CPU s"
-        peak, floor = self.count("status", "VmHWM") / 2**30 * 2**10, self.floor() / 1e9
-        print(f"{label}: ready in {seconds}, peak {peak:.2f} GiB, {floor:.2f} GB stay", flush=True)
+        peak, floor = (self.count("status", "VmHWM") << 10) / 1e9, self.floor() / 1e9
+        print(f"ready in {seconds}; peak {peak:.2f} GB; {floor:.2f} GB stay", flush=True)
 
 
 def ids(numbers: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -128,15 +124,29 @@ def load(server: Server, options: argparse.Namespace) -> None:
     shutil.rmtree(source)
 
 
+def read(server: Server, options: argparse.Namespace) -> None:
+    graph, random = shoal.connect(server.address, 120), np.random.default_rng(2)
+
+    def batch(seed: int) -> int:
+        seeds = ids(random.choice(int(options.nodes * TYPES["account"]), 1024, replace=False))
+        drawn = graph.sample(("account", seeds), [15, 10], seed=seed)
+        return sum(len(drawn[name].n_id) for name in TYPES)
+
+    for count in 100, 300:
+        cpu, nodes = server.cpu_seconds(), sum(map(batch, range(count)))
+    print(f"{1e9 * (server.cpu_seconds() - cpu) / nodes:.0f} ns of the server's CPU for each node")
+
+
 def write(server: Server, options: argparse.Namespace) -> None:
     """Each write has 2,000 edges, 200 rows and ten new nodes."""
     began, first = time.monotonic(), time.time_ns() // 1000
+    clock = shoal.connect(server.address, 120).clock
 
     def writer(number: int) -> list[float]:
         graph, random, waits = shoal.connect(server.address, 120), np.random.default_rng(), []
         for at in range(number, options.rate * options.seconds // WRITE_EDGES, WRITERS):
             time.sleep(max(0, began + at * WRITE_EDGES / options.rate - time.monotonic()))
-            now, born = FIRST + 3 * DAY + at * 100, ids(first + 10 * at + np.arange(10))
+            now, born = clock + at * 100, ids(first + 10 * at + np.arange(10))
             new = {
                 relation: edges(random, relation, options.nodes, int(WRITE_EDGES * share))
                 for relation, share in RELATIONS.items()
@@ -170,11 +180,11 @@ def write(server: Server, options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shoal", help="the `shoal` program")
-    parser.add_argument("folder", type=Path, help="for the data. Any import there is used again")
+    parser.add_argument("folder", type=Path, help="for the data")
     parser.add_argument("--nodes", type=int, default=47_000_000)
     parser.add_argument("--edges", type=int, default=40_000_000)
     parser.add_argument("--rate", type=int, default=120_000, help="edges written a second")
-    parser.add_argument("--seconds", type=int, default=120, help="of writes")
+    parser.add_argument("--seconds", type=int, default=80, help="of writes")
     parser.add_argument("--port", type=int, default=7400)
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
@@ -183,10 +193,10 @@ def main() -> None:
     try:
         if is_new:
             load(server, options)
-        server.restart("imported")
-        if options.seconds:
+        else:
+            server.report_start()
+            read(server, options)
             write(server, options)
-            server.restart("written")
     finally:
         server.kill()
 

@@ -16,6 +16,7 @@ use crate::disk::folder::Kind;
 use crate::disk::log::LogFile;
 use crate::lists::Lists;
 use crate::lists::appender::Appender;
+use crate::lists::expiry::Expiry;
 use crate::lists::sealed::cache::PageCache;
 use crate::lists::sealed::rule::Backlog;
 use crate::lists::sealed::shelf::{Shelf, Shelves};
@@ -25,7 +26,7 @@ use crate::nodes::loading::Loading;
 use crate::parallel;
 use crate::record::Record;
 use crate::time::tables::TimeTables;
-use crate::{Damage, Epoch, Manifest, Schema, StoreError, TableId};
+use crate::{Damage, Epoch, Manifest, Schema, StoreError, TableId, Time};
 
 /// The most threads that load stripes. Each of them reads the whole log, so more would gain little.
 const MOST_SHARES: usize = 8;
@@ -33,8 +34,35 @@ const MOST_SHARES: usize = 8;
 /// The nodes of each type, and its tables of times.
 type Types = (Vec<Nodes>, Vec<TimeTables>);
 
-/// The tables of each type and the lists of each relation, in the schema's order.
-pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Types, Vec<Appender>), StoreError> {
+/// What else is known of a relation's lists.
+type Survey = (Shelves, Option<Expiry>, Backlog);
+
+/// The tables of each type and the lists of each relation, in the schema's order. What has waited for the clock has
+/// been `moved` to the disk up to this time.
+pub(super) fn load(
+    dir: &Path,
+    manifest: &Manifest,
+    moved: Time,
+    cache: &Arc<PageCache>,
+) -> Result<(Types, Vec<(Appender, Survey)>), StoreError> {
+    let ((nodes, mut times), appenders) = load_tables(dir, manifest)?;
+    for (times, nodes) in times.iter_mut().zip(&nodes) {
+        times.forget_waited(&manifest.layout.kept, &nodes.timeline, moved);
+        times.update_indexes(nodes.timeline.last().clock);
+    }
+    let relations = Vec::from_iter(manifest.schema.relations.iter().zip(&appenders));
+    let bytes = 8 * u64::from(manifest.slots()) * relations.len() as u64;
+    let surveys = parallel::map(&relations, bytes, |(relation, Appender { lists, .. })| {
+        let (own, of_type) = own_schema(&manifest.schema, relation.table);
+        let (shelves, nodes) = (shelves(dir, manifest, &own, cache)?, &nodes[of_type]);
+        let expiry = Expiry::new(lists, &shelves, (nodes, &times[of_type]), &own, manifest.epoch);
+        Ok((shelves, expiry, backlog(lists, nodes, &own)))
+    });
+    let surveys: Vec<_> = surveys.into_iter().collect::<Result<_, StoreError>>()?;
+    Ok(((nodes, times), appenders.into_iter().zip(surveys).collect()))
+}
+
+fn load_tables(dir: &Path, manifest: &Manifest) -> Result<(Types, Vec<Appender>), StoreError> {
     let (loader, layout) = (Loader::new(dir, manifest)?, &manifest.layout);
     let each = layout.stripes().count().div_ceil(MOST_SHARES);
     let shares_of = |table| {
@@ -58,7 +86,7 @@ pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Types, Vec<Append
 }
 
 /// The shelves of the relation that sees this `schema`. It reads none of their segments.
-pub(super) fn shelves(
+fn shelves(
     dir: &Path,
     manifest: &Manifest,
     schema: &Schema,
@@ -74,7 +102,7 @@ pub(super) fn shelves(
 }
 
 /// At least as many entries as each shelf has unsealed.
-pub(super) fn backlog(lists: &Lists, nodes: &Nodes, schema: &Schema) -> Backlog {
+fn backlog(lists: &Lists, nodes: &Nodes, schema: &Schema) -> Backlog {
     let (backlog, slots) = (Backlog::default(), schema.timed.map_or(0, |_| nodes.slot_count));
     backlog.add(lists.in_use(slots).map(|(slot, place)| (slot, place.newest().len)));
     backlog

@@ -197,39 +197,26 @@ impl Replica {
             (manifest.schema.clone(), manifest.partition, manifest.epoch);
         let folder = Folder::new(dir);
         let layout = &manifest.layout;
+        let (waited, sealed) =
+            (crate::time::waited::Files::of(dir, &manifest)?, SealedMemory::default());
         let (loaded, rows) = parallel::join(
             manifest.bytes(),
-            || load::load(dir, &manifest),
+            || load::load(dir, &manifest, waited.clock, &sealed.cache),
             || groups::open_all(&folder, &manifest),
         );
-        let (((nodes, mut times), appenders), rows) = (loaded?, rows?);
-        let waited = crate::time::waited::Files::of(dir, &manifest)?;
+        let (((nodes, times), relations), rows) = (loaded?, rows?);
         waited.all.iter().try_for_each(|(file, _)| file.open(dir).map(drop))?;
-        for (times, nodes) in times.iter_mut().zip(&nodes) {
-            times.forget_waited(&layout.kept, &nodes.timeline, waited.clock);
-            times.update_indexes(nodes.timeline.last().clock);
-        }
         let free = nodes.iter().map(|nodes| nodes::free_slots(dir, &manifest, nodes));
         let free: Vec<_> = free.collect::<Result<_, _>>()?;
         rows.iter().for_each(|it| it.store.forget_earlier_nodes(nodes[it.of_type].births()));
         let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes[0].timeline, &schema));
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));
-        let (mut lists, mut writers, sealed) = (Vec::new(), Vec::new(), SealedMemory::default());
-        let surveyed = Vec::from_iter(schema.relations.iter().zip(&appenders));
-        let slot_bytes = 8 * u64::from(manifest.slots()) * surveyed.len() as u64;
-        let surveyed =
-            parallel::map(&surveyed, slot_bytes, |(relation, Appender { lists, .. })| {
-                let (own, of_type) = load::own_schema(&schema, relation.table);
-                let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
-                let nodes = &nodes[of_type];
-                let expiry = Expiry::new(lists, &shelves, (nodes, &times[of_type]), &own, epoch);
-                Ok::<_, StoreError>((shelves, expiry, load::backlog(lists, nodes, &own)))
-            });
-        for ((relation, appender), surveyed) in schema.relations.iter().zip(appenders).zip(surveyed)
+        let (mut lists, mut writers) = (Vec::new(), Vec::new());
+        for (relation, (appender, (shelves, expiry, backlog))) in
+            schema.relations.iter().zip(relations)
         {
             let (own, of_type) = load::own_schema(&schema, relation.table);
-            let (shelves, expiry, backlog) = surveyed?;
             let entries = layout.lists[relation.table].entries;
             lists.push(ListsState {
                 backlog: backlog.into(),

@@ -107,7 +107,12 @@ impl Run {
                 self.log.push((epoch, parts));
             }
             Step::Checkpoint => replica.compact(&mut |_| ()).unwrap(),
-            Step::Merge => replica.merge(&mut |_| ()).unwrap(),
+            Step::Merge => {
+                replica.merge(&mut |_| ()).unwrap();
+                if applied.0.is_multiple_of(2) {
+                    replica.save_alone(Some(Work::NodeRanges), &mut |_| ()).unwrap();
+                }
+            }
             Step::Seal(ago, is_span) => {
                 let (table, through) = (TableId::ROWS, model.clock(applied).saturating_sub(ago));
                 let work = if is_span {

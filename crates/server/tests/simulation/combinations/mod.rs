@@ -295,7 +295,10 @@ impl<G: Subject> Run<G> {
             let kind = self.dice.below(5);
             self.world.note(format_args!("upkeep {kind} of {} on {server}", replica.partition()));
             match kind {
-                0 => replica.compact(&mut |_| ()).unwrap(),
+                0 => {
+                    replica.compact(&mut |_| ()).unwrap();
+                    replica.save_alone(Some(shoal_graph::Work::NodeRanges), &mut |_| ()).unwrap();
+                }
                 1 => {
                     replica.limit_row_memory(self.dice.pick(&[0, 40]));
                     replica.limit_list_memory(0);
