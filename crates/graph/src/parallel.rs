@@ -8,6 +8,11 @@ use std::thread::{Builder, scope};
 const THREAD_BYTES: u64 = 128 << 20;
 const MAX_THREADS: u64 = 8;
 
+/// How many threads are worth having for so many bytes.
+pub(crate) fn threads_for(bytes: u64) -> usize {
+    (bytes / THREAD_BYTES).clamp(1, MAX_THREADS) as usize
+}
+
 /// Maps `items`, which take about `bytes` in all. The calling thread takes part, so this works even if no
 /// other thread can be started.
 pub(crate) fn map<T: Sync, U: Send>(
@@ -22,8 +27,7 @@ pub(crate) fn map<T: Sync, U: Send>(
     };
     let mut results = scope(|scope| {
         let start = |_| Builder::new().spawn_scoped(scope, take_turns).ok();
-        let helpers: Vec<_> =
-            (1..MAX_THREADS.min(bytes / THREAD_BYTES)).filter_map(start).collect();
+        let helpers: Vec<_> = (1..threads_for(bytes).min(items.len())).filter_map(start).collect();
         let mut results = take_turns();
         for helper in helpers {
             results.extend(helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));

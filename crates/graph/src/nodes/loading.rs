@@ -21,13 +21,47 @@ use crate::{
     Damage, Epoch, Handle, Manifest, NodeId, NodeType, Schema, StoreError, Time, parallel,
 };
 
+/// So many slots are prefetched together.
+const PREFETCHED: usize = 128;
+
 pub(crate) struct Loading {
     nodes: Nodes,
-    /// The first unit and the epoch of each range of slots, and of each range of the directory.
-    epochs: [Vec<(u32, Epoch)>; 2],
+    /// Of the ranges of slots, and of those of the directory.
+    epochs: [Epochs; 2],
     /// For each node that the log has created so far, its slot, unless a range had it already. Their row numbers are
     /// known only once all have been counted.
     created: Vec<Option<u32>>,
+}
+
+/// The first unit and the epoch of each of some ranges.
+#[derive(Clone)]
+struct Epochs(Vec<(u32, Epoch)>);
+
+impl Epochs {
+    /// Whether the range of a unit lacks an epoch.
+    fn lacks(&self, unit: u32, epoch: Epoch) -> bool {
+        let at = self.0.partition_point(|range| range.0 <= unit).checked_sub(1);
+        at.is_some_and(|at| self.0[at].1 < epoch)
+    }
+}
+
+/// The directory of a type that is being loaded. Several threads may each bring some of its pieces up to date.
+pub(crate) struct LoadingDirectory(Nodes, Epochs);
+
+impl LoadingDirectory {
+    /// As [`Loading::catch_up`], for one of so many `shares` of the pieces.
+    pub fn catch_up(&self, record: &Record, share: usize, shares: usize) {
+        let (Self(nodes, epochs), born) = (self, record.epoch);
+        let lacks = |piece| piece % shares == share && epochs.lacks(piece as u32, born);
+        let (changes, active) = (&record.nodes[nodes.of_type], nodes.first_activity());
+        for &(id, handle) in changes.named.iter().filter(|it| lacks(piece_of(it.0))) {
+            nodes.directory.insert(Life { id, handle, born, active });
+        }
+        if nodes.drops_idle {
+            let ids = changes.active_ids.iter().copied().filter(|it| lacks(piece_of(it.0)));
+            nodes.directory.note_active(&Vec::from_iter(ids));
+        }
+    }
 }
 
 fn nonsense(dir: &Path) -> StoreError {
@@ -123,19 +157,18 @@ impl Loading {
             nodes.create_sooner(slot, time);
         }
         let epochs = [of_slots, of_directory]
-            .map(|all| all.iter().map(|(it, _)| (it.first, it.progress.epoch)).collect());
+            .map(|all| Epochs(all.iter().map(|(it, _)| (it.first, it.progress.epoch)).collect()));
         Ok(Self { nodes, epochs, created: Vec::new() })
     }
 
-    /// Gives a record to the ranges that lack it. It must be no later than the other files.
+    pub fn directory(&self) -> LoadingDirectory {
+        LoadingDirectory(self.nodes.clone(), self.epochs[1].clone())
+    }
+
+    /// Gives a record to the ranges of slots that lack it. It must be no later than the other files.
     pub fn catch_up(&mut self, record: &Record, schema: &Schema) {
         let (nodes, born) = (&mut self.nodes, record.epoch);
-        let lacks = |ranges: &[(u32, Epoch)], unit: u32| {
-            let at = ranges.partition_point(|range| range.0 <= unit).checked_sub(1);
-            at.is_some_and(|at| ranges[at].1 < born)
-        };
-        let lacks_slot = |slot| lacks(&self.epochs[0], slot);
-        let lacks_id = |id| lacks(&self.epochs[1], piece_of(id) as u32);
+        let lacks_slot = |slot| self.epochs[0].lacks(slot, born);
         let (changes, active) = (&record.nodes[nodes.of_type], nodes.first_activity());
         for (at, &(slot, id)) in changes.created.iter().enumerate() {
             self.created.push(Some(slot).filter(|&slot| lacks_slot(slot)));
@@ -147,14 +180,12 @@ impl Loading {
         }
         let sooner = changes.created_sooner.iter().filter(|it| lacks_slot(it.0));
         sooner.for_each(|&(slot, time)| nodes.create_sooner(slot, time));
-        for &(id, handle) in changes.named.iter().filter(|it| lacks_id(it.0)) {
-            nodes.directory.insert(Life { id, handle, born, active });
-        }
         if nodes.drops_idle {
-            let ids = changes.active_ids.iter().copied().filter(|it| lacks_id(it.0));
-            nodes.directory.note_active(&Vec::from_iter(ids));
-            let slots = record.activity(nodes.of_type, schema).filter(|it| lacks_slot(it.0));
-            slots.for_each(|(slot, time)| nodes.slots.note_active(slot, time));
+            let all = record.activity(nodes.of_type, schema).filter(|it| lacks_slot(it.0));
+            for group in Vec::from_iter(all).chunks(PREFETCHED) {
+                group.iter().for_each(|&(slot, _)| nodes.slots.prefetch_life(slot));
+                group.iter().for_each(|&(slot, time)| nodes.slots.note_active(slot, time));
+            }
         }
     }
 

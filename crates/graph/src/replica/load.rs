@@ -30,6 +30,8 @@ use crate::{Damage, Epoch, Manifest, Schema, StoreError, TableId, Time};
 
 /// The most threads that load stripes. Each of them reads the whole log, so more would gain little.
 const MOST_SHARES: usize = 8;
+/// The same for the directories.
+const MOST_DIRECTORY_SHARES: usize = 3;
 
 /// The nodes of each type, and its tables of times.
 type Types = (Vec<Nodes>, Vec<TimeTables>);
@@ -131,12 +133,7 @@ impl<'a> Loader<'a> {
         let Manifest { schema, layout, .. } = self.manifest;
         let all = schema.node_types.iter().map(|own| Loading::new(self.dir, self.manifest, own));
         let mut all: Vec<_> = all.collect::<Result<_, _>>()?;
-        let oldest = layout.node_ranges.iter().map(|range| range.progress.epoch).min();
-        let saved = layout.nodes_saved.epoch;
-        self.replay_up_to(oldest.unwrap_or(saved), saved, |record| {
-            all.iter_mut().for_each(|nodes| nodes.catch_up(record, schema));
-            true
-        })?;
+        self.catch_up(&mut all)?;
         let all = all.into_iter().map(|nodes| nodes.finish(self.dir, self.manifest));
         let mut all: Vec<_> = all.collect::<Result<_, _>>()?;
         let times = schema.node_types.iter().zip(&all);
@@ -155,6 +152,34 @@ impl<'a> Loader<'a> {
             nodes.recount(0..nodes.slot_count, self.manifest.epoch, schema);
         }
         Ok((all, times))
+    }
+
+    /// Brings all ranges of nodes up to the newest. The slots and each share of the directories have a thread.
+    fn catch_up(&self, all: &mut [Loading]) -> Result<(), Damage> {
+        let Manifest { schema, layout, .. } = self.manifest;
+        let oldest = layout.node_ranges.iter().map(|range| range.progress.epoch).min();
+        let Some((oldest, saved)) = oldest.zip(Some(layout.nodes_saved.epoch)) else {
+            return Ok(());
+        };
+        let directories = Vec::from_iter(all.iter().map(Loading::directory));
+        // Each share goes through the whole log.
+        let bytes = self.manifest.files_of(Kind::Log).map(|file| file.bytes).sum();
+        let shares = Vec::from_iter(0..parallel::threads_for(bytes).min(MOST_DIRECTORY_SHARES));
+        let of_slots = || {
+            self.replay_up_to(oldest, saved, |record| {
+                all.iter_mut().for_each(|nodes| nodes.catch_up(record, schema));
+                true
+            })
+        };
+        let of_share = |&share: &usize| {
+            self.replay_up_to(oldest, saved, |record| {
+                directories.iter().for_each(|it| it.catch_up(record, share, shares.len()));
+                true
+            })
+        };
+        let (of_slots, others) =
+            parallel::join(bytes, of_slots, || parallel::map(&shares, bytes, of_share));
+        others.into_iter().chain([of_slots]).collect()
     }
 
     fn stripes(&self, table: TableId, run: Range<usize>) -> Result<Appender, StoreError> {
