@@ -6,6 +6,7 @@ The first run imports it, and each later one measures it as the last has left it
 """
 
 import argparse
+import os
 import re
 import resource
 import shutil
@@ -188,6 +189,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=7400)
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
+    os.environ["PATH"] += f":{Path(options.shoal).resolve().parent}"
     is_new = not (options.folder / "data").exists()
     server = Server(options)
     try:
