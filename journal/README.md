@@ -53,6 +53,8 @@ in the history, at the commit that its entry names.
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
 | [sealed-lists](sealed-lists.md), [sealed-draws](sealed-draws.md) | Old entries of lists lie in segments by time, which each range of nodes cuts for itself. |
 | [sealed-rows](sealed-rows.md) | Old versions of rows lie in files for the step in which they ended, and are found by bitmaps. |
+| [time-cursors](time-cursors.md) | Four runs of days in every step train as a shuffle does, and each rank keeps to one. |
+| [announced-slices](announced-slices.md) | Loaders say what they will read next, and memory goes to what is read: followed rows, and excerpts of lists. |
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
 | [disk-reads](disk-reads.md) | Draws go in the order of the disk, to one replica, and are hedged late. |
 | [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
