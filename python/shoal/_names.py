@@ -87,6 +87,15 @@ class Names:
         """Converts nodes that must exist to ids, for a write."""
         return self._surely(lambda: self.ids(name, value, deadline), deadline)
 
+    def ids_to_remove(self, name: str, value: Any, deadline: Deadline) -> Ids:
+        """Converts the ends of edges to remove. An unknown string gets the id that it would have.
+
+        A slower feed may yet create its node. The string is not stored.
+        """
+        if not self.exist or (strings := _strings(name, value)) is None:
+            return _checks.ids(name, value)
+        return _int64s(self._connect(deadline).ids_to_be(strings, deadline.left()))
+
     def hints(self, name: str, value: Any, deadline: Deadline) -> Any:
         """Placement hints, with any strings converted to ids. Unknown strings are ignored."""
         if not self.exist or (strings := _strings(name, value)) is None:

@@ -14,6 +14,7 @@ from .reader import Reader
 
 NODE_COLUMNS = ("ids", "x", "features", "row_time", "row_known_at", "near")
 EDGE_COLUMNS = ("src", "dst", "time", "edge_attr", "e_id", "known_at", "src_near", "dst_near")
+REMOVAL_COLUMNS = ("src", "dst", "e_id", "time", "known_at")
 
 Columns = Mapping[str, Any]
 
@@ -67,6 +68,26 @@ class Sections:
 
     def edges(self, create_missing: bool) -> list[dict[str, Any]]:
         return [self._of_edges(*it, create_missing) for it in self._edges]
+
+    def removals(self, remove: Any) -> list[tuple[Any, list[bytes]]]:
+        """The edges to remove: each relation, with its columns."""
+        if remove is not None and not self._graph._schema.is_typed:
+            if not isinstance(remove, Mapping):
+                raise InvalidArgument("remove must be a dict such as dict(src=a, dst=b, e_id=e)")
+            remove = {None: remove}
+        return [self._of_removals(*it) for it in _sections("remove", remove, REMOVAL_COLUMNS)]
+
+    def _of_removals(self, key: Any, given: Columns) -> tuple[Any, list[bytes]]:
+        relation, e_id = self._graph._schema.relation(key).key, given.get("e_id")
+        if given.get("src") is None or given.get("dst") is None:
+            raise InvalidArgument("remove needs the src and the dst of each edge")
+        src, dst = (
+            self._graph._names_of[node_type].ids_to_remove(end, given[end], self._deadline)
+            for end, node_type in [("src", relation[0]), ("dst", relation[2])]
+        )
+        ids = b"" if e_id is None else _times.int64s("e_id", e_id, len(src)).tobytes()
+        times = [self._times(given, name, len(src)) for name in ("time", "known_at")]
+        return relation, [src.tobytes(), dst.tobytes(), ids, *times]
 
     def _given(self, *names: str) -> list[Any]:
         values = [own.get(name) for _, own in self._nodes + self._edges for name in names]
@@ -191,7 +212,6 @@ def _sections(name: str, given: Any, known: tuple[str, ...]) -> Iterator[tuple[A
         )
     for key, columns in given.items():
         if unknown := [it for it in columns if it not in known]:
-            raise InvalidArgument(
-                f"{name}[{key!r}] has {unknown[0]!r}, which is not one of {known}"
-            )
+            where = name if key is None else f"{name}[{key!r}]"
+            raise InvalidArgument(f"{where} has {unknown[0]!r}, which is not one of {known}")
         yield key, columns

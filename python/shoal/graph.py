@@ -168,6 +168,7 @@ class Graph(Reader):
         features: Mapping[str, ArrayLike] | None = None,
         nodes: Mapping[str, Mapping[str, Any]] | None = None,
         edges: Mapping[Any, Mapping[str, Any]] | None = None,
+        remove: Mapping[Any, Any] | None = None,
         time: Any = None,
         edge_attr: ArrayLike | None = None,
         e_id: ArrayLike | None = None,
@@ -189,7 +190,7 @@ class Graph(Reader):
         bookmark: tuple[str, str | bytes, str | bytes] | None = None,
         timeout: float | None = None,
     ) -> Ack:
-        """Adds edges and sets rows, all in one epoch or not at all. Returns once it is durable.
+        """Adds and removes edges and sets rows, all in one epoch or not at all, and durably.
 
         Args:
             src, dst: The ends of the new edges. They must exist, or be among `ids`.
@@ -200,6 +201,11 @@ class Graph(Reader):
             nodes, edges: On a graph with types, these hold the arguments that have a value for each
                 node or edge: `nodes={"account": dict(ids=i, x=x)}, edges={PAYS: dict(src=a,
                 dst=m)}`. A relation's reverse is filled by itself.
+            remove: Edges to remove: `dict(src=a, dst=b, e_id=e)`, or on a graph with types one such
+                dict for each relation. Without `e_id`, all edges between the two ends go. `time`
+                says when each was made, and saves a search. `known_at` says when the removal became
+                known, and a graph with feeds needs it. Reads as of an earlier time keep the edge.
+                Later edges are spared, and so are this write's unless they are before a `known_at`.
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
                 keeps its time, even if that is before the graph's clock: see `Ack.late`.
                 An array of attributes must be float32.
@@ -256,6 +262,7 @@ class Graph(Reader):
             sections = Sections(self, nodes, edges, key is not None, deadline)
             try:
                 rows, links = sections.nodes(), sections.edges(create_missing)
+                removals = sections.removals(remove)
             except Unavailable as error:
                 # If its strings get no ids, the write is never sent, and no server sees its times.
                 feeding.fail()
@@ -268,6 +275,7 @@ class Graph(Reader):
             "create_missing": create_missing,
             "encoded_for": sections.encoded_for,
             "bookmark": move,
+            "remove": removals,
             "edges_before": None if edges_before is None else _edge_counts(edges_before, count),
         }
 

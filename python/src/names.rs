@@ -41,6 +41,17 @@ impl Names {
         call(py, Some(timeout), |call| self.0.likely_ids(&names, call))
     }
 
+    /// The id that each string has by now, or else the one that it would get. Nothing is stored.
+    fn ids_to_be(
+        &self,
+        py: Python,
+        names: Vec<PyBackedStr>,
+        timeout: Option<f64>,
+    ) -> PyResult<Buffer> {
+        let names = Vec::from_iter(names.iter().map(|name| &**name));
+        call(py, timeout, |call| self.0.ids_to_be(&names, call)).map(Buffer::new)
+    }
+
     fn catch_up(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
         call(py, timeout, |call| self.0.catch_up(call))
     }

@@ -2,7 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use shoal_client::{Write, WriteEdges, WriteNodes};
+use shoal_client::{Removals, Write, WriteEdges, WriteNodes};
 use shoal_types::Group;
 
 use crate::call;
@@ -56,6 +56,8 @@ from_dictionary! {
         pub bookmark: Option<(String, Vec<u8>, Vec<u8>)>,
         edges_before: Option<Vec<u32>>,
         encoded_for: Vec<u32>,
+        /// For some relations, the columns of [`Removals`].
+        remove: Vec<([String; 3], [Ints; 5])>,
     }
 }
 
@@ -128,5 +130,9 @@ pub fn with<T>(
             });
         }
     }
-    send(&Write { nodes: &named_nodes, edges: &named_edges, ..write })
+    let remove = Vec::from_iter(options.remove.iter().map(|([source, name, target], columns)| {
+        let [src, dst, e_id, time, known_at] = columns.each_ref().map(|it| &it.0[..]);
+        Removals { edge_type: (source, name, target), src, dst, e_id, time, known_at }
+    }));
+    send(&Write { nodes: &named_nodes, edges: &named_edges, remove: &remove, ..write })
 }

@@ -463,6 +463,10 @@ pub struct Commit {
     pub has_undated_rows: bool,
     /// See `has_undated_rows`.
     pub has_undated_edges: bool,
+    /// The edges that it asks to remove.
+    pub removals: u64,
+    /// Whether one of those has no `known_at`.
+    pub has_undated_removals: bool,
     /// The groups of features that it writes, each with whether it is being [backfilled](shoal_types::Group::shown).
     /// The write is refused if that has changed, or the group has been dropped.
     pub groups: Vec<(TableId, bool)>,
@@ -473,7 +477,7 @@ shoal_wire::message! {
     Commit {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
         8: edges, 9: rows, 10: urgent, 330: express, 11: bookmark, 12: times, 20: groups, 25: backfilled,
-        200: has_undated_rows, 201: has_undated_edges
+        200: has_undated_rows, 201: has_undated_edges, 1270: removals, 1271: has_undated_removals
     }
 }
 

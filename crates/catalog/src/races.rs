@@ -63,7 +63,7 @@ pub struct Unsettled {
     /// What the gateway's look-up found, unless the node was missing: its handle, and the exact time of
     /// its latest row or edge.
     pub found: Option<(Handle, shoal_types::Time)>,
-    /// Whether the write keeps it from being idle even if it exists already. Only earlier releases left this unset.
+    /// Whether the write keeps it from being idle even if it exists already. It does not if it only removes edges of the node.
     pub is_refreshed: bool,
 }
 
@@ -268,6 +268,8 @@ impl Arbiter {
                     *counts.entry((node.table, home)).or_default() += 1;
                     Some(Handle::unborn(home, place))
                 }
+                // An end of an edge that the write would have removed.
+                (Fate::Missing, None) if node.found.is_none() => None,
                 _ => return None,
             };
             ruling.active.extend(handle.map(|handle| (node.node(), handle)));

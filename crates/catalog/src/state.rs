@@ -29,7 +29,7 @@ pub struct State {
     pub horizon: Epoch,
     /// Nodes imported and written, counting those that were dropped as idle since.
     pub nodes: u64,
-    /// Edges imported and written, counting those that have since left the window or been merged with a
+    /// Edges imported and written, counting those that have since left the window, been removed, or been merged with a
     /// repeat of the same edge.
     pub edges: u64,
     /// A hash of the records of all the epochs that were made in format 14 or later.

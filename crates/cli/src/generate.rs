@@ -102,6 +102,7 @@ pub fn run(args: Args) -> Result<()> {
         let (src, dst) = graph.edge_ids(places.clone()).unzip();
         let data = timeline.map(|it| it.edge_data(&graph, places)).unwrap_or_default();
         let page = EdgePage {
+            removed_at: None,
             known_at: Vec::new(),
             src,
             dst,

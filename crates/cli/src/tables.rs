@@ -19,7 +19,9 @@ use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use shoal_client::{EdgePage, Error, NodePage};
 pub use shoal_import::source::TIME;
-use shoal_import::source::{FIRST_ROW, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME_IF_OLDER, WAITS};
+use shoal_import::source::{
+    FIRST_ROW, KNOWN_AT, LAST_ACTIVE, REMOVED_AT, ROW_TIME, TIME_IF_OLDER, WAITS,
+};
 use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit, Timed};
 
 /// The columns that `shoal export` writes edge data to, and that `shoal ingest` looks in.
@@ -94,7 +96,9 @@ pub fn known_edge_page(
 ) -> Result<RecordBatch> {
     let known_at = std::mem::take(&mut page.known_at);
     let known_at = rules.map(|timed| (KNOWN_AT, times(known_at, timed.unit)));
-    with_columns(&edge_page(page, schema)?, [known_at])
+    let removed_at =
+        page.removed_at.take().zip(rules).map(|(it, timed)| (REMOVED_AT, times(it, timed.unit)));
+    with_columns(&edge_page(page, schema)?, [known_at, removed_at])
 }
 
 fn with_columns<'a>(
@@ -108,7 +112,7 @@ fn with_columns<'a>(
         (
             name.to_owned(),
             column,
-            [TIME, KNOWN_AT, ROW_TIME, LAST_ACTIVE, TIME_IF_OLDER].contains(&name),
+            [TIME, KNOWN_AT, REMOVED_AT, ROW_TIME, LAST_ACTIVE, TIME_IF_OLDER].contains(&name),
         )
     });
     Ok(RecordBatch::try_from_iter_with_nullable(own.chain(more))?)

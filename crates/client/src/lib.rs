@@ -87,5 +87,7 @@ pub use shoal_types::{
 };
 pub use snapshot::{At, Snapshot};
 pub use source::{Groups, Source};
-pub use typed::{BatchEdges, BatchNodes, TypedBatch, TypedSample, WriteEdges, WriteNodes};
+pub use typed::{
+    BatchEdges, BatchNodes, Removals, TypedBatch, TypedSample, WriteEdges, WriteNodes,
+};
 pub use write::{Ack, Bookmark, Write, Writers};

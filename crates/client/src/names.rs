@@ -133,6 +133,16 @@ impl Names {
         Ok(all.into_iter().map(id).collect())
     }
 
+    /// As [`Names::find`], with every name that has an id by now.
+    pub fn ids_to_be(&self, names: &[&str], call: &Call) -> Result<Vec<i64>, Error> {
+        let (deadline, mut found) = (self.client.deadline(call), self.find(names, call)?);
+        if found.iter().any(|it| matches!(it, Found::Free(_))) {
+            self.catch_up(&rest(deadline, call))?;
+            found = self.find(names, &rest(deadline, call))?;
+        }
+        Ok(found.into_iter().map(|(Found::Id(id) | Found::Free(id))| id).collect())
+    }
+
     /// Asks the catalog, so that later look-ups find every name that has an id by now.
     pub fn catch_up(&self, call: &Call) -> Result<(), Error> {
         self.client.catch_up(call)

@@ -4,10 +4,14 @@
 //! nothing on a server in between. No page is large, however long a list is. A scan that may outlast
 //! the retention time needs its epoch pinned.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use shoal_protocol::reads::MOST_REMOVALS;
+use shoal_protocol::version::Level;
 use shoal_protocol::{Error, edge_data};
+use shoal_types::dating::RemovalAhead;
 use shoal_types::{Handle, PartitionId, Schema, Time};
 
 use crate::read::Reader;
@@ -74,6 +78,8 @@ pub struct EdgePage {
     pub edge_attr: Vec<u8>,
     /// Their ids, if the graph has any.
     pub e_id: Vec<i64>,
+    /// With [`Snapshot::edges_with_removed`], when each was removed, or [`Time::MAX`].
+    pub removed_at: Option<Vec<Time>>,
 }
 
 impl Snapshot {
@@ -134,9 +140,50 @@ impl Snapshot {
     /// A partition's share of the edges, in at least one page. Every edge is in one partition's share.
     /// An undirected edge comes with its ends in either order. The first error is the last item.
     pub fn edges(&self, partition: PartitionId) -> impl Iterator<Item = Result<EdgePage, Error>> {
+        self.edges_with_removed(partition, false)
+    }
+
+    /// As [`Snapshot::edges`]. If it `is_wanted`, a graph with times gives its removed edges too.
+    pub fn edges_with_removed(
+        &self,
+        partition: PartitionId,
+        is_wanted: bool,
+    ) -> impl Iterator<Item = Result<EdgePage, Error>> {
         let mut scan =
             Scan::new(self, partition, page_entries(self.client().schema()).min(PAGE_NODES));
-        until_error(move || scan.next_edges())
+        until_error(move || scan.next_edges(is_wanted))
+    }
+
+    /// The relation's removals that are ahead of the clock, in order. It is `None` if the relation has neither those, nor
+    /// removed edges that an earlier time shows.
+    pub fn removals_ahead(&self) -> Result<Option<BTreeSet<RemovalAhead>>, Error> {
+        let (client, mut all) = (self.client(), None::<BTreeSet<_>>);
+        if !client.has_level(Level::REMOVALS, client.deadline(&Call::default())) {
+            return Ok(None);
+        }
+        for partition in (0..client.schema().partitions).map(PartitionId) {
+            for from in (0..).step_by(MOST_REMOVALS) {
+                let (has_past, page) =
+                    client.reader(&Call::default()).removals(self.epoch(), partition, from)?;
+                let removal = |&[dst, src, known_at, time, has_id, e_id]: &[i64; 6]| {
+                    let (src, dst) = if client.schema().directed() {
+                        (src, dst)
+                    } else {
+                        (src.min(dst), src.max(dst))
+                    };
+                    let (time, e_id) =
+                        (Some(time).filter(|&it| it > Time::MIN), (has_id != 0).then_some(e_id));
+                    RemovalAhead { known_at, src, dst, e_id, time }
+                };
+                if has_past {
+                    all.get_or_insert_default().extend(page.iter().map(removal));
+                }
+                if page.len() < MOST_REMOVALS {
+                    break;
+                }
+            }
+        }
+        Ok(all)
     }
 }
 
@@ -279,7 +326,7 @@ impl<'a> Scan<'a> {
 
     /// Reads the next entries of some lists that have more. The longer those prove to be, the more is asked
     /// of fewer, so that a server need not read a page of its disk many times.
-    fn next_edges(&mut self) -> Result<Option<EdgePage>, Error> {
+    fn next_edges(&mut self, with_removed: bool) -> Result<Option<EdgePage>, Error> {
         let (mut nodes, position) = match self.open.pop() {
             Some(open) => open,
             None => match self.next_nodes()? {
@@ -292,12 +339,13 @@ impl<'a> Scan<'a> {
         let limit = (room / nodes.len().max(1)).max(8 * position as usize).min(room);
         let rest = nodes.split_off(nodes.len().min(room / limit));
         let limit = limit as u32;
-        let entries = self.reader().lists(epoch, self.partition, &nodes, position, limit)?;
+        let entries =
+            self.reader().lists(epoch, self.partition, &nodes, (position, limit), with_removed)?;
 
         let (widths, mut columns) = (edge_data::widths(schema), [const { Vec::new() }; 3]);
         let (mut neighbors, mut sources, mut listed_at) =
             (entries.neighbors.iter().enumerate(), vec![], vec![]);
-        let mut known_at = Vec::new();
+        let (mut known_at, mut removed_at) = (Vec::new(), Vec::new());
         for (place, (&node, &count)) in nodes.iter().zip(&entries.counts).enumerate() {
             // An undirected edge is listed at both ends, and taken from the one with the lesser handle.
             for (entry, &neighbor) in neighbors.by_ref().take(count as usize) {
@@ -305,6 +353,7 @@ impl<'a> Scan<'a> {
                     sources.push(neighbor);
                     listed_at.push(place);
                     known_at.extend(entries.known_at.get(entry));
+                    removed_at.extend(entries.removed_at.get(entry));
                     for ((kept, all), width) in columns.iter_mut().zip(&entries.columns).zip(widths)
                     {
                         kept.extend_from_slice(&all[entry * width..][..width]);
@@ -322,6 +371,7 @@ impl<'a> Scan<'a> {
         let [time, edge_attr, e_id] = columns;
         let [time, e_id] = [time, e_id]
             .map(|bytes| bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect());
-        Ok(Some(EdgePage { src: src.to_vec(), dst, time, known_at, edge_attr, e_id }))
+        let removed_at = with_removed.then_some(removed_at);
+        Ok(Some(EdgePage { src: src.to_vec(), dst, time, known_at, edge_attr, e_id, removed_at }))
     }
 }

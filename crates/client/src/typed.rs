@@ -167,6 +167,42 @@ pub struct WriteEdges<'a> {
     pub near_types: [&'a str; 2],
 }
 
+/// Edges of one relation that a write removes. Each of the last three columns may be empty.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Removals<'a> {
+    /// As in [`WriteEdges`].
+    pub edge_type: (&'a str, &'a str, &'a str),
+    /// Where each edge starts. In an undirected graph, the ends match in either order.
+    pub src: &'a [i64],
+    /// Where each edge ends.
+    pub dst: &'a [i64],
+    /// Each edge's id. Without it, all edges between the two ends are removed.
+    pub e_id: &'a [i64],
+    /// When each edge was made. It saves a search of the earlier history.
+    pub time: &'a [Time],
+    /// When each removal became known. A graph with feeds needs it.
+    pub known_at: &'a [Time],
+}
+
+impl Removals<'_> {
+    pub(crate) fn encoded(&self) -> proto::Removals {
+        let [src_type, relation, dst_type] = <[&str; 3]>::from(self.edge_type).map(str::to_owned);
+        let [src, dst, e_id, time, known_at] =
+            [self.src, self.dst, self.e_id, self.time, self.known_at].map(<[i64]>::to_vec);
+        proto::Removals {
+            src_type,
+            relation,
+            dst_type,
+            src,
+            dst,
+            e_id,
+            time,
+            known_at,
+            ..Default::default()
+        }
+    }
+}
+
 impl WriteNodes<'_> {
     pub(crate) fn encoded(&self) -> proto::Nodes {
         let group = |&(name, rows): &(&str, &[u8])| proto::Features {

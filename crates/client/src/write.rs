@@ -9,6 +9,7 @@ use shoal_protocol::bookmarks::FEEDS_PREFIX;
 use shoal_protocol::limits::{GATEWAY_HEADER, MAP_HEADER, MAX_MESSAGE_BYTES};
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::status::ClockStatus;
+use shoal_protocol::version::Level;
 use shoal_protocol::{COUNTS_HEADER, Channel, Error, GRAPH_HEADER, MARK_HEADER, ServerId, proto};
 use shoal_types::{Epoch, GraphId, Position, Time};
 use tonic::Request;
@@ -19,7 +20,7 @@ use crate::process::lock;
 use crate::progress::Failed;
 use crate::snapshot::checked_name;
 use crate::write_router::Trip;
-use crate::{Call, Client, Mark, WriteEdges, WriteNodes};
+use crate::{Call, Client, Mark, Removals, WriteEdges, WriteNodes};
 
 /// The longest that a refusal is held back while its call is withdrawn.
 const WITHDRAWAL: Duration = Duration::from_secs(2);
@@ -78,6 +79,8 @@ pub struct Write<'a> {
     /// Edges by relation. They come after those of `src` and `dst`, in this order. A relation may be here
     /// more than once, and so may a type in `nodes`.
     pub edges: &'a [WriteEdges<'a>],
+    /// Edges to remove. Removing what is not there does nothing.
+    pub remove: &'a [Removals<'a>],
     /// The tables of the groups that the rows were encoded for. The write is refused if one of them has since been
     /// replaced by a group with another type or other columns. If the rows of the two have the same size, every
     /// write of the new group needs this.
@@ -109,7 +112,7 @@ pub struct Ack {
     /// The graph's clock just before this write, if it has one. Nothing in the write became known
     /// earlier than this.
     pub clock: Option<Time>,
-    /// How many of its `time` and `row_time` were earlier than that.
+    /// How many of its edges, rows and removals had a time that was earlier than that.
     pub late: u64,
     /// How many of its rows were left out, because their nodes had rows with a later `row_time`. It is `None` if no
     /// replica can tell, as while one of the write's partitions is down.
@@ -255,6 +258,17 @@ impl Client {
         nodes.owner(&ends, &call).err().filter(|error| matches!(error, Error::UnknownNode { .. }))
     }
 
+    /// Whether the cluster uses a level. If the map says no, it asks for a newer one.
+    pub(crate) fn has_level(&self, level: Level, deadline: Deadline) -> bool {
+        let has_level = || self.cluster.map.load().level >= level;
+        if !has_level() {
+            let addresses = self.addresses();
+            self.cluster
+                .ask_for_map(&Vec::from_iter(addresses.iter().map(String::as_str)), deadline);
+        }
+        has_level()
+    }
+
     /// Whether the catalog has promised that no copy of this call was or will be committed.
     fn withdraw(&self, key: &str, call: u64, deadline: Deadline) -> bool {
         let request = proto::WithdrawRequest { key: key.to_owned(), call };
@@ -272,6 +286,15 @@ impl Client {
     ) -> Result<Ack, Error> {
         // The time that it takes to copy a large write counts too.
         let deadline = self.deadline(call);
+        // A server without the level would ignore removals, and acknowledge the rest.
+        if write.remove.iter().any(|it| !it.src.is_empty())
+            && !self.has_level(Level::REMOVALS, deadline)
+        {
+            self.catch_up(&Call { timeout: Some(deadline.left()), ..*call })?;
+            if !self.has_level(Level::REMOVALS, deadline) {
+                return Err(Error::InvalidArgument(Level::REMOVALS.refuse("removing edges")));
+            }
+        }
         let random = random()?;
         let key = write
             .key
@@ -300,6 +323,7 @@ impl Client {
             ids_have_names: write.ids_have_names,
             nodes: write.nodes.iter().map(WriteNodes::encoded).collect(),
             edges: write.edges.iter().map(WriteEdges::encoded).collect(),
+            remove: write.remove.iter().map(Removals::encoded).collect(),
             sequence: write
                 .edges_before
                 .map(|it| proto::Sequence { edges_before: it.to_vec(), known_at_dates_rows: true }),
@@ -314,8 +338,11 @@ impl Client {
         // A node that does not exist yet may need a string id, or a row of zeros that is one too many.
         let needs_nodes = write.create_missing
             || (self.cluster.schema.names().is_some() && !write.ids_have_names);
-        let is_conditional =
-            has_times || request.bookmark.is_some() || needs_nodes || !write.nodes.is_empty();
+        let is_conditional = has_times
+            || request.bookmark.is_some()
+            || needs_nodes
+            || !write.nodes.is_empty()
+            || !write.remove.is_empty();
         // The write may be sent through a second server while the first still has it. The key keeps it
         // from being committed twice.
         let (process, sent) = (self.cluster.process.get(), Instant::now());
@@ -358,6 +385,7 @@ impl Client {
             .inspect_err(|error| {
                 if error.full().is_some_and(|full| !full.clock_follows) && backfill.is_none() {
                     let of_edges = write.edges.iter().flat_map(|it| it.time).chain(write.time);
+                    let of_edges = of_edges.chain(write.remove.iter().flat_map(|it| it.known_at));
                     let of_rows =
                         write.nodes.iter().flat_map(|it| it.row_time).chain(write.row_time);
                     self.note_refusal(feed.as_deref(), of_edges.chain(of_rows));

@@ -17,6 +17,7 @@
 //! | `lists` | the neighbor lists with their times and edge data, in stripes and sealed segments |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
 //! | `time` | what waits for the clock, the times that rows were given, and when edges without times became known |
+//! | `removed` | the entries that reads pass over, because their edges were removed |
 //! | `former` | the times of rows and of activity that earlier epochs had |
 //! | `carried` | what an import takes of those from an export |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
@@ -47,6 +48,7 @@ mod part;
 mod pile;
 mod price;
 mod record;
+mod removed;
 mod replica;
 mod retention;
 mod rows;
@@ -65,9 +67,10 @@ pub use error::{
 };
 pub use lists::price::ListHistory;
 pub use machine::Memory;
-pub use part::{ListsPart, NodesPart, Part, RowTraits, RowsPart};
+pub use part::{ListsPart, NodesPart, Part, Removal, RowTraits, RowsPart};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
+pub use removed::changes::Pending as PendingRemoval;
 pub use replica::{
     Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, RowJob, RowPolicy, Size,
     Stats, Work,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use foldhash::quality::FixedState;
 
 use crate::packed::{columns, framed};
+use crate::removed;
 use crate::sections::{Sections, sections};
 use crate::time::ahead::NewEntries;
 use crate::time::dates::{Date, Dates, NewDates};
@@ -64,8 +65,10 @@ pub struct ListChanges {
     pub(crate) ahead: Arc<NewEntries>,
     /// In a relation without times, the [dates](crate::time::dates) that the clock has reached.
     pub(crate) dates: NewDates,
+    /// What was [removed].
+    pub(crate) removed: Option<removed::changes::Changes>,
 }
-shoal_wire::message! { ListChanges { 1: appended, 2: ahead, 3: dates } }
+shoal_wire::message! { ListChanges { 1: appended, 2: ahead, 3: dates, 1270: removed } }
 
 /// The bytes of each item in a table's [waitlist].
 pub(crate) fn item_width(table: TableId, schema: &Schema) -> usize {
@@ -105,10 +108,12 @@ impl Record {
             4 * (it.created.len() + it.named.len()) + it.active_ids.len() + it.active_slots.len()
         });
         let of_rows = self.rows.values().map(row_times::Changes::count);
-        let of_lists = self
-            .lists
-            .values()
-            .map(|it| it.appended.lists.len() + it.ahead.lists.len() + it.dates.len());
+        let of_lists = self.lists.values().map(|it| {
+            it.appended.lists.len()
+                + it.ahead.lists.len()
+                + it.dates.len()
+                + it.removed.as_ref().map_or(0, |it| 4 * it.len())
+        });
         let waiting = self.waiting.values().map(|it| it.bytes() as usize / 16);
         16 + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).sum::<usize>() as u64
     }
@@ -129,6 +134,7 @@ impl Record {
         let of_lists = self.lists.values().map(|it| {
             it.appended.bytes()
                 + it.ahead.bytes()
+                + it.removed.as_ref().map_or(0, |it| it.bytes())
                 + (it.dates.len() * size_of::<(u32, Date)>()) as u64
         });
         let waiting = self.waiting.values().map(|it| it.bytes());
@@ -148,7 +154,9 @@ impl Record {
         let fits = |(table, it): (_, &ListChanges)| {
             schema.relation_of(table).zip(schema.only(table)).is_some_and(|(relation, own)| {
                 let slots = slots_of(relation.target);
-                it.appended.fits(slots, &own) && it.ahead.fits(slots, &own)
+                it.appended.fits(slots, &own)
+                    && it.ahead.fits(slots, &own)
+                    && it.removed.as_ref().is_none_or(|it| it.fits(slots))
             })
         };
         self.nodes.iter().all(has_slots)

@@ -122,6 +122,7 @@ impl State {
         self.forgotten = self.forgotten.max(moved);
         for (times, nodes) in self.times.iter_mut().zip(&self.nodes) {
             times.forget_waited(&self.readable.epochs, &nodes.timeline, self.forgotten);
+            times.forget_removed(&self.readable.epochs, &nodes.timeline, &self.schema, false);
         }
     }
 
@@ -141,6 +142,11 @@ impl State {
         let mut held = lists.held;
         held += lists.shelves.count_since(self.horizon_of(lists));
         held
+    }
+
+    /// Those of them that have been removed.
+    pub fn removed(&self, lists: &ListsState) -> EntryCount {
+        self.times[lists.of_type].removed[lists.table()].count
     }
 
     /// The place of a relation in `lists`.

@@ -29,7 +29,7 @@ use shoal_partition::source::Input;
 use shoal_partition::{Crew, NamesPlan, Plan, Progress, Report, Silent, Site};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::SurveyReply;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_types::PartitionId;
 
 use crate::cluster::{Cluster, Placement};
@@ -88,6 +88,10 @@ pub fn import_with_progress<'a>(
     let survey = cluster.survey()?;
     if survey.format < Versions::own().oldest.into() {
         return Err(Error::Refused(Versions::own().refuse_cluster()));
+    }
+    let has_removed = input.relations.iter().any(|it| it.edges.shape().edge_data.removed_at);
+    if has_removed && Level::from_proto(survey.level) < Level::REMOVALS {
+        return Err(Error::Refused(Level::REMOVALS.refuse("importing removed edges")));
     }
     if survey.committed {
         progress.note(

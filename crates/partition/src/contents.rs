@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shoal_types::dating::RemovalAhead;
 use shoal_types::{ColumnSet, Relation, Schema, Time, Timed, mix};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -59,17 +60,27 @@ impl Contents {
     }
 
     /// The same for some edges.
-    pub fn digest_edges(EdgeRun { src, dst, data, .. }: &EdgeRun<'_>, is_directed: bool) -> u64 {
+    pub fn digest_edges(
+        EdgeRun { src, dst, data, removed_at, .. }: &EdgeRun<'_>,
+        is_directed: bool,
+    ) -> u64 {
         let attr_bytes = data.attrs.len() / src.len().max(1);
         let digests = src.iter().zip(*dst).enumerate().map(|(at, (src, dst))| {
             let ends = if is_directed { [src, dst] } else { [src.min(dst), src.max(dst)] };
             let known = data.known().get(at).filter(|&&it| Timed::is_valid(it));
             let numbers =
                 ends.into_iter().chain(data.times.get(at)).chain(data.ids.get(at)).chain(known);
+            let numbers = numbers.chain(removed_at.get(at).filter(|&&it| Timed::is_valid(it)));
             let seed = numbers.fold(0, |seed: u64, &it| mix(!seed ^ it as u64));
             xxh3_64_with_seed(&data.attrs[at * attr_bytes..][..attr_bytes], seed)
         });
         digests.fold(0, u64::wrapping_add)
+    }
+
+    /// What a relation's removals that are ahead of the clock add to the digests of its edges.
+    pub fn digest_removals(removals: &[RemovalAhead]) -> u64 {
+        let text = |it| serde_json::to_vec(it).expect("plain data always serializes");
+        removals.iter().map(|it| xxh3_64(&text(it))).fold(0, u64::wrapping_add)
     }
 
     /// The warning for a `copy` that differs from this export.

@@ -48,7 +48,9 @@ impl Summary {
         self.latest_time = self.latest_time.max(known.iter().copied().max());
         for at in 0..edges {
             let late = known.get(at).filter(|&known| Some(known) != times.get(at));
-            let numbers = [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at), late];
+            let removed_at = run.removed_at.get(at).filter(|&&it| it < Time::MAX);
+            let numbers =
+                [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at), late, removed_at];
             let seed = numbers.into_iter().flatten().fold(salt, |seed, &it| mix(!seed ^ it as u64));
             let digest = xxh3_64_with_seed(&attrs[at * attr_bytes..][..attr_bytes], seed);
             self.digest = self.digest.wrapping_add(digest);
@@ -60,7 +62,7 @@ impl Summary {
 }
 
 /// The format of a neighbor list's entry in a temporary file: its `known_at`, its time, its neighbor's id, its own
-/// id, its attributes and its neighbor's handle. Fields that the input does not have are left
+/// id, its attributes, the time of its removal and its neighbor's handle. Fields that the input does not have are left
 /// out. Entries that are sorted by their bytes are in the order of their list.
 #[derive(Clone, Copy)]
 pub(crate) struct EntryFormat {
@@ -68,7 +70,7 @@ pub(crate) struct EntryFormat {
     time_bytes: usize,
     id_bytes: usize,
     attr_bytes: usize,
-
+    removed_bytes: usize,
     handles: Width,
 }
 
@@ -79,7 +81,7 @@ impl EntryFormat {
             time_bytes: if columns.time { size_of::<Time>() } else { 0 },
             id_bytes: if columns.ids { size_of::<i64>() } else { 0 },
             attr_bytes: columns.attr_dim as usize * size_of::<f32>(),
-
+            removed_bytes: if columns.removed_at { size_of::<Time>() } else { 0 },
             handles,
         }
     }
@@ -95,14 +97,27 @@ impl EntryFormat {
         Handle(self.handles.read(entry, entry.len() - self.handles.bytes()))
     }
 
-    pub fn bytes(self) -> usize {
-        let of_neighbor = size_of::<i64>() + self.handles.bytes();
-        self.known_bytes + self.time_bytes + of_neighbor + self.id_bytes + self.attr_bytes
+    /// When an entry was removed or [`Time::MAX`], if the input says.
+    #[inline]
+    pub fn removed_at(self, entry: &[u8]) -> Option<Time> {
+        let start = entry.len() - self.handles.bytes() - self.removed_bytes;
+        (self.removed_bytes > 0).then(|| take_sortable(&mut &entry[start..]))
     }
 
-    /// Appends the entry for one of the edges of `data`. `neighbor` is an id and a handle.
+    pub fn bytes(self) -> usize {
+        let of_neighbor = size_of::<i64>() + self.handles.bytes();
+        self.known_bytes
+            + self.time_bytes
+            + of_neighbor
+            + self.id_bytes
+            + self.attr_bytes
+            + self.removed_bytes
+    }
+
+    /// Appends the entry for one of the edges of a `run`. `neighbor` is an id and a handle.
     #[inline]
-    pub fn put(self, out: &mut Vec<u8>, data: &EdgeData, edge: usize, neighbor: (i64, Handle)) {
+    pub fn put(self, out: &mut Vec<u8>, run: &EdgeRun<'_>, edge: usize, neighbor: (i64, Handle)) {
+        let data = run.data;
         if self.known_bytes > 0 {
             out.extend(sortable(data.known()[edge]));
         }
@@ -114,6 +129,9 @@ impl EntryFormat {
             out.extend(sortable(data.ids[edge]));
         }
         out.extend_from_slice(&data.attrs[edge * self.attr_bytes..][..self.attr_bytes]);
+        if self.removed_bytes > 0 {
+            out.extend(sortable(run.removed_at[edge]));
+        }
         self.handles.push(out, neighbor.1.0);
     }
 
@@ -130,6 +148,6 @@ impl EntryFormat {
         data.ids.extend(field(self.id_bytes));
         let (attrs, rest) = entry.split_at(self.attr_bytes);
         data.attrs.extend_from_slice(attrs);
-        Handle(self.handles.read(rest, 0))
+        Handle(self.handles.read(rest, self.removed_bytes))
     }
 }

@@ -91,6 +91,7 @@ impl<'a> Outline<'a> {
                 edge_ids: columns.ids,
                 window: window.flatten().filter(|&own| Some(own) != longest),
                 is_untimed: schema.timed.is_some() && !columns.time,
+                began_with_removals: columns.removed_at,
                 ..Relation::new(source, relation.key[1], target)
             });
             if is_typed && !is_directed {

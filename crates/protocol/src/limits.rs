@@ -88,12 +88,18 @@ impl crate::proto::WriteRequest {
         let of_edges = self.edges.iter().flat_map(|it| {
             [&it.src, &it.dst, &it.time, &it.e_id, &it.known_at, &it.src_near, &it.dst_near]
         });
+        let of_removals =
+            self.remove.iter().flat_map(|it| [&it.src, &it.dst, &it.e_id, &it.time, &it.known_at]);
         let features = self.nodes.iter().flat_map(|it| &it.features).map(|it| &it.rows);
         let values = features.chain(self.edges.iter().map(|it| &it.edge_attr));
-        let bytes = (numbers.chain(of_nodes).chain(of_edges).map(|it| size_of_val(&it[..])))
-            .chain(values.map(|it| SECTION_BYTES + it.len()))
-            .sum::<usize>()
-            + self.nodes.len() * SECTION_BYTES
+        let bytes = (numbers
+            .chain(of_nodes)
+            .chain(of_edges)
+            .chain(of_removals)
+            .map(|it| size_of_val(&it[..])))
+        .chain(values.map(|it| SECTION_BYTES + it.len()))
+        .sum::<usize>()
+            + (self.nodes.len() + self.remove.len()) * SECTION_BYTES
             + self.sequence.as_ref().map_or(0, |it| size_of_val(&it.edges_before[..]))
             + self.x.len()
             + self.edge_attr.len();
@@ -108,6 +114,8 @@ impl crate::proto::WriteRequest {
     /// How many string ids it has.
     pub fn strings(&self) -> usize {
         let of_edges = self.edges.iter().flat_map(|it| [&it.src_names, &it.dst_names]);
+        let of_edges =
+            of_edges.chain(self.remove.iter().flat_map(|it| [&it.src_names, &it.dst_names]));
         let lists = of_edges.chain(self.nodes.iter().map(|it| &it.names));
         lists.chain([&self.names, &self.src_names, &self.dst_names]).map(Vec::len).sum()
     }
@@ -118,9 +126,15 @@ impl crate::proto::WriteRequest {
         (edges, self.nodes.iter().map(|it| it.ids.len()).sum::<usize>() + self.ids.len())
     }
 
-    /// Every `time` in it, and then every `row_time`.
+    /// How many edges it asks to remove.
+    pub fn removals(&self) -> usize {
+        self.remove.iter().map(|it| it.src.len()).sum()
+    }
+
+    /// Every `time` of its edges, every `known_at` of its removals, and every `row_time`.
     pub fn times(&self) -> impl Iterator<Item = &i64> + Clone {
         let of_edges = self.edges.iter().flat_map(|it| &it.time).chain(&self.time);
+        let of_edges = of_edges.chain(self.remove.iter().flat_map(|it| &it.known_at));
         of_edges.chain(self.nodes.iter().flat_map(|it| &it.row_time)).chain(&self.row_time)
     }
 }

@@ -56,11 +56,13 @@ pub struct ClusterMap {
     pub dated_from: Option<Epoch>,
     /// The servers that [call the roll](crate::reads::Witness) of the voters for a read.
     pub tellers: Vec<ServerId>,
+    /// The level that the cluster uses.
+    pub level: crate::version::Level,
 }
 shoal_wire::message! {
     ClusterMap {
         1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers,
-        11: tellers, 30: mixes_tables, 80: dated_from
+        11: tellers, 30: mixes_tables, 80: dated_from, 390: level
     }
 }
 

@@ -138,6 +138,9 @@ shoal_wire::message! {
     PerNode { 1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 360: ends, 1360: subgraphs }
 }
 
+/// The most that an answer to [`Work::Removals`] has.
+pub const MOST_REMOVALS: usize = 1 << 12;
+
 /// What a call asks for each node, and so what the body of a chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
@@ -178,6 +181,9 @@ pub enum Work {
         from: u64,
         /// The most to give of each.
         limit: u32,
+        /// Whether a graph with times gives its removed entries too. A column with when each entry was removed, or else the
+        /// greatest time, then comes before all others.
+        with_removed: bool,
     },
     /// Returns the epoch's clock, and then for each node the start time of the row version that is
     /// valid at the node's requested time. The start identifies the version. It is after the
@@ -210,14 +216,25 @@ pub enum Work {
     LastWrites {
         /// Whether a replica that has forgotten a `row_time` must refuse, and not estimate it.
         is_exact: bool,
+        /// Always true. Only exports ask this, and one that knows no removals must be refused if there are any.
+        knows_removals: bool,
+    },
+    /// Returns a byte that says whether the partition may have removed entries with a past, and then a range of its
+    /// removals that are ahead of the clock. Each has six numbers: the ids of the list's node and of the neighbor, its
+    /// `known_at`, its time or else the least, whether it has an id, and that. The piece has one placeholder node.
+    Removals {
+        /// How many to skip.
+        from: u64,
+        /// The most to give.
+        limit: u32,
     },
 }
 shoal_wire::oneof! {
     Work {
         1: Locate { 1: or_newer }, 2: Draw { 1: seed, 2: fanout }, 3: Ids, 4: Rows, 5: RowsInPlace,
-        6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit }, 8: RowStarts,
+        6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit, 1270: with_removed }, 8: RowStarts,
         9: Versions { 1: from, 2: limit, 3: with_waits }, 10: Clock, 11: Degrees, 12: Created,
-        13: LastWrites { 1: is_exact },
+        13: LastWrites { 1: is_exact, 270: knows_removals }, 270: Removals { 1: from, 2: limit },
     }
 }
 
@@ -235,6 +252,7 @@ impl Work {
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Degrees => CHUNK_NODES,
             Self::Scan { .. } | Self::Lists { .. } | Self::LastWrites { .. } => CHUNK_NODES,
+            Self::Removals { .. } => CHUNK_NODES,
             Self::RowStarts | Self::Created | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
         }
     }

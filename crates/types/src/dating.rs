@@ -26,6 +26,8 @@
 
 use std::iter::repeat;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Time, Timed};
 
 /// What the catalog knew when it committed a write, from which every replica dates that write's records alike.
@@ -58,6 +60,23 @@ pub fn known_at(time: Time, arrived: Time) -> Time {
 /// Stands for the time of an edge whose relation has none. Such an edge is before no row, and keeps its ends from
 /// ever being idle.
 pub const TIMELESS: Time = Time::MAX;
+
+/// A removal that is ahead of the clock, as an export keeps it. It takes the earlier edges that are written until the clock reaches it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RemovalAhead {
+    /// When it became known.
+    pub known_at: Time,
+    /// The integer id of one end, which may be no node yet.
+    pub src: i64,
+    /// The same for the other.
+    pub dst: i64,
+    /// The id that an edge must have, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub e_id: Option<i64>,
+    /// The same for its time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<Time>,
+}
 
 /// What dates the records that have no time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

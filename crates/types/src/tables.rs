@@ -216,6 +216,9 @@ pub struct Relation {
     /// The column that its edges' times were imported from. From format version 15 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_column: Option<String>,
+    /// Whether it was imported with edges that had been removed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub began_with_removals: bool,
 }
 
 impl Relation {
@@ -236,6 +239,7 @@ impl Relation {
             window: None,
             reverse_of: None,
             is_untimed: false,
+            began_with_removals: false,
             time_column: None,
         }
     }
@@ -319,6 +323,7 @@ shoal_wire::message! {
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
         9: window, 10: reverse_of, 11: is_untimed, 210: time_column,
+        270: began_with_removals,
     }
     Column { 1: name, 2: width }
     ColumnSet { 1: dim, 2: named }

@@ -1,4 +1,7 @@
-"""Reduces each of the given seeds that fails to a few steps, and prints those as a script."""
+"""Reduces each of the given seeds that fails to a few steps, and prints those as a script.
+
+With `--removes` first, the seeds also remove edges.
+"""
 
 import sys
 import tempfile
@@ -13,7 +16,7 @@ import shoal
 
 from .model import Write
 from .play import Disagreement, ImportFeatures, Play, Step, play_seed
-from .scenario import Scenario, scenario
+from .scenario import Scenario, scenario, with_removals
 from .service import import_arguments, row_columns, write_arguments
 
 
@@ -73,13 +76,15 @@ def script(given: Scenario, steps: list[Step]) -> Iterator[str]:
 def main() -> None:
     warnings.simplefilter("ignore", shoal.LateWarning)
     with shoal.local(1) as cluster, tempfile.TemporaryDirectory() as scratch:
-        for seed in map(int, sys.argv[1:]):
+        removes = sys.argv[1:2] == ["--removes"]
+        for seed in map(int, sys.argv[1 + removes :]):
+            given = with_removals(scenario(seed), seed) if removes else scenario(seed)
             try:
-                play_seed(cluster.address, Path(scratch), seed, Counter())
+                play_seed(cluster.address, Path(scratch), seed, Counter(), removes)
                 print(f"# Seed {seed} passes.")
             except Disagreement as found:
-                least = reduce(cluster.address, Path(scratch), scenario(seed), found)
-                print(f"# Seed {seed}", *script(scenario(seed), least.steps), least, sep="\n")
+                least = reduce(cluster.address, Path(scratch), given, found)
+                print(f"# Seed {seed}", *script(given, least.steps), least, sep="\n")
 
 
 main()

@@ -1,4 +1,4 @@
-"""What a graph with times answers, written from docs/clock.md and docs/time.md, not from the code.
+"""What a graph with times answers, by docs/{clock,time,removing}.md and not by the code.
 
 A record gets two times when it is written: when it became `known`, and the `horizon` by the time
 that its writer had reached. For feeds that are each in order, neither depends on the others. Every
@@ -16,6 +16,8 @@ Where the documents leave room, the model chooses:
   the ones of the write that created it, or in a sequence of the record, and any that are older.
 - Rows of one plain write take effect in order of their times.
 - `ack.late` goes by `time` and `row_time`, even beside a `known_at`.
+- `ack.late` counts a removal by its `known_at`. It dates other records as a row of that time does.
+- On a tie, a removal takes the edges of earlier writes, and spares those of later ones.
 - A change of the feeds moves the clock at once, to the latest time written if none is left.
 """
 
@@ -63,7 +65,30 @@ class Edge:
         return self.src, self.dst
 
 
-Record = Row | Edge
+@dataclass(frozen=True)
+class Removal:
+    """Takes the edges between two nodes, or those of them that have `e_id` and were `made` then."""
+
+    relation: Relation
+    src: Node
+    dst: Node
+    e_id: int | None
+    made: int | None
+    known_at: int | None
+    time: None = None
+    # It creates no node, and keeps none from being idle.
+    nodes: tuple[Node, ...] = ()
+
+    def means(self, edge: Edge, is_directed: bool) -> bool:
+        orders = [(self.src, self.dst), *[(self.dst, self.src)] * (not is_directed)]
+        return (
+            (edge.relation == self.relation and edge.nodes in orders)
+            and self.e_id in (None, edge.e_id)
+            and self.made in (None, edge.time)
+        )
+
+
+Record = Row | Edge | Removal
 
 
 def given(record: Record) -> int | None:
@@ -73,6 +98,10 @@ def given(record: Record) -> int | None:
 
 def given_or(record: Record, default: int) -> int:
     return default if (time := given(record)) is None else time
+
+
+def named(record: Record) -> tuple[Node, ...]:
+    return (record.src, record.dst) if isinstance(record, Removal) else record.nodes
 
 
 def groups_of(record: Record) -> tuple[str, ...]:
@@ -93,6 +122,8 @@ class Rules:
     drop_idle: bool = False
     row_step: int = 1
     feeds: tuple[str, ...] = ()
+    # Whether a removal must give the ends in their order, which a relation with types always asks.
+    orders_ends: bool = True
 
 
 class Ack(NamedTuple):
@@ -109,6 +140,8 @@ class Dated(NamedTuple):
     commit: int
     # It changes with the windows and the feeds. No order of feeds crosses such a change.
     era: int
+    # The number of its write, which all records of a sequence share.
+    write: int = IMPORT
 
 
 class Life:
@@ -130,7 +163,7 @@ class Life:
         for it in rows:
             if it.commit <= IMPORT:
                 latest |= dict.fromkeys(groups_of(it.record), it.known)
-        for row, known, _, commit, _ in rows:
+        for row, known, _, commit, *_ in rows:
             for group in groups_of(row):
                 if commit > IMPORT and (known if row.time is None else row.time) < latest[group]:
                     self.superseded += 1
@@ -166,7 +199,9 @@ class Model:
         self.floors: dict[Relation | None, float] = {}
         self.steps = [(ALWAYS, rules.row_step)]
         self.commits, self.era, self.latest = IMPORT, 0, ALWAYS
+        self.writes, self.orders_ends = IMPORT, rules.orders_ends
         self.edges: dict[int, Dated] = {}
+        self.removals: list[Dated] = []
         self.of_node: dict[Node, list[Dated]] = defaultdict(list)
         for record in imported:
             self._add(Dated(record, given_or(record, ALWAYS), -math.inf, IMPORT, self.era))
@@ -176,7 +211,9 @@ class Model:
     # Writing.
 
     def write(self, write: Write) -> Ack:
-        late = sum(it.time is not None and it.time < self.clock for it in write.records)
+        self.writes += 1
+        times = [it.known_at if isinstance(it, Removal) else it.time for it in write.records]
+        late = sum(it is not None and it < self.clock for it in times)
         clock, superseded = self.clock, self._superseded(write)
         for records in [(it,) for it in write.records] if write.is_sequence else [write.records]:
             self._commit(write.writer, records)
@@ -190,8 +227,8 @@ class Model:
         horizon = self.horizon(at=self.time_of(writer))
         for record in records:
             time = known.get(record, max(of_edges, default=latest))
-            dated = Dated(record, time, horizon, self.commits, self.era)
-            if isinstance(record, Edge) or record.time is not None or of_edges:
+            dated = Dated(record, time, horizon, self.commits, self.era, self.writes)
+            if not isinstance(record, Row) or record.time is not None or of_edges:
                 self._add(dated)
                 continue
             for row in (replace(record, groups=(it,)) for it in record.groups):
@@ -204,6 +241,8 @@ class Model:
         self.latest = max(self.latest, dated.known)
         if isinstance(dated.record, Edge):
             self.edges[dated.record.e_id] = dated
+        elif isinstance(dated.record, Removal):
+            self.removals.append(dated)
         for node in set(dated.record.nodes):
             self.of_node[node].append(dated)
 
@@ -225,7 +264,9 @@ class Model:
         self.era += 1
         self.reached = {name: self.time_of(name) for name in names}
         written = [it for own in self.of_node.values() for it in own if it.commit > IMPORT]
-        latest = max((given_or(it.record, ALWAYS) for it in written), default=ALWAYS)
+        latest = max(
+            (given_or(it.record, ALWAYS) for it in written + self.removals), default=ALWAYS
+        )
         self.move_clock(min(self.reached.values(), default=latest))
 
     def set_windows(self, windows: Mapping[Relation, int]) -> None:
@@ -277,10 +318,12 @@ class Model:
         """Whether a sequence reaches so far that one of its nodes could be idle before its end."""
         *others, _ = times = [given_or(it, self.clock) for it in write.records]
         earliest = min(self._least_activity(write), *times)
+        # A removal has no place in the order of a sequence, so it never counts as the last record.
+        others += [given_or(it, self.clock) for it in write.records if isinstance(it, Removal)]
         return bool(others) and self._is_idle(earliest, max(self.time_of(write.writer), *others))
 
     def _least_activity(self, write: Write) -> float:
-        lives = [self.life(node) for it in write.records for node in it.nodes]
+        lives = [self.life(node) for it in write.records for node in named(it)]
         return min(it.last_active if it else self.clock for it in lives)
 
     def goes_idle_within(self, write: Write) -> bool:
@@ -366,6 +409,18 @@ class Model:
     def edges_of(self, relation: Relation) -> list[Dated]:
         edges = [it for it in self.edges.values() if it.record.relation == relation]
         return [it for it in edges if it.known >= self.horizon(relation)]
+
+    def removed_at(self, edge: Dated) -> float:
+        """From when reads lack an edge. One without a time lacks it unless that is never."""
+
+        def takes(removal: Dated) -> bool:
+            if not removal.record.means(edge.record, self.orders_ends):
+                return False
+            if removal.write == edge.write:
+                return given_or(edge.record, edge.known) < given_or(removal.record, ALWAYS)
+            return (edge.known, edge.write) < (removal.known, removal.write)
+
+        return min((it.known for it in self.removals if takes(it)), default=math.inf)
 
 
 def is_seen(edge: Dated, nodes: Mapping[Node, Life], time: int, time_window: float) -> bool:

@@ -1,6 +1,7 @@
 """Gives a real graph and the model the same steps, and compares all that they answer."""
 
 import itertools
+import math
 import random
 import uuid
 from collections import Counter
@@ -16,11 +17,24 @@ from typing import Any
 import shoal
 from cluster import PATIENCE
 
-from .model import Ack, Edge, Model, Record, Relation, Row, Write, groups_of
-from .scenario import ADDED, BACKFILLED, END, OUTSIDER, OWNS, PLAIN, Scenario, X, fit, scenario
+from .model import Ack, Edge, Model, Record, Relation, Removal, Row, Write, groups_of, named
+from .scenario import (
+    ADDED,
+    BACKFILLED,
+    END,
+    OUTSIDER,
+    OWNS,
+    PLAIN,
+    Scenario,
+    X,
+    fit,
+    scenario,
+    with_removals,
+)
 from .service import (
     Answers,
     Service,
+    degrees,
     expected,
     in_any_order,
     observed,
@@ -213,6 +227,8 @@ class Play:
         self.demand(not self.model.must_wait(write), "a write did not wait")
         if not write.create_missing:
             self.demand(not self.model.missing_ends(write), "an edge to no node was written")
+        for it in filter(lambda it: isinstance(it, Removal), write.records):
+            self.counts["removals of missing ends"] += not all(map(self.model.life, named(it)))
         self.counts["writes ahead of the clock"] += (
             self.model.time_of(write.writer) > self.model.clock
         )
@@ -284,7 +300,17 @@ class Play:
                 is_free = edges[0].record.relation == OWNS and key[-1] is None
                 self.demand(is_free or places == sorted(places), f"{who} is out of order", key)
             self.counts["answers"] += len(answers)
+            if self.model.removals:
+                self.check_counts(service.graph, wanted)
         return wanted
+
+    def check_counts(self, graph: shoal.Graph, wanted: Answers) -> None:
+        """Degrees and the number of edges leave out what has been removed."""
+        live = {key[1:3]: len(it) for key, it in wanted.items() if key[::3] == ("edges", None)}
+        self.compare("a degree is wrong", degrees(self.scenario, graph, self.model.nodes()), live)
+        edges = [it for of in self.scenario.relations for it in self.model.edges_of(of)]
+        count = sum(self.model.removed_at(it) == math.inf for it in edges)
+        self.demand(graph.num_edges == count, "wrong num_edges", (graph.num_edges, count))
 
     def compare(self, kind: str, got: Answers, wanted: Answers) -> None:
         if got != wanted:
@@ -314,6 +340,10 @@ class Play:
         self.check_past(self.services[0].graph)
         lives = [self.model.lives(it) for it in list(self.model.of_node)]
         self.counts["nodes made anew"] += sum(len(it) - 1 for it in lives if it)
+        for edge in self.model.edges.values() if self.model.removals else ():
+            removals = [it for it in self.model.removals if it.known == self.model.removed_at(edge)]
+            self.counts["removed edges"] += bool(removals)
+            self.counts["overtaken edges"] += any(it.write < edge.write for it in removals)
         self.counts["idle nodes"] += sum(map(bool, lives)) - len(self.model.nodes())
         return answers
 
@@ -328,6 +358,7 @@ def agree(one: Ack | Refusal, other: Ack | Refusal) -> bool:
 def cut(rng: random.Random, writer: str, records: Sequence[Record], most: int) -> Write:
     """The next write of a writer that has `records` left."""
     is_sequence = rng.random() < 0.5 or not fit(records[:1], is_sequence=False)
+    is_sequence &= fit(records[:1], is_sequence=True)
     count = min(rng.randint(1, most), len(records))
     while not fit(records[:count], is_sequence):
         count -= 1
@@ -396,9 +427,12 @@ def write_all(play: Play, rng: random.Random, order: str, chores: list[Chore]) -
             waiting.clear()
 
 
-def play_seed(address: str, scratch: Path, seed: int, counts: Counter[str]) -> None:
+def play_seed(
+    address: str, scratch: Path, seed: int, counts: Counter[str], removes: bool = False
+) -> None:
     """Plays a seed's records in each order. One of the plays has a pin and a copy."""
     given, rng = scenario(seed), random.Random(-seed)
+    given = with_removals(given, seed) if removes else given
     orders = ORDERS if len(given.records) > 1 else ORDERS[:2]
     copied, graphs = rng.choice(orders[1:]), []
     for order in orders:
@@ -416,7 +450,7 @@ def play_seed(address: str, scratch: Path, seed: int, counts: Counter[str]) -> N
                 play.compare(f"{order} feeds give another graph", graphs[-1], graphs[0])
     records = [it for own in given.records.values() for it in own]
     are_alike = all(groups_of(it) in ((), (X,)) for it in records) and given.groups == (X,)
-    if given.has_one_graph and PLAIN in given.relations and are_alike:
+    if given.has_one_graph and PLAIN in given.relations and are_alike and not removes:
         with closing(Play(address, scratch, given, counts)) as play:
             play.compare("ingests give another graph", play.ingest(), graphs[0])
     counts.update({"seeds": 1, "seeds with one graph": given.has_one_graph})

@@ -5,7 +5,19 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
-from .model import Edge, Node, Record, Relation, Row, Rules, given, groups_of
+from .model import (
+    ALWAYS,
+    Edge,
+    Node,
+    Record,
+    Relation,
+    Removal,
+    Row,
+    Rules,
+    given,
+    given_or,
+    groups_of,
+)
 
 # The one relation of a graph without types, and those of a graph with them.
 PLAIN: Relation = ("", "", "")
@@ -119,6 +131,29 @@ def scenario(seed: int) -> Scenario:
     )
 
 
+def with_removals(plain: Scenario, seed: int) -> Scenario:
+    """The same, where any writer may also remove an edge, be it a later one or another writer's."""
+    rng = random.Random(f"removals {seed}")
+    records = {writer: list(own) for writer, own in plain.records.items()}
+    edges = [
+        it for own in [plain.imported, *records.values()] for it in own if isinstance(it, Edge)
+    ]
+    used = {given(it) for own in records.values() for it in own}
+    free = [it for it in range(START + 1, END) if it not in used or not plain.has_one_graph]
+    orders_ends = plain.is_directed or PLAIN not in plain.relations
+    for time in rng.sample(free, rng.randint(8, 25)):
+        near = [it for it in edges if time - 30 <= given_or(it, time) <= time + 3]
+        edge, own = rng.choice(near or edges), records[rng.choice(list(records))]
+        ends = edge.nodes[:: -1 if edge.src[0] == edge.dst[0] and rng.random() < 0.3 else 1]
+        e_id, made = (it if rng.random() < 0.4 else None for it in (edge.e_id, edge.time))
+        known_at: int | None = time
+        if not plain.has_one_graph and rng.random() < 0.3:
+            known_at = rng.choice([time - rng.randint(1, 25), time if plain.rules.feeds else None])
+        place = next(at for at, it in enumerate(own) if given_or(it, ALWAYS) > time)
+        own.insert(place, Removal(edge.relation, *ends, e_id, made, known_at))
+    return replace(plain, records=records, rules=replace(plain.rules, orders_ends=orders_ends))
+
+
 def is_row(record: Record) -> bool:
     return isinstance(record, Row)
 
@@ -130,8 +165,19 @@ def section(record: Record) -> str | Relation:
 
 def fit(records: Sequence[Record], is_sequence: bool) -> bool:
     """Whether one write can say all these records."""
-    shapes = {(section(it), groups_of(it), given(it) is None) for it in records}
-    if len(shapes) > len({section(it) for it in records}):
+    removals = [it for it in records if isinstance(it, Removal)]
+    kinds = {
+        (it.relation, *(x is None for x in (it.e_id, it.made, it.known_at))) for it in removals
+    }
+    times = [given(it) for it in records]
+    if len(kinds) > len({it.relation for it in removals}) or (
+        is_sequence and removals and None in times
+    ):
+        return False
+    shapes = {
+        (section(it), groups_of(it), given(it) is None) for it in records if it not in removals
+    }
+    if len(shapes) > len({section(it) for it in records if it not in removals}):
         return False
     rows = [it for it in records if isinstance(it, Row)]
     if not is_sequence:
@@ -141,5 +187,5 @@ def fit(records: Sequence[Record], is_sequence: bool) -> bool:
         runs = [key for key, _ in itertools.groupby(kind, section)]
         if len(runs) > len(set(runs)):
             return False
-    times = [time for it in records if (time := given(it)) is not None]
-    return times == sorted(times)
+    dated = [it for it in times if it is not None]
+    return dated == sorted(dated)

@@ -7,7 +7,7 @@ import os
 import shlex
 import shutil
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +16,7 @@ import numpy as np
 import shoal
 from cluster import BIN, PATIENCE, run
 
-from .model import ALWAYS, Edge, Model, Node, Record, Relation, Row, Write, given, is_seen
+from .model import ALWAYS, Edge, Model, Node, Record, Relation, Removal, Row, Write, given, is_seen
 from .scenario import END, OWNS, PLAIN, Scenario, section
 
 # Each key names a question, such as ("row", node, group, time).
@@ -43,6 +43,17 @@ def edge_columns(scenario: Scenario, edges: list[Edge]) -> dict[str, Any]:
         "e_id": [it.e_id for it in edges],
     }
     return columns | ({} if edges[0].time is None else {"time": [it.time for it in edges]})
+
+
+def removal_columns(scenario: Scenario, removals: list[Removal]) -> dict[str, Any]:
+    columns = {
+        "src": [name_of(scenario, it.src) for it in removals],
+        "dst": [name_of(scenario, it.dst) for it in removals],
+        "e_id": [it.e_id for it in removals],
+        "time": [it.made for it in removals],
+        "known_at": [it.known_at for it in removals],
+    }
+    return {name: it for name, it in columns.items() if None not in it}
 
 
 def row_columns(scenario: Scenario, rows: Sequence[Row]) -> dict[str, Any]:
@@ -76,7 +87,10 @@ def import_arguments(scenario: Scenario) -> dict[str, Any]:
 
 def write_arguments(scenario: Scenario, write: Write) -> dict[str, Any]:
     nodes, edges = {}, {}
-    for key, records in by_section(write.records).items():
+    others = [it for it in write.records if not isinstance(it, Removal)]
+    removals = by_section([it for it in write.records if isinstance(it, Removal)])
+    remove = {key: removal_columns(scenario, it) for key, it in removals.items()}
+    for key, records in by_section(others).items():
         has_known_at = any(it.known_at is not None for it in records)
         known_at = [given(it) for it in records] if has_known_at else None
         if isinstance(records[0], Edge):
@@ -94,8 +108,10 @@ def write_arguments(scenario: Scenario, write: Write) -> dict[str, Any]:
     arguments = {"nodes": nodes, "edges": edges}
     if PLAIN in scenario.relations:
         arguments = nodes.get("", {}) | edges.get(PLAIN, {})
+    if remove:
+        arguments["remove"] = remove.get(PLAIN, remove)
     if write.is_sequence:
-        kinds = [isinstance(it, Edge) for it in write.records]
+        kinds = [isinstance(it, Edge) for it in others]
         arguments["edges_before"] = [sum(kinds[:at]) for at, it in enumerate(kinds) if not it]
     return arguments | {"create_missing": write.create_missing}
 
@@ -186,16 +202,30 @@ def expected(scenario: Scenario, model: Model, groups: Sequence[str], span: int)
         for edge in model.edges_of(relation):
             # An edge from a node to itself is listed once.
             pairs = {edge.record.nodes[:: 1 if end == "src" else -1] for end in ends}
+            removed_at = model.removed_at(edge)
             for node, neighbor in pairs:
                 entry = edge.record.e_id, neighbor, edge.record.time
                 first = max(earliest, model.horizon(relation) + span, nodes[node].created)
                 for time in None, *times_from(first, edge.known):
+                    if removed_at <= (LAST if time is None else time):
+                        continue
                     if time is None or is_seen(
                         edge, nodes, time, span if scenario.rules.windows else math.inf
                     ):
                         row = [model.value(nodes[neighbor], group, time) for group in groups]
                         answers.setdefault(("edges", listed, node, time), []).append((*entry, row))
     return in_any_order(answers)
+
+
+def degrees(scenario: Scenario, graph: shoal.Graph, nodes: Iterable[Node]) -> Answers:
+    """Those that are not zero, by the relation that can be sampled and the node."""
+    answers: Answers = {}
+    for listed, _, _ in lists(scenario):
+        if own := [it for it in nodes if it[0] == listed[2]]:
+            ids = [name_of(scenario, it) for it in own]
+            found = graph.degree(ids) if listed == PLAIN else graph.degree((listed[2], ids), listed)
+            answers |= {(listed, node): it for node, it in zip(own, found, strict=True) if it}
+    return answers
 
 
 def in_any_order(answers: Answers) -> Answers:

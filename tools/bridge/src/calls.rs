@@ -82,5 +82,14 @@ pub fn with_write<T>(write: &typed::Write, key: Option<&str>, send: impl FnOnce(
         },
     );
     let (nodes, edges) = (&Vec::from_iter(nodes), &Vec::from_iter(edges));
-    send(&Write { nodes, edges, key, ..Write::default() })
+    let remove = &Vec::from_iter(write.remove.iter().map(
+        |typed::WriteRemovals { key, src, dst, known_at }| shoal_client::Removals {
+            edge_type: (*key).into(),
+            src,
+            dst,
+            known_at,
+            ..Default::default()
+        },
+    ));
+    send(&Write { nodes, edges, remove, key, ..Write::default() })
 }

@@ -26,6 +26,11 @@ pub struct Args {
     /// Give the graph types of node and edge, and groups of features, one of which is added and dropped.
     #[arg(long)]
     typed: bool,
+    // This also checks removals, and has no measured gain. It is off so that a seed keeps playing the same writes.
+    // Turn it on after a change to the lists or to the rules of time. See journal/removing.md.
+    /// As --typed, and let the writes remove edges too.
+    #[arg(long)]
+    removals: bool,
     // This also checks what is sealed and read from disk, and has no measured gain. It is off so that a seed keeps
     // playing the same graph. Turn it on after a change to storage. See journal/rule-changes.md.
     /// As --time, but change the window and the row step under load. Without --typed, the history is also larger
@@ -113,7 +118,8 @@ impl Args {
         Variant {
             timed: self.time || self.long_history || feeds,
             feeds,
-            typed: self.typed,
+            typed: self.typed || self.removals,
+            removals: self.removals,
             long: self.long_history,
             many_groups: self.local.many_groups,
         }

@@ -92,7 +92,7 @@ fn rows(groups: &[&'static str]) -> Write {
         features: groups.iter().map(|&name| (name, vec![rand::random(); 4 * NODES])).collect(),
         row_time: Vec::new(),
     };
-    Write { nodes: vec![of_type(TYPES[0], groups), of_type(TYPES[1], &["x"])], edges: Vec::new() }
+    Write { nodes: vec![of_type(TYPES[0], groups), of_type(TYPES[1], &["x"])], ..Write::default() }
 }
 
 impl Subject {

@@ -90,6 +90,9 @@ pub struct Import {
     /// Whether it has types. Each of the record's ids then holds a node's type too.
     #[serde(default)]
     pub typed: bool,
+    /// Whether its writes remove edges, which needs types.
+    #[serde(default)]
+    pub removals: bool,
     /// How many partitions it has.
     pub partitions: u32,
     /// The partition of each imported node and, once the load has ended, of each written one.

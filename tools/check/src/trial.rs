@@ -44,6 +44,8 @@ pub struct Variant {
     pub timed: bool,
     /// Types of node and edge, and groups of features.
     pub typed: bool,
+    /// Writes that remove edges. It needs `typed`.
+    pub removals: bool,
     /// Rules for times that change, and without types more old rows than the servers' memory holds.
     pub long: bool,
     /// Feeds, whichever the seed.
@@ -228,7 +230,7 @@ fn import(
     address: &str,
     seed: u64,
     least_partitions: usize,
-    Variant { timed, typed, long, feeds, .. }: Variant,
+    Variant { timed, typed, removals, long, feeds, .. }: Variant,
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let (nodes, edges, dim) = if long && !typed { LONG } else { (3000, 20_000, dim) };
@@ -238,6 +240,7 @@ fn import(
         merge: seed % 7 >= 5 && !timed,
         time: timed.then(|| TimeRules::of(seed, long, feeds)),
         typed,
+        removals,
         partitions: least_partitions as u32 + (seed % 3) as u32,
         owners: Default::default(),
     };

@@ -45,6 +45,7 @@ fn honest() -> Record {
         merge: false,
         time: None,
         typed: false,
+        removals: false,
         partitions: 1,
         owners: [].into(),
     };

@@ -83,6 +83,7 @@ impl Source for Generated {
             data: &EdgeData::default(),
             strings: [&[]; 2],
             near: [&[]; 2],
+            removed_at: &[],
         })
     }
 }
@@ -139,6 +140,7 @@ impl Source for GeneratedWithTimes {
             nodes: plain.nodes + self.rewritten.iter().map(|it| it.1.len() as u64).sum::<u64>(),
             node_chunks: plain.node_chunks + self.rewritten.len(),
             edge_data: EdgeColumns {
+                removed_at: false,
                 known_at: false,
                 time: true,
                 time_unit: None,

@@ -49,9 +49,10 @@ pub(crate) struct Counters {
     pub edges: u64,
     pub dated_from: Epoch,
     pub level: Level,
+    pub has_removals: bool,
 }
 shoal_wire::message! {
-    Counters { 1: format, 2: position, 3: horizon, 4: nodes, 5: edges, 6: dated_from, 1390: level }
+    Counters { 1: format, 2: position, 3: horizon, 4: nodes, 5: edges, 6: dated_from, 1270: has_removals, 1390: level }
 }
 
 impl Note {

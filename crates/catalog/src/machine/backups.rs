@@ -62,6 +62,7 @@ impl Catalog {
         let &Layout {
             format,
             dated_from,
+            has_removals,
             ref graph,
             ref pins,
             // A restored graph has its level from the first epoch on.
@@ -88,7 +89,16 @@ impl Catalog {
             serial: sum.serial,
             epoch: state.newest(),
             is_whole: false,
-            counters: Counters { format, position, horizon, nodes, edges, dated_from, level },
+            counters: Counters {
+                format,
+                position,
+                horizon,
+                nodes,
+                edges,
+                dated_from,
+                level,
+                has_removals,
+            },
             schema: schema.filter(|&it| Some(it) != sum.schema()).cloned(),
             clock: clock.as_ref().map(|it| sum.clock.as_ref().unwrap_or(&no_clock).until(it)),
             pins: sum.pins.until(pins),
@@ -104,7 +114,17 @@ impl Catalog {
             serial: _,
             epoch,
             is_whole: _,
-            counters: Counters { format: _, level: _, position, horizon, nodes, edges, dated_from },
+            counters:
+                Counters {
+                    format: _,
+                    level: _,
+                    position,
+                    has_removals,
+                    horizon,
+                    nodes,
+                    edges,
+                    dated_from,
+                },
             // The import was begun with it.
             schema: _,
             clock,
@@ -116,6 +136,7 @@ impl Catalog {
         self.resumption = None;
         let layout = self.edit();
         (layout.pins, layout.dated_from) = (pins.into_entries().collect(), dated_from);
+        layout.has_removals = has_removals;
         let state = &mut self.state;
         (state.log.base, state.horizon, state.nodes, state.edges) = (epoch, horizon, nodes, edges);
         (self.position, self.clock) = (position, clock.map(|it| it.into_clock()));

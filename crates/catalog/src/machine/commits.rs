@@ -73,6 +73,9 @@ impl Catalog {
             ruling.types.values().flat_map(|it| &it.counts).map(|&(_, count)| u64::from(count));
         self.state.nodes = self.state.nodes.saturating_add(born.sum());
         self.state.edges = self.state.edges.saturating_add(commit.edges);
+        if commit.removals > 0 && !self.state.layout.has_removals {
+            self.edit().has_removals = true;
+        }
         record.writes.push(WriteRecord {
             write: commit.write,
             position: ack.position,

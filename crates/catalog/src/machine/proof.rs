@@ -56,7 +56,10 @@ impl Catalog {
             return;
         };
         let writer = commit.bookmark.as_ref().map_or(0, |it| digest_of_name(&it.name));
-        let (latest, records) = (clock.latest_given(), commit.rows.wrapping_add(commit.edges));
+        let (latest, records) = (
+            clock.latest_given(),
+            commit.rows.wrapping_add(commit.edges).wrapping_add(commit.removals),
+        );
         if let Some(times) = commit.times {
             if times.latest >= latest {
                 self.bookmarks.set(LATEST_WRITER, writer.to_le_bytes());

@@ -26,6 +26,7 @@ impl Catalog {
     /// Refuses a record without a time in a graph with feeds, where any time that it got would depend on their speeds.
     pub(super) fn require_times(&self, commit: &Commit) -> Result<(), Refusal> {
         let needed = match (commit.has_undated_rows, commit.has_undated_edges) {
+            _ if commit.has_undated_removals => "each removal needs a known_at",
             (false, false) => return Ok(()),
             (true, false) => "each row needs a row_time",
             (false, true) => "each edge of a relation without times needs a known_at",
@@ -99,7 +100,12 @@ impl Catalog {
             clock.note_rows(end, bytes);
         }
         if let Some(times) = commit.times {
-            clock.note_write(commit.feed(), times, commit.edges, now);
+            clock.note_write(
+                commit.feed(),
+                times,
+                commit.edges.saturating_add(commit.removals),
+                now,
+            );
         } else if is_undated {
             clock.note_undated(commit.feed(), commit.edges > 0, now);
         }

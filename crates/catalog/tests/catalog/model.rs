@@ -189,6 +189,8 @@ impl StoreThenCommit {
             backfilled: None,
             has_undated_rows: false,
             has_undated_edges: false,
+            removals: 0,
+            has_undated_removals: false,
             urgent: false,
             express: false,
             bookmark: None,

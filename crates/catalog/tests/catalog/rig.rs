@@ -131,6 +131,8 @@ impl Rig {
             backfilled: None,
             has_undated_rows: false,
             has_undated_edges: false,
+            removals: 0,
+            has_undated_removals: false,
         }
     }
 

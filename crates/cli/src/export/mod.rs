@@ -20,7 +20,9 @@ use shoal_client::{
     At, Call, Client, EdgePage, Epoch, Error, LastWrites, NodePage, Options, Schema, Snapshot,
     Source, Time, Writers,
 };
-use shoal_import::source::{DESCRIPTION, checksum, checksums_of_files, seal_description};
+use shoal_import::source::{
+    DESCRIPTION, bar_earlier_releases, checksum, checksums_of_files, seal_description,
+};
 use shoal_protocol::Dialer;
 use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_protocol::status::{ClockStatus, EXPORT_PIN_PREFIX, halt_pin};
@@ -272,9 +274,12 @@ fn write(
         let waiting = rows.filter_map(|(&time, wait)| wait.map(|_| time));
         last_waiting.fetch_max(waiting.fold(Time::MIN, Time::max), Relaxed);
     };
-    let last_edge = AtomicI64::new(Time::MIN);
+    let [last_edge, last_removal] = [Time::MIN; 2].map(AtomicI64::new);
     let note_times = |page: &Result<EdgePage, Error>| {
         let times = page.iter().flat_map(|page| page.time.iter().chain(&page.known_at));
+        let removed = page.iter().flat_map(|page| page.removed_at.iter().flatten()).copied();
+        last_removal
+            .fetch_max(removed.filter(|&it| it < Time::MAX).fold(Time::MIN, Time::max), Relaxed);
         last_edge.fetch_max(times.copied().fold(Time::MIN, Time::max), Relaxed);
     };
     let write_part = |scan @ Scan { own, part, .. }: &Scan<'_>| {
@@ -287,7 +292,15 @@ fn write(
         let named = columns.into_iter().filter(has_names).map(|it| it.0).collect();
         let rules = schema.timed;
         let (schema, names) = (own.client().schema().clone(), names.as_ref());
-        let writer = Writer { schema, rules, names, named, collisions: &collisions, bar: &bar };
+        let writer = Writer {
+            schema,
+            rules,
+            has_removed: scan.removals.is_some(),
+            names,
+            named,
+            collisions: &collisions,
+            bar: &bar,
+        };
         match part.content {
             Content::Nodes(_, Some(_)) => {
                 writer.write(&folder, |it| scan.nodes(it).inspect(note_rows))
@@ -354,6 +367,14 @@ fn write(
         );
         about["nameless_prefix"] = prefix.into();
     }
+    let removals = scans.iter().filter_map(|it| Some((&it.part.path, it.removals.as_ref()?)));
+    let removals = BTreeMap::from_iter(removals);
+    if !removals.is_empty() {
+        about["removals_ahead"] = serde_json::json!(removals);
+        bar_earlier_releases(&mut about);
+    }
+    let ahead = removals.values().filter_map(|it| Some(it.last()?.known_at));
+    let last_removal = ahead.fold(last_removal.into_inner(), Time::max);
     let last_edge = last_edge.into_inner();
     if clock.is_some_and(|clock| clock < last_edge) {
         about["last_edge_ahead"] = last_edge.into();
@@ -363,7 +384,9 @@ fn write(
     let written = schema.timed.and_then(|it| {
         let latest =
             feeds.map_or(last_row.filter(|_| last_row > it.last_time), |clock| clock.latest);
-        last_row.min(latest.max(it.last_edge_ahead)).max(Some(last_waiting.into_inner()))
+        last_row
+            .min(latest.max(it.last_edge_ahead))
+            .max(Some(last_waiting.into_inner().max(last_removal)))
     });
     if written > clock {
         about["last_row_ahead"] = written.into();

@@ -6,6 +6,7 @@ use anyhow::Result;
 use shoal_client::{EdgePage, Error, LastWrites, NodePage, PartitionId, Schema, Snapshot, Time};
 use shoal_import::partition::Contents;
 use shoal_import::source::{EdgeData, EdgeRun, NodeRun, Place};
+use shoal_types::dating::RemovalAhead;
 
 use super::typed::{Content, Part};
 
@@ -21,6 +22,8 @@ pub struct Scan<'a> {
     /// Changing the time affects no read, since reads from before the horizon are refused.
     earliest: Time,
     last_writes: Option<&'a LastWrites>,
+    /// If it is of edges with times or dates, and some have been removed, the removals that are ahead of the clock.
+    pub removals: Option<Vec<RemovalAhead>>,
     digest: AtomicU64,
     /// After this time, a first row of zeros without a `row_time` is *doubtful*. A copy takes it for no row, which is
     /// right for a group that was added. In one that was imported from a table of its own, it may bar earlier rows.
@@ -41,14 +44,18 @@ impl<'a> Scan<'a> {
         let scan = |part: &'a Part<'a>| {
             let is_imported_apart = matches!(part.content, Content::Nodes(nodes, Some(group))
                 if group.added.is_none() && nodes.groups[0].table != group.table);
+            let own = snapshot.table(part.table())?;
+            let has_past = clock.is_some() && matches!(part.content, Content::Edges(_));
+            let removals = if has_past { own.removals_ahead()?.map(Vec::from_iter) } else { None };
             Ok(Self {
                 doubtful_after: clock.filter(|_| is_imported_apart).unwrap_or(Time::MAX),
                 has_met_doubtful_zeros: false.into(),
-                own: snapshot.table(part.table())?,
+                own,
                 part,
                 earliest,
                 last_writes,
-                digest: 0.into(),
+                digest: Contents::digest_removals(removals.as_deref().unwrap_or_default()).into(),
+                removals,
             })
         };
         parts.iter().map(scan).collect()
@@ -89,12 +96,23 @@ impl<'a> Scan<'a> {
     }
 
     pub fn edges(&self, partition: PartitionId) -> impl Iterator<Item = Result<EdgePage, Error>> {
-        self.own.edges(partition).inspect(|page| {
-            let Ok(EdgePage { src, dst, time, known_at, edge_attr, e_id }) = page else { return };
+        self.own.edges_with_removed(partition, self.removals.is_some()).inspect(|page| {
+            let Ok(EdgePage { src, dst, time, known_at, edge_attr, e_id, removed_at }) = page
+            else {
+                return;
+            };
             let [times, known_at, ids] = [time, known_at, e_id].map(Vec::clone);
             let data = &EdgeData { times, attrs: edge_attr.clone(), ids, known_at };
-            let run =
-                EdgeRun { place: self.place(), src, dst, data, strings: [&[]; 2], near: [&[]; 2] };
+            let removed_at = removed_at.as_deref().unwrap_or_default();
+            let run = EdgeRun {
+                removed_at,
+                place: self.place(),
+                src,
+                dst,
+                data,
+                strings: [&[]; 2],
+                near: [&[]; 2],
+            };
             self.digest.fetch_add(
                 Contents::digest_edges(&run, self.own.client().schema().directed()),
                 Relaxed,

@@ -21,9 +21,9 @@ use crate::tables;
 /// A page of nodes or of edges. In a graph with times, it is turned into fixed-width records for
 /// sorting, and then back into a page.
 pub trait Page: Sized {
-    fn record_bytes(schema: &Schema) -> usize;
+    fn record_bytes(schema: &Schema, has_removed: bool) -> usize;
     fn to_records(&self, schema: &Schema) -> Vec<u8>;
-    fn from_records(records: &[u8], schema: &Schema) -> Self;
+    fn from_records(records: &[u8], schema: &Schema, has_removed: bool) -> Self;
     /// `rules` are the graph's, which has times even if this table has none.
     fn into_batch(self, schema: &Schema, rules: Option<Timed>) -> Result<RecordBatch>;
 }
@@ -34,6 +34,8 @@ pub struct Writer<'a> {
     pub schema: Schema,
     /// The rules of the whole graph, if it has times.
     pub rules: Option<Timed>,
+    /// Whether the table has removed edges.
+    pub has_removed: bool,
     pub names: Option<&'a Strings>,
     /// The columns that hold string ids.
     pub named: Vec<&'a str>,
@@ -64,8 +66,8 @@ impl Writer<'_> {
             return sync(folder).map(|()| rows.into_inner());
         }
         let sorting = || format!("cannot sort the records in {}", folder.display());
-        let sorter =
-            Sorter::new(folder, P::record_bytes(schema), BUFFER_BYTES).with_context(sorting)?;
+        let sorter = Sorter::new(folder, P::record_bytes(schema, self.has_removed), BUFFER_BYTES)
+            .with_context(sorting)?;
         let added = partitions().try_for_each(|number| {
             let pages =
                 pages_of(PartitionId(number)).map(|page| anyhow::Ok(page?.to_records(schema)));
@@ -75,7 +77,8 @@ impl Writer<'_> {
         let sorted = sorter.finish(schema.partitions as usize);
         partitions().try_for_each(|number| {
             let pages = sorted.share(number as usize).with_context(sorting)?;
-            let pages = pages.map(|records| Ok(P::from_records(&records?, schema)));
+            let pages =
+                pages.map(|records| Ok(P::from_records(&records?, schema, self.has_removed)));
             self.write_file(folder, number, pages, &rows)
         })?;
         sync(folder).map(|()| rows.into_inner())
@@ -111,12 +114,12 @@ pub fn sync(path: &Path) -> Result<()> {
 /// A record holds a time, a node's id, its latest `row_time` and its last activity, the row's [wait](NodePage::waits) or else
 /// [`Time::MAX`], a flag that says whether this is the node's first row, and the row.
 impl Page for NodePage {
-    fn record_bytes(schema: &Schema) -> usize {
+    fn record_bytes(schema: &Schema, _: bool) -> usize {
         4 * size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()
     }
 
     fn to_records(&self, schema: &Schema) -> Vec<u8> {
-        let mut records = Vec::with_capacity(self.ids.len() * Self::record_bytes(schema));
+        let mut records = Vec::with_capacity(self.ids.len() * Self::record_bytes(schema, false));
         for (at, id) in self.ids.iter().enumerate() {
             records.extend(self.time[at].to_le_bytes());
             records.extend(id.to_le_bytes());
@@ -132,9 +135,9 @@ impl Page for NodePage {
         records
     }
 
-    fn from_records(records: &[u8], schema: &Schema) -> Self {
+    fn from_records(records: &[u8], schema: &Schema, _: bool) -> Self {
         let mut page = Self::default();
-        for mut record in records.chunks_exact(Self::record_bytes(schema)) {
+        for mut record in records.chunks_exact(Self::record_bytes(schema, false)) {
             page.time.push(take_number(&mut record));
             page.ids.push(take_number(&mut record));
             page.row_time.push(take_number(&mut record));
@@ -151,17 +154,24 @@ impl Page for NodePage {
     }
 }
 
-/// A record is an edge's `known_at`, its time, both ends, its id if it has one, and its attributes.
+/// A record is an edge's `known_at`, its time, both ends, its id and the time of its removal if the table has those, and its attributes.
 impl Page for EdgePage {
-    fn record_bytes(schema: &Schema) -> usize {
-        (4 + usize::from(schema.edge_ids())) * size_of::<i64>() + schema.attr_bytes()
+    fn record_bytes(schema: &Schema, has_removed: bool) -> usize {
+        (4 + usize::from(schema.edge_ids()) + usize::from(has_removed)) * size_of::<i64>()
+            + schema.attr_bytes()
     }
 
     fn to_records(&self, schema: &Schema) -> Vec<u8> {
-        let mut records = Vec::with_capacity(self.src.len() * Self::record_bytes(schema));
+        let mut records = Vec::with_capacity(
+            self.src.len() * Self::record_bytes(schema, self.removed_at.is_some()),
+        );
         for (at, &time) in self.time.iter().enumerate() {
             let numbers = [self.known_at[at], time, self.src[at], self.dst[at]];
-            for number in numbers.iter().chain(self.e_id.get(at)) {
+            for number in numbers
+                .iter()
+                .chain(self.e_id.get(at))
+                .chain(self.removed_at.as_ref().map(|it| &it[at]))
+            {
                 records.extend(number.to_le_bytes());
             }
             let attr_bytes = schema.attr_bytes();
@@ -170,14 +180,15 @@ impl Page for EdgePage {
         records
     }
 
-    fn from_records(records: &[u8], schema: &Schema) -> Self {
-        let mut page = Self::default();
-        for mut record in records.chunks_exact(Self::record_bytes(schema)) {
+    fn from_records(records: &[u8], schema: &Schema, has_removed: bool) -> Self {
+        let mut page = Self { removed_at: has_removed.then(Vec::new), ..Self::default() };
+        for mut record in records.chunks_exact(Self::record_bytes(schema, has_removed)) {
             page.known_at.push(take_number(&mut record));
             page.time.push(take_number(&mut record));
             page.src.push(take_number(&mut record));
             page.dst.push(take_number(&mut record));
             page.e_id.extend(schema.edge_ids().then(|| take_number(&mut record)));
+            page.removed_at.iter_mut().for_each(|all| all.push(take_number(&mut record)));
             page.edge_attr.extend_from_slice(record);
         }
         page

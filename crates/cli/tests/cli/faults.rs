@@ -78,6 +78,11 @@ fn servers_fail_under_types_and_groups_that_come_and_go() {
 }
 
 #[test]
+fn servers_fail_while_edges_are_removed_and_a_feed_lags() {
+    check_with(&["--removals", "--servers", "3"], "1", &["wipe", "feed-lags"]);
+}
+
+#[test]
 fn servers_fail_while_a_feed_lags_or_stops() {
     check_with(&["--typed", "--servers", "3"], "1", &["feed-lags", "feed-stops"]);
 }

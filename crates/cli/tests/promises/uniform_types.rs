@@ -46,7 +46,7 @@ fn star(neighbors: std::ops::Range<i64>, time: i64, relations: &[Key<'static>]) 
         let time = vec![time; if key == RELATIONS[0] { src.len() } else { 0 }];
         WriteEdges { key, src, dst, time, ..WriteEdges::default() }
     });
-    Write { nodes: nodes.into(), edges: edges.collect() }
+    Write { nodes: nodes.into(), edges: edges.collect(), ..Write::default() }
 }
 
 fn start(types: [&'static str; 2], relations: [Key<'static>; 3]) -> (Cluster, Source, TempDir) {

@@ -88,6 +88,18 @@ impl Client {
             }
             *names = Vec::new();
         }
+        for it in &mut write.remove {
+            let ends = [
+                (&it.src_type, &mut it.src, &mut it.src_names),
+                (&it.dst_type, &mut it.dst, &mut it.dst_names),
+            ];
+            for (of, ids, names) in ends.into_iter().filter(|it| !it.2.is_empty()) {
+                self.type_of(of, ids, names)?;
+                let strings = Vec::from_iter(names.iter().map(String::as_str));
+                *ids = table.ids_to_be(&strings, &deadline.rest())?;
+                *names = Vec::new();
+            }
+        }
         write.ids_have_names = true;
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use shoal_protocol::columns::Table;
 use shoal_protocol::edge_data;
-use shoal_protocol::frames::Malformed;
+use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::{self, Work};
 use shoal_types::{Fanout, Handle, PartitionId, Time};
 
@@ -19,6 +19,8 @@ pub struct Entries {
     /// When each became known, if the relation has times or the lists are read as of a time. It is [`Time::MIN`] for
     /// an entry without a time that has always been there.
     pub known_at: Vec<Time>,
+    /// When each was removed, or [`Time::MAX`], if removed entries were asked for.
+    pub removed_at: Vec<Time>,
 }
 
 /// `as_of` is only for a relation without times.
@@ -37,9 +39,11 @@ pub fn entries(
     let task = Task { numbers, subgraphs, confirm: true, ..Task::new(work, &pieces) };
     session.round(task, &mut |Chunk { nodes, body, .. }| {
         let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
-        let rest =
+        let mut rest =
             reads::take_drawn(body, Fanout(limit), nodes.len(), &mut counts, &mut neighbors)?;
         let edges = if matches!(work, Work::Lists { .. }) { neighbors.len() } else { 0 };
+        let with_removed = matches!(work, Work::Lists { with_removed: true, .. });
+        let removed_at = take_array(&mut rest, if with_removed { edges } else { 0 })?;
         let columns =
             rest.split_at_checked(edges * edge_data::widths(&schema).iter().sum::<usize>());
         let is_whole = |known_at: &[u8]| {
@@ -52,6 +56,7 @@ pub fn entries(
             column.extend_from_slice(values);
         }
         all.known_at.extend(known_at.as_chunks().0.iter().copied().map(Time::from_le_bytes));
+        all.removed_at.extend(removed_at.iter().copied().map(Time::from_le_bytes));
         all.counts.append(&mut counts);
         all.neighbors.append(&mut neighbors);
         if as_of.is_some() {

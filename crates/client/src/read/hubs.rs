@@ -82,7 +82,7 @@ fn whole_list(
     let as_of = time.filter(|_| range.is_none());
     let (node, mut all) = ((&task.pieces[partition.index()][..], as_of), Entries::default());
     for from in (0..).step_by(page) {
-        let work = Work::Lists { from, limit: page as u32 };
+        let work = Work::Lists { from, limit: page as u32, with_removed: false };
         let Entries { neighbors, columns, known_at, .. } =
             entries(session, partition, node, work, page as u32)?;
         for (at, &neighbor) in neighbors.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use shoal_protocol::Error;
 use shoal_protocol::frames::{Malformed, take_array};
-use shoal_protocol::reads::Work;
+use shoal_protocol::reads::{MOST_REMOVALS, Work};
 use shoal_scheduler::Wanted;
 use shoal_types::{Epoch, Handle, PartitionId, TableId, Time};
 
@@ -46,8 +46,8 @@ impl Reader<'_> {
         epoch: Epoch,
         partition: PartitionId,
         nodes: &[Handle],
-        from: u64,
-        limit: u32,
+        (from, limit): (u64, u32),
+        with_removed: bool,
     ) -> Result<Entries, Error> {
         let relation = self.focus.relation()?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
@@ -57,9 +57,37 @@ impl Reader<'_> {
                 &mut steps.session,
                 partition,
                 (nodes, as_of),
-                Work::Lists { from, limit },
+                Work::Lists { from, limit, with_removed },
                 limit,
             )
+        })
+    }
+
+    /// The answer to [`Work::Removals`], after the first `from`.
+    pub fn removals(
+        self,
+        epoch: Epoch,
+        partition: PartitionId,
+        from: u64,
+    ) -> Result<(bool, Vec<[i64; 6]>), Error> {
+        let relation = self.focus.relation()?;
+        self.read(&[], Wanted::Exactly(epoch), |steps| {
+            steps.session.look_at(relation)?;
+            let (work, mut answer) =
+                (Work::Removals { from, limit: MOST_REMOVALS as u32 }, Default::default());
+            steps.session.ask_one(
+                partition,
+                &[Handle::imported(0)],
+                work,
+                &mut |Chunk { body, .. }| {
+                    let (&has_past, rest) = body.split_first().ok_or(Malformed("no answer"))?;
+                    let numbers =
+                        Vec::from_iter(rest.as_chunks().0.iter().copied().map(i64::from_le_bytes));
+                    answer = (has_past != 0, numbers.as_chunks().0.to_vec());
+                    Ok(())
+                },
+            )?;
+            Ok(answer)
         })
     }
 
@@ -113,7 +141,7 @@ impl Reader<'_> {
         let table = if is_there { table } else { self.focus.nodes()? };
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             steps.session.look_at(table)?;
-            let (mut all, work) = (Vec::new(), Work::LastWrites { is_exact });
+            let (mut all, work) = (Vec::new(), Work::LastWrites { is_exact, knows_removals: true });
             steps.session.ask_one(
                 partition,
                 nodes,

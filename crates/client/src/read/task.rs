@@ -142,7 +142,8 @@ impl<'a> Task<'a> {
     /// Whether the size of the answer was checked before the round, as it is for rows, which go
     /// straight into their array. Other answers take memory as they come, and must be checked then.
     pub fn is_for_rows(&self) -> bool {
-        self.confirm && !matches!(self.work, Work::Scan { .. } | Work::Lists { .. })
+        self.confirm
+            && !matches!(self.work, Work::Scan { .. } | Work::Lists { .. } | Work::Removals { .. })
     }
 
     /// The task as the scheduler sees it. Every node counts as the mean over the sections.
@@ -173,6 +174,7 @@ impl<'a> Task<'a> {
             }
             Work::Created => (handles(1), Step::NEIGHBOR_COST),
             Work::RowStarts => (handles(2), Step::NEIGHBOR_COST),
+            Work::Removals { limit, .. } => (handles(6 * limit), handles(6 * limit)),
             Work::LastWrites { .. } => (handles(3), Step::NEIGHBOR_COST),
             Work::Versions { .. } => (schema.row_bytes(), Step::NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {

@@ -35,6 +35,7 @@ pub(crate) enum Kind {
     RowTimes,
     Waiting,
     Dates,
+    Holes,
     Former,
     Starts,
     Neighbors,
@@ -54,7 +55,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 37] = [
+const KINDS: [(Kind, &str); 38] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -75,6 +76,7 @@ const KINDS: [(Kind, &str); 37] = [
     (Kind::RowTimes, "row-times"),
     (Kind::Waiting, "waiting"),
     (Kind::Dates, "dates"),
+    (Kind::Holes, "holes"),
     (Kind::Former, "former"),
     (Kind::Starts, "starts"),
     (Kind::Neighbors, "neighbors"),

@@ -36,6 +36,11 @@ struct Written {
     seen: Vec<HashSet<(u32, Handle), RandomState>>,
 }
 
+/// Which of a stripe's sets has an entry. Another appender may take them over, so no hasher with a random state decides it.
+fn shard_of(slot: u32, neighbor: Handle) -> usize {
+    mix(neighbor.0 ^ u64::from(slot) << 32) as usize % SEEN_SHARDS
+}
+
 /// The single writer of some stripes' tails.
 pub(crate) struct Appender {
     schema: Schema,
@@ -114,11 +119,12 @@ impl Appender {
     }
 
     /// Removes the entries that are in their lists already, or earlier among the `new`. Those that
-    /// are left must then be appended. Returns whether each was removed.
-    pub fn drop_repeats(&mut self, new: &mut NewEntries) -> Vec<bool> {
+    /// are left must then be appended, as must the `revived`, which are ascending. Returns whether each was removed.
+    pub fn drop_repeats(&mut self, new: &mut NewEntries, revived: &[usize]) -> Vec<bool> {
         let (mut is_old, all) = (self.in_stripes(new), std::mem::take(new));
         for (index, (&slot, &neighbor)) in all.lists.iter().zip(&all.neighbors).enumerate() {
             is_old[index] = is_old[index] || !self.see(slot, neighbor);
+            is_old[index] &= revived.binary_search(&index).is_err();
             if !is_old[index] {
                 new.lists.push(slot);
                 new.neighbors.push(neighbor);
@@ -126,6 +132,18 @@ impl Appender {
             }
         }
         is_old
+    }
+
+    /// For each slot and neighbor, whether the list has that neighbor already. The graph must merge repeats.
+    pub fn holds(&self, entries: impl Iterator<Item = (u32, Handle)>) -> Vec<bool> {
+        let (lists, neighbors) = entries.unzip();
+        let new = NewEntries { lists, neighbors, ..NewEntries::default() };
+        let is_seen = |(&slot, &neighbor)| {
+            self.written[self.lists.index_of(slot)].seen[shard_of(slot, neighbor)]
+                .contains(&(slot, neighbor))
+        };
+        let in_tails = new.lists.iter().zip(&new.neighbors).map(is_seen);
+        self.in_stripes(&new).into_iter().zip(in_tails).map(|(a, b)| a || b).collect()
     }
 
     /// Appends a record that has been applied before. This brings new tails up to date, when a replica
@@ -179,9 +197,7 @@ impl Appender {
 
     /// Adds an entry to the set of those in the tails, and returns whether it was new.
     fn see(&mut self, slot: u32, neighbor: Handle) -> bool {
-        // An appender's sets may later be taken over by another appender, so the choice of set must not
-        // depend on a hasher with a random state.
-        let shard = mix(neighbor.0 ^ u64::from(slot) << 32) as usize % SEEN_SHARDS;
+        let shard = shard_of(slot, neighbor);
         self.written[self.lists.index_of(slot)].seen[shard].insert((slot, neighbor))
     }
 

@@ -30,7 +30,7 @@ use crate::{Epoch, StoreError, Time};
 const TOGETHER: usize = 4096;
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 10] = [
+pub(crate) const KINDS: [Kind; 11] = [
     Kind::Slots,
     Kind::Created,
     Kind::CreatedSooner,
@@ -40,6 +40,7 @@ pub(crate) const KINDS: [Kind; 10] = [
     Kind::RowTimes,
     Kind::Waiting,
     Kind::Dates,
+    Kind::Holes,
     Kind::Former,
 ];
 

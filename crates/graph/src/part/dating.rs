@@ -26,6 +26,9 @@ impl Part {
         }
         self.rows.iter_mut().for_each(|(_, rows)| rows.date(dating));
         for (table, lists) in self.lists.iter_mut() {
+            for it in &mut lists.removals {
+                it.known_at = dating.holds_from(it.known_at, it.follows_latest);
+            }
             if schema.relation_of(table).is_some_and(|it| it.is_untimed) {
                 lists.dates.resize(lists.entries.len(), dating.latest);
                 let given = lists.given_dates.iter().chain(repeat(&Time::MIN));
@@ -49,7 +52,11 @@ impl Part {
         self.rows.iter_mut().flat_map(|(_, rows)| &mut rows.row_times).for_each(delay);
         self.rows.iter_mut().filter(|_| !self.may_wait).for_each(|(_, rows)| rows.traits.clear());
         for (table, lists) in self.lists.iter_mut() {
+            if !lists.removals.is_empty() {
+                lists.unraised = [&lists.dates, lists.edges.known()].concat();
+            }
             lists.dates.iter_mut().for_each(delay);
+            lists.removals.iter_mut().map(|it| &mut it.known_at).for_each(delay);
             schema.only(table).inspect(|own| lists.stamp(clock, own));
         }
     }
@@ -91,5 +98,12 @@ impl ListsPart {
         let unsorted = std::mem::take(&mut self.edges);
         order.iter().for_each(|&entry| self.edges.push_from(&unsorted, entry, schema));
         self.entries = order.iter().map(|&entry| self.entries[entry]).collect();
+        self.neighbor_ids = in_order(&self.neighbor_ids, &order);
+        self.unraised = in_order(&self.unraised, &order);
     }
+}
+
+/// Some items in another order. A column that is empty stays so.
+fn in_order<T: Copy>(column: &[T], order: &[usize]) -> Vec<T> {
+    order.iter().map_while(|&at| column.get(at).copied()).collect()
 }

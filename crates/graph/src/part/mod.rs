@@ -5,11 +5,13 @@
 
 mod dating;
 mod placing;
+mod removal;
 
 use shoal_types::Position;
 use shoal_types::dating::Dating;
 use shoal_wire::{Fields, Malformed, Wire};
 
+pub use self::removal::Removal;
 use crate::edge_data::EdgeData;
 use crate::envelope::Envelope;
 use crate::error::DecodeError;
@@ -144,7 +146,7 @@ impl Packed for Vec<RowTraits> {
     }
 }
 
-/// The entries that a write appends to the lists of one relation.
+/// The entries that a write appends to the lists of one relation, and those that it removes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ListsPart {
     /// The new entries, in the order of the write's edges. Each is a node of this partition, and the
@@ -158,8 +160,14 @@ pub struct ListsPart {
     /// Those of `dates` that the writer gave, with [`Time::MIN`] for the others. Such an edge counts as one with a time.
     /// It is empty if the writer gave none, and before format 14.
     pub given_dates: Vec<Time>,
+    /// The id of each entry's neighbor, by which a removal that is ahead of the clock knows it. It is empty in a graph without times.
+    pub neighbor_ids: Vec<NodeId>,
+    /// They take effect before `entries`.
+    pub removals: Vec<Removal>,
+    /// Beside those, [`Part::stamp`] keeps here when each of `entries` became known before it raised that to the clock.
+    pub unraised: Vec<Time>,
 }
-columns! { ListsPart { 1: entries, 3: dates, 60: given_dates; 2: edges } }
+columns! { ListsPart { 1: entries, 3: dates, 60: given_dates, 270: neighbor_ids, 271: unraised; 2: edges, 1270: removals } }
 
 impl NodesPart {
     /// The bytes that a write's parts have for its `new` nodes, and for naming `mentioned` ones.
@@ -182,7 +190,7 @@ impl ListsPart {
     /// The bytes that a write's parts have for this many edges.
     pub fn bytes_for(schema: &Schema, edges: usize) -> usize {
         let entries = if schema.directed() { edges } else { 2 * edges };
-        let times = schema.timed.map_or(0, |_| 2 * size_of::<Time>());
+        let times = schema.timed.map_or(0, |_| size_of::<(Time, Time, NodeId)>());
         let id = if schema.edge_ids() { size_of::<i64>() } else { 0 };
         entries * (size_of::<(Handle, Handle)>() + times + id + schema.attr_bytes())
     }
@@ -199,6 +207,7 @@ pub(crate) enum Outline {
     /// A row that may be stored twice counts twice.
     Rows(u64),
     Lists(u64),
+    Removals(u64),
 }
 
 macro_rules! plain_parts {
@@ -228,6 +237,7 @@ impl Part {
             let own = schema.relation_of(table).and_then(|_| schema.only(table));
             own.is_some_and(|own| it.edges.fits(it.entries.len(), &own))
                 && [0, it.entries.len()].contains(&it.dates.len())
+                && [0, it.entries.len()].contains(&it.neighbor_ids.len())
                 && [0, it.dates.len()].contains(&it.given_dates.len())
         };
         let fits_rows = |(table, it): (_, &RowsPart)| {
@@ -254,24 +264,31 @@ impl Part {
     pub(crate) fn outline(bytes: &[u8]) -> impl Iterator<Item = (TableId, Outline)> {
         let body = Envelope::body(bytes).and_then(<[u8]>::split_last_chunk::<8>);
         let mut fields = Fields(body.map_or(&[], |(body, _checksum)| body));
-        std::iter::from_fn(move || fields.read().ok()?).filter_map(|section| {
-            let outline = match section.tag {
-                1 => Outline::Nodes {
-                    created: count::<Vec<NodeId>>(section.bytes, 1),
-                    named: count::<Vec<(NodeId, Handle)>>(section.bytes, 2),
-                    active: count::<Vec<(NodeId, Time)>>(section.bytes, 3)
-                        + count::<Vec<(Handle, Time)>>(section.bytes, 4),
-                },
-                2 => {
-                    let traits = field(section.bytes, 6).unwrap_or_default().iter();
-                    let twice = traits.filter(|&it| it & RowTraits::IS_ALSO_FIRST.bits() != 0);
-                    Outline::Rows(count::<Vec<Handle>>(section.bytes, 1) + twice.count() as u64)
-                }
-                3 => Outline::Lists(count::<Vec<(Handle, Handle)>>(section.bytes, 1)),
-                _ => return None,
-            };
-            Some((table_of(section.bytes).ok()?, outline))
-        })
+        std::iter::from_fn(move || fields.read().ok()?)
+            .flat_map(|section| {
+                let mut inner = Fields(if section.tag == 3 { section.bytes } else { &[] });
+                let removals =
+                    std::iter::from_fn(|| inner.read().ok()?).filter(|it| it.tag == 1270);
+                let removals =
+                    Some(removals.count() as u64).filter(|&it| it > 0).map(Outline::Removals);
+                let outline = match section.tag {
+                    1 => Outline::Nodes {
+                        created: count::<Vec<NodeId>>(section.bytes, 1),
+                        named: count::<Vec<(NodeId, Handle)>>(section.bytes, 2),
+                        active: count::<Vec<(NodeId, Time)>>(section.bytes, 3)
+                            + count::<Vec<(Handle, Time)>>(section.bytes, 4),
+                    },
+                    2 => {
+                        let traits = field(section.bytes, 6).unwrap_or_default().iter();
+                        let twice = traits.filter(|&it| it & RowTraits::IS_ALSO_FIRST.bits() != 0);
+                        Outline::Rows(count::<Vec<Handle>>(section.bytes, 1) + twice.count() as u64)
+                    }
+                    3 => Outline::Lists(count::<Vec<(Handle, Handle)>>(section.bytes, 1)),
+                    _ => return [None, None],
+                };
+                [Some(outline), removals].map(|it| table_of(section.bytes).ok().zip(it))
+            })
+            .flatten()
     }
 }
 

@@ -32,7 +32,8 @@ impl Part {
         for (table, lists) in self.lists.iter_mut() {
             let (target, source) =
                 (of(table), of(schema.relation_of(table).map_or(table, |it| it.source)));
-            for (list, neighbor) in &mut lists.entries {
+            let removed = lists.removals.iter_mut().flat_map(|it| &mut it.handles);
+            for (list, neighbor) in lists.entries.iter_mut().chain(removed) {
                 settle(target, list);
                 settle(source, neighbor);
             }

@@ -12,6 +12,7 @@ use shoal_types::Position;
 
 use super::Replica;
 use super::draft::Draft;
+use super::removing;
 use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
 use crate::record::Record;
@@ -63,12 +64,14 @@ impl Replica {
         let can_number = draft.rows.iter().all(|it| RowStore::can_number(epoch, &it.rows));
         draft.require(can_number, || "its rows cannot be numbered".into())?;
         let still_vacant = Vec::from_iter(draft.nodes.iter().map(|it| it.vacant.len()));
-        let Draft { mut record, rows, mut added, dates, nodes: drafted, .. } = draft;
+        let Draft { mut record, rows, mut added, dates, written, nodes: drafted, .. } = draft;
         drop(drafted);
-        for ((lists, (appender, _)), dates) in state.lists.iter().zip(&mut applier.lists).zip(dates)
-        {
+        let appenders = applier.lists.iter().map(|it| &it.0);
+        let revived = removing::work_out(&state, appenders, &written, &mut record)?;
+        let relations = state.lists.iter().zip(&mut applier.lists).zip(dates).zip(revived);
+        for (((lists, (appender, _)), dates), revived) in relations {
             let held = (&state.times[lists.of_type], state.timeline().last().clock);
-            place_entries((lists, appender), held, &dates, &mut record);
+            place_entries((lists, appender), held, (&dates, &revived), &mut record);
         }
 
         applier
@@ -162,12 +165,12 @@ impl Replica {
     }
 }
 
-/// Drops the entries of a relation that it merges with earlier ones. If it has no times, this adds their `dates` to the
+/// Drops the entries of a relation that it merges with earlier ones, but for the `revived`. If it has no times, this adds their `dates` to the
 /// record. `before` is the clock before that.
 fn place_entries(
     (lists, appender): (&ListsState, &mut Appender),
     (times, before): (&TimeTables, Time),
-    dates: &[Time],
+    (dates, revived): (&[Time], &[usize]),
     record: &mut Record,
 ) {
     let table = lists.table();
@@ -175,7 +178,7 @@ fn place_entries(
     let entry = |((&slot, &neighbor), &time)| Entry { slot, neighbor, time, position: None };
     let mut entries = Vec::from_iter(new.lists.iter().zip(&new.neighbors).zip(dates).map(entry));
     let are_repeats = match lists.schema.repeats() == Repeats::Merge && !new.lists.is_empty() {
-        true => appender.drop_repeats(&mut record.lists[table].appended),
+        true => appender.drop_repeats(&mut record.lists[table].appended, revived),
         false => vec![false; entries.len()],
     };
     let mut lengths = HashMap::default();

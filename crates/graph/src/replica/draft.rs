@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use super::FreeSlots;
 use super::births::{Arrival, Births};
+use super::removing::Written;
 use super::versions::{Outcome, Versions};
 use crate::lists::count::EntryCount;
 use crate::nodes::{Nodes, When};
@@ -26,6 +27,8 @@ pub(super) struct Draft<'a, 'f> {
     pub added: Vec<EntryCount>,
     /// For each relation without times, when each of those became known.
     pub dates: Vec<Vec<Time>>,
+    /// For each relation, the parts' sections for it.
+    pub written: Vec<Vec<Written<'a>>>,
     /// The [`Part::may_wait`] of the last part.
     may_wait: bool,
     /// The same for [`Part::lifts_bars`].
@@ -66,6 +69,7 @@ impl<'a, 'f> Draft<'a, 'f> {
             rows: state.rows.iter().map(|_| RowsDraft::default()).collect(),
             added: vec![EntryCount::default(); state.lists.len()],
             dates: vec![Vec::new(); state.lists.len()],
+            written: state.lists.iter().map(|_| Vec::new()).collect(),
             may_wait: true,
             lifts_bars: false,
         }
@@ -152,7 +156,7 @@ impl<'a, 'f> Draft<'a, 'f> {
         Ok(())
     }
 
-    fn add_entries(&mut self, table: TableId, part: &ListsPart) -> Result<(), BrokenInvariant> {
+    fn add_entries(&mut self, table: TableId, part: &'a ListsPart) -> Result<(), BrokenInvariant> {
         let at = self.state.lists_index(table).expect("the part fits the schema");
         let of_type = self.state.lists[at].of_type;
         let (lists, neighbors): (Vec<_>, Vec<_>) = part.entries.iter().copied().unzip();
@@ -174,9 +178,12 @@ impl<'a, 'f> Draft<'a, 'f> {
             self.dates[at].resize(new.lists.len(), Time::MIN);
             self.dates[at].extend(&part.dates);
         }
-        new.lists.extend(slots);
+        new.lists.extend(&slots);
         new.neighbors.extend(neighbors);
         new.edges.append(&part.edges);
+        let removing = Vec::from_iter(part.removals.iter().filter_map(|it| Some(it.handles?.0)));
+        let removal_slots = self.slots_of(of_type, &removing)?;
+        self.written[at].push(Written { part, slots, removal_slots });
         Ok(())
     }
 

@@ -120,7 +120,8 @@ impl<'a> Loader<'a> {
             times.iter_mut().for_each(|times| times.apply(record, schema));
             true
         })?;
-        for nodes in &mut all {
+        for (nodes, times) in all.iter_mut().zip(&mut times) {
+            times.expire_removed((self.manifest.epoch, nodes.timeline.last().clock), schema);
             if nodes.slot_count != layout.nodes[nodes.of_type].slots {
                 return Err(Damage::new(self.dir, "its log and its nodes do not agree").into());
             }

@@ -22,6 +22,7 @@ mod orders;
 mod pending;
 mod price;
 mod recalled;
+mod removing;
 mod room;
 mod round;
 mod row_schedule;
@@ -333,7 +334,10 @@ impl Replica {
                 .iter()
                 .map(|(it, all)| stored(it).entries + all.without(it.held).entries)
                 .sum(),
-            edge_ends: lists.iter().map(|(it, all)| all.edge_ends(it.schema.relation())).sum(),
+            edge_ends: lists
+                .iter()
+                .map(|(it, all)| all.without(state.removed(it)).edge_ends(it.schema.relation()))
+                .sum(),
             memory_bytes: self.fixed_bytes() + self.row_memory().wanted_bytes,
             disk_bytes: manifest.bytes(),
         }
@@ -344,7 +348,14 @@ impl Replica {
         let state = self.state.load();
         let types =
             state.schema.node_types.iter().zip(&state.nodes).map(|(of, it)| (of.table, it.count));
-        types.chain(state.lists.iter().map(|it| (it.table(), state.held(it).entries))).collect()
+        types
+            .chain(
+                state
+                    .lists
+                    .iter()
+                    .map(|it| (it.table(), state.held(it).without(state.removed(it)).entries)),
+            )
+            .collect()
     }
 
     /// An estimate of the memory that it cannot do without: all but the feature rows.

@@ -60,6 +60,12 @@ impl Replica {
             let due = Vec::from_iter(due.iter().filter(|it| it.table == nodes.of_type));
             let freed = self.drop_idle((at, &nodes), &due, &readable, order.epoch)?;
             times.forget_waited(&readable.epochs, &nodes.timeline, moved);
+            times.forget_removed(
+                &readable.epochs,
+                &nodes.timeline,
+                &self.state.load().schema,
+                true,
+            );
             nodes.keep(&readable.epochs);
             times.keep_former(&readable.epochs);
             times.forget_needless_bars(&self.manifest.load());

@@ -12,6 +12,7 @@ use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Kind;
 use crate::part::{Outline, Part};
 use crate::price::{Cost, Counts, Owed};
+use crate::removed::Removed;
 use crate::rows::RowStore;
 use crate::time::ahead::Ahead;
 use crate::time::dates::Dates;
@@ -58,6 +59,7 @@ impl Counts {
                         }
                         None => Cost::logged(16) * rows,
                     },
+                    Outline::Removals(count) => Removed::COST * count,
                     Outline::Lists(entries) => {
                         let dates = if own.relation().is_untimed { entries } else { 0 };
                         Dates::COST * dates + lists::price::cost(&own, self.nodes() + new, entries)

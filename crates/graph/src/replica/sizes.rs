@@ -29,8 +29,8 @@ struct Unsealed {
     clock: Time,
     archived: u64,
     nodes: Vec<u64>,
-    /// For each relation, the entries that are not sealed, and which shelves have the others.
-    lists: Vec<(EntryCount, Edition)>,
+    /// For each relation, the entries that are not sealed, which shelves have the others, and those of both that were removed.
+    lists: Vec<(EntryCount, Edition, EntryCount)>,
 }
 
 impl Unsealed {
@@ -40,7 +40,11 @@ impl Unsealed {
             clock: state.timeline().last().clock,
             archived: state.archive.nodes,
             nodes: state.nodes.iter().map(|it| it.count).collect(),
-            lists: state.lists.iter().map(|it| (it.held, it.shelves.edition())).collect(),
+            lists: state
+                .lists
+                .iter()
+                .map(|it| (it.held, it.shelves.edition(), state.removed(it)))
+                .collect(),
         }
     }
 }
@@ -75,12 +79,13 @@ impl Replica {
             edge_ends: 0,
             by_table: types.zip(then.nodes).collect(),
         };
-        for (lists, (mut count, edition)) in state.lists.iter().zip(then.lists) {
+        for (lists, (mut count, edition, removed)) in state.lists.iter().zip(then.lists) {
             if edition != lists.shelves.edition() {
                 return None;
             }
             count +=
                 lists.shelves.count_exactly_since(lists.schema.horizon(epoch, then.clock)).ok()?;
+            count = count.without(removed);
             size.edge_ends += count.edge_ends(lists.schema.relation());
             size.by_table.push((lists.table(), count.entries));
         }

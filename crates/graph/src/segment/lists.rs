@@ -13,6 +13,7 @@ use crate::lists::sealed::layout::ShelfLayout;
 use crate::lists::sealed::rule::Rule;
 use crate::lists::sealed::spool::{Importer, Spool};
 use crate::lists::writer::{ListsWriter, Plan};
+use crate::removed::writer::RemovedWriter;
 use crate::retention::Retention;
 use crate::time::ahead::{Ahead, NewEntries};
 use crate::{EdgeData, Epoch, Handle, PartitionId, Repeats, Schema, Time};
@@ -28,6 +29,7 @@ pub(super) struct ListsStream {
     /// The entries that are later than the clock.
     pub ahead: NewEntries,
     pub dates: DatesWriter,
+    pub removed: RemovedWriter,
     pub partition: PartitionId,
     /// If its lists are sealed, the rule for that. The lists of the present shelf then wait in the spool.
     pub rule: Option<Rule>,
@@ -59,6 +61,7 @@ impl ListsStream {
             schema,
             source,
             dates: DatesWriter::new(&set),
+            removed: RemovedWriter::new(&set),
             set,
             writer,
             entries,
@@ -92,8 +95,9 @@ impl ListsStream {
     ) -> io::Result<(ListsLayout, u64)> {
         let Progress { epoch, clock, .. } = progress;
         self.end_shelf(clock, files)?;
-        let Self { schema, set, writer, entries, ahead, dates, shelves, .. } = self;
+        let Self { schema, set, writer, entries, ahead, dates, removed, shelves, .. } = self;
         dates.finish(&set, files)?;
+        removed.finish(files)?;
         let mut expired = EntryCount::default();
         shelves.iter().flat_map(|it| &it.segments).for_each(|it| expired += it.count);
         require(nodes == writer.slot(), "there are not as many lists as nodes")?;

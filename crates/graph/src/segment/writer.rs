@@ -22,7 +22,10 @@ use crate::nodes::life::Life;
 use crate::retention::Retention;
 use crate::rows::RowsWriter;
 use crate::sections::Sections;
-use crate::{EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Schema, TableId, Time, Wait};
+use crate::{
+    EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, PendingRemoval, Schema, TableId, Time,
+    Wait,
+};
 
 /// Writes the files of one partition of an import.
 ///
@@ -257,6 +260,31 @@ impl SegmentWriter {
         } else {
             lists.end_shelf(clock, &mut self.files)
         }
+    }
+
+    /// Says when each of the entries that are added next was removed, or [`Time::MAX`]. If any of a relation's was, call
+    /// this just before each [`SegmentWriter::push_part_of_list`]. The graph must have times.
+    pub fn note_removed(
+        &mut self,
+        relation: TableId,
+        entries: (&[Handle], &EdgeData, &[Time]),
+    ) -> io::Result<()> {
+        require(self.schema.timed.is_some(), "a graph without times has no removed edges")?;
+        let (clock, partition) = (self.clock(), self.partition);
+        let lists = self.lists.iter_mut().find(|it| it.schema.relation().table == relation);
+        let lists = lists.ok_or_else(no_table)?;
+        let own = lists.schema.owners().handle(partition, lists.count().into());
+        Ok(lists.removed.push((lists.count(), own), entries, clock)?)
+    }
+
+    /// Adds a removal that is ahead of the clock.
+    pub fn push_pending_removal(
+        &mut self,
+        relation: TableId,
+        removal: PendingRemoval,
+    ) -> io::Result<()> {
+        let lists = self.lists.iter_mut().find(|it| it.schema.relation().table == relation);
+        Ok(lists.ok_or_else(no_table)?.removed.push_pending(removal)?)
     }
 
     /// Adds the partition's share of a type's directory, which is each id with its node's handle. Call it

@@ -16,6 +16,8 @@ use crate::former::Former;
 use crate::nodes::timeline::Timeline;
 use crate::nodes::{Nodes, When};
 use crate::record::{Record, item_width};
+use crate::removed::Removed;
+use crate::removed::changes::Changes;
 use crate::retention::Retention;
 use crate::sections::{Sections, sections};
 use crate::{Damage, Epoch, Manifest, NodeType, Schema, StoreError, TableId, Time};
@@ -31,11 +33,13 @@ pub(crate) struct TimeTables {
     pub waiting: Sections<Waitlist>,
     /// For those of the relations that have no times.
     pub dates: Sections<Dates>,
+    /// For those of the relations from which edges have been removed, with or without times.
+    pub removed: Sections<Removed>,
     /// For each of the type's groups.
     pub row_times: Sections<RowTimes>,
 }
 
-sections!(Ahead, Waitlist, Dates, RowTimes);
+sections!(Ahead, Waitlist, Dates, Removed, RowTimes);
 
 impl TimeTables {
     /// The creations of nodes that have waited for the clock.
@@ -64,7 +68,11 @@ impl TimeTables {
             if !changes.dates.is_empty() {
                 self.dates[table].extend(&changes.dates);
             }
+            if let Some(removed) = &changes.removed {
+                self.removed[table].apply(removed);
+            }
         }
+        self.expire_removed((record.epoch, record.clock), schema);
         for (table, changes) in record.waiting.iter() {
             if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
                 self.waiting[table].push(record.epoch, changes.clone());
@@ -74,6 +82,13 @@ impl TimeTables {
             if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
                 self.row_times[table].advance(record.epoch, changes);
             }
+        }
+    }
+
+    /// Stops counting the removed entries that have left their windows at an epoch with this clock.
+    pub fn expire_removed(&mut self, (epoch, clock): (Epoch, Time), schema: &Schema) {
+        for (table, removed) in self.removed.iter_mut() {
+            removed.expire(schema.only(table).map_or(Time::MIN, |it| it.horizon(epoch, clock)));
         }
     }
 
@@ -108,6 +123,22 @@ impl TimeTables {
         self.waiting.iter_mut().for_each(|(_, it)| it.forget(clock_from, moved));
     }
 
+    /// Forgets the removed entries that none of the `kept` epochs has. Unless `is_whole`, it may leave some for later calls.
+    pub fn forget_removed(
+        &mut self,
+        kept: &Retention,
+        timeline: &Timeline,
+        schema: &Schema,
+        is_whole: bool,
+    ) {
+        let clock = timeline.last().clock;
+        let first_from =
+            |epoch| (kept.first_from(epoch), timeline.at(kept.first_from(epoch)).clock);
+        for (table, removed) in self.removed.iter_mut() {
+            schema.only(table).inspect(|own| removed.forget(first_from, clock, own, is_whole));
+        }
+    }
+
     /// The memory of what has waited, and no longer does at this clock.
     pub fn reached_bytes(&self, clock: Time) -> u64 {
         let of_others = self.waiting.values().map(|it| it.bytes_by(clock));
@@ -121,6 +152,7 @@ impl TimeTables {
             .map(Ahead::bytes)
             .chain(self.waiting.values().map(|it| it.bytes()))
             .chain(self.dates.values().map(Dates::bytes))
+            .chain(self.removed.values().map(Removed::bytes))
             .chain(self.row_times.values().map(RowTimes::bytes))
             .sum()
     }
@@ -130,6 +162,7 @@ impl TimeTables {
         self.ahead.values().all(Ahead::is_intact)
             && self.waiting.values().all(Waitlist::is_intact)
             && self.dates.values().all(Dates::is_intact)
+            && self.removed.values().all(Removed::is_intact)
             && self.row_times.values().all(RowTimes::is_intact)
     }
 
@@ -142,8 +175,9 @@ impl TimeTables {
     ) -> Result<Self, StoreError> {
         let load_in = |table, kind| Loaded::read(dir, manifest.file_in(table, kind));
         let nonsense = || Damage::new(dir, "its files of nodes do not agree");
-        let (schema, (ahead, waiting, dates, row_times)) = (&manifest.schema, Default::default());
-        let mut all = Self { of_type: own.table, ahead, waiting, dates, row_times };
+        let (schema, (ahead, waiting, dates, removed, row_times)) =
+            (&manifest.schema, Default::default());
+        let mut all = Self { of_type: own.table, ahead, waiting, dates, removed, row_times };
         for table in schema.relations.iter().filter(|it| it.target == own.table).map(|it| it.table)
         {
             let schema = schema.only(table).ok_or_else(nonsense)?;
@@ -154,6 +188,10 @@ impl TimeTables {
             }
             for dates in items::<NewDates>(load_in(table, Kind::Dates)?.bytes()) {
                 all.dates[table].extend(&dates.ok_or_else(nonsense)?);
+            }
+            for changes in items::<Changes>(load_in(table, Kind::Holes)?.bytes()) {
+                all.removed[table]
+                    .apply(&changes.filter(|it| it.fits(slots)).ok_or_else(nonsense)?);
             }
         }
         for table in schema.tables().filter(|&it| schema.type_of(it) == Some(own)) {
@@ -191,6 +229,9 @@ impl TimeTables {
         }
         for (table, dates) in self.dates.iter() {
             save_items(dates.pieces(), set.of_table(table).create(Kind::Dates), files, pace)?;
+        }
+        for (table, removed) in self.removed.iter() {
+            save_items(removed.pieces(), set.of_table(table).create(Kind::Holes), files, pace)?;
         }
         for (table, times) in self.row_times.iter() {
             save_items(times.pieces(), set.of_table(table).create(Kind::RowTimes), files, pace)?;

@@ -9,6 +9,7 @@ use super::View;
 use super::ahead::WaitingEntries;
 use super::answer::Answer;
 use super::dated::DatedPicks;
+use super::gaps::Gaps;
 use super::picks::{Picker, Picks};
 use super::spans::{BLOCK, Spans};
 use super::wholes::Wholes;
@@ -16,7 +17,7 @@ use crate::draw::{self, LANES};
 use crate::machine::{Subset, prefetch_all};
 use crate::nodes::Nodes;
 use crate::state::ListsState;
-use crate::{EdgeData, Fanout, Handle, NodeId, ReadError, Time};
+use crate::{Damage, EdgeData, Fanout, Handle, NodeId, ReadError, Time};
 
 /// Up to this fanout, several lists are drawn from at once, in vector registers.
 const SMALL_FANOUT: usize = 64;
@@ -85,17 +86,17 @@ impl View {
         self.read(
             nodes,
             (until, window),
-            Choice { take, fanout, room: limit, counts },
+            Choice { take, fanout, room: limit, counts, gaps: None },
             neighbors,
             edges,
         )
     }
 
-    fn read(
-        &self,
+    fn read<'a>(
+        &'a self,
         nodes: &[Handle],
-        (until, window): (&[Time], Option<i64>),
-        mut choice: Choice,
+        (until, window): (&'a [Time], Option<i64>),
+        mut choice: Choice<'a>,
         neighbors: &mut Vec<Handle>,
         mut edges: Option<&mut EdgeData>,
     ) -> Result<(), ReadError> {
@@ -105,6 +106,7 @@ impl View {
         };
         let is_listing = matches!(choice.take, Take::From(_)) && lists.schema.timed.is_some();
         let expected = nodes.len().saturating_mul(choice.fanout.0 as usize);
+        choice.gaps = Gaps::new(self, lists, until, window).filter(|_| !self.has_removed);
         let waiting = self.waiting(lists, until);
         let (waiting, own) = (waiting.as_ref(), self.nodes());
         if !lists.shelves.is_empty() {
@@ -116,6 +118,7 @@ impl View {
             return self.with_slots(nodes, |slots| {
                 (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)).try_for_each(|(first, slots)| {
                     wholes.find(first, slots)?;
+                    choice.find_gaps(first, slots)?;
                     let total = choice.count(wholes.found.iter().map(|it| it.len))?;
                     Ok(answer.append(&wholes, total, |picks| {
                         choice.pick((first, own, slots), &wholes.found, picks)
@@ -131,6 +134,7 @@ impl View {
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
                 let block = spans.find(first, slots);
+                choice.find_gaps(first, slots)?;
                 if is_dated {
                     let dated = |at| {
                         self.dated(
@@ -145,17 +149,18 @@ impl View {
                     choice.count(dated.iter().map(|list| list.len))?;
                     choice.pick((first, own, slots), &dated, &mut DatedPicks(&mut picks, block));
                     picks.read(block);
-                    for list in dated.iter().filter(|_| matches!(choice.take, Take::From(_))) {
-                        let entries = (choice.skipped()..list.len).take(choice.fanout.0 as usize);
-                        known_at.extend(entries.map(|at| list.entry(at).1));
+                    for (at, list) in
+                        dated.iter().enumerate().filter(|_| matches!(choice.take, Take::From(_)))
+                    {
+                        known_at.extend(choice.listed(at, dated.len()).map(|at| list.entry(at).1));
                     }
                     continue;
                 }
                 choice.count(block.iter().map(|span| span.len))?;
                 choice.pick((first, own, slots), block, &mut picks);
                 picks.read(block);
-                for span in if is_listing { block } else { &[] } {
-                    let entries = (choice.skipped()..span.len).take(choice.fanout.0 as usize);
+                for (at, span) in if is_listing { block } else { &[] }.iter().enumerate() {
+                    let entries = choice.listed(at, block.len());
                     known_at.extend(entries.map(|at| span.known_at(span.first + at, waiting)));
                 }
             }
@@ -171,7 +176,18 @@ impl View {
             degrees.resize(degrees.len() + nodes.len(), 0);
             return Ok(());
         };
-        let waiting = self.waiting(lists, &[]);
+        let (waiting, start) = (self.waiting(lists, &[]), degrees.len());
+        self.stored_degrees(lists, waiting, nodes, degrees)?;
+        self.leave_out_removed(lists, nodes, &mut degrees[start..])
+    }
+
+    fn stored_degrees(
+        &self,
+        lists: &ListsState,
+        waiting: Option<WaitingEntries>,
+        nodes: &[Handle],
+        degrees: &mut Vec<u64>,
+    ) -> Result<(), ReadError> {
         if !lists.shelves.is_empty() {
             let mut wholes = Wholes::new(self, lists, waiting.as_ref(), &[], None)?;
             return self.with_slots(nodes, |slots| {
@@ -243,7 +259,8 @@ impl View {
         neighbors: &mut Vec<Handle>,
         edges: Option<&mut EdgeData>,
     ) -> Result<(), ReadError> {
-        let choice = Choice { take: Take::From(from), fanout: Fanout(limit), room, counts };
+        let choice =
+            Choice { take: Take::From(from), fanout: Fanout(limit), room, counts, gaps: None };
         self.read(nodes, (until, None), choice, neighbors, edges)
     }
 
@@ -279,6 +296,8 @@ struct Choice<'a> {
     /// How many more entries it may give.
     room: usize,
     counts: &'a mut Vec<u32>,
+    /// What it must pass over, if anything.
+    gaps: Option<Gaps<'a>>,
 }
 
 impl Choice<'_> {
@@ -287,11 +306,33 @@ impl Choice<'_> {
         if let Take::From(from) = self.take { from } else { 0 }
     }
 
+    /// Call it for each block, before the others.
+    #[inline(always)]
+    fn find_gaps(&mut self, first: usize, slots: &[u32]) -> Result<(), Damage> {
+        self.gaps.as_mut().map_or(Ok(()), |gaps| gaps.find(first, slots))
+    }
+
+    /// The numbers of the entries that a listing takes of one list, in a block of so many `lists`.
+    fn listed(&self, at: usize, lists: usize) -> impl Iterator<Item = u64> {
+        let entries = (self.skipped()..).take(self.counts[self.counts.len() - lists + at] as usize);
+        entries.map(move |entry| {
+            let mut entry = [entry];
+            self.gaps.iter().for_each(|gaps| gaps.locate(at, &mut entry));
+            entry[0]
+        })
+    }
+
     /// Appends how many entries it takes of each list of a block, given their lengths. Returns the sum.
     #[inline(always)]
     fn count(&mut self, lengths: impl Iterator<Item = u64>) -> Result<usize, ReadError> {
         let (start, fanout, skipped) = (self.counts.len(), self.fanout.0.into(), self.skipped());
-        self.counts.extend(lengths.map(|len| len.saturating_sub(skipped).min(fanout) as u32));
+        let count = |len: u64| len.saturating_sub(skipped).min(fanout) as u32;
+        match &self.gaps {
+            None => self.counts.extend(lengths.map(count)),
+            Some(gaps) => {
+                self.counts.extend(lengths.zip(gaps.hidden()).map(|it| count(it.0 - it.1)))
+            }
+        }
         let total = self.counts[start..].iter().map(|&count| count as usize).sum();
         self.room = self.room.checked_sub(total).ok_or(ReadError::TooLarge)?;
         Ok(total)
@@ -300,7 +341,17 @@ impl Choice<'_> {
     /// Picks from the block that was counted last, which begins at the request's node number `first`, and has
     /// these `slots` of the `nodes`.
     #[inline(always)]
-    fn pick<L, P: Picker<L>>(
+    fn pick<L, P: Picker<L>>(&self, whose: (usize, &Nodes, &[u32]), block: &[L], picks: &mut P) {
+        match self.gaps.as_ref().filter(|it| !it.is_empty()) {
+            None => self.pick_among(whose, block, picks),
+            Some(gaps) => {
+                gaps.skip(block, picks, |shown, picks| self.pick_among(whose, shown, picks))
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn pick_among<L, P: Picker<L>>(
         &self,
         (first, nodes, slots): (usize, &Nodes, &[u32]),
         block: &[L],

@@ -10,7 +10,9 @@
 mod ahead;
 mod answer;
 mod archived;
+mod counts;
 mod dated;
+mod gaps;
 mod lists;
 mod picks;
 mod rows;
@@ -53,6 +55,8 @@ pub struct View {
     of_type: usize,
     relation: Option<usize>,
     group: Option<(usize, Lease)>,
+    /// Whether its lists have the entries that were removed.
+    has_removed: bool,
 }
 
 impl View {
@@ -84,7 +88,22 @@ impl View {
         let lease = |at: usize| Lease::new(&state.rows[at].store, epoch).map(|it| (at, it));
         let group = group.map(|at| lease(at).ok_or(ViewError::Expired)).transpose()?;
         let when = state.nodes[of_type].when(epoch, &state.schema);
-        Ok(Self { state, when, of_type, relation, group })
+        Ok(Self { state, when, of_type, relation, group, has_removed: false })
+    }
+
+    /// A view of the relation at a place in the state, with its removed entries, at the last epoch applied.
+    pub(crate) fn for_removing(state: Arc<State>, relation: usize) -> Self {
+        let of_type = state.lists[relation].of_type;
+        let when = state.nodes[of_type].when(state.applied, &state.schema);
+        Self { state, when, of_type, relation: Some(relation), group: None, has_removed: true }
+    }
+
+    /// The node that has a slot at this epoch, if any.
+    pub(crate) fn node_in(&self, slot: u32) -> Option<Handle> {
+        let (nodes, mut found) = (self.nodes(), Vec::new());
+        let node =
+            (slot < nodes.slot_count).then(|| nodes.handle_since(slot, self.when.epoch))??;
+        (nodes.find(&[node], &self.when, &mut found).is_ok() && found == [slot]).then_some(node)
     }
 
     #[inline(always)]

@@ -295,7 +295,7 @@ impl<'a> Spans<'a> {
 
 /// Takes the steps of some searches in turn, until none has any left.
 #[inline(always)]
-fn take_steps(searches: &mut [Search]) {
+pub(super) fn take_steps(searches: &mut [Search]) {
     let mut open = Subset::<{ 2 * BLOCK }>::default();
     searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.bracket.is_open(), at));
     while !open.is_empty() {

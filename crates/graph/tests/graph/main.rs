@@ -17,6 +17,7 @@ mod model;
 mod parity;
 mod random_histories;
 mod reclaiming;
+mod removing;
 mod row_memory;
 mod row_times;
 mod sealed;

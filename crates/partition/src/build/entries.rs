@@ -4,8 +4,9 @@
 use std::io;
 
 use foldhash::HashSet;
-use shoal_graph::SegmentWriter;
-use shoal_types::{Handle, Repeats};
+use shoal_graph::{PendingRemoval, SegmentWriter};
+use shoal_types::dating::RemovalAhead;
+use shoal_types::{Epoch, Handle, NodeId, Repeats, Time};
 
 use super::list_writer::ListWriter;
 use crate::edge_data::{EntryFormat, Summary};
@@ -43,7 +44,7 @@ pub(crate) fn scatter(
                     let out =
                         file.room(bucket, RowSorter::ROW_BYTES + format.bytes() + size_of::<u64>());
                     out.extend(row.to_be_bytes());
-                    format.put(out, run.data, edge, neighbor);
+                    format.put(out, &run, edge, neighbor);
                 }
             }
         }
@@ -62,6 +63,16 @@ pub(super) fn write(
     for (number, (relation, route)) in outline.relations().enumerate() {
         let format = EntryFormat::of(relation.edges.shape().edge_data, layout.handles);
         let slices = task.job.edge_slices(number).all();
+        // Every partition gets them all, since a slower feed may yet create their ends.
+        for RemovalAhead { known_at, src, dst, e_id, time } in relation.edges.removals_ahead() {
+            for (at, node, neighbor) in route.entries(NodeId(src), NodeId(dst)) {
+                let (ends, epoch) = ((node, neighbor), Epoch::IMPORT);
+                let removal = PendingRemoval { ends, known_at, e_id, time, epoch };
+                segment
+                    .push_pending_removal(outline.schema.relations[at].table, removal)
+                    .map_err(failed)?;
+            }
+        }
         for at in route.lists() {
             let relation = &outline.schema.relations[at];
             let mut lists = ListWriter::new(segment, relation.table, format.bytes());
@@ -77,9 +88,14 @@ pub(super) fn write(
                     rows.clone().try_for_each(|row| {
                         let mut neighbors = Seen::default();
                         while let Some(entry) = sorter.next_of(row)? {
-                            if relation.repeats == Repeats::Merge && neighbors.has(format, entry) {
+                            let removed_at = format.removed_at(entry);
+                            if relation.repeats == Repeats::Merge
+                                && removed_at.is_none_or(|it| it == Time::MAX)
+                                && neighbors.has(format, entry)
+                            {
                                 continue;
                             }
+                            lists.removed_at.extend(removed_at);
                             let neighbor = format.take(entry, &mut lists.data);
                             lists.add(neighbor).map_err(failed)?;
                         }
@@ -113,6 +129,9 @@ impl Seen {
 pub(crate) fn digest(task: &Task<'_>, relation: usize) -> Result<u64> {
     let (outline, mut sum) = (&task.job.outline, 0u64);
     let is_directed = outline.schema.relations[outline.routes[relation].forward].directed;
+    if task.number == 0 {
+        sum = Contents::digest_removals(&outline.input.relations[relation].edges.removals_ahead());
+    }
     task.job.read_edges(relation, task.number, |run| {
         sum = sum.wrapping_add(Contents::digest_edges(&run, is_directed));
         Ok(())

@@ -76,6 +76,7 @@ impl Source for Memory {
         let rows = range(chunk, self.src.len());
         let place = Place::new("edges", rows.start as u64);
         each(EdgeRun {
+            removed_at: &[],
             place,
             src: &self.src[rows.clone()],
             dst: &self.dst[rows],

@@ -16,6 +16,7 @@ mod tables;
 use std::ops::Range;
 
 pub use shoal_graph::EdgeData;
+use shoal_types::dating::RemovalAhead;
 use shoal_types::{ColumnSet, Dtype, Group, Time, TimeUnit};
 
 use crate::Result;
@@ -30,9 +31,9 @@ pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
     Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, Past,
-    ROW_TIME, Role, TIME, TIME_IF_OLDER, TableSpec, Tables, TypedTables, WAITS, checksum,
-    checksums_of_files, folder_value, object_store_at, parse_timestamp, read_small_file,
-    seal_description, whole_number,
+    REMOVED_AT, ROW_TIME, Role, TIME, TIME_IF_OLDER, TableSpec, Tables, TypedTables, WAITS,
+    bar_earlier_releases, checksum, checksums_of_files, folder_value, object_store_at,
+    parse_timestamp, read_small_file, seal_description, whole_number,
 };
 
 /// Nodes and edges to import.
@@ -78,6 +79,10 @@ pub trait Source: Sync {
     /// If this is an export of a graph with times, the clock that the graph had.
     fn clock(&self) -> Option<Time> {
         None
+    }
+    /// If this is an export, the removals of its edges that were ahead of the clock.
+    fn removals_ahead(&self) -> Vec<RemovalAhead> {
+        Vec::new()
     }
     /// Whether it has no table of nodes, so that its nodes are the ends of the edges.
     fn are_nodes_implied(&self) -> bool {
@@ -155,6 +160,8 @@ pub struct EdgeColumns {
     pub time: bool,
     /// Whether an edge may have become known later than its time or, if it has none, than its ends.
     pub known_at: bool,
+    /// Whether edges may have been removed. See [`EdgeRun::removed_at`].
+    pub removed_at: bool,
     /// Set if the times are timestamps.
     pub time_unit: Option<TimeUnit>,
     /// How many float32 attributes each edge has.
@@ -277,4 +284,6 @@ pub struct EdgeRun<'a> {
     /// Placement hints for `src` and for `dst`: the id of a node in whose partition that end should be
     /// created if it is new, or -1 for none. Empty if the input has no hints.
     pub near: [&'a [i64]; 2],
+    /// When each was removed, or [`Time::MAX`]. Empty if the input does not say.
+    pub removed_at: &'a [Time],
 }

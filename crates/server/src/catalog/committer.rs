@@ -205,6 +205,8 @@ mod tests {
             backfilled: None,
             has_undated_rows: false,
             has_undated_edges: false,
+            removals: 0,
+            has_undated_removals: false,
         }))
     }
 

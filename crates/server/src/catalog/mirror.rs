@@ -282,6 +282,7 @@ fn map_of(state: &State) -> ClusterMap {
     ClusterMap {
         version: layout.version,
         mixes_tables: true,
+        level: layout.level(),
         dated_from: Some(if layout.uses(13) { layout.dated_from } else { ClusterMap::UNDATED }),
         schema,
         lineage: layout.lineage.clone(),

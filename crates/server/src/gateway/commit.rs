@@ -52,6 +52,8 @@ impl Gateway {
             times: name.times,
             has_undated_rows: split.has_undated_rows,
             has_undated_edges: split.has_undated_edges,
+            removals: split.removals,
+            has_undated_removals: split.has_undated_removals,
             groups: split.row_tables.clone(),
             backfilled: name.backfilled,
         };

@@ -30,7 +30,7 @@ impl Places {
     pub fn enter(&self, write: &WriteRequest, priority: Priority) -> Option<SemaphorePermit<'_>> {
         let (edges, rows) = write.counts();
         let fits = priority == Priority::High
-            && edges + rows <= MOST_RECORDS
+            && edges + rows + write.removals() <= MOST_RECORDS
             && write.checked_size().is_ok_and(|bytes| bytes <= MOST_BYTES);
         fits.then(|| self.0.try_acquire().ok())?
     }

@@ -48,6 +48,7 @@ mod newcomers;
 mod placing;
 mod queue;
 mod relays;
+mod removals;
 mod repeats;
 pub(crate) mod request;
 mod resolve;
@@ -74,6 +75,7 @@ use parking_lot::Mutex;
 use shoal_catalog::{Ack, Refusal, State, WriteId};
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_protocol::proto::WriteRequest;
+use shoal_protocol::version::Level;
 use shoal_protocol::{Error, Priority, ServerId};
 use shoal_types::{Epoch, PartitionId, Schema};
 use tokio::sync::Semaphore;
@@ -106,6 +108,8 @@ use crate::shortage::Problem;
 const INLINE_BYTES: usize = 256 << 10;
 /// The pause before parts are stored again. With less time than this left, a write is not tried again.
 const RETRY: Duration = Duration::from_millis(10);
+/// How long a write that needs a higher level waits for news of one.
+const UPGRADE_NEWS: Duration = Duration::from_millis(500);
 
 const HOLDS_NAMES: &str =
     "this graph holds another's string ids, which never change: write to that other graph";
@@ -272,7 +276,7 @@ impl Gateway {
                 return Err(self.turn_away(key, refusal, deadline).await);
             }
         };
-        let only_adds_nodes = request.keep_rows && request.counts().0 == 0;
+        let only_adds_nodes = request.keep_rows && request.counts().0 + request.removals() == 0;
         if !only_adds_nodes && self.ports().catalog.named_graph().is_some() {
             return Err(Error::InvalidArgument(HOLDS_NAMES.into()));
         }
@@ -295,6 +299,9 @@ impl Gateway {
         mut write: Write,
     ) -> Result<Ack, Error> {
         write.outdated.take().map_or(Ok(()), |problem| Err(Error::InvalidArgument(problem)))?;
+        if !write.removals.is_empty() {
+            self.require_level(Level::REMOVALS, "removing edges", job.call.deadline).await?;
+        }
         self.check_times(job).await?;
         if let Some(times) = write.is_backfill.then(|| write.times.summary()).flatten() {
             check_backfill(&self.replicas, &job.schema, times.latest, job.call.deadline).await?;
@@ -308,7 +315,16 @@ impl Gateway {
             let resolved = self.resolve(job, &write, given.bytes).await?;
             job.bytes = given.bytes + resolved.zero_bytes;
             ticket.grow(job.bytes, self.free_memory()).await?;
-            let room = self.raise(room, given.with(&resolved).price(&job.schema), job.call).await?;
+            let room = self
+                .raise(
+                    room,
+                    given
+                        .with(&resolved)
+                        .with_copies(&write, &resolved, &job.schema)
+                        .price(&job.schema),
+                    job.call,
+                )
+                .await?;
 
             let placed = self.place(job, &room, write, resolved).await?;
             let split;
@@ -326,6 +342,24 @@ impl Gateway {
             }
             job.losses.note(began, job.call.deadline)?;
         }
+    }
+
+    /// Refuses `what` unless the cluster uses a level.
+    async fn require_level(
+        &self,
+        level: Level,
+        what: &str,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        if !self.ports().state().layout.has(level) {
+            // The mirror may be about to hear of an upgrade.
+            let heard = self.ports().state_where(|state| state.layout.has(level));
+            let refusal = |_| Error::InvalidArgument(level.refuse(what));
+            timeout_at(deadline.min(Instant::now() + UPGRADE_NEWS), heard)
+                .await
+                .map_err(refusal)?;
+        }
+        Ok(())
     }
 
     /// Refuses a write that is from the future, or whose feed must still wait for a slower one.

@@ -12,6 +12,7 @@ use shoal_types::{Group, Node, Schema, TableId, Time};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
+use super::removals::RemovalRun;
 use super::row_order::RowOrder;
 use super::runs::{EdgeRun, RowRun, Runs};
 use super::times::Times;
@@ -26,6 +27,8 @@ pub(crate) struct Write {
     edges: usize,
     pub edge_runs: Vec<EdgeRun>,
     pub row_runs: Vec<RowRun>,
+    /// None is empty.
+    pub removals: Vec<RemovalRun>,
     pub row_order: RowOrder,
     pub times: Times,
     /// Whether a node that an edge names, and that neither exists nor has a row here, is created with a
@@ -79,7 +82,13 @@ impl Write {
             return invalid("only a sequence can have row_known_at".into());
         }
         let mut runs = Runs::take(&mut request, schema)?;
-        let times = Times::take(&mut runs, request.sequence.as_ref(), schema);
+        let check = |it| RemovalRun::check(it, schema, request.sequence.is_some());
+        let removals: Result<Vec<_>, _> =
+            std::mem::take(&mut request.remove).into_iter().map(check).collect();
+        let mut removals = removals.map_err(Error::InvalidArgument)?;
+        removals.retain(|it| it.len() > 0);
+        let known_at = removals.iter().flat_map(RemovalRun::known_at).copied();
+        let times = Times::take(&mut runs, known_at, request.sequence.as_ref(), schema);
         let Runs { edges: edge_runs, rows: row_runs, ids, near, ends_near, outdated, .. } = runs;
         let WriteRequest { key, bookmark, sequence, .. } = request;
         if let Some(sequence) = sequence.as_ref().filter(|_| schema.timed.is_some()) {
@@ -103,6 +112,7 @@ impl Write {
             edges,
             edge_runs,
             row_runs,
+            removals,
             times,
             creates_missing: request.create_missing && request.backfill.is_none(),
             hints: of_rows.chain(of_edges).collect(),
@@ -129,6 +139,10 @@ impl Write {
 
     pub fn rows(&self) -> Range<usize> {
         2 * self.edges..self.ids.len()
+    }
+
+    pub fn removal_count(&self) -> usize {
+        self.removals.iter().map(RemovalRun::len).sum()
     }
 
     /// The tables that it gives rows, ascending, each with whether it is a backfill.
@@ -228,6 +242,7 @@ impl Write {
             hasher.update(b"sequence");
             hasher.update(edges_before.as_bytes());
         }
+        self.removals.iter().for_each(|run| run.hash(&mut hasher));
         for field in self.bookmark.iter().flat_map(|it| [it.name.as_bytes(), &it.from, &it.to]) {
             hasher.update(field);
             hasher.update(&(field.len() as u64).to_le_bytes());

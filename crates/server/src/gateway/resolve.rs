@@ -47,7 +47,9 @@ impl Gateway {
             }
             self.look_up(job, write, bytes, true).await
         };
-        let shards = || write.ids().iter().map(|&id| job.schema.shard_of(id.id));
+        let ends = || write.removals.iter().flat_map(|it| it.ends()).flatten();
+        let shards =
+            || write.ids().iter().copied().chain(ends()).map(|id| job.schema.shard_of(id.id));
         self.unless_hopeless(shards, resolving).await
     }
 
@@ -61,8 +63,8 @@ impl Gateway {
     ) -> Result<Resolved, Error> {
         let (schema, deadline) = (&job.schema, job.call.deadline);
         let newest = || self.ports().catalog.newest_epoch(deadline);
-        let (ids, mut looked) = (write.ids(), if is_retry { newest().await? } else { Epoch(0) });
-        let mut answers = self.directory.locate(schema, ids, looked, deadline).await?;
+        let (ids, at_least) = (write.ids(), if is_retry { newest().await? } else { Epoch(0) });
+        let mut answers = self.directory.locate(schema, ids, at_least, deadline).await?;
         let state = self.ports().state();
         let mut absent = Vec::new();
         if answers.iter().any(Result::is_err) {
@@ -133,7 +135,7 @@ impl Gateway {
             active_since =
                 node.filter(|_| !is_fading).map_or(active_since, |it| it.active.min(active_since));
         }
-        looked = first_look.unwrap_or(looked);
+        let looked = first_look.unwrap_or(at_least);
         let created =
             write.rows().filter(|&place| found[place].is_none() && write.is_first_row(place));
         let (zero_rows, zero_bytes) = (missing.len(), zero_bytes(&missing));
@@ -146,7 +148,27 @@ impl Gateway {
             near.entry(ids[place]).or_insert(hint);
         }
         let hints = self.follow_hints(schema, &near, deadline).await?;
-        Ok(Resolved { hints, zero_rows, zero_bytes, created, looked, active_since, fading, found })
+        let removed_ends = Default::default();
+        let mut resolved = Resolved {
+            hints,
+            zero_rows,
+            zero_bytes,
+            created,
+            looked,
+            active_since,
+            fading,
+            found,
+            removed_ends,
+        };
+        if !write.removals.is_empty() {
+            let removals = (&write.removals[..], ids);
+            let active =
+                Box::pin(self.resolve_removals(job, removals, at_least, &mut resolved)).await?;
+            if is_retry && may_wait(job) {
+                self.refuse_if_ahead(job, Some(active)).await?;
+            }
+        }
+        Ok(resolved)
     }
 
     /// A hint names a node beside which a new node should be stored. This looks up those nodes'

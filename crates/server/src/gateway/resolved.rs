@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use shoal_types::{Epoch, Handle, Node, PartitionId, Time};
 
 use super::fading::Fading;
+use super::removals::Ends;
 
 /// What the directory said of a write's ids.
 pub(super) struct Resolved {
@@ -28,4 +29,5 @@ pub(super) struct Resolved {
     /// The writer may name a node whose partition a new node should share. This has that partition, for
     /// each node in `created` that has such a hint.
     pub hints: BTreeMap<Node, PartitionId>,
+    pub removed_ends: Ends,
 }

@@ -62,6 +62,9 @@ pub(crate) struct Counts {
     zero_bytes: usize,
     new_nodes: usize,
     mentions: usize,
+    /// The removals that it has, and those that its parts get.
+    removals: usize,
+    removal_copies: usize,
     is_resolved: bool,
 }
 
@@ -109,7 +112,14 @@ impl Counts {
                 .map(|(_, rows)| RowsPart::bytes_for(schema, run.places.len(), rows.len()))
         });
         let sections = Some(of_edges.chain(of_rows).sum());
-        Self { mentions, sections, hints: write.hints.len(), ..counts }
+        let (removals, hints) = (write.removal_count(), write.hints.len());
+        Self { mentions, sections, hints, removals, removal_copies: 2 * removals, ..counts }
+    }
+
+    /// Adds the removals that every partition must be told of.
+    pub(super) fn with_copies(self, write: &Write, resolved: &Resolved, schema: &Schema) -> Self {
+        let extra = resolved.removed_ends.extra_copies(&write.removals, schema);
+        Self { removal_copies: self.removal_copies.saturating_add(extra), ..self }
     }
 
     /// Adds what the look-up has found.
@@ -127,7 +137,8 @@ impl Counts {
 
     /// The price of a write that has been checked, from now until it has been split.
     pub(super) fn price(self, schema: &Schema) -> Price {
-        let (ids, rows) = (2 * self.edges + self.rows, self.rows + self.zero_rows);
+        let (ids, rows) =
+            (2 * (self.edges + self.removals) + self.rows, self.rows + self.zero_rows);
         let estimate = || {
             let features = self.bytes.min(self.rows.saturating_mul(schema.row_bytes()));
             let edges = if schema.is_typed() {
@@ -139,7 +150,8 @@ impl Counts {
         };
         let parts = self.sections.unwrap_or_else(estimate)
             + RowsPart::bytes_for(schema, self.zero_rows, self.zero_bytes)
-            + NodesPart::bytes_for(schema, self.new_nodes, ids);
+            + NodesPart::bytes_for(schema, self.new_nodes, ids)
+            + self.removal_copies * shoal_graph::Removal::BYTES;
         let to_split = PART_COPIES * parts
             + ids * size_of::<Handle>()
             + rows * ROW_NOTE_BYTES
@@ -148,7 +160,7 @@ impl Counts {
         // Each id gets an answer, and may be listed as missing or as close to idle. Only its handle is kept.
         let to_resolve = ids * if schema.drops_idle() { 176 } else { 64 }
             + 96 * ids.min(IDS_AT_A_TIME)
-            + 160 * self.hints;
+            + 160 * (self.hints + 2 * self.removals);
         let handles = ids * size_of::<Option<Handle>>();
         // The rows stay in the message that brought them.
         let message = if self.rows > 0 { self.bytes } else { 0 };

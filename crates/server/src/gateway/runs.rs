@@ -10,7 +10,9 @@ use bytes::Bytes;
 use shoal_graph::EdgeData;
 use shoal_protocol::Error;
 use shoal_protocol::proto::{Edges, Features, Nodes, WriteRequest};
-use shoal_types::{Epoch, Group, Node, NodeId, NodeType, Schema, TableId, Time, TimeUnit, Timed};
+use shoal_types::{
+    Epoch, Group, Node, NodeId, NodeType, Relation, Schema, TableId, Time, TimeUnit, Timed,
+};
 
 /// Some of a write's edges, all of one relation.
 pub(crate) struct EdgeRun {
@@ -54,8 +56,10 @@ impl Runs {
     /// Takes the edges and the nodes out of a request. It fails unless they have exactly the graph's columns.
     pub fn take(request: &mut WriteRequest, schema: &Schema) -> Result<Self, Error> {
         let (edges, nodes) = (all_edges(request), all_nodes(request));
-        let (backfill, has_more) =
-            (request.backfill, request.keep_rows || request.sequence.is_some());
+        let (backfill, has_more) = (
+            request.backfill,
+            request.keep_rows || request.sequence.is_some() || !request.remove.is_empty(),
+        );
         if backfill.is_some()
             && (has_more || !edges.is_empty() || nodes.iter().any(|it| it.features.is_empty()))
         {
@@ -88,13 +92,7 @@ impl Runs {
             src_type, relation, dst_type, src, dst, time, edge_attr, e_id, known_at, ..
         } = edges;
         let names = (&*src_type, &*relation, &*dst_type);
-        let relation = schema.relation_named(names)?;
-        if let Some(forward) = relation.reverse_of.and_then(|it| schema.relation_of(it)) {
-            let forward = schema.triple(forward);
-            return Err(format!(
-                "the edge type {names:?} is a reverse, which is filled by itself: write {forward:?}"
-            ));
-        }
+        let relation = forward_relation(names, schema)?;
         let own = schema.only(relation.table).expect("the relation was found");
         let data = EdgeData { times: time, attrs: edge_attr.into(), ids: e_id, known_at };
         check_edges([src.len(), dst.len()], &data, &own, schema.timed.is_some()).map_err(
@@ -163,6 +161,20 @@ impl Runs {
         self.rows.push(RowRun { places, tables, names });
         Ok(())
     }
+}
+
+/// The relation of these names, unless it is a reverse.
+pub(super) fn forward_relation<'a>(
+    names: (&str, &str, &str),
+    schema: &'a Schema,
+) -> Result<&'a Relation, String> {
+    let relation = schema.relation_named(names)?;
+    let forward = relation.reverse_of.and_then(|it| schema.relation_of(it));
+    forward.map(|it| schema.triple(it)).map_or(Ok(relation), |forward| {
+        Err(format!(
+            "the edge type {names:?} is a reverse, which is filled by itself: write {forward:?}"
+        ))
+    })
 }
 
 /// Says which of the groups in these tables has been replaced by one of another shape, if any.
@@ -375,7 +387,7 @@ fn check_hints(name: &str, hints: usize, ids: usize) -> Result<(), String> {
     Err(format!("{name} has {hints} values for {ids} ids: give each one, or -1"))
 }
 
-fn check_times<'a>(times: impl IntoIterator<Item = &'a Time>) -> Result<(), String> {
+pub(super) fn check_times<'a>(times: impl IntoIterator<Item = &'a Time>) -> Result<(), String> {
     times.into_iter().find(|&&time| !Timed::is_valid(time)).map_or(Ok(()), |time| {
         Err(format!(
             "{time} is not a valid time, and often stands for a missing one: give a real one"

@@ -5,6 +5,7 @@
 //! case, so they are right either way.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_catalog::Layout;
@@ -40,6 +41,8 @@ pub(super) struct Split {
     /// Whether it gave no time for one of its rows, and for one of its edges.
     pub has_undated_rows: bool,
     pub has_undated_edges: bool,
+    pub removals: u64,
+    pub has_undated_removals: bool,
     /// The nodes that it may create, and those that may be dropped as idle before its commit, in
     /// order. The catalog decides which of them exist. Each piece but the last fills a command.
     pub pieces: Vec<Arc<Vec<Unsettled>>>,
@@ -74,7 +77,9 @@ impl Split {
         layout: &Layout,
     ) -> Self {
         let uses_15 = layout.uses(15);
-        let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
+        let Resolved {
+            found, created, zero_rows, fading, looked, active_since, removed_ends, ..
+        } = resolved;
         let owners = schema.owners();
         let edges_follow_latest = write.times.edges_follow_latest();
         let (is_backfill, fills_first_steps) = (write.is_backfill, write.is_backfill && uses_15);
@@ -104,21 +109,29 @@ impl Split {
         write.edge_runs.iter().for_each(|run| add_edges(run, write, given, handles, &mut parts));
         add_zeros(schema, write, &created[created.len() - zero_rows..], &unborn, &mut parts);
         add_rows(schema, write, handles, &mut parts, uses_15);
+        for run in &write.removals {
+            run.split((schema, write.times.undated), (&removed_ends, &unborn), &mut parts);
+        }
 
-        let mut is_touched = vec![false; parts.len()];
+        let mut is_touched = Vec::from_iter(parts.iter().map(|part| !part.is_empty()));
+        for id in write.removals.iter().flat_map(|run| run.ends()).flatten() {
+            is_touched[owners.shard_of(id.id).index()] = true;
+        }
         for (&id, &node) in write.ids().iter().zip(handles) {
             is_touched[owners.shard_of(id.id).index()] = true;
             is_touched[owners.of(node).index()] = true;
         }
         let partitions = || (0..schema.partitions).map(PartitionId);
         let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
-        let mut unsettled = Vec::from_iter(created.iter().chain(only_fading).map(|id| Unsettled {
-            table: id.table,
-            id: id.id,
-            unborn: unborn.get(id).and_then(|node| node.unborn_place()),
-            found: fading.get(id).map(|node| (node.handle, node.active)),
-            is_refreshed: true,
-        }));
+        let mut unsettled = Vec::from_iter(
+            created.iter().chain(only_fading).chain(&removed_ends.absent).map(|id| Unsettled {
+                table: id.table,
+                id: id.id,
+                unborn: unborn.get(id).and_then(|node| node.unborn_place()),
+                found: fading.get(id).map(|node| (node.handle, node.active)),
+                is_refreshed: removed_ends.fading.binary_search(id).is_err(),
+            }),
+        );
         unsettled.sort_unstable_by_key(Unsettled::node);
         let (whole, rest) = unsettled.as_chunks::<{ Listing::COMMAND_NODES }>();
         let pieces = whole.iter().map(|it| &it[..]).chain([rest]).filter(|_| !unsettled.is_empty());
@@ -135,6 +148,8 @@ impl Split {
             rows: write.rows().len() as u64,
             has_undated_rows: !write.is_backfill && write.times.has_undated_rows(),
             has_undated_edges: write.times.known().contains(&TIMELESS),
+            removals: write.removal_count() as u64,
+            has_undated_removals: write.removals.iter().any(|run| run.known_at().is_empty()),
             pieces: pieces.map(|piece| Arc::new(piece.to_vec())).collect(),
             looked,
             active_since,
@@ -169,18 +184,20 @@ fn add_edges(run: &EdgeRun, write: &Write, given: &[Time], handles: &[Handle], p
         let is_timeless = time == Some(&TIMELESS);
         let given = given.get(places.start + edge).filter(|_| is_timeless);
         let given = given.map(|&it| if it == TIMELESS { Time::MIN } else { it });
-        let mut list = |table, node: Handle, neighbor: Handle| {
+        let mut list = |table, node: Handle, (neighbor, ends): (Handle, Range<usize>)| {
             let part = &mut parts[owners.of(node).index()].lists[table];
             part.entries.push((node, neighbor));
+            part.neighbor_ids
+                .extend(date.map(|_| write.ids()[ends.start + places.start + edge].id));
             part.dates.extend(date.filter(|_| is_timeless));
             part.given_dates.extend(given);
             if has_data {
                 part.edges.push_from(data, edge, schema);
             }
         };
-        list(table, dst, src);
+        list(table, dst, (src, write.src()));
         if let Some(table) = reverse.or((is_undirected && src != dst).then_some(table)) {
-            list(table, src, dst);
+            list(table, src, (dst, write.dst()));
         } else if let Some(&date) = date.filter(|_| !is_undirected) {
             let owner = &mut parts[owners.of(src).index()].nodes[schema.relation().source];
             let is_undated = is_timeless && given.is_none_or(|it| it == Time::MIN);

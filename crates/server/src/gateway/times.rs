@@ -8,7 +8,7 @@ use std::mem::take;
 use shoal_catalog::WriteTimes;
 use shoal_graph::RowTraits;
 use shoal_protocol::proto::Sequence;
-use shoal_types::dating::{TIMELESS, date_records, in_order};
+use shoal_types::dating::{TIMELESS, Undated, date_records, in_order};
 use shoal_types::{Node, Schema, Time, Timed};
 
 use super::row_order::RowOrder;
@@ -33,10 +33,20 @@ pub(crate) struct Times {
     /// See [`Sequence::known_at_dates_rows`].
     known_at_dates_rows: bool,
     first_row_after_edge: Option<Time>,
+    /// The earliest and the latest `known_at` of its removals, if any has one.
+    removals: Option<[Time; 2]>,
+    /// What dates the others.
+    pub undated: Undated,
 }
 
 impl Times {
-    pub(super) fn take(runs: &mut Runs, sequence: Option<&Sequence>, schema: &Schema) -> Self {
+    /// `removals` are the `known_at` of those that have one.
+    pub(super) fn take(
+        runs: &mut Runs,
+        removals: impl Iterator<Item = Time> + Clone,
+        sequence: Option<&Sequence>,
+        schema: &Schema,
+    ) -> Self {
         let (mut edges, mut known) = (Vec::new(), Vec::new());
         for run in runs.edges.iter().filter(|_| schema.timed.is_some()) {
             edges.extend(run.data.known().iter().filter(|_| run.schema.timed.is_some()));
@@ -49,8 +59,14 @@ impl Times {
         let (given, row_time) = (take(&mut runs.row_known), take(&mut runs.row_time));
         let (mut dates, mut rows) = (known.clone(), given.clone());
         rows.resize(count, Time::MIN);
+        let removals: Option<[Time; 2]> =
+            removals.clone().min().zip(removals.max()).map(Into::into);
+        // A removal dates the other records as a row of its time does.
+        rows.extend(removals.filter(|_| sequence.is_none()).map(|it| it[1]));
+        let undated = Undated::beside(&dates, &rows);
         let follows_latest =
             date_records(&mut dates, &mut rows, sequence.map(|it| &it.edges_before[..]));
+        rows.truncate(count);
         let known = (known != edges).then_some(known);
         Self {
             edges,
@@ -62,6 +78,8 @@ impl Times {
             known,
             known_at_dates_rows: sequence.is_some_and(|it| it.known_at_dates_rows),
             first_row_after_edge: None,
+            removals,
+            undated,
         }
     }
 
@@ -145,20 +163,27 @@ impl Times {
 
     /// What the catalog needs to know, if the writer gave any time.
     pub fn summary(&self) -> Option<WriteTimes> {
-        let (earliest, latest) = self.all_given().min().zip(self.all_given().max())?;
+        let all = || self.all_given().chain(self.removals.into_iter().flatten());
+        let (earliest, latest) = all().min().zip(all().max())?;
         Some(WriteTimes { earliest, latest, first_row_after_edge: self.first_row_after_edge })
     }
 
-    /// The earliest and the latest time among the records of a sequence, leaving out its last.
+    /// The earliest and the latest time among the records of a sequence, leaving out its last edge or row.
     pub fn span_before_last(&self, edges_before: &[u32]) -> Option<(Time, Time)> {
         let count = (self.dates.len() + self.rows.len()).checked_sub(1)?;
         let all = in_order(&self.dates, &self.rows, edges_before).take(count).copied();
         let mut valid = all.filter(|&it| Timed::is_valid(it));
-        valid.next().map(|first| (first, valid.last().unwrap_or(first)))
+        let span = valid.next().map(|first| [first, valid.last().unwrap_or(first)]);
+        let ends = || span.into_iter().chain(self.removals).flatten();
+        ends().min().zip(ends().max())
     }
 
     /// Refuses a sequence whose records are not in order of time.
     pub(super) fn check_sequence(&self, edges_before: &[u32]) -> Result<(), String> {
+        if self.removals.is_some() && (self.has_undated_rows() || self.known().contains(&TIMELESS))
+        {
+            return Err("a sequence that removes edges needs a time for each of its records".into());
+        }
         let all = in_order(self.known(), &self.given, edges_before);
         if all.filter(|&&time| Timed::is_valid(time)).is_sorted() {
             return Ok(());

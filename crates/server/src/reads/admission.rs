@@ -264,7 +264,9 @@ pub fn chunk_edges(sections: &[Section], nodes: usize) -> usize {
     let edges = |Section { work, schema, .. }: &Section| {
         let each = match *work {
             Work::Draw { fanout, .. } => fanout.0,
-            Work::Scan { limit, .. } | Work::Lists { limit, .. } => limit,
+            Work::Scan { limit, .. } | Work::Lists { limit, .. } | Work::Removals { limit, .. } => {
+                limit
+            }
             _ => 0,
         };
         match nodes.min(work.chunk_nodes(0)) * each as usize * edge_weight(schema) {

@@ -203,7 +203,31 @@ impl Answer {
                 within(max_edges, handles)?;
                 reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles);
             }
-            Work::Lists { from, limit } => {
+            Work::Lists { from, limit, with_removed: true } => {
+                counts.clear();
+                let (nodes, mut removed_at) = ((nodes, subgraphs.until), Vec::new());
+                let into = (&mut *counts, &mut *handles, &mut *edges);
+                view.list_with_removed(nodes, (from, limit), max_edges, into, &mut removed_at)?;
+                reads::put_drawn(out, Fanout(limit), counts, handles);
+                out.extend_from_slice(removed_at.as_bytes());
+            }
+            Work::Removals { from, limit } => {
+                out.push(view.has_removed_past().into());
+                let limit = (limit as usize).min(reads::MOST_REMOVALS);
+                for it in view.pending_removals().skip(from as usize).take(limit) {
+                    let (time, e_id) = (it.time.unwrap_or(Time::MIN), it.e_id.unwrap_or(0));
+                    let all = [
+                        it.ends.0.0,
+                        it.ends.1.0,
+                        it.known_at,
+                        time,
+                        it.e_id.is_some().into(),
+                        e_id,
+                    ];
+                    out.extend_from_slice(all.as_bytes());
+                }
+            }
+            Work::Lists { from, limit, with_removed: false } => {
                 counts.clear();
                 let nodes = (nodes, subgraphs.until);
                 view.list_as_of(nodes, (from, limit), max_edges, counts, handles, Some(edges))?;
@@ -218,7 +242,10 @@ impl Answer {
                 unsettled.for_each(|it| *it = Time::MAX);
                 out.extend_from_slice(times.as_bytes());
             }
-            Work::LastWrites { is_exact } => {
+            Work::LastWrites { knows_removals: false, .. } if view.has_any_removed_past() => {
+                return Err(ReadError::HasRemovals);
+            }
+            Work::LastWrites { is_exact, .. } => {
                 let mut times = Vec::with_capacity(nodes.len());
                 view.last_writes(nodes, is_exact, &mut times)?;
                 out.extend_from_slice(times.as_bytes());

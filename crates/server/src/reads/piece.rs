@@ -222,6 +222,10 @@ impl Piece<'_> {
                 }
                 ReadError::TimeExpired => End::Refused(Refusal::Expired),
                 ReadError::Forgotten => End::Refused(Refusal::NotServing),
+                // Such a reader shows this text, and could not read a new kind of refusal.
+                ReadError::HasRemovals => End::Refused(Refusal::NoFeatures(
+                    "(edges have been removed, so export with the servers' release)".into(),
+                )),
                 ReadError::Damaged(damage) => {
                     self.holdings.damaged(self.partition, &damage);
                     End::Refused(Refusal::NotServing)

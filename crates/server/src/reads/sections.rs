@@ -55,7 +55,9 @@ pub fn of(read: &Read, schema: &Schema) -> Result<Vec<Section>, Refusal> {
     };
     if read.sections.is_empty() {
         let table = match read.work {
-            Work::Draw { .. } | Work::Lists { .. } | Work::Degrees => schema.relation().table,
+            Work::Draw { .. } | Work::Lists { .. } | Work::Degrees | Work::Removals { .. } => {
+                schema.relation().table
+            }
             Work::Rows
             | Work::RowsInPlace
             | Work::RowStarts

@@ -354,12 +354,14 @@ impl Graph for Server {
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
         let schema = schema.ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))?;
         // The catalog counts all that was written. Only the replicas know how many repeated edges were
-        // merged, and what has left the window.
-        let keeps_all = |it: &Relation| it.repeats == Repeats::Keep && it.window.is_none();
+        // merged, and what has been removed or has left the window.
+        let keeps_all = |it: &Relation| {
+            it.repeats == Repeats::Keep && it.window.is_none() && !it.began_with_removals
+        };
         let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
         let (state, (nodes, edges)) = match schema.relations.iter().all(keeps_all) {
             _ if request.get_ref().skip_counts => (state.clone(), (0, 0)),
-            true if !has_window => (state.clone(), (state.nodes, state.edges)),
+            true if !has_window && !state.layout.has_removals => (state.clone(), (state.nodes, state.edges)),
             _ => self.count(graph, &state).await.ok_or_else(|| {
                 Error::unavailable("a partition is down or behind, so the graph cannot be counted: see `shoal status`")
             })?,

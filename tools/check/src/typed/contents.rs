@@ -1,10 +1,10 @@
 //! Sorts the nodes and edges of a write, or of the import, into types, groups and relations.
 
-use shoal_oracle::typed::{Group, Write, WriteEdges, WriteNodes};
+use shoal_oracle::typed::{Group, Write, WriteEdges, WriteNodes, WriteRemovals};
 use shoal_workload::random::derive;
 use shoal_workload::{Graph, Version, fill_row};
 
-use super::graph::{RELATIONS, added_group, added_to, imported_groups};
+use super::graph::{MERGING, RELATIONS, added_group, added_to, imported_groups};
 use crate::record::{Contents, Import};
 use crate::timed::{Columns, TIMELINE};
 use crate::typed_ids::{TYPES, id_of, renumbered, type_of};
@@ -41,7 +41,29 @@ pub fn written(import: &Import, contents: &Contents, time: Option<i64>) -> Write
     let Contents { src, ids, version, .. } = contents;
     let columns = Columns::new(time.unwrap_or(0), *version, src.len(), ids.len());
     let has_feeds = import.time.is_some_and(|it| it.has_feeds);
-    sorted(import, contents, &columns, &groups_of(import, contents), has_feeds)
+    let remove = if import.removals { removals(import, contents, time) } else { Vec::new() };
+    Write { remove, ..sorted(import, contents, &columns, &groups_of(import, contents), has_feeds) }
+}
+
+/// A write removes what is between the ends of a third of its edges. Half of all ends are a few hot nodes, so that takes the
+/// edges of other writers too, whether they came before or are yet to come.
+fn removals(import: &Import, contents: &Contents, time: Option<i64>) -> Vec<WriteRemovals> {
+    let (has_feeds, version) = (import.time.is_some_and(|it| it.has_feeds), !contents.version);
+    let times = Columns::new(time.unwrap_or(0), version, contents.src.len(), 0).time;
+    let mut all = Vec::from(RELATIONS.map(|(key, ..)| WriteRemovals { key, ..Default::default() }));
+    for at in (0..contents.src.len()).filter(|&at| derive(version, !(at as u64)).is_multiple_of(3))
+    {
+        let (relation, [src, dst]) = edge(contents, at);
+        let (own, merges) = (&mut all[relation], RELATIONS[relation].0[1] == MERGING);
+        if !(merges && has_feeds) {
+            own.src.push(id_of(src));
+            own.dst.push(id_of(dst));
+            let is_dated = time.is_some() && !merges && (has_feeds || version % 2 == 0);
+            own.known_at.extend(is_dated.then(|| times[at]));
+        }
+    }
+    all.retain(|it| !it.src.is_empty());
+    all
 }
 
 /// Whether a write has rows of the group that is added and dropped.
@@ -123,5 +145,5 @@ fn sorted(
         let features = groups.iter().filter(|it| it.node_type == node_type).map(rows).collect();
         WriteNodes { node_type, ids: nodes.into_iter().map(id_of).collect(), features, row_time }
     });
-    Write { nodes: nodes.filter(|it| !it.ids.is_empty()).collect(), edges }
+    Write { nodes: nodes.filter(|it| !it.ids.is_empty()).collect(), edges, remove: Vec::new() }
 }

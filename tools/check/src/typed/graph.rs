@@ -22,6 +22,9 @@ pub(super) const RELATIONS: [(Key, bool, bool); 7] = [
     (["device", "near", "device"], false, false),
 ];
 
+/// The name of the relation that merges its repeats.
+pub(super) const MERGING: &str = "near";
+
 /// The type that gets the group [`ADDED`].
 pub fn added_to(import: &Import) -> &'static str {
     TYPES[(import.graph.seed % 3) as usize]
@@ -64,7 +67,7 @@ pub fn rules(import: &Import, lives: &[Life]) -> Rules {
         Relation {
             key,
             directed,
-            merge: key[1] == "near",
+            merge: key[1] == MERGING,
             timed: has_times && import.time.is_some(),
             window,
         }

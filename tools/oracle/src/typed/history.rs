@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::removals::{Removal, Removals, WriteRemovals};
 use super::{Group, Key, Rules};
 use crate::bars::Bars;
 use crate::rule_changes::{Eras, NewRules};
@@ -18,6 +19,8 @@ pub struct Write {
     pub nodes: Vec<WriteNodes>,
     /// Its edges, by relation. No relation is here twice.
     pub edges: Vec<WriteEdges>,
+    /// The edges that it removes.
+    pub remove: Vec<WriteRemovals>,
 }
 
 /// Nodes of one type, which are created if they do not exist.
@@ -89,6 +92,9 @@ pub(super) struct EdgeTable {
     dates: FxHashMap<u32, Vec<Date>>,
     /// The number of the edge between each two nodes, if repeats are merged.
     joined: FxHashMap<[u32; 2], u32>,
+    pub removals: Removals,
+    /// The edges that their own writes removed, and from when.
+    pub stillborn: FxHashMap<u32, i64>,
 }
 
 /// When an edge without a time became known, how many were dated before it, and in which epoch.
@@ -185,7 +191,8 @@ impl History {
         let rows = self.rows.iter().zip(versions).flat_map(|(it, n)| &it.versions[..n as usize]);
         let edges =
             self.edges.iter().zip(edges).flat_map(|(it, n)| it.known_at.iter().take(n as usize));
-        let latest = rows.map(|it| it.time).chain(edges.copied()).max();
+        let removals = self.edges.iter().filter_map(|it| it.removals.latest(rules.epoch));
+        let latest = rows.map(|it| it.time).chain(edges.copied()).chain(removals).max();
         let windows = self.rules.with_own_window(rules.windows);
         self.eras.add(NewRules { windows, ..rules }, clock, latest.unwrap_or(clock));
     }
@@ -211,6 +218,7 @@ impl History {
         let superseded = self.add(epoch, write)?;
         let of_rows = write.nodes.iter().flat_map(|it| &it.row_time);
         let times = write.edges.iter().flat_map(WriteEdges::given).chain(of_rows);
+        let times = times.chain(write.remove.iter().flat_map(|it| &it.known_at));
         let latest = times.copied().fold(i64::MIN, i64::max);
         self.latest = self.latest.max(latest);
         feed.into_iter().for_each(|feed| self.feeds[feed] = self.feeds[feed].max(latest));
@@ -234,14 +242,42 @@ impl History {
         let superseded = write.nodes.iter().map(|nodes| self.add_nodes(epoch, nodes)).sum();
         let last_edge = write.edges.iter().flat_map(WriteEdges::given).copied().max();
         let of_rows = write.nodes.iter().flat_map(|it| &it.row_time).copied();
+        let of_rows = of_rows.chain(write.remove.iter().flat_map(|it| it.known_at.clone()));
         let undated = last_edge.unwrap_or(of_rows.fold(self.latest, i64::max)).max(self.clock());
+        let before = Vec::from_iter(self.edges.iter().map(|it| it.ends.len() as u32));
+        write.remove.iter().for_each(|it| self.part(it));
         for edges in &write.edges {
-            self.add_edges(edges, (epoch, undated));
+            self.add_edges(edges, (epoch, undated), &write.remove);
+        }
+        for WriteRemovals { key, src, dst, known_at } in &write.remove {
+            let (place, arrival) = (self.place_of(key), self.clock());
+            let edges = [before[place], self.edges[place].ends.len() as u32];
+            for (at, (&src, &dst)) in src.iter().zip(dst).enumerate() {
+                let known_at = known_at.get(at).map_or(undated, |&it| it.max(arrival));
+                self.edges[place].removals.add([src, dst], Removal { epoch, known_at, edges });
+            }
         }
         if epoch > Self::IMPORT {
             self.create_ends(epoch, write, undated);
         }
         Ok(superseded)
+    }
+
+    fn place_of(&self, key: &Key) -> usize {
+        let place = self.rules.relations.iter().position(|it| it.key == *key);
+        place.expect("the rules have the relation")
+    }
+
+    /// Lets a relation that merges repeats take the removed edges anew.
+    fn part(&mut self, WriteRemovals { key, src, dst, .. }: &WriteRemovals) {
+        let place = self.place_of(key);
+        let [sources, targets] =
+            [0, 2].map(|end| &self.nodes[self.rules.type_named(key[end])].numbers);
+        for (src, dst) in
+            src.iter().zip(dst).filter_map(|(a, b)| sources.get(a).zip(targets.get(b)))
+        {
+            self.edges[place].joined.remove(&[*src, *dst]);
+        }
     }
 
     /// Makes each node exist by its edges. One without a time does not bring it before a row of the same write.
@@ -334,10 +370,14 @@ impl History {
     }
 
     /// Those that were given no time become known at the time `undated`.
-    fn add_edges(&mut self, write: &WriteEdges, (epoch, undated): (u64, i64)) {
+    fn add_edges(
+        &mut self,
+        write: &WriteEdges,
+        (epoch, undated): (u64, i64),
+        remove: &[WriteRemovals],
+    ) {
         let arrival = self.clock();
-        let place = self.rules.relations.iter().position(|it| it.key == write.key);
-        let place = place.expect("the rules have the relation");
+        let place = self.place_of(&write.key);
         let (merge, table) = (self.rules.relations[place].merge, &mut self.edges[place]);
         let [sources, targets] =
             [0, 2].map(|end| &self.nodes[self.rules.type_named(write.key[end])].numbers);
@@ -361,6 +401,11 @@ impl History {
             if edge != new {
                 continue;
             }
+            let own = remove.iter().filter(|it| it.key == write.key);
+            let own = own.flat_map(|it| it.src.iter().zip(&it.dst).zip(&it.known_at));
+            let own = own.filter(|it| it.0 == (&write.src[at], &write.dst[at])).map(|it| *it.1);
+            let taking = own.filter(|&it| write.given().get(at).copied().unwrap_or(undated) < it);
+            table.stillborn.extend(taking.min().map(|it| (edge, it.max(arrival))));
             table.ends.push(ends[at]);
             table.time.extend(write.time.get(at));
             table.known_at.extend(known_at(at));

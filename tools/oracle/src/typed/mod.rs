@@ -6,10 +6,12 @@
 mod digest;
 mod generated;
 mod history;
+mod removals;
 mod rules;
 mod sample;
 
 pub use digest::{Digests, Edges, Nodes};
 pub use history::{History, Write, WriteEdges, WriteNodes};
+pub use removals::WriteRemovals;
 pub use rules::{Group, Key, Relation, Rules};
 pub use sample::{Batch, Oracle, Request};

@@ -295,8 +295,33 @@ impl Oracle {
         }
     }
 
-    /// A node's edges at an epoch that became known between two times, or else that are in the window.
+    /// As [`Self::list_with_removed`], without the edges that have been removed by the later time.
     fn list<'a>(
+        &self,
+        extent: &Extent,
+        direction: &'a Direction,
+        node: u32,
+        between: Option<(i64, i64)>,
+    ) -> Cow<'a, [u32]> {
+        let (list, table) =
+            (self.list_with_removed(extent, direction, node, between), self.edges(direction));
+        if table.removals.is_empty() {
+            return list;
+        }
+        let (key, time) = (self.relation(direction).key, between.map_or(i64::MAX, |it| it.1));
+        let ids = [0, 2].map(|end| &self.history.nodes[self.rules().type_named(key[end])].ids);
+        let is_left = |&edge: &u32| {
+            let ends = [0, 1].map(|end| ids[end][table.ends[edge as usize][end] as usize]);
+            let date = || table.date(edge, extent.epoch).map_or(i64::MIN, |it| it.0);
+            let known_at = table.known_at.get(edge as usize).copied().unwrap_or_else(date);
+            !table.removals.hide((edge, ends, known_at), extent.epoch, time)
+                && table.stillborn.get(&edge).is_none_or(|&it| time < it)
+        };
+        list.iter().copied().filter(is_left).collect()
+    }
+
+    /// A node's edges at an epoch that became known between two times, or else that are in the window.
+    fn list_with_removed<'a>(
         &self,
         extent: &Extent,
         direction: &'a Direction,

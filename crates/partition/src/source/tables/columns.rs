@@ -28,6 +28,9 @@ pub const TIME_IF_OLDER: &str = "shoal_time_if_older";
 /// table may have it if the graph has times.
 pub const KNOWN_AT: &str = "known_at";
 
+/// The name of the column in which an export says when each edge was removed. It is null for the others.
+pub const REMOVED_AT: &str = "shoal_removed_at";
+
 /// The columns to read, and how.
 #[derive(Clone, Debug)]
 pub struct Columns {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use serde_json::Value;
+use shoal_types::dating::RemovalAhead;
 use shoal_types::{Column, Dtype, Epoch, Group, PastRules, Repeats, Time, TimeUnit, Timed};
 
 use super::columns::TIME;
@@ -13,6 +14,15 @@ use crate::{Contents, Error, Result};
 
 /// The name of the file that describes an export.
 pub const DESCRIPTION: &str = "export.json";
+
+/// What follows the number in `edge_dim`, if an export has removed edges.
+const BAR: &str = ", with removed edges: import this with a later release of Shoal";
+
+/// Makes a description unreadable to the releases that would take removed edges for present ones. They check no
+/// version, but they show a value that has the wrong type.
+pub fn bar_earlier_releases(description: &mut Value) {
+    description["edge_dim"] = format!("{}{BAR}", description["edge_dim"]).into();
+}
 
 /// The part of an export's description that is needed to load its tables.
 #[derive(Default, Deserialize)]
@@ -29,6 +39,9 @@ pub(super) struct Description {
     /// The column that each table's times were once imported from, by the table's path.
     #[serde(default)]
     time_columns: BTreeMap<String, String>,
+    /// The removals that were ahead of the clock, by the path of their relation's table.
+    #[serde(default)]
+    pub removals_ahead: BTreeMap<String, Vec<RemovalAhead>>,
     /// The string ids whose hashes collide, in an order that gives each the integer id that it had.
     #[serde(default)]
     pub colliding_ids: Vec<String>,
@@ -117,6 +130,9 @@ impl Description {
                 let (kind, time) =
                     (&path[..path.find('/').unwrap_or(0)], description.time_columns.remove(&path));
                 description.time_columns = time.into_iter().map(|it| (kind.into(), it)).collect();
+                let removals = description.removals_ahead.remove(&path);
+                description.removals_ahead =
+                    removals.into_iter().map(|it| (kind.into(), it)).collect();
                 // The export's own `dim` is that of the first table of a graph without types.
                 let of_first = description.dim.filter(|_| path == "nodes/all");
                 description.dim = own.columns.is_empty().then_some(0).or(of_first);
@@ -230,6 +246,9 @@ impl Origin {
             return Ok(None);
         }
         checksums::check_fields(place, &mut json)?;
+        let barred =
+            json["edge_dim"].as_str().and_then(|it| it.strip_suffix(BAR)?.parse::<u32>().ok());
+        barred.into_iter().for_each(|it| json["edge_dim"] = it.into());
         let origin = Self::deserialize(&json).map_err(|cause| damaged(place, &cause))?;
         Ok(Some(Self { source: (place.into(), json), ..origin }))
     }

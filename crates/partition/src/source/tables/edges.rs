@@ -4,24 +4,25 @@ use arrow_schema::DataType;
 use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time};
 
-use super::columns::{Columns, KNOWN_AT};
+use super::columns::{Columns, KNOWN_AT, REMOVED_AT};
 use super::dates::known_times;
 use super::ids;
 use super::matching::Role;
 use super::naming::Naming;
 use super::numbers::Numbers;
 use super::table::{RUN_BYTES, Table};
-use super::times::times;
+use super::times::{optional_times, times};
 use crate::source::{EdgeRun, EdgeSink};
 use crate::{Error, Result};
 
 pub(super) struct EdgeTable {
-    /// Its columns are read in this order: both ends, the time, [`KNOWN_AT`] if it is there, the id, the
+    /// Its columns are read in this order: both ends, the time, [`KNOWN_AT`] and [`REMOVED_AT`] if they are there, the id, the
     /// hints, and the attributes.
     pub table: Table,
     /// The column of the edges' times.
     pub time: Option<String>,
     pub has_known_at: bool,
+    pub has_removed_at: bool,
     /// Whether rows have [`KNOWN_AT`], so that an edge may be before its node's first. It is then given its time as
     /// its own, since only edges that have one may be.
     pub may_precede_rows: bool,
@@ -48,6 +49,18 @@ impl EdgeTable {
             table.require(KNOWN_AT, "Give all of the edges' files that column, or none")?;
             table.expect(KNOWN_AT, DataType::Int64);
         }
+        let has_removed_at = table.has(REMOVED_AT);
+        if has_removed_at && time.is_none() && !columns.graph_has_times {
+            let problem = "only a graph with times has edges that were removed";
+            return Err(Error::input(
+                format!("the column {REMOVED_AT}"),
+                problem,
+                "Name the edges' times with --time",
+            ));
+        } else if has_removed_at {
+            table.require(REMOVED_AT, "Give all of the edges' files that column, or none")?;
+            table.expect(REMOVED_AT, DataType::Int64);
+        }
         if let Some(edge_id) = &columns.edge_id {
             table.require(edge_id, "Check the name given to --edge-id")?;
         }
@@ -69,6 +82,7 @@ impl EdgeTable {
             table,
             time,
             has_known_at,
+            has_removed_at,
             may_precede_rows: false,
             attributes,
             namings: Default::default(),
@@ -98,6 +112,17 @@ impl EdgeTable {
             } else if self.may_precede_rows {
                 data.known_at.clone_from(&data.times);
             }
+            let mut removed_at = Vec::new();
+            for column in rest.by_ref().take(self.has_removed_at.into()) {
+                removed_at = optional_times(
+                    column,
+                    REMOVED_AT,
+                    columns.time_unit,
+                    columns.casts.round,
+                    place,
+                )?;
+                removed_at.iter_mut().filter(|it| **it == Time::MIN).for_each(|it| *it = Time::MAX);
+            }
             for (name, edge_ids) in columns.edge_id.iter().zip(&mut rest) {
                 data.ids = ids::integers(edge_ids, name, place)?.into_owned();
             }
@@ -119,6 +144,7 @@ impl EdgeTable {
                 strings,
                 data: &data,
                 near: [src_near, dst_near],
+                removed_at: &removed_at,
             })
         })
     }

@@ -34,6 +34,7 @@ mod whole;
 use std::ops::Range;
 use std::sync::Arc;
 
+use shoal_types::dating::RemovalAhead;
 use shoal_types::{ColumnSet, Time, mix};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,13 +45,14 @@ use self::nodes::NodeTable;
 use self::overtaken::Overtaken;
 use self::whole::Whole;
 use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Source};
-use crate::{Error, Result};
+use crate::{Contents, Error, Result};
 
 pub use checksums::{checksum, checksums_of_files, seal_description};
 pub use columns::{
-    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, ROW_TIME, TIME, TIME_IF_OLDER, WAITS,
+    Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, REMOVED_AT, ROW_TIME, TIME,
+    TIME_IF_OLDER, WAITS,
 };
-pub use description::{DESCRIPTION, Origin};
+pub use description::{DESCRIPTION, Origin, bar_earlier_releases};
 pub use finding::Past;
 pub use ids::whole_number;
 pub use matching::Role;
@@ -114,6 +116,14 @@ impl Tables {
                     "Run this again when it is whole. If it is whole already, add a line end",
                 ));
             }
+        }
+        if tables.edges.has_removed_at {
+            let problem = "it has edges that were removed in the past, which no write can add";
+            return Err(Error::input(
+                edges.unwrap_or_default(),
+                problem,
+                "Load it with `shoal import`",
+            ));
         }
         if let Some([features, attributes]) = &tables.columns.of_graph {
             // An empty table does not show how long its lists are.
@@ -295,6 +305,7 @@ impl Source for Tables {
             edge_data: EdgeColumns {
                 time: self.edges.time.is_some(),
                 known_at: self.edges.has_known_at || self.edges.may_precede_rows,
+                removed_at: self.edges.has_removed_at,
                 time_unit: self.columns.time_unit,
                 attr_dim: self.edges.attributes.dim(),
                 ids: self.columns.edge_id.is_some(),
@@ -320,6 +331,8 @@ impl Source for Tables {
         let columns = (&self.columns, self.description.is_of_export());
         let columns = xxh3_64(format!("{columns:?}").as_bytes());
         let colliding = self.description.colliding_ids.iter().map(|it| xxh3_64(it.as_bytes()));
+        let colliding = colliding
+            .chain(Some(Contents::digest_removals(&self.removals_ahead())).filter(|&it| it != 0));
         let tables = mix(mix(self.nodes.table.identity()) ^ self.edges.table.identity());
         Some(colliding.fold(tables ^ columns, |digest, name| mix(digest) ^ name))
     }
@@ -343,6 +356,16 @@ impl Source for Tables {
 
     fn last_row_ahead(&self) -> Option<Time> {
         self.description.in_unit(self.description.last_row_ahead?, self.columns.time_unit)
+    }
+
+    fn removals_ahead(&self) -> Vec<RemovalAhead> {
+        let in_unit = |time| self.description.in_unit(time, self.columns.time_unit).unwrap_or(time);
+        let convert = |it: &RemovalAhead| RemovalAhead {
+            known_at: in_unit(it.known_at),
+            time: it.time.map(in_unit),
+            ..*it
+        };
+        self.description.removals_ahead.get("edges").into_iter().flatten().map(convert).collect()
     }
 
     fn are_nodes_implied(&self) -> bool {

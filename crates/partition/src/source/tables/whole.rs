@@ -68,6 +68,7 @@ impl Whole<'_> {
             for time in [&mut about.clock, &mut about.last_row_ahead] {
                 time.take_if(|_| !has_no_rows);
             }
+            about.removals_ahead.retain(|_, _| has_no_rows);
         }
         Ok(())
     }

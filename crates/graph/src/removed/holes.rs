@@ -1,0 +1,187 @@
+//! The holes of one list.
+//!
+//! A hole's *rank* is the number of entries before it that have no hole. So the entry of rank `r` lies after all the holes
+//! whose ranks are at most `r`.
+//!
+//! Where entries leave a window, nobody knows how many came before. Positions then count from an arbitrary start, and only
+//! the distances between holes that were in one window mean anything. A read finds the first hole of its range by that hole's time.
+
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, OnceLock};
+
+use super::Place;
+use super::table::Stored;
+use super::tree::{LEAF, Tree, levels};
+use crate::{Epoch, Handle, Time};
+
+/// The words before a list's columns: its last epoch, its last time, and its number of holes.
+const HEAD: usize = 3;
+/// The columns. Holes by time have five, and the others three, of which the last has their neighbors.
+const RANK: usize = 0;
+const REMOVED: usize = 1;
+const KNOWN_AT: usize = 2;
+const REMOVED_AT: usize = 3;
+const TIES: usize = 4;
+const NEIGHBOR: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Hole {
+    pub position: u64,
+    /// The epoch from which it hides its entry.
+    pub removed: Epoch,
+    /// A hole by time also has the time from which it does so. Later epochs give later times.
+    pub removed_at: Time,
+    pub place: Place,
+    /// Any other has this instead.
+    pub neighbor: Handle,
+}
+shoal_wire::message! { Hole { 1: position, 2: removed, 3: removed_at, 4: place, 5: neighbor } }
+
+/// The holes of one list, in its order. There is at least one. They never change, and a clone is cheap.
+///
+/// They lie column by column in one allocation, so most reads need only its first cache line or two.
+#[derive(Clone)]
+pub(crate) struct Holes {
+    words: Arc<[u64]>,
+    /// Only if they are many. It is made by the first read that needs it.
+    tree: Option<Arc<OnceLock<Tree>>>,
+}
+
+impl Holes {
+    pub fn new(holes: &[Hole], is_timed: bool) -> Option<Self> {
+        let epoch = holes.iter().map(|it| it.removed).max()?;
+        let time = holes.iter().filter(|_| is_timed).map(|it| it.removed_at).max();
+        let mut words = vec![epoch.0, time.unwrap_or(Time::MIN) as u64, holes.len() as u64];
+        words.extend((0..).zip(holes).map(|(before, it)| it.position.wrapping_sub(before)));
+        words.extend(holes.iter().map(|it| it.removed.0));
+        if is_timed {
+            words.extend(holes.iter().map(|it| it.place.0 as u64));
+            words.extend(holes.iter().map(|it| it.removed_at as u64));
+            words.extend(holes.iter().map(|it| it.place.1));
+        } else {
+            words.extend(holes.iter().map(|it| it.neighbor.0));
+        }
+        Some(Self { words: words.into(), tree: (holes.len() > 2 * LEAF).then(Arc::default) })
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.words[HEAD - 1] as usize
+    }
+
+    /// Words that lie in the cache lines which a read needs first. This does not read them.
+    #[inline(always)]
+    pub fn first_words(&self) -> [&u64; 3] {
+        [0, 8, 16].map(|at| &self.words[at.min(self.words.len() - 1)])
+    }
+
+    #[inline(always)]
+    fn is_timed(&self) -> bool {
+        self.words.len() > HEAD + (NEIGHBOR + 1) * self.len()
+    }
+
+    /// The epoch and the time from which a hole hides its entry.
+    #[inline(always)]
+    pub fn hides_from(&self, at: usize) -> (Epoch, Time) {
+        let time = self.words.get(HEAD + REMOVED_AT * self.len() + at);
+        (Epoch(self.column(REMOVED)[at]), time.map_or(Time::MIN, |&it| it as Time))
+    }
+
+    #[inline(always)]
+    pub fn position(&self, at: usize) -> u64 {
+        self.ranks()[at] + at as u64
+    }
+
+    /// The place of a hole by time.
+    #[inline(always)]
+    pub fn place(&self, at: usize) -> Place {
+        (self.column(KNOWN_AT)[at] as Time, self.column(TIES)[at])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Hole> + Clone {
+        (0..self.len()).map(|at| {
+            let (position, (removed, removed_at)) = (self.position(at), self.hides_from(at));
+            let hole = Hole { position, removed, ..Hole::default() };
+            match self.is_timed() {
+                true => Hole { removed_at, place: self.place(at), ..hole },
+                false => Hole { neighbor: Handle(self.column(NEIGHBOR)[at]), ..hole },
+            }
+        })
+    }
+
+    /// How many are of entries that became known before a time.
+    #[inline(always)]
+    pub fn count_before(&self, time: Time) -> usize {
+        match time {
+            Time::MIN => 0,
+            Time::MAX => self.len(),
+            _ => self.column(KNOWN_AT).partition_point(|&known| (known as Time) < time),
+        }
+    }
+
+    /// How many come before a position.
+    pub fn count_below(&self, position: u64) -> usize {
+        self.count_while(|at| self.position(at) < position)
+    }
+
+    /// The hole at a position, if there is one.
+    pub fn at_position(&self, position: u64) -> Option<usize> {
+        Some(self.count_below(position))
+            .filter(|&at| at < self.len() && self.position(at) == position)
+    }
+
+    /// The hole by time at a place, if there is one.
+    pub fn at_place(&self, place: Place) -> Option<usize> {
+        Some(self.count_while(|at| self.place(at) < place))
+            .filter(|&at| at < self.len() && self.place(at) == place)
+    }
+
+    fn count_while(&self, is_before: impl Fn(usize) -> bool) -> usize {
+        let (mut low, mut high) = (0, self.len());
+        while low < high {
+            let at = usize::midpoint(low, high);
+            (low, high) = if is_before(at) { (at + 1, high) } else { (low, at) };
+        }
+        low
+    }
+
+    #[inline(always)]
+    pub(super) fn ranks(&self) -> &[u64] {
+        self.column(RANK)
+    }
+
+    #[inline(always)]
+    fn column(&self, column: usize) -> &[u64] {
+        &self.words[HEAD + column * self.len()..][..self.len()]
+    }
+
+    /// Whether all of them hide their entries from a read.
+    #[inline(always)]
+    pub(super) fn hide_all(&self, epoch: Epoch, until: Time) -> bool {
+        (self.words[0] <= epoch.0) & (self.words[1] as Time <= until)
+    }
+
+    /// It is `None` if they are few.
+    #[inline(always)]
+    pub(super) fn tree(&self) -> Option<&Tree> {
+        Some(self.tree.as_ref()?.get_or_init(|| Tree::new(self)))
+    }
+
+    /// No checksum covers the tree, so this works it out anew.
+    pub(super) fn has_right_tree(&self) -> bool {
+        self.tree.as_ref().and_then(|it| it.get()).is_none_or(|it| *it == Tree::new(self))
+    }
+}
+
+impl Hash for Holes {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.words.hash(hasher);
+    }
+}
+
+impl Stored for Holes {
+    fn bytes(&self) -> u64 {
+        let tree = self.tree.as_ref().map_or(0, |_| 16 + 4 * levels(self.len()) as usize);
+        (size_of::<Self>() + 24 + size_of_val(&*self.words) + tree * self.len()) as u64
+    }
+}

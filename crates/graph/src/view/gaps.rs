@@ -1,0 +1,392 @@
+//! Makes a read pass over the [removed](crate::removed) entries of its lists.
+//!
+//! A draw is made as if those entries were not there, and its picks are then moved to their stored positions. As in
+//! [`spans`](super::spans), each step runs over a whole block, so that its cache misses overlap.
+//!
+//! An entry's *number* counts from the start of the range that the read may see, with the removed entries.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use foldhash::HashMap;
+
+use super::View;
+use super::picks::Picker;
+use super::spans::BLOCK;
+use crate::machine::prefetch_all;
+use crate::removed::changes::Pending;
+use crate::removed::hidden::Hidden;
+use crate::removed::holes::Holes;
+use crate::removed::marks::{Mark, Marks};
+use crate::removed::{Removed, Table};
+use crate::state::ListsState;
+use crate::{Damage, EdgeData, Handle, ReadError, Time};
+
+/// The holes within the range of one list that a read may see.
+struct Gap<'a> {
+    hidden: Hidden<'a>,
+    holes: Range<usize>,
+    /// How many entries are hidden before the range.
+    before: u64,
+    /// The position at which the range begins, as the holes count.
+    first: u64,
+}
+
+/// A marked entry within such a range.
+struct Marked {
+    number: u64,
+    /// How many entries before it are not hidden.
+    rank: u64,
+    removed_at: Time,
+}
+
+/// What is hidden of one list of a block.
+#[derive(Clone, Default)]
+struct Lack {
+    entries: u64,
+    gap: Option<usize>,
+    marked: Range<usize>,
+}
+
+/// Finds the hidden entries of one request.
+pub(super) struct Gaps<'a> {
+    view: &'a View,
+    lists: &'a ListsState,
+    holes: &'a Table<Holes>,
+    /// Only if the read may be late enough for any.
+    marks: Option<&'a Table<Marks>>,
+    until: &'a [Time],
+    window: Option<i64>,
+    horizon: Time,
+    with_holes: Vec<(usize, &'a Holes)>,
+    gaps: Vec<Gap<'a>>,
+    marked: Vec<Marked>,
+    /// For each list of the block.
+    lacks: Vec<Lack>,
+    /// The marks of the lists that the request has met, each with how many entries of the window are before it. All
+    /// subgraphs that reach a hub share them.
+    met: HashMap<u32, Rc<[(Mark, u64)]>>,
+}
+
+impl<'a> Gaps<'a> {
+    /// The arguments are those of [`Spans::new`](super::spans::Spans::new). It is `None` if nothing can be hidden.
+    #[inline]
+    pub fn new(
+        view: &'a View,
+        lists: &'a ListsState,
+        until: &'a [Time],
+        window: Option<i64>,
+    ) -> Option<Self> {
+        let removed: &Removed = view.times().removed.get(lists.table())?;
+        let (is_timed, clock) = (lists.schema.timed.is_some(), view.when.clock);
+        let until = if view.state.schema.timed.is_some() { until } else { &[] };
+        let is_by_time = is_timed || !until.is_empty();
+        let holes = if is_by_time { &removed.by_time } else { &removed.by_commit };
+        let is_late = until.is_empty() || until.iter().any(|&until| until > clock);
+        let marks =
+            (is_by_time && is_late && removed.reaches_past(clock)).then_some(&removed.marks);
+        let (window, horizon) = (window.filter(|_| is_timed), view.horizon_of(lists));
+        let (with_holes, gaps, marked, lacks, met) = Default::default();
+        (marks.is_some() || !holes.is_empty()).then_some(Self {
+            view,
+            lists,
+            holes,
+            marks,
+            until,
+            window,
+            horizon,
+            with_holes,
+            gaps,
+            marked,
+            lacks,
+            met,
+        })
+    }
+
+    /// The earliest and the latest time that the request's node with this number may see.
+    #[inline(always)]
+    fn times(&self, node: usize) -> (Time, Time) {
+        match self.until.get(node) {
+            Some(&until) => (self.window.map_or(Time::MIN, |it| until.saturating_sub(it)), until),
+            None => (self.horizon, Time::MAX),
+        }
+    }
+
+    /// Finds what is hidden of a block of slots, which begin at the request's node number `first`.
+    #[inline(never)]
+    pub fn find(&mut self, first: usize, slots: &[u32]) -> Result<(), Damage> {
+        self.lacks.clear();
+        self.lacks.resize(slots.len(), Lack::default());
+        self.find_holes(first, slots)?;
+        self.marks.map_or(Ok(()), |marks| self.find_marks(marks, first, slots))
+    }
+
+    fn find_holes(&mut self, first: usize, slots: &[u32]) -> Result<(), Damage> {
+        self.with_holes.clear();
+        let holes_of = |(at, &slot)| Some((at, self.holes.get(slot)?));
+        self.with_holes.extend(slots.iter().enumerate().filter_map(holes_of));
+        prefetch_all(&self.with_holes, |it, fetch| fetch.add(Some(it.1)));
+        prefetch_all(&self.with_holes, |it, fetch| {
+            it.1.first_words().into_iter().for_each(|word| fetch.add(Some(word)));
+        });
+
+        self.gaps.clear();
+        let (mut anchored, mut leads) = (Vec::new(), Vec::new());
+        for &(list, all) in &self.with_holes {
+            let (since, until) = self.times(first + list);
+            let holes = all.count_before(since)..all.count_before(until.saturating_add(1));
+            if holes.is_empty() {
+                continue;
+            }
+            let hidden = Hidden::new(all, self.view.when.epoch, until);
+            let before = hidden.before(holes.start);
+            let entries = hidden.before(holes.end) - before;
+            if entries == 0 {
+                continue;
+            } else if since > Time::MIN {
+                anchored.push(self.gaps.len());
+                leads.push((slots[list], since..all.place(holes.start).0));
+            }
+            self.lacks[list] = Lack { entries, gap: Some(self.gaps.len()), marked: 0..0 };
+            self.gaps.push(Gap { hidden, holes, before, first: 0 });
+        }
+        if !leads.is_empty() {
+            for (at, lead) in anchored.into_iter().zip(self.view.count_known(self.lists, &leads)?) {
+                let Gap { hidden: Hidden { holes: all, .. }, holes, first, .. } =
+                    &mut self.gaps[at];
+                *first = all.position(holes.start) - all.place(holes.start).1 - lead;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_marks(
+        &mut self,
+        table: &Table<Marks>,
+        first: usize,
+        slots: &[u32],
+    ) -> Result<(), Damage> {
+        self.marked.clear();
+        let is_late = |&list: &usize| self.times(first + list).1 > self.view.when.clock;
+        let lists = (0..slots.len()).filter(|&it| table.get(slots[it]).is_some()).filter(is_late);
+        let mut lists = Vec::from_iter(lists);
+        self.meet(table, lists.iter().map(|&list| slots[list]))?;
+        lists.retain(|&list| !self.met[&slots[list]].is_empty());
+        let skipped = |&list: &usize| (slots[list], self.horizon..self.times(first + list).0);
+        let skipped =
+            self.view.count_known(self.lists, &Vec::from_iter(lists.iter().map(skipped)))?;
+        for (list, skipped) in lists.into_iter().zip(skipped) {
+            let ((since, until), start) = (self.times(first + list), self.marked.len());
+            let gap = self.lacks[list].gap.map(|at| &self.gaps[at]);
+            let marks = self.met[&slots[list]].iter();
+            for (mark, before) in
+                marks.filter(|it| it.0.place.0 >= since && it.0.removed_at <= until)
+            {
+                let number = before - skipped;
+                let passed = gap.map_or(0, |it| it.hidden_before(number));
+                let rank = number - passed - (self.marked.len() - start) as u64;
+                self.marked.push(Marked { number, rank, removed_at: mark.removed_at });
+            }
+            self.lacks[list].marked = start..self.marked.len();
+            self.lacks[list].entries += (self.marked.len() - start) as u64;
+        }
+        Ok(())
+    }
+
+    /// Adds some slots to those that have been `met`.
+    fn meet(
+        &mut self,
+        table: &Table<Marks>,
+        slots: impl Iterator<Item = u32>,
+    ) -> Result<(), Damage> {
+        let (epoch, clock, mut new) = (self.view.when.epoch, self.view.when.clock, Vec::new());
+        for slot in slots {
+            if self.met.contains_key(&slot) {
+                continue;
+            }
+            self.met.insert(slot, Rc::default());
+            let has_hole = |mark: &Mark| {
+                let holes = self.holes.get(slot);
+                holes.is_some_and(|it| {
+                    it.at_place(mark.place).is_some_and(|at| it.hides_from(at).0 <= epoch)
+                })
+            };
+            let marks = table.get(slot).into_iter().flat_map(|it| it.at(epoch, clock));
+            let marks = marks.filter(|it| it.place.0 >= self.horizon && !has_hole(it));
+            new.extend(marks.map(|it| (slot, it)));
+        }
+        let earlier = new.iter().map(|(slot, it)| (*slot, self.horizon..it.place.0));
+        let mut earlier = self.view.count_known(self.lists, &Vec::from_iter(earlier))?.into_iter();
+        for new in new.chunk_by(|a, b| a.0 == b.0) {
+            let marks = new.iter().zip(earlier.by_ref()).map(|((_, it), n)| (*it, n + it.place.1));
+            self.met.insert(new[0].0, marks.collect());
+        }
+        Ok(())
+    }
+
+    /// How many entries are hidden in each list of the block.
+    #[inline(always)]
+    pub fn hidden(&self) -> impl Iterator<Item = u64> {
+        self.lacks.iter().map(|it| it.entries)
+    }
+
+    /// Gives the numbers of some entries of a list, in place of their ranks among those that are not hidden.
+    #[inline(always)]
+    pub fn locate(&self, list: usize, entries: &mut [u64]) {
+        let Lack { gap, ref marked, .. } = self.lacks[list];
+        let marked = &self.marked[marked.clone()];
+        for entry in entries.iter_mut().filter(|_| !marked.is_empty()) {
+            *entry += marked.partition_point(|it| it.rank <= *entry) as u64;
+        }
+        if let Some(gap) = gap.map(|at| &self.gaps[at]) {
+            entries.iter_mut().for_each(|entry| *entry += gap.first - gap.before);
+            gap.hidden.locate(entries);
+            entries.iter_mut().for_each(|entry| *entry -= gap.first);
+        }
+    }
+
+    /// Appends the time from which each of some entries is hidden, or [`Time::MAX`]. They are so many of each
+    /// list of the block, from the number `from` on.
+    pub fn list(&self, from: u64, counts: &[u32], removed_at: &mut Vec<Time>) {
+        for (lack, &count) in self.lacks.iter().zip(counts) {
+            let start = removed_at.len();
+            removed_at.resize(start + count as usize, Time::MAX);
+            let marked = self.marked[lack.marked.clone()].iter();
+            let holes = lack.gap.into_iter().flat_map(|at| self.gaps[at].hidden_from(from));
+            let holes = holes.take_while(|it| it.0 - from < count.into());
+            for (number, time) in holes.chain(marked.map(|it| (it.number, it.removed_at))) {
+                let at = number.checked_sub(from).filter(|&at| at < count.into());
+                at.inspect(|&at| removed_at[start + at as usize] = time);
+            }
+        }
+    }
+
+    /// Calls `pick` with the lengths of a block's lists without their hidden entries, and passes on what that picks.
+    #[inline(never)]
+    pub fn skip<L, P: Picker<L>>(
+        &self,
+        block: &[L],
+        picks: &mut P,
+        pick: impl FnOnce(&[u64], &mut Skipping<L, P>),
+    ) {
+        let shown = block.iter().map(P::length).zip(self.hidden());
+        let shown = Vec::from_iter(shown.map(|(len, hidden)| len - hidden));
+        pick(&shown, &mut Skipping { block, picks, gaps: self, entries: Vec::new() });
+    }
+
+    /// Whether the block has no hidden entry.
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.gaps.is_empty() && self.marked.is_empty()
+    }
+}
+
+impl View {
+    /// Takes the hidden entries off the `degrees` of some nodes.
+    pub(super) fn leave_out_removed(
+        &self,
+        lists: &ListsState,
+        nodes: &[Handle],
+        degrees: &mut [u64],
+    ) -> Result<(), ReadError> {
+        let Some(mut gaps) = Gaps::new(self, lists, &[], None).filter(|_| !self.has_removed) else {
+            return Ok(());
+        };
+        self.with_slots(nodes, |slots| {
+            for (slots, degrees) in slots.chunks(BLOCK).zip(degrees.chunks_mut(BLOCK)) {
+                gaps.find(0, slots)?;
+                degrees
+                    .iter_mut()
+                    .zip(gaps.hidden())
+                    .for_each(|(degree, hidden)| *degree -= hidden);
+            }
+            Ok(())
+        })
+    }
+
+    /// As [`View::list_as_of`], with the removed entries of a graph that has times. It appends to `removed_at` when each
+    /// entry was removed, or [`Time::MAX`]. The bounds must be that greatest time, and none if the relation has times.
+    pub fn list_with_removed(
+        &self,
+        (nodes, until): (&[Handle], &[Time]),
+        page: (u64, u32),
+        room: usize,
+        (counts, neighbors, edges): (&mut Vec<u32>, &mut Vec<Handle>, &mut EdgeData),
+        removed_at: &mut Vec<Time>,
+    ) -> Result<(), ReadError> {
+        let (has_removed, first) = (self.state.schema.timed.is_some(), counts.len());
+        let (whole, end) =
+            (Self { has_removed, ..self.clone() }, removed_at.len().wrapping_sub(neighbors.len()));
+        whole.list_as_of((nodes, until), page, room, counts, neighbors, Some(edges))?;
+        let gaps =
+            self.lists().filter(|_| has_removed).and_then(|it| Gaps::new(self, it, until, None));
+        if let Some(mut gaps) = gaps {
+            self.with_slots(nodes, |slots| {
+                let blocks = slots.chunks(BLOCK).zip(counts[first..].chunks(BLOCK));
+                (0..).step_by(BLOCK).zip(blocks).try_for_each(|(first, (slots, counts))| {
+                    Ok(gaps.find(first, slots).map(|()| gaps.list(page.0, counts, removed_at))?)
+                })
+            })?;
+        }
+        removed_at.resize(end.wrapping_add(neighbors.len()), Time::MAX);
+        Ok(())
+    }
+
+    /// Whether the relation may have removed entries that earlier times still show.
+    pub fn has_removed_past(&self) -> bool {
+        self.lists().is_some_and(|it| self.times().removed[it.table()].has_past())
+    }
+
+    /// The same for any relation.
+    pub fn has_any_removed_past(&self) -> bool {
+        self.state.times.iter().flat_map(|it| it.removed.values()).any(Removed::has_past)
+    }
+
+    /// The relation's removals that are ahead of the clock, in an order that all replicas share.
+    pub fn pending_removals(&self) -> impl Iterator<Item = &Pending> {
+        let removed = self.lists().map(|it| &self.times().removed[it.table()]);
+        removed.into_iter().flat_map(|it| it.pending_at(self.when.epoch, self.when.clock))
+    }
+}
+
+impl Gap<'_> {
+    /// How many entries it hides before the one with this number.
+    fn hidden_before(&self, number: u64) -> u64 {
+        let end = self.hidden.holes.count_below(self.first + number);
+        self.hidden.before(end.clamp(self.holes.start, self.holes.end)) - self.before
+    }
+
+    /// The number of each entry that it hides, from one on, and the time from which it does.
+    fn hidden_from(&self, number: u64) -> impl Iterator<Item = (u64, Time)> {
+        let all = self.hidden.holes;
+        let rest = all.count_below(self.first.saturating_add(number)).max(self.holes.start);
+        let hiding = (rest..self.holes.end).filter(|&at| self.hidden.hides(at));
+        hiding.map(move |at| (all.position(at) - self.first, all.hides_from(at).1))
+    }
+}
+
+/// Takes picks among the entries that are not hidden, and passes them on with their numbers.
+pub(super) struct Skipping<'p, L, P> {
+    block: &'p [L],
+    picks: &'p mut P,
+    gaps: &'p Gaps<'p>,
+    entries: Vec<u64>,
+}
+
+impl<L, P: Picker<L>> Picker<u64> for Skipping<'_, L, P> {
+    #[inline(always)]
+    fn length(list: &u64) -> u64 {
+        *list
+    }
+
+    #[inline(always)]
+    fn pick(&mut self, _: &[u64], at: usize, places: Range<usize>, entry: impl Fn(usize) -> u64) {
+        if self.gaps.lacks[at].entries == 0 {
+            return self.picks.pick(self.block, at, places, entry);
+        }
+        self.entries.clear();
+        self.entries.extend((0..places.len()).map(entry));
+        self.gaps.locate(at, &mut self.entries);
+        self.picks.pick(self.block, at, places, |pick| self.entries[pick]);
+    }
+}
