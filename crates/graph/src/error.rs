@@ -153,7 +153,7 @@ pub enum ReadError {
     /// The replica has been restarted since the epoch, and no longer knows this of it. Another may.
     #[error("the replica has forgotten the row times of that epoch")]
     Forgotten,
-    /// The reader is an export of an earlier release, which would lose the past of removed edges.
+    /// The reader is of an earlier release, and would lose the past of removed edges.
     #[error("edges have been removed, which the reader does not know of")]
     HasRemovals,
     /// The answer would have come from damaged bytes.

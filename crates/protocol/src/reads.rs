@@ -184,6 +184,9 @@ pub enum Work {
         /// Whether a graph with times gives its removed entries too. A column with when each entry was removed, or else the
         /// greatest time, then comes before all others.
         with_removed: bool,
+        /// Whether the client knows that edges may have been removed. Any other would take the list for all of its past,
+        /// and is refused if it is not.
+        knows_removals: bool,
     },
     /// Returns the epoch's clock, and then for each node the start time of the row version that is
     /// valid at the node's requested time. The start identifies the version. It is after the
@@ -216,8 +219,6 @@ pub enum Work {
     LastWrites {
         /// Whether a replica that has forgotten a `row_time` must refuse, and not estimate it.
         is_exact: bool,
-        /// Always true. Only exports ask this, and one that knows no removals must be refused if there are any.
-        knows_removals: bool,
     },
     /// Returns a byte that says whether the partition may have removed entries with a past, and then a range of its
     /// removals that are ahead of the clock. Each has six numbers: the ids of the list's node and of the neighbor, its
@@ -232,9 +233,9 @@ pub enum Work {
 shoal_wire::oneof! {
     Work {
         1: Locate { 1: or_newer }, 2: Draw { 1: seed, 2: fanout }, 3: Ids, 4: Rows, 5: RowsInPlace,
-        6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit, 1270: with_removed }, 8: RowStarts,
+        6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit, 1270: with_removed, 270: knows_removals }, 8: RowStarts,
         9: Versions { 1: from, 2: limit, 3: with_waits }, 10: Clock, 11: Degrees, 12: Created,
-        13: LastWrites { 1: is_exact, 270: knows_removals }, 270: Removals { 1: from, 2: limit },
+        13: LastWrites { 1: is_exact }, 270: Removals { 1: from, 2: limit },
     }
 }
 

@@ -5,6 +5,7 @@
 
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{self, Work};
+use shoal_protocol::version::Level;
 use shoal_protocol::{Error, edge_data};
 use shoal_types::{Fanout, PartitionId, Time};
 
@@ -81,12 +82,17 @@ fn whole_list(
     });
     let as_of = time.filter(|_| range.is_none());
     let (node, mut all) = ((&task.pieces[partition.index()][..], as_of), Entries::default());
+    let knows_removals = session.has_level(Level::REMOVALS);
+    // An edge that has been removed since is still there as of an earlier time.
+    let with_removed = knows_removals && range.is_some();
     for from in (0..).step_by(page) {
-        let work = Work::Lists { from, limit: page as u32, with_removed: false };
-        let Entries { neighbors, columns, known_at, .. } =
+        let work = Work::Lists { from, limit: page as u32, with_removed, knows_removals };
+        let Entries { neighbors, columns, known_at, removed_at, .. } =
             entries(session, partition, node, work, page as u32)?;
         for (at, &neighbor) in neighbors.iter().enumerate() {
-            if range.as_ref().is_none_or(|range| range.contains(&known_at[at])) {
+            if range.as_ref().is_none_or(|range| range.contains(&known_at[at]))
+                && removed_at.get(at).is_none_or(|&it| it == Time::MAX || Some(it) > time)
+            {
                 all.neighbors.push(neighbor);
                 for ((kept, column), width) in all.columns.iter_mut().zip(&columns).zip(widths) {
                     kept.extend_from_slice(&column[at * width..][..width]);

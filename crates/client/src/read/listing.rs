@@ -3,6 +3,7 @@
 use shoal_protocol::Error;
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::{MOST_REMOVALS, Work};
+use shoal_protocol::version::Level;
 use shoal_scheduler::Wanted;
 use shoal_types::{Epoch, Handle, PartitionId, TableId, Time};
 
@@ -53,11 +54,12 @@ impl Reader<'_> {
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             steps.session.look_at(relation)?;
             let as_of = steps.session.schema.relation().is_untimed.then_some(Time::MAX);
+            let knows_removals = steps.session.has_level(Level::REMOVALS);
             entries(
                 &mut steps.session,
                 partition,
                 (nodes, as_of),
-                Work::Lists { from, limit, with_removed },
+                Work::Lists { from, limit, with_removed, knows_removals },
                 limit,
             )
         })
@@ -141,7 +143,7 @@ impl Reader<'_> {
         let table = if is_there { table } else { self.focus.nodes()? };
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             steps.session.look_at(table)?;
-            let (mut all, work) = (Vec::new(), Work::LastWrites { is_exact, knows_removals: true });
+            let (mut all, work) = (Vec::new(), Work::LastWrites { is_exact });
             steps.session.ask_one(
                 partition,
                 nodes,

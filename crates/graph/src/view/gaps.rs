@@ -337,11 +337,6 @@ impl View {
         self.lists().is_some_and(|it| self.times().removed[it.table()].has_past())
     }
 
-    /// The same for any relation.
-    pub fn has_any_removed_past(&self) -> bool {
-        self.state.times.iter().flat_map(|it| it.removed.values()).any(Removed::has_past)
-    }
-
     /// The relation's removals that are ahead of the clock, in an order that all replicas share.
     pub fn pending_removals(&self) -> impl Iterator<Item = &Pending> {
         let removed = self.lists().map(|it| &self.times().removed[it.table()]);

@@ -203,7 +203,10 @@ impl Answer {
                 within(max_edges, handles)?;
                 reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles);
             }
-            Work::Lists { from, limit, with_removed: true } => {
+            Work::Lists { knows_removals: false, .. } if view.has_removed_past() => {
+                return Err(ReadError::HasRemovals);
+            }
+            Work::Lists { from, limit, with_removed: true, .. } => {
                 counts.clear();
                 let (nodes, mut removed_at) = ((nodes, subgraphs.until), Vec::new());
                 let into = (&mut *counts, &mut *handles, &mut *edges);
@@ -227,7 +230,7 @@ impl Answer {
                     out.extend_from_slice(all.as_bytes());
                 }
             }
-            Work::Lists { from, limit, with_removed: false } => {
+            Work::Lists { from, limit, with_removed: false, .. } => {
                 counts.clear();
                 let nodes = (nodes, subgraphs.until);
                 view.list_as_of(nodes, (from, limit), max_edges, counts, handles, Some(edges))?;
@@ -242,10 +245,7 @@ impl Answer {
                 unsettled.for_each(|it| *it = Time::MAX);
                 out.extend_from_slice(times.as_bytes());
             }
-            Work::LastWrites { knows_removals: false, .. } if view.has_any_removed_past() => {
-                return Err(ReadError::HasRemovals);
-            }
-            Work::LastWrites { is_exact, .. } => {
+            Work::LastWrites { is_exact } => {
                 let mut times = Vec::with_capacity(nodes.len());
                 view.last_writes(nodes, is_exact, &mut times)?;
                 out.extend_from_slice(times.as_bytes());

@@ -224,7 +224,7 @@ impl Piece<'_> {
                 ReadError::Forgotten => End::Refused(Refusal::NotServing),
                 // Such a reader shows this text, and could not read a new kind of refusal.
                 ReadError::HasRemovals => End::Refused(Refusal::NoFeatures(
-                    "(edges have been removed, so export with the servers' release)".into(),
+                    "(edges have been removed, so this read needs the servers' release)".into(),
                 )),
                 ReadError::Damaged(damage) => {
                     self.holdings.damaged(self.partition, &damage);

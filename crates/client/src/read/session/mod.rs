@@ -104,6 +104,11 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Whether the cluster is known to use a level.
+    pub fn has_level(&self, level: shoal_protocol::version::Level) -> bool {
+        self.map.level >= level
+    }
+
     /// Makes sessions for other threads, which read the same table at the same epoch.
     pub fn branches<'b>(
         &self,
