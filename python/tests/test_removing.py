@@ -136,6 +136,15 @@ def test_one_write_replaces_a_typed_edge_between_strings(address):
         graph.write(remove={PAID: {"src": ["shop"], "dst": ["ann"]}})
 
 
+def test_grpc_removes_by_strings_and_stores_none(address, call):
+    graph = shoal.import_graph(address, None, {"src": ["ann", "bob"], "dst": ["shop"] * 2})
+    remove = {"src_names": ["shop", "nobody"], "dst_names": ["ann", "shop"]}
+    epoch = call(address, "Write", key="k", remove=[remove]).epoch
+    assert graph.snapshot(epoch).degree(["ann", "bob", "shop"]).tolist() == [0, 1, 1]
+    with pytest.raises(shoal.UnknownNode):
+        graph.ids_of(["nobody"])
+
+
 def test_a_chargeback_overtakes_the_payment_of_a_new_customer_in_a_copy_too(address, tmp_path):
     pays = {"src": ["ann"], "dst": ["shop"], "time": [0], "e_id": [1]}
     graph = shoal.import_graph(address, None, pays, time="time", edge_id="e_id", partitions=3)
