@@ -60,9 +60,8 @@ def compare(address: str, nodes: dict[str, Any], edges: dict[str, Any], is_timed
         ]
         ratios = " ".join(f"{it:.3f}" for it in sorted(a / b for a, b in times[1:]))
         rate = BATCHES / np.median([it[0] for it in times[1:]])
-        print(
-            f"times {is_timed}, as of a time {is_past}: {rate:.1f} batches/s, and with removals {ratios}"
-        )
+        case = f"times {is_timed}, as of a time {is_past}"
+        print(f"{case}: {rate:.1f} batches/s, and with removals {ratios}")
 
 
 def main() -> None:

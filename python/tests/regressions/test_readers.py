@@ -301,8 +301,8 @@ def test_a_list_that_is_read_in_pages_keeps_the_past_of_its_removed_edges(server
     star(cluster, 1_200_000)
     graph = cluster.connect()
     graph.write(remove={"src": [7], "dst": [0], "known_at": [5]})
-    for time, count in (4, 1_200_000), (5, 1_198_800), (None, 1_198_800):
-        assert graph.sample([0], [-1], input_time=time).edge_index.shape[1] == count
+    for as_of, count in (4, 1_200_000), (5, 1_198_800), (None, 1_198_800):
+        assert graph.sample([0], [-1], input_time=as_of).edge_index.shape[1] == count
 
 
 def test_a_list_is_read_in_pages_while_a_replica_is_silent(servers):
