@@ -214,7 +214,7 @@ impl Answer {
                 let (nodes, mut removed_at) = ((nodes, subgraphs.until), Vec::new());
                 let into = (&mut *counts, &mut *handles, &mut *edges);
                 view.list_with_removed(nodes, (from, limit), max_edges, into, &mut removed_at)?;
-                reads::put_drawn(out, Fanout(limit), counts, handles);
+                reads::put_drawn(out, Fanout(limit), counts, handles, wide_blocks);
                 out.extend_from_slice(removed_at.as_bytes());
             }
             Work::Removals { from, limit } => {
