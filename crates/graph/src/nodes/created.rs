@@ -3,6 +3,8 @@
 //! It is [`Time::MIN`] for a node that has always been there, as one is that was imported without a time. A table
 //! of only such nodes takes no memory and no file.
 
+use std::sync::atomic::AtomicU64;
+
 use super::checked::CheckedWords;
 use crate::Time;
 use crate::disk::folder::{FileEntry, FileWriter};
@@ -20,6 +22,11 @@ pub(crate) struct Created(
 impl Created {
     pub fn get(&self, slot: u32) -> Time {
         self.0.read().get(slot.into()) as Time ^ Time::MIN
+    }
+
+    /// Where a slot's time is. This does not read it.
+    pub fn word(&self, slot: u32) -> Option<&AtomicU64> {
+        self.0.read().word(slot.into())
     }
 
     /// Whether a node may have been created after a time. This seldom misses the cache.

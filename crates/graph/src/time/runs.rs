@@ -180,8 +180,12 @@ impl<T: Items> Runs<T> {
 
     /// The runs that concern a time after `clock`.
     pub fn beyond(&self, clock: Time) -> impl Iterator<Item = &Run<T>> {
-        self.from(self.partition_point(|run| run.reach <= clock))
-            .filter(move |run| run.latest > clock)
+        self.from(self.count_by(clock) as usize).filter(move |run| run.latest > clock)
+    }
+
+    /// How many of the first runs have nothing that is later than `clock`.
+    pub fn count_by(&self, clock: Time) -> u32 {
+        self.partition_point(|run| run.reach <= clock) as u32
     }
 
     /// The items whose wait ends as the newest epoch's clock moves over `span`, in order of commit.
@@ -256,7 +260,7 @@ impl<T: Items> Runs<T> {
     }
 
     /// The runs from a number on.
-    fn from(&self, first: usize) -> impl Iterator<Item = &Run<T>> {
+    pub fn from(&self, first: usize) -> impl Iterator<Item = &Run<T>> {
         (first < self.runs.len()).then(|| self.runs.focus().narrow(first..)).into_iter().flatten()
     }
 

@@ -28,6 +28,8 @@ pub(super) struct WaitingEntries<'a> {
     /// They are all later than this.
     pub clock: Time,
     found: RefCell<Found>,
+    /// The entries of the epoch's last runs, if the read is large. Finding any other run takes a walk through a tree.
+    last_runs: Vec<&'a NewEntries>,
 }
 
 #[derive(Default)]
@@ -83,7 +85,15 @@ impl<'a> WaitingEntries<'a> {
         let mut levels =
             Vec::from_iter(all.index().levels_after(clock).filter(|it| it.runs[0] < runs));
         levels.reverse();
-        (!levels.is_empty()).then(|| Self { all, levels, runs, clock, found: Default::default() })
+        let (found, last_runs) = Default::default();
+        (!levels.is_empty()).then(|| Self { all, levels, runs, clock, found, last_runs })
+    }
+
+    /// The same, for a read that picks from so many lists.
+    pub fn for_picks(self, lists: usize) -> Self {
+        let first = self.all.count_by(self.clock).max(self.runs.saturating_sub(lists as u32));
+        let runs = self.all.from(first as usize).take(self.runs.saturating_sub(first) as usize);
+        Self { last_runs: runs.map(|run| &*run.items).collect(), ..self }
     }
 
     /// Finds the entries of up to [`BLOCK`] slots that have one of `times(at)`, and calls `each(at, numbers)` for
@@ -194,7 +204,9 @@ impl<'a> WaitingEntries<'a> {
             true => found.short[number as usize],
             false => self.in_stretches(&found.stretches, number),
         };
-        (&self.all.run_of(pointer).items, pointer.at as usize)
+        let at = (pointer.run as usize + self.last_runs.len()).wrapping_sub(self.runs as usize);
+        let run = self.last_runs.get(at).copied();
+        (run.unwrap_or_else(|| &self.all.run_of(pointer).items), pointer.at as usize)
     }
 }
 

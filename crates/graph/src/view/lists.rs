@@ -105,7 +105,7 @@ impl View {
         };
         let is_listing = matches!(choice.take, Take::From(_)) && lists.schema.timed.is_some();
         let expected = nodes.len().saturating_mul(choice.fanout.0 as usize);
-        let waiting = self.waiting(lists, until);
+        let waiting = self.waiting(lists, until).map(|it| it.for_picks(nodes.len()));
         let (waiting, own) = (waiting.as_ref(), self.nodes());
         if !lists.shelves.is_empty() {
             let mut wholes = Wholes::new(self, lists, waiting, until, window)?;

@@ -102,6 +102,14 @@ impl View {
         self.times().created(self.nodes(), slot, &self.when)
     }
 
+    /// Returns a function that does what [`View::created_at`] does, and is quicker for these few hundred slots.
+    #[inline(always)]
+    fn creations(&self, slots: &[u32]) -> impl Fn(u32) -> Time + use<'_> {
+        let (stored, least) = (&self.nodes().slots.created, self.least_unborn());
+        prefetch_all(slots, |&slot, fetch| fetch.add(stored.word(slot)));
+        move |slot| if slot < least { stored.get(slot) } else { self.created_at(slot) }
+    }
+
     /// The epoch that this view shows.
     pub fn epoch(&self) -> Epoch {
         self.when.epoch
@@ -208,7 +216,10 @@ impl View {
     /// that was created before the horizon, it may be any time up to the horizon.
     pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
         self.with_slots(nodes, |slots| {
-            times.extend(slots.iter().map(|&slot| self.created_at(slot)));
+            for slots in slots.chunks(spans::BLOCK) {
+                let created = self.creations(slots);
+                times.extend(slots.iter().map(|&slot| created(slot)));
+            }
             Ok(())
         })
     }

@@ -236,17 +236,17 @@ impl View {
     ) -> Result<(), ReadError> {
         assert_eq!(nodes.len(), times.len());
         self.with_slots(nodes, |slots| {
-            let (horizon, created) = (self.when.horizon, |slot| self.created_at(slot));
+            let (horizon, created) = (self.when.horizon, self.creations(&[]));
             let waiting = self.waiting_rows(None);
             if !self.is_sparse() && waiting.is_none() {
-                return self.lease().ranges((slots, times), horizon, created, ranges);
+                return self.lease().ranges((slots, times), horizon, &created, ranges);
             }
             let places = Vec::from_iter((0..slots.len()).filter(|&at| self.has_row(slots[at])));
             let (stored, mut found) =
                 (Vec::from_iter(places.iter().map(|&at| slots[at])), Vec::new());
             if !stored.is_empty() {
                 let times = Vec::from_iter(places.iter().map(|&at| times[at]));
-                self.lease().ranges((&stored, &times), horizon, created, &mut found)?;
+                self.lease().ranges((&stored, &times), horizon, &created, &mut found)?;
             }
             let first = ranges.len();
             ranges.resize(first + slots.len(), Time::MIN..=Time::MAX);

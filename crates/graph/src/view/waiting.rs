@@ -33,12 +33,18 @@ impl View {
         self.times().creations().reaches_past(self.when.clock)
     }
 
+    /// The creation of no node in a lower slot waits for the clock.
+    pub(super) fn least_unborn(&self) -> u32 {
+        let waiting = self.times().waiting.get(self.nodes().of_type);
+        waiting.map_or(u32::MAX, |it| it.least_slot(self.when.clock))
+    }
+
     /// Returns a test of whether the node in a slot may have been created after a time. It seldom misses the cache.
     #[inline(always)]
     pub(super) fn may_be_unborn(&self) -> impl Fn(u32, Time) -> bool {
         let (created, clock) = (&self.nodes().slots.created, self.when.clock);
         let waiting = self.times().waiting.get(self.nodes().of_type);
-        let least = waiting.map_or(u32::MAX, |it| it.least_slot(clock));
+        let least = self.least_unborn();
         move |slot, time| {
             created.may_be_after(slot, time)
                 || (slot >= least && waiting.is_some_and(|it| it.may_have(slot, clock)))
