@@ -9,6 +9,9 @@
 //! is [due](super::schedule) may depend on anything, since one replica decides that for all.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::MutexGuard;
 
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
@@ -17,6 +20,10 @@ use super::{Applier, Replica};
 use crate::nodes::frozen::Frozen;
 use crate::retention::Retention;
 use crate::{Epoch, StoreError};
+
+/// The applier lets this many attempts fail for slow readers, before it gives up work that peers do. Its replica
+/// would then have to be replaced by a copy.
+const MOST_WAITS_FOR_READERS: u32 = 20;
 
 /// What all replicas of a partition are to save, as of one epoch.
 #[derive(Clone, Debug, Default)]
@@ -56,9 +63,11 @@ impl Replica {
     /// The slots that one order frees are used again from the epoch of the next. So if such an order is still
     /// pending, this blocks to carry it out.
     pub fn order(&self, order: Order) {
+        let mut waits = 0..MOST_WAITS_FOR_READERS;
         while self.orders.lock().iter().any(Pending::frees_slots) {
-            let mut saver = self.saver.lock();
-            if self.step(&mut saver, &mut Pacer::new(&mut |_| ())).is_err() {
+            let mut saver = self.await_saver();
+            let taken = self.step(&mut saver, &mut Pacer::new(&mut |_| ()));
+            if taken.is_err_and(|it| !matches!(it, StoreError::InUse) || waits.next().is_none()) {
                 // Applying goes on even if the disk is full. The next step meets the error again.
                 let mut orders = self.orders.lock();
                 orders.iter_mut().filter(|it| it.frees_slots()).for_each(|it| it.work = None);
@@ -113,7 +122,19 @@ impl Replica {
     ///
     /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
     pub fn take_step(&self, pace: &mut dyn FnMut(u64)) -> Result<bool, StoreError> {
-        self.step(&mut self.saver.lock(), &mut Pacer::new(pace))
+        self.step(&mut self.await_saver(), &mut Pacer::new(pace))
+    }
+
+    /// Whether another thread waits for the step that is being taken, as the applier does when it has no room to go on.
+    pub fn is_step_awaited(&self) -> bool {
+        self.awaiting_saver.load(Relaxed) > 0
+    }
+
+    fn await_saver(&self) -> MutexGuard<'_, Saver> {
+        self.awaiting_saver.fetch_add(1, Relaxed);
+        let saver = self.saver.lock();
+        self.awaiting_saver.fetch_sub(1, Relaxed);
+        saver
     }
 
     /// Gives up the work that is next, so that later checkpoints need not wait for it. The replica's files then
@@ -137,7 +158,7 @@ impl Replica {
             Some(Work::Shelf { table, shelf }) => {
                 self.seal_shelf(saver, &order, (*table, *shelf), pacer)
             }
-            Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
+            Some(Work::Nodes | Work::NodeRanges) => self.save_nodes(saver, &order, pacer),
             Some(
                 work @ (Work::Rows { .. }
                 | Work::Seal { .. }
