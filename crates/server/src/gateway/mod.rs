@@ -24,7 +24,8 @@
 //! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), which in a large cluster go through
-//! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no other ([`express`]).
+//! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no other ([`express`]),
+//! and those of feeds set out [`together`].
 //!
 //! A gateway keeps nothing that correctness depends on, so losing one loses no data. Its errors are
 //! exact: `Unavailable` means that no commit of this call can ever be accepted, and `WriteInDoubt` that
@@ -62,6 +63,7 @@ mod stalled;
 mod store;
 mod superseded;
 mod times;
+mod together;
 mod turn;
 mod window;
 
@@ -70,6 +72,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use shoal_catalog::{Ack, Refusal, State, WriteId};
 use shoal_protocol::limits::LONGEST_WRITE;
@@ -115,6 +118,7 @@ pub struct Gateway {
     replicas: Arc<Replicas>,
     queue: Queue,
     express: express::Places,
+    together: together::Together,
     directory: Directory,
     stores: Arc<Rounds<Store>>,
     releases: Arc<Rounds<Releases>>,
@@ -175,6 +179,7 @@ impl Gateway {
         Self {
             queue: Queue::default(),
             express: express::Places::default(),
+            together: together::Together::default(),
             directory: Directory::new(replicas.clone(), &traffic),
             stores: Rounds::new(replicas.clone(), &traffic),
             releases: Rounds::new(replicas.clone(), &traffic),
@@ -223,16 +228,24 @@ impl Gateway {
         mut call: Call,
     ) -> Result<(Ack, Option<u64>), Error> {
         // Preparing a large write may take a slow server as long as its caller allows.
-        if request.checked_size()? <= INLINE_BYTES {
+        let is_small = request.checked_size()? <= INLINE_BYTES;
+        if is_small {
             call.limit();
         }
         let is_urgent = match call.priority {
             Priority::Normal => request.urgent,
             other => other == Priority::High,
         };
-        let (mut ticket, mut job, write) = self.admit(request, call).await?;
         let servers = self.ports().state().layout.servers.len();
-        let _under_way = (!express::is_on()).then(|| self.traffic.enter(is_urgent, servers));
+        // In a large cluster even urgent rounds are far enough apart.
+        let may_wait =
+            is_small && call.priority == Priority::Normal && servers <= relays::MOST_DIRECT;
+        let bookmark = request.bookmark.as_ref().filter(|_| may_wait);
+        let trip = OptionFuture::from(bookmark.map(|it| self.together.join(it.name.clone()))).await;
+        let (mut ticket, mut job, write) = self.admit(request, call).await?;
+        let has_company = trip.as_ref().is_some_and(|it| it.has_company);
+        let _under_way =
+            (!express::is_on()).then(|| self.traffic.enter((is_urgent, has_company), servers));
         let name = job.name.clone();
         let carrying = self.carry(&mut job, &mut ticket, write);
         let outcome = self.unless_committed(&name, carrying, call.deadline).await;
@@ -244,7 +257,11 @@ impl Gateway {
         let counting = job.rows.superseded(&self.replicas, &self.counts, &job.schema, ack);
         let patience =
             superseded::PATIENCE.min(call.deadline.saturating_duration_since(Instant::now()) / 2);
-        Ok((ack, timeout(patience, counting).await.ok().flatten()))
+        let superseded = timeout(patience, counting).await.ok().flatten();
+        if let Some(trip) = trip.filter(|_| ack.has_feeds) {
+            trip.end_as_feed();
+        }
+        Ok((ack, superseded))
     }
 
     /// Waits until the gateway can work on a write, and validates it.

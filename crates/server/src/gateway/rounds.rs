@@ -162,6 +162,8 @@ impl Shared for Releases {
 /// The writes that a gateway has under way.
 pub(super) struct Traffic {
     writes: AtomicUsize,
+    /// How many of them have set out [together](super::together) with others.
+    in_company: AtomicUsize,
     /// Whether the cluster is so large that even a write that is alone needs the relays.
     is_wide: AtomicBool,
     /// How many gateways are thought to share the writes.
@@ -171,21 +173,27 @@ pub(super) struct Traffic {
 }
 
 /// Counts one write in the [`Traffic`], until this is dropped.
-pub(super) struct UnderWay<'a>(&'a Traffic);
+pub(super) struct UnderWay<'a>(&'a Traffic, bool);
 
 impl Traffic {
     pub fn new(replicas: Arc<Replicas>) -> Arc<Self> {
-        let (writes, is_wide, gateways, urgent_until) = Default::default();
-        Arc::new(Self { writes, is_wide, gateways, relays: Relays::new(replicas), urgent_until })
+        let (writes, in_company, is_wide, gateways, urgent_until) = Default::default();
+        let relays = Relays::new(replicas);
+        Arc::new(Self { writes, in_company, is_wide, gateways, relays, urgent_until })
     }
 
-    pub fn enter(&self, urgent: bool, servers: usize) -> UnderWay<'_> {
+    pub fn enter(&self, (urgent, has_company): (bool, bool), servers: usize) -> UnderWay<'_> {
         self.is_wide.store(servers > MOST_DIRECT, Ordering::Relaxed);
         if urgent {
             *self.urgent_until.lock() = Some(Instant::now() + URGENCY);
         }
         self.writes.fetch_add(1, Ordering::Relaxed);
-        UnderWay(self)
+        self.in_company.fetch_add(has_company.into(), Ordering::Relaxed);
+        UnderWay(self, has_company)
+    }
+
+    fn has_company(&self) -> bool {
+        self.in_company.load(Ordering::Relaxed) > 0
     }
 
     pub fn writes(&self) -> usize {
@@ -213,6 +221,7 @@ impl Traffic {
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
         self.0.writes.fetch_sub(1, Ordering::Relaxed);
+        self.0.in_company.fetch_sub(self.1.into(), Ordering::Relaxed);
     }
 }
 
@@ -314,14 +323,14 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
     }
 
     fn is_alone(&self) -> bool {
-        self.traffic.writes() <= 1
+        self.traffic.writes() <= 1 && !self.traffic.has_company()
     }
 
     async fn send(self: Arc<Self>, departure: Instant) {
         sleep_until(departure).await;
         let waiting = || self.next.lock().questions.values().map(Vec::len).sum::<usize>();
         for _ in 0..if Q::COMES_IN_WAVES { MOST_WAITS } else { 0 } {
-            if self.is_alone() || self.traffic.is_urgent() {
+            if self.is_alone() || (self.traffic.is_urgent() && !self.traffic.has_company()) {
                 break;
             }
             let before = waiting();

@@ -4,6 +4,7 @@
 //! deadline.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Instant;
@@ -17,11 +18,16 @@ use super::pool::{TIME_SLICE, Watch};
 use super::socket::Socket;
 use crate::keys::Grant;
 
+/// The largest send buffer for a client on the loopback address. There is no link to fill, and with more in flight the
+/// bytes leave the processor's cache between their two copies.
+const LOOPBACK_SEND_BYTES: usize = 256 << 10;
+
 pub struct Stream {
     pub watch: Watch,
     /// What the client's token allows.
     pub grant: Arc<Grant>,
     transport: Transport,
+    is_loopback: bool,
     /// When the task last gave up its thread here.
     slice_began: Instant,
 }
@@ -76,7 +82,10 @@ impl Transport {
 
 impl Stream {
     pub fn new(watch: Watch, transport: Transport, grant: Arc<Grant>) -> Self {
-        Self { watch, grant, transport, slice_began: Instant::now() }
+        let peer = rustix::net::getpeername(watch.socket()).ok().flatten();
+        let peer = peer.and_then(|it| SocketAddr::try_from(it).ok());
+        let is_loopback = peer.is_some_and(|it| it.ip().to_canonical().is_loopback());
+        Self { watch, grant, transport, is_loopback, slice_began: Instant::now() }
     }
 
     /// Leaves the pool.
@@ -91,6 +100,7 @@ impl Stream {
 
     /// Limits the bytes that this connection has in flight on the network.
     pub fn set_send_buffer(&self, bytes: usize) -> io::Result<()> {
+        let bytes = if self.is_loopback { bytes.min(LOOPBACK_SEND_BYTES) } else { bytes };
         Ok(set_socket_send_buffer_size(self.watch.socket(), bytes)?)
     }
 
