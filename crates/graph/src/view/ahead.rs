@@ -86,7 +86,7 @@ impl<'a> WaitingEntries<'a> {
             Vec::from_iter(all.index().levels_after(clock).filter(|it| it.runs[0] < runs));
         levels.reverse();
         let (found, last_runs) = Default::default();
-        (!levels.is_empty()).then(|| Self { all, levels, runs, clock, found, last_runs })
+        (!levels.is_empty()).then_some(Self { all, levels, runs, clock, found, last_runs })
     }
 
     /// The same, for a read that picks from so many lists.
