@@ -93,6 +93,9 @@ in the history, at the commit that its entry names.
 | [dating](dating.md) | Writes, imports and ingests share the rules that date a record. |
 | [time-rules](time-rules.md) | Feeds give every record a time, a write waits while idleness is in doubt, and an acknowledgement needs only the catalog. |
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
+| [feeds-together](feeds-together.md) | Feeds cost the trainers two fifths of their rate, by needless look-ups and an epoch for each write. |
+| [serving-u](serving-u.md) | Where the servers' time goes in a typed and timed batch, what was cut, and what stands in the way. |
+| [fixed-costs](fixed-costs.md) | Sealing and merging cost in proportion to the entries that they move. |
 | [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |
 | [ingest-by-rule](ingest-by-rule.md) | An ingest refuses what it would have to guess, and only an import makes a graph of an export. |

@@ -25,6 +25,8 @@ pub(super) struct Together(Mutex<State>);
 struct State {
     /// When each feed's last write was acknowledged.
     feeds: BTreeMap<String, Instant>,
+    /// When those that had stopped were last forgotten.
+    tidied: Option<Instant>,
     /// Dropping a sender lets its write go.
     waiting: Vec<oneshot::Sender<()>>,
     /// How many writes are waiting or under way, and when two last were.
@@ -93,7 +95,10 @@ impl Trip<'_> {
     pub fn end_as_feed(mut self) {
         let (mut state, now) = (self.together.0.lock(), Instant::now());
         state.usual = (7 * state.usual + (now - self.began).min(LONGEST_WAIT)) / 8;
-        state.feeds.retain(|_, last| now < *last + MEMORY);
+        if state.tidied.is_none_or(|it| it + LONGEST_WAIT <= now) {
+            state.feeds.retain(|_, last| now < *last + MEMORY);
+            state.tidied = Some(now);
+        }
         state.feeds.insert(std::mem::take(&mut self.bookmark), now);
     }
 }
