@@ -1,10 +1,11 @@
 # What feeds cost the trainers
 
-**The problem.** U8 with feeds made 0.61 of U8's batches, whether one feed lagged or all were level. A profile showed two causes, of about the same size.
+**The problem.** U8 with feeds made 0.61 of U8's batches, whether one feed lagged or all were level. A profile showed two causes.
 
 **The decision.** A read looks at what waits for the clock only for the nodes that can see any of it. And the small writes of feeds set out together, so that they share an epoch.
 
-**The result.** RESULT
+**The result.** The first took the ratio to about 0.72. With the second, the servers' runtimes take 1.37 cores with feeds, where they took 1.93, and 1.26 without feeds (one run each of a small U8 on six crowded cores).
+The median write took 95 ms there, against 65 before and 72 without feeds.
 
 ## Reads
 

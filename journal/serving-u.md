@@ -4,7 +4,7 @@
 
 **The decision.** Keep the structures, and do less for each node: one step for most searches by time, a direct index into spans of rows, no id or tail that a draw does not need, and every prefetch in a loop that does nothing else.
 
-**The result.** The graph's part of a batch takes about 0.6 of what it did. [The runs](../benchmarks/one-machine#the-fraud-models-batch) have the whole batch, with the trainer's changes. **The target of 1.5 times the batches is missed.**
+**The result.** With feeds, the graph's part of a batch takes about 0.6 of what it did. Without, all of the servers' reading takes 0.75 to 0.9, by whether one corrects for the machine's drift. [The runs](../benchmarks/one-machine#the-fraud-models-batch) have the whole batch, with the trainer's changes. **The target of 1.5 times the batches is missed.**
 
 ## Where the time goes
 
@@ -14,17 +14,17 @@ The third is U8 itself on 16 quiet cores of Zen 3, where everything is slower ag
 
 | | before, Zen 5 | after, Zen 5 | after, Zen 3 | the limit |
 | --- | --- | --- | --- | --- |
-| finding rows, without the wait for memory | 90 | 45 | 42 | |
-| searching lists by time, without that wait | 45 | 25 | 30 | |
+| finding rows, without the wait for memory | 90 | 44 | 41 | |
+| searching lists by time, without that wait | 46 | 24 | 30 | |
 | prefetch loops, which hold most of that wait | 26 | 45 | 57 | 60: two lines a row and four a list, at 15 ns |
-| drawing, and reading the picks | 27 | 25 | 30 | 19: a line for each edge |
+| drawing, and reading the picks | 27 | 24 | 29 | 19: a line for each edge |
 | loops that the compiler left as `fold`, of all those stages | 30 | 25 | 29 | |
 | copying rows, with their prefetches | 36 | 36 | 49 | 50: 60 ns for 256 bytes |
-| the cipher | 19 | 17 | 33 | the same |
+| the cipher | 19 | 16 | 33 | the same |
 | copies in rustls | 12 | 12 | 21 | 0 |
-| other work of the read threads | 52 | 61 | 42 | |
+| other work of the read threads | 51 | 65 | 43 | |
 | their kernel time | 78 | 82 | 89 | 50: bare TCP at 0.22 ns a byte |
-| **all reading** | **415** | **373** | **421** | **200 to 210** |
+| **all reading** | **415** | **373** | **421** | **210** |
 | writes, in cores | 1.1 | 1.2 | 0.9 | |
 | upkeep, in cores | 0.2 | 0.1 | 0.1 to 0.3 | |
 
@@ -89,4 +89,4 @@ Over the loopback there is no link to share, so the buffer is now at most 256 Ki
 
 - **The profile is flat.** No function has a seventh of the servers' time. The kernel, the cipher and rustls take a third of it, and only fewer bytes lessen that.
 - **A miss costs 15 ns only in a loop that does nothing else,** and 50 to 110 in any other, because these virtual machines miss the TLB. So waiting for memory and computing take turns, and cannot overlap.
-- **Timed writes** have been slower since `77ff45b1`. NICE
+- **Timed writes** have been slower since `77ff45b1`. We did not find the cause by measuring. The likeliest change is `d823c179`, since which read threads run at the niceness of other programs, and not five steps below.
