@@ -25,7 +25,9 @@ NEWEST = "--newest --time-window 7"
 SHUFFLED = "--hops 2 --time-window 30"
 # The paced reader asks for half of this many batches a second.
 PACED = f"{SHUFFLED} --trainers 1 --edges-per-second 0 --phases waits --throughput 0.4"
-STEPS = ["sliced-7", "sliced-30", "shuffled", "newest", "restart", "wipe", "ample"]
+CURSORS = f"{SLICED} 7 --time-cursors 4"
+SLICES = {"sliced-7": f"{SLICED} 7", "sliced-30": f"{SLICED} 30", "cursors": CURSORS}
+STEPS = [*SLICES, "shuffled", "newest", "restart", "wipe", "ample", "unread"]
 
 
 class Group:
@@ -81,6 +83,16 @@ class Cluster:
         for group in self.groups:
             group.limit.write_text(str(memory))
 
+    def restart(self, memory: int) -> None:
+        """Starts all servers under this limit. A running one that is over it would be killed."""
+        for server in self.servers:
+            self.kill(server)
+        self.limit(memory)
+        for server in range(3):
+            self.start(server)
+        for server in range(3):
+            self.wait_until_ready(server)
+
     def wait_until_ready(self, server: int) -> float:
         began = time.monotonic()
         while time.monotonic() < began + 600:
@@ -110,6 +122,28 @@ class Cluster:
         words += f" --timeout 30s --label {label} --logs {self.folder / 'logs'} --check-later"
         self.benches.append(subprocess.Popen(self.shoal(f"bench {words}")))
         return self.benches[-1]
+
+    def measure(self, label: str, words: str, figures: dict[str, object]) -> None:
+        """Runs a benchmark, and notes what the machine does meanwhile."""
+
+        def counts() -> list[float]:
+            stats = (
+                Path(f"/proc/{it.pid}/stat").read_text().split() for it in self.servers.values()
+            )
+            servers = sum(int(it[13]) + int(it[14]) for it in stats)
+            machine = list(map(int, Path("/proc/stat").read_text().split()[1:8]))
+            ticks = [servers, sum(machine) - machine[3] - machine[4]]
+            return [it / os.sysconf("SC_CLK_TCK") for it in ticks] + [
+                disk_counts(self.folder)[1] / 1e6
+            ]
+
+        load = self.bench(label, words)
+        time.sleep(self.options.warm_up + 2)
+        before = counts()
+        time.sleep(seconds := self.options.seconds - 4)
+        rates = [round((b - a) / seconds, 1) for a, b in zip(before, counts(), strict=True)]
+        figures[f"{label}: cores of servers, of all; MB/s read"] = rates
+        load.wait()
 
 
 def random_reads(files: list[int], depth: int = 128, seconds: float = 3) -> float:
@@ -148,24 +182,35 @@ def disk_counts(folder: Path) -> tuple[int, int]:
     return int(counts[0]), 512 * int(counts[2])
 
 
-def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
-    cluster.limit(options.memory << 20)
-    for server in range(3):
-        cluster.start(server)
-    for server in range(3):
-        cluster.wait_until_ready(server)
-    words = f"import --cluster {cluster.address} --generate payments {cluster.graph} --partitions 3"
-    words += " --with-times=history --row-step=86400000"
+def write_unread(cluster: Cluster, size: int) -> int:
+    """Writes new nodes without edges, whose rows take `size` bytes on each server."""
+    import numpy as np
+
+    import shoal
+
+    graph, each = shoal.connect(cluster.address, 120, same_host=False), 4096
+    rows, count = np.ones((each, 256), np.float32), size // 1024 // each * each
+    for first in range(0, count, each):
+        graph.write(ids=first + np.arange(each), x=rows, row_time=graph.clock)
+    return count
+
+
+def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
+    cluster.restart(options.memory << 20)
+    words = f"import --cluster {cluster.address} --generate payments {cluster.graph}"
+    words += f" --partitions {options.partitions} --with-times=history --row-step=86400000"
     if not (cluster.folder / "logs").exists():
         subprocess.run(cluster.shoal(words), check=True)
         (cluster.folder / "logs").mkdir()
     files = cluster.sealed_files()
     data = sum(os.fstat(it).st_size for it in files)
-    figures: dict[str, float] = {"sealed data over memory": round(data / (options.memory << 20), 1)}
+    figures: dict[str, object] = {
+        "sealed data over memory": round(data / (options.memory << 20), 1)
+    }
     steps = options.steps.split(",")
-    sliced = [days for days in (7, 30) if f"sliced-{days}" in steps]
-    for days in sliced:
-        cluster.bench(f"sliced-{days}", f"{SLICED} {days}").wait()
+    sliced = {name: words for name, words in SLICES.items() if name in steps}
+    for name, words in sliced.items():
+        cluster.measure(name, words, figures)
     if "shuffled" in steps:
         figures["reads/s that the disk can do"] = disk_reads(files)
         load = cluster.bench("shuffled", SHUFFLED)
@@ -194,8 +239,16 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
     if "ample" in steps:
         cluster.limit(2 * data + (1 << 30))
         time.sleep(3 * options.warm_up)
-        for days in sliced:
-            cluster.bench(f"ample-{days}", f"{SLICED} {days}").wait()
+        for name, words in sliced.items():
+            cluster.measure(f"ample-{name}", words, figures)
+    if "unread" in steps:
+        if "ample" in steps:
+            cluster.restart(options.memory << 20)
+        began = time.monotonic()
+        figures["unread nodes"] = write_unread(cluster, int(options.unread * options.memory) << 20)
+        figures["seconds to write them"] = round(time.monotonic() - began)
+        for name, words in sliced.items():
+            cluster.measure(f"unread-{name}", words, figures)
     return figures
 
 
@@ -206,9 +259,12 @@ def main() -> None:
     parser.add_argument("out", type=Path, help="a new folder for the reports")
     parser.add_argument("--steps", default=",".join(STEPS))
     parser.add_argument("--memory", type=int, default=750, help="MiB for each server")
+    parser.add_argument("--partitions", type=int, default=6)
     parser.add_argument("--divisor", type=int, default=1, help="of the nodes and edges")
     parser.add_argument("--seconds", type=int, default=30, help="for each figure")
     parser.add_argument("--warm-up", type=int, default=10, help="seconds before each")
+    parser.add_argument("--unread", type=float, default=4, help="times the memory, in new rows")
+    parser.add_argument("--check-sample", type=int, help="batches of each run, in place of all")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--port", type=int, default=7400)
     # This saves the next run its import. It is off because the folder is large. Turn it on to try
@@ -224,6 +280,7 @@ def main() -> None:
         for server in range(3):
             cluster.kill(server)
         words = f"bench report --logs {options.folder / 'logs'} --out {options.out}"
+        words += f" --check-sample {options.check_sample}" if options.check_sample else ""
         checked = subprocess.run(cluster.shoal(words), stdout=subprocess.DEVNULL, check=False)
     finally:
         cluster.close()

@@ -17,10 +17,12 @@
 //! | `lists` | the neighbor lists with their times and edge data, in stripes and sealed segments |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
 //! | `time` | what waits for the clock, the times that rows were given, and when edges without times became known |
+//! | `removed` | the entries that reads pass over, because their edges were removed |
 //! | `former` | the times of rows and of activity that earlier epochs had |
 //! | `carried` | what an import takes of those from an export |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
 //! | `part`, `record`, `sections` | what a write or an epoch changes, with a section for each table |
+//! | `division`, `outlooks` | what deserves memory, and the slices of time that loaders have announced |
 //! | `price` | the terms in which each table says what it takes |
 //! | `machine` | prefetching, and memory that grows without moving |
 //!
@@ -33,6 +35,7 @@ compile_error!("Shoal's files are little-endian, and are read in place");
 mod archive;
 mod carried;
 mod disk;
+mod division;
 pub mod draw;
 mod edge_data;
 mod envelope;
@@ -41,12 +44,14 @@ mod former;
 mod lists;
 mod machine;
 mod nodes;
+mod outlooks;
 mod packed;
 mod parallel;
 mod part;
 mod pile;
 mod price;
 mod record;
+mod removed;
 mod replica;
 mod retention;
 mod rows;
@@ -59,15 +64,17 @@ mod view;
 pub use disk::descriptor::{Permit, fit_descriptors};
 pub use disk::scattered::{observe_disk_waits, take_disk_reads};
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
+pub use division::{Claimant, Tier, Wishes, divide_memory};
 pub use edge_data::EdgeData;
 pub use error::{
     ApplyError, BrokenInvariant, Damage, DecodeError, ReadError, StoreError, ViewError,
 };
 pub use lists::price::ListHistory;
 pub use machine::Memory;
-pub use part::{ListsPart, NodesPart, Part, RowTraits, RowsPart};
+pub use part::{ListsPart, NodesPart, Part, Removal, RowTraits, RowsPart};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
+pub use removed::changes::Pending as PendingRemoval;
 pub use replica::{
     Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, RowJob, RowPolicy, Size,
     Stats, Work,

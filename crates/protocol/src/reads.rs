@@ -15,7 +15,7 @@
 
 use std::time::Duration;
 
-use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId, TableId};
+use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, Outlook, PartitionId, TableId};
 
 use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId, Mark};
@@ -105,12 +105,14 @@ pub struct Read {
     pub urgency: Urgency,
     /// Some sections, by number, each with its usual row in the type that is asked for. The server may then send [`Reply::PackedChunk`]s.
     pub usual_rows: Vec<(u32, Vec<u8>)>,
+    /// The slices of time that the call's loader is reading, and will read next.
+    pub outlook: Option<Outlook>,
 }
 shoal_wire::message! {
     Read {
         1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
         9: pieces, 10: changes_since, 11: urgency, 12: knows_rule_changes, 20: sections,
-        30: usual_rows
+        30: usual_rows, 340: outlook
     }
 }
 
@@ -133,10 +135,18 @@ pub struct PerNode {
     pub subgraphs: u32,
     /// Asks for the ends of the versions too, in a call for [`Work::RowStarts`]. A server may ignore it.
     pub ends: bool,
+    /// Lets the answer to a draw have [wide blocks](handles). A server may ignore it.
+    pub wide_blocks: bool,
 }
 shoal_wire::message! {
-    PerNode { 1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 360: ends, 1360: subgraphs }
+    PerNode {
+        1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 320: wide_blocks, 360: ends,
+        1360: subgraphs
+    }
 }
+
+/// The most that an answer to [`Work::Removals`] has.
+pub const MOST_REMOVALS: usize = 1 << 12;
 
 /// What a call asks for each node, and so what the body of a chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,6 +188,12 @@ pub enum Work {
         from: u64,
         /// The most to give of each.
         limit: u32,
+        /// Whether a graph with times gives its removed entries too. A column with when each entry was removed, or else the
+        /// greatest time, then comes before all others.
+        with_removed: bool,
+        /// Whether the client knows that edges may have been removed. Any other would take the list for all of its past,
+        /// and is refused if it is not.
+        knows_removals: bool,
     },
     /// Returns the epoch's clock, and then for each node the start time of the row version that is
     /// valid at the node's requested time. The start identifies the version. It is after the
@@ -211,13 +227,22 @@ pub enum Work {
         /// Whether a replica that has forgotten a `row_time` must refuse, and not estimate it.
         is_exact: bool,
     },
+    /// Returns a byte that says whether the partition may have removed entries with a past, and then a range of its
+    /// removals that are ahead of the clock. Each has six numbers: the ids of the list's node and of the neighbor, its
+    /// `known_at`, its time or else the least, whether it has an id, and that. The piece has one placeholder node.
+    Removals {
+        /// How many to skip.
+        from: u64,
+        /// The most to give.
+        limit: u32,
+    },
 }
 shoal_wire::oneof! {
     Work {
         1: Locate { 1: or_newer }, 2: Draw { 1: seed, 2: fanout }, 3: Ids, 4: Rows, 5: RowsInPlace,
-        6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit }, 8: RowStarts,
+        6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit, 1270: with_removed, 270: knows_removals }, 8: RowStarts,
         9: Versions { 1: from, 2: limit, 3: with_waits }, 10: Clock, 11: Degrees, 12: Created,
-        13: LastWrites { 1: is_exact },
+        13: LastWrites { 1: is_exact }, 270: Removals { 1: from, 2: limit },
     }
 }
 
@@ -235,6 +260,7 @@ impl Work {
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Degrees => CHUNK_NODES,
             Self::Scan { .. } | Self::Lists { .. } | Self::LastWrites { .. } => CHUNK_NODES,
+            Self::Removals { .. } => CHUNK_NODES,
             Self::RowStarts | Self::Created | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
         }
     }
@@ -436,13 +462,22 @@ pub fn take_changes(mut body: &[u8]) -> Result<Option<Vec<Handle>>, Malformed> {
 
 /// Appends what was sampled from several lists: how many neighbors from each, and then all the
 /// neighbors.
-pub fn put_drawn(out: &mut Vec<u8>, fanout: Fanout, counts: &[u32], neighbors: &[Handle]) {
+pub fn put_drawn(
+    out: &mut Vec<u8>,
+    fanout: Fanout,
+    counts: &[u32],
+    neighbors: &[Handle],
+    wide_blocks: bool,
+) {
     if u8::try_from(fanout.0).is_ok() {
         out.extend(counts.iter().map(|&count| count as u8));
     } else {
         out.extend(counts.iter().flat_map(|count| count.to_le_bytes()));
     }
-    handles::put(out, neighbors);
+    match wide_blocks {
+        true => handles::put_with_wide_blocks(out, neighbors),
+        false => handles::put(out, neighbors),
+    }
 }
 
 /// Reads what [`put_drawn`] wrote for this many lists, and appends it. After an error the vectors may

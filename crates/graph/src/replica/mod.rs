@@ -13,6 +13,7 @@ mod archive;
 mod births;
 mod checkpoint;
 mod draft;
+mod excerpts;
 mod groups;
 mod lingering;
 mod load;
@@ -22,6 +23,7 @@ mod orders;
 mod pending;
 mod price;
 mod recalled;
+mod removing;
 mod room;
 mod round;
 mod row_schedule;
@@ -197,39 +199,26 @@ impl Replica {
             (manifest.schema.clone(), manifest.partition, manifest.epoch);
         let folder = Folder::new(dir);
         let layout = &manifest.layout;
+        let (waited, sealed) =
+            (crate::time::waited::Files::of(dir, &manifest)?, SealedMemory::default());
         let (loaded, rows) = parallel::join(
             manifest.bytes(),
-            || load::load(dir, &manifest),
+            || load::load(dir, &manifest, waited.clock, &sealed.cache),
             || groups::open_all(&folder, &manifest),
         );
-        let (((nodes, mut times), appenders), rows) = (loaded?, rows?);
-        let waited = crate::time::waited::Files::of(dir, &manifest)?;
+        let (((nodes, times), relations), rows) = (loaded?, rows?);
         waited.all.iter().try_for_each(|(file, _)| file.open(dir).map(drop))?;
-        for (times, nodes) in times.iter_mut().zip(&nodes) {
-            times.forget_waited(&layout.kept, &nodes.timeline, waited.clock);
-            times.update_indexes(nodes.timeline.last().clock);
-        }
         let free = nodes.iter().map(|nodes| nodes::free_slots(dir, &manifest, nodes));
         let free: Vec<_> = free.collect::<Result<_, _>>()?;
         rows.iter().for_each(|it| it.store.forget_earlier_nodes(nodes[it.of_type].births()));
         let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes[0].timeline, &schema));
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));
-        let (mut lists, mut writers, sealed) = (Vec::new(), Vec::new(), SealedMemory::default());
-        let surveyed = Vec::from_iter(schema.relations.iter().zip(&appenders));
-        let slot_bytes = 8 * u64::from(manifest.slots()) * surveyed.len() as u64;
-        let surveyed =
-            parallel::map(&surveyed, slot_bytes, |(relation, Appender { lists, .. })| {
-                let (own, of_type) = load::own_schema(&schema, relation.table);
-                let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
-                let nodes = &nodes[of_type];
-                let expiry = Expiry::new(lists, &shelves, (nodes, &times[of_type]), &own, epoch);
-                Ok::<_, StoreError>((shelves, expiry, load::backlog(lists, nodes, &own)))
-            });
-        for ((relation, appender), surveyed) in schema.relations.iter().zip(appenders).zip(surveyed)
+        let (mut lists, mut writers) = (Vec::new(), Vec::new());
+        for (relation, (appender, (shelves, expiry, backlog))) in
+            schema.relations.iter().zip(relations)
         {
             let (own, of_type) = load::own_schema(&schema, relation.table);
-            let (shelves, expiry, backlog) = surveyed?;
             let entries = layout.lists[relation.table].entries;
             lists.push(ListsState {
                 backlog: backlog.into(),
@@ -333,7 +322,10 @@ impl Replica {
                 .iter()
                 .map(|(it, all)| stored(it).entries + all.without(it.held).entries)
                 .sum(),
-            edge_ends: lists.iter().map(|(it, all)| all.edge_ends(it.schema.relation())).sum(),
+            edge_ends: lists
+                .iter()
+                .map(|(it, all)| all.without(state.removed(it)).edge_ends(it.schema.relation()))
+                .sum(),
             memory_bytes: self.fixed_bytes() + self.row_memory().wanted_bytes,
             disk_bytes: manifest.bytes(),
         }
@@ -344,7 +336,14 @@ impl Replica {
         let state = self.state.load();
         let types =
             state.schema.node_types.iter().zip(&state.nodes).map(|(of, it)| (of.table, it.count));
-        types.chain(state.lists.iter().map(|it| (it.table(), state.held(it).entries))).collect()
+        types
+            .chain(
+                state
+                    .lists
+                    .iter()
+                    .map(|it| (it.table(), state.held(it).without(state.removed(it)).entries)),
+            )
+            .collect()
     }
 
     /// An estimate of the memory that it cannot do without: all but the feature rows.

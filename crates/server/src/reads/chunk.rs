@@ -57,6 +57,8 @@ pub struct Chunk<'a, 'p> {
     pub is_of_group: bool,
     /// Whether the call asks for the ends of versions.
     pub with_ends: bool,
+    /// Whether its client takes wide blocks of handles.
+    pub wide_blocks: bool,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
     pub asked_epoch: Epoch,
 }
@@ -109,6 +111,7 @@ impl Answer {
             schema,
             is_of_group,
             with_ends,
+            wide_blocks,
             asked_epoch,
         }: Chunk,
         out: &mut Vec<u8>,
@@ -142,7 +145,7 @@ impl Answer {
                     handles,
                     edges.filter(|_| schema.has_edge_data()),
                 )?;
-                reads::put_drawn(out, fanout, counts, handles);
+                reads::put_drawn(out, fanout, counts, handles, wide_blocks);
             }
             Work::Degrees => {
                 let mut degrees = Vec::with_capacity(nodes.len());
@@ -201,13 +204,40 @@ impl Answer {
             Work::Scan { from, limit } => {
                 view.scan(from, (limit as usize).min(max_edges + 1), handles)?;
                 within(max_edges, handles)?;
-                reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles);
+                reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles, wide_blocks);
             }
-            Work::Lists { from, limit } => {
+            Work::Lists { knows_removals: false, .. } if view.has_removed_past() => {
+                return Err(ReadError::HasRemovals);
+            }
+            Work::Lists { from, limit, with_removed: true, .. } => {
+                counts.clear();
+                let (nodes, mut removed_at) = ((nodes, subgraphs.until), Vec::new());
+                let into = (&mut *counts, &mut *handles, &mut *edges);
+                view.list_with_removed(nodes, (from, limit), max_edges, into, &mut removed_at)?;
+                reads::put_drawn(out, Fanout(limit), counts, handles, wide_blocks);
+                out.extend_from_slice(removed_at.as_bytes());
+            }
+            Work::Removals { from, limit } => {
+                out.push(view.has_removed_past().into());
+                let limit = (limit as usize).min(reads::MOST_REMOVALS);
+                for it in view.pending_removals().skip(from as usize).take(limit) {
+                    let (time, e_id) = (it.time.unwrap_or(Time::MIN), it.e_id.unwrap_or(0));
+                    let all = [
+                        it.ends.0.0,
+                        it.ends.1.0,
+                        it.known_at,
+                        time,
+                        it.e_id.is_some().into(),
+                        e_id,
+                    ];
+                    out.extend_from_slice(all.as_bytes());
+                }
+            }
+            Work::Lists { from, limit, with_removed: false, .. } => {
                 counts.clear();
                 let nodes = (nodes, subgraphs.until);
                 view.list_as_of(nodes, (from, limit), max_edges, counts, handles, Some(edges))?;
-                reads::put_drawn(out, Fanout(limit), counts, handles);
+                reads::put_drawn(out, Fanout(limit), counts, handles, wide_blocks);
             }
             Work::Created => {
                 let mut times = vec![view.clock()];

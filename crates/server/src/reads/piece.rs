@@ -98,6 +98,11 @@ impl Piece<'_> {
                 return Ok(Err(refusal));
             }
         }
+        if let Some(outlook) = &read.outlook {
+            let sections = self.sections.iter().filter(|it| !it.nodes.is_empty());
+            let reads = Vec::from_iter(sections.map(|it| (it.table, it.nodes.len())));
+            self.holdings.expect(self.partition, outlook, read.per_node.window, &reads);
+        }
         // How many neighbors the next chunk may have, if it has needed memory of its own.
         let mut large_draw: Option<(usize, Reservation)> = None;
         let mut next = 0;
@@ -222,6 +227,10 @@ impl Piece<'_> {
                 }
                 ReadError::TimeExpired => End::Refused(Refusal::Expired),
                 ReadError::Forgotten => End::Refused(Refusal::NotServing),
+                // Such a reader shows this text, and could not read a new kind of refusal.
+                ReadError::HasRemovals => End::Refused(Refusal::NoFeatures(
+                    "(edges have been removed, so this read needs the servers' release)".into(),
+                )),
                 ReadError::Damaged(damage) => {
                     self.holdings.damaged(self.partition, &damage);
                     End::Refused(Refusal::NotServing)
@@ -278,6 +287,7 @@ impl Piece<'_> {
                 schema,
                 is_of_group: schema.group_of(section.table).is_some(),
                 with_ends: read.per_node.ends,
+                wide_blocks: read.per_node.wide_blocks,
                 asked_epoch: read.epoch,
             };
             let start = out.len() + length_bytes;
