@@ -123,7 +123,8 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     upgrade.kill(0)
     upgrade.start(upgrade.old, 0)
     assert upgrade.processes.pop(0).wait(PATIENCE) == 1
-    assert f"has format version {NEWEST}" in upgrade.log(0)
+    # The last release knows no levels, so the folder shows it a version that none supports.
+    assert "has format version 255" in upgrade.log(0)
 
 
 @pytest.mark.parametrize("version", [12, 13])
