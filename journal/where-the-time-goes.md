@@ -44,3 +44,32 @@ A write was acknowledged within 214 ms at p99 beside 25 trainers, 475 ms beside 
 ## The full size
 
 **The question.** At an eighth, a batch makes 96 calls and a write has 32 parts. Do the import, the batch and the write still run at the limit of the links with eight times the machines, or does something grow with their number?
+
+**The rehearsal** was repeated with b7b871ad, which fetches ahead while it builds. On slower machines the import took 435 s, of which building took 72, 104 and 171 s. 25 trainers got 107 batches a second, also through a kill, and no read failed. So we went on.
+
+**F** has 3 billion nodes and 40 billion edges. It ran once, with b7b871ad, on 255 such machines. Its limits assume that each of them moves 222 MB/s, as each of the 32 did. The test of bare TCP among all 255 was too short to set up its connections, and gave nothing usable.
+
+| phase | took | limit | half, 90% and the last had finished | computing, sending, on disk, stolen, idle (%) | why the last were last, or what the idle waited for |
+| --- | --- | --- | --- | --- | --- |
+| **import** | **1,531 s** | 45 s | 619, 847, 1,498 s, summed over 137 stages | | Five machines were last in 93 stages. In a stage the slowest takes 2 to 5 times the median's CPU time, stolen time included |
+| reading edges | 34 s | | 17, 23, 34 s | 44, 27, 0, 4, 24 | |
+| sorting | 134 s | | 52, 75, 134 s | 39, 22, 0, 11, 29 | |
+| clustering, in 24 rounds | 210 s | | 85, 113, 210 s | 19, 22, 0, 12, 47 | A task waits for its fetches for 60% of its time |
+| refining, in 96 rounds | 659 s | | 284, 361, 659 s | 21, 19, 0, 12, 49 | It never settled, and made all 24 passes. At an eighth it made four |
+| building and sending | 268 s | 30 s | 97, 161, 268 s | 8, 25, 1, 13, 53 | One task for each machine, which no other can take |
+| **200 trainers** | **379 a second** | 900 | a batch takes 956 ms, and the slowest 1% 2,473. Trainers' means: 1,008, 1,433, 3,495 ms | 16, 28, 0, 19, 38 | Each round of a batch waits for the slowest of about 100 servers. The busiest machine lost 48% of its time |
+| with a server killed | 412 a second | 920 | 853 and 2,445 ms | 16, 28, 0, 17, 40 | Caches were warmer, and the calls had fallen from 389 to 283 |
+| with a barrier | 160 a second | 920 | trainers' means: 926, 1,330, 2,433 ms | 6, 14, 0, 11, 69 | The slowest trainer, whose machine lost 59% of its time |
+| without writes, from a cold start | 372 a second | 860 | 945 and 2,557 ms | 16, 28, 0, 17, 40 | |
+
+Writes were acknowledged within 0.6 s at p99, and cost the trainers nothing that showed. No read failed through the kill.
+But 17 of 30,335 failed at the cold start, and 26 in the run without writes. All were due in the first 26 s, and ran out of their 5 s, some on servers that were still loading rows.
+The partitioner cut 47% of the edges, against 29% at an eighth.
+
+**What it says.** The guess was that the calls of a batch and the parts of a write would bind. Neither did: the cores were idle for two fifths of the time. What grows with the number of machines is the chance that one of them is slow.
+
+- **The import is its tail and its barriers.** Had every stage ended with its median worker, it would have taken 650 s, and 410 s with four passes of refining. So refining must settle, and others must take or repeat a slow worker's tasks.
+- **A batch is latency.** 400 batches in flight, at a second each, give 400 a second. More in flight would fill the links, as 100 trainers did at an eighth, but would not help a barrier. That needs `balance=True`, which was not run.
+- **The cold start** has every trainer open 255 connections and fill its cache, while servers load rows. A first batch needs more than an ordinary one's time.
+
+The run cost twice what was planned, because of the refining, so none of this has been tried again at that size.
