@@ -3,14 +3,16 @@
 //! A read of the newest graph finds that all holes hide their entries, and needs only their ranks. Any other looks at
 //! each hole if they are few, and otherwise goes down a [`Tree`].
 
-use std::ops::Range;
+use std::hint::select_unpredictable;
 
 use super::holes::Holes;
-use super::tree::{Fork, Tree};
+use super::tree::{Node, Tree};
 use crate::{Epoch, Time};
 
 /// Up to this many ranks, comparing with each is quicker than a search.
 const COMPARED: usize = 12;
+/// This many searches take their steps in turn, so that none waits for memory alone.
+const TOGETHER: usize = 16;
 
 pub(crate) struct Hidden<'a> {
     pub holes: &'a Holes,
@@ -42,11 +44,19 @@ impl<'a> Hidden<'a> {
     /// How many entries the holes before the `end`th hide.
     #[inline(always)]
     pub fn before(&self, end: usize) -> u64 {
-        if matches!(self.which, Which::All) || end == 0 {
-            return end as u64;
+        let (mut first, mut passed) = (0, 0);
+        match self.which {
+            _ if end == 0 => {}
+            Which::All => return end as u64,
+            Which::SomeOfFew => {}
+            Which::SomeOfMany(tree, hidden) => {
+                let mut node = Node::root(hidden);
+                passed =
+                    tree.levels().map(|it| it.step(&mut node, |middle, _| middle <= end)).sum();
+                first = node.first;
+            }
         }
-        let (leaf, passed) = self.descend(|fork, _| fork.middle <= end);
-        passed + (leaf.start..end).filter(|&at| self.hides(at)).count() as u64
+        passed + (first..end).filter(|&at| self.hides(at)).count() as u64
     }
 
     /// Turns the numbers of some entries, among those that are not hidden, into their positions.
@@ -55,19 +65,33 @@ impl<'a> Hidden<'a> {
         let ranks = self.holes.ranks();
         match self.which {
             Which::All if ranks.len() > COMPARED => {
-                for entry in entries {
-                    *entry += ranks.partition_point(|rank| rank <= entry) as u64;
-                }
+                entries.chunks_mut(TOGETHER).for_each(|entries| pass_ranks(ranks, entries));
             }
             Which::All => self.pass(0..ranks.len(), entries),
             Which::SomeOfFew => self.pass((0..ranks.len()).filter(|&at| self.hides(at)), entries),
-            Which::SomeOfMany(..) => {
-                for entry in entries.chunks_mut(1) {
-                    let (leaf, passed) = self.descend(|fork, passed| {
-                        self.holes.position(fork.middle) - passed <= entry[0]
-                    });
-                    entry[0] += passed;
-                    self.pass(leaf.filter(|&at| self.hides(at)), entry);
+            Which::SomeOfMany(tree, hidden) => {
+                entries.chunks_mut(TOGETHER).for_each(|it| self.pass_tree(tree, hidden, it));
+            }
+        }
+    }
+
+    /// Moves a few entries past those holes before them that are among the first `hidden` of the tree's order.
+    fn pass_tree(&self, tree: &Tree, hidden: usize, entries: &mut [u64]) {
+        let (ranks, mut nodes) = (self.holes.ranks(), [Node::root(hidden); TOGETHER]);
+        for level in tree.levels() {
+            for (node, entry) in nodes.iter_mut().zip(&mut *entries) {
+                *entry +=
+                    level.step(node, |middle, left| ranks[middle] + middle as u64 - left <= *entry);
+            }
+        }
+        for (node, entry) in nodes.iter().zip(entries) {
+            let leaf = tree.leaf(node);
+            if node.hidden == leaf.len() {
+                let first = leaf.start as u64;
+                *entry += ranks[leaf].partition_point(|rank| rank + first <= *entry) as u64;
+            } else if node.hidden > 0 {
+                for at in leaf {
+                    *entry += u64::from(self.hides(at) & (ranks[at] + at as u64 <= *entry));
                 }
             }
         }
@@ -86,18 +110,21 @@ impl<'a> Hidden<'a> {
         let (epoch, time) = self.holes.hides_from(at);
         (epoch <= self.epoch) & (time <= self.until)
     }
+}
 
-    /// Finds a few holes, and how many entries those before them hide. `goes_right` gets that number for a fork's middle.
-    #[inline(always)]
-    fn descend(&self, mut goes_right: impl FnMut(&Fork, u64) -> bool) -> (Range<usize>, u64) {
-        let Which::SomeOfMany(tree, hidden) = &self.which else { return (0..self.holes.len(), 0) };
-        let mut passed = 0;
-        let leaf = tree.descend(*hidden, |fork| {
-            let is_right = goes_right(&fork, passed + fork.hidden);
-            passed += if is_right { fork.hidden } else { 0 };
-            is_right
-        });
-        (leaf, passed)
+/// Moves a few entries past the holes before them, which have these ranks.
+#[inline(always)]
+fn pass_ranks(ranks: &[u64], entries: &mut [u64]) {
+    let (mut firsts, mut left) = ([0; TOGETHER], ranks.len());
+    while left > 1 {
+        let half = left / 2;
+        for (first, &entry) in firsts.iter_mut().zip(&*entries) {
+            *first = select_unpredictable(ranks[*first + half] <= entry, *first + half, *first);
+        }
+        left -= half;
+    }
+    for (&first, entry) in firsts.iter().zip(entries) {
+        *entry += first as u64 + u64::from(ranks[first] <= *entry);
     }
 }
 

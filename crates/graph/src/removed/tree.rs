@@ -4,6 +4,7 @@
 //! that hide their entries from a read are the first so many. This is a wavelet tree over that order. Each node has a
 //! range of the list's holes, and knows how many of the first so many are in its left half.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::holes::Holes;
@@ -21,12 +22,41 @@ pub(super) struct Tree {
     lefts: Vec<Vec<u32>>,
 }
 
-/// A node that is being passed on the way down.
-pub(super) struct Fork {
-    /// The first hole of its right half.
-    pub middle: usize,
-    /// How many entries its left half hides.
-    pub hidden: u64,
+/// Where a search is, on its way down.
+#[derive(Clone, Copy)]
+pub(super) struct Node {
+    /// Its first hole.
+    pub first: usize,
+    /// How many entries its holes hide.
+    pub hidden: usize,
+}
+
+impl Node {
+    pub fn root(hidden: usize) -> Self {
+        Self { first: 0, hidden }
+    }
+}
+
+pub(super) struct Level<'a> {
+    cells: &'a [u32],
+    /// How many holes the left half of a node has.
+    half: usize,
+}
+
+impl Level<'_> {
+    /// Goes to one half of a node, and returns how many hidden entries that passes over. `goes_right` gets the first
+    /// hole of the right half, and how many entries the left one hides.
+    #[inline(always)]
+    pub fn step(&self, node: &mut Node, goes_right: impl FnOnce(usize, u64) -> bool) -> u64 {
+        let (Node { first, hidden }, last) = (*node, self.cells.len() - 1);
+        let (middle, cell) = (first + self.half, self.cells[(first + hidden).saturating_sub(1)]);
+        let left = select_unpredictable(hidden > 0, cell as usize, 0);
+        // The last node of a level may have no right half.
+        let is_right = middle <= last && goes_right(middle, left as u64);
+        node.first = select_unpredictable(is_right, middle, first);
+        node.hidden = select_unpredictable(is_right, hidden - left, left);
+        select_unpredictable(is_right, left as u64, 0)
+    }
 }
 
 pub(super) fn levels(holes: usize) -> u32 {
@@ -65,21 +95,16 @@ impl Tree {
         self.order.partition_point(|it| it.0 <= epoch && it.1 <= until)
     }
 
-    /// Goes down for a read from which so many are `hidden`. Returns the holes of the leaf.
+    /// From the root down.
     #[inline(always)]
-    pub fn descend(
-        &self,
-        mut hidden: usize,
-        mut goes_right: impl FnMut(Fork) -> bool,
-    ) -> Range<usize> {
-        let (mut first, len) = (0, self.order.len());
-        for (level, cells) in self.lefts.iter().enumerate() {
-            let middle = first + (LEAF << (self.lefts.len() - 1 - level));
-            let cell = hidden.checked_sub(1).map(|last| first + last);
-            let left = cell.map_or(0, |cell| cells[cell] as usize);
-            let is_right = middle < len && goes_right(Fork { middle, hidden: left as u64 });
-            (first, hidden) = if is_right { (middle, hidden - left) } else { (first, left) };
-        }
-        first..len.min(first + LEAF)
+    pub fn levels(&self) -> impl Iterator<Item = Level<'_>> {
+        let heights = (0..self.lefts.len()).rev();
+        self.lefts.iter().zip(heights).map(|(cells, height)| Level { cells, half: LEAF << height })
+    }
+
+    /// The holes of a node that has gone through all levels.
+    #[inline(always)]
+    pub fn leaf(&self, node: &Node) -> Range<usize> {
+        node.first..self.order.len().min(node.first + LEAF)
     }
 }
