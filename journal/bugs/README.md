@@ -41,6 +41,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [compressed_write_is_in_doubt_for_ever](compressed_write_is_in_doubt_for_ever.md) | A compressed write was in doubt for ever | no |
 | [grpc_write_after_a_renewal_stops_every_backup](grpc_write_after_a_renewal_stops_every_backup.md) | One gRPC write after a renewal stopped every export | no |
 | [reader_of_a_swapped_out_graph_reports_no_lag](reader_of_a_swapped_out_graph_reports_no_lag.md) | The reader of a swapped-out graph reported no lag | no |
+| [read_fails_with_anothers_partitions](read_fails_with_anothers_partitions.md) | A read failed for partitions that only another read needed | no |
 | [typed_export_refuses_a_corrected_count](typed_export_refuses_a_corrected_count.md) | A typed export refused a corrected count | no |
 | [relation_added_to_an_export_makes_the_replayed_payments_late](relation_added_to_an_export_makes_the_replayed_payments_late.md) | A relation that was added to an export made the replayed payments late | no |
 | [json_ids_as_text_or_with_a_point_are_refused](json_ids_as_text_or_with_a_point_are_refused.md) | Ids in JSON were refused as text or with a point | no |

@@ -27,6 +27,7 @@ Ids = NDArray[np.int64]
 
 MAX_UINT64 = 2**64 - 1
 MAX_INT32 = 2**31 - 1
+FEW = 16
 # A year. It stands for "no limit", and is small enough not to overflow when added to a time.
 MAX_SECONDS = 365 * 86_400.0
 
@@ -48,6 +49,8 @@ TORCH_BITS = {"bfloat16": "int16", "float8_e4m3fn": "uint8"}
 
 def array(name: str, value: Any) -> NDArray[Any]:
     """`value` as an array, which may share its memory."""
+    if type(value) is np.ndarray:
+        return value
     parts = value if isinstance(value, list | tuple) else [value]
     may_be_masked = any(issubclass(kind, np.ma.MaskedArray) for kind in set(map(type, parts)))
     if may_be_masked and any(map(np.ma.is_masked, parts)):
@@ -102,8 +105,20 @@ def has_nulls(value: Any) -> bool:
     return value is None or value is np.ma.masked or kind.__name__ == "NAType"
 
 
+def are_plain(value: Any, least: int) -> bool:
+    """Whether `value` is a short list of Python's integers that fit int64, as a scorer gives.
+
+    NumPy's checks of so few would take much of a small read's time.
+    """
+    if type(value) is not list or len(value) > FEW:
+        return False
+    return all(type(it) is int and least <= it < 2**63 for it in value)
+
+
 def ids(name: str, value: Any) -> Ids:
     """A one-dimensional array of node ids."""
+    if are_plain(value, 0):
+        return np.array(value, np.int64)
     given = array(name, value)
     if given.ndim != 1:
         shape = f"has shape {given.shape}" if given.ndim else f"is of type {type(value).__name__}"
@@ -226,7 +241,8 @@ def seed(value: Any) -> int:
 
 def fanouts(value: Any) -> list[int]:
     """One fanout for each hop."""
-    if isinstance(value, str | bytes) or array("fanouts", value).ndim != 1:
+    is_list = are_plain(value, -1)
+    if not is_list and (isinstance(value, str | bytes) or array("fanouts", value).ndim != 1):
         raise InvalidArgument(f"fanouts must be a list such as [15, 10, 5], not {value!r}")
     return [integer("a fanout (-1 for all)", fanout, -1, MAX_INT32) for fanout in value]
 

@@ -62,7 +62,8 @@ def ends_by_type(
 ) -> tuple[dict[str, Ids], Times | None]:
     """The seeds of some pairs, and the time of each. Each list has the pairs' own ends first."""
     if times is not None:
-        times = np.concatenate([np.resize(times, len(ends)) for ends in src + dst])
+        own = [times if len(it) == len(times) else np.resize(times, len(it)) for it in src + dst]
+        times = np.concatenate(own)
     ends = {key[0]: src + dst} if key[0] == key[2] else {key[0]: src, key[2]: dst}
     return {node_type: np.concatenate(ids) for node_type, ids in ends.items()}, times
 

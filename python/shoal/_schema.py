@@ -108,6 +108,7 @@ class Schema:
         self.relations = {it.key: it for it in map(Relation._make, fields["relations"])}
         self.groups = {group.table: group for it in types for group in it.groups}
         self.version: int = fields["version"]
+        self._default: list[Group] | None = None
         self.is_typed = "" not in self.node_types
 
     def by_type(self, values: Mapping[Any, Any]) -> Any:
@@ -133,6 +134,8 @@ class Schema:
         if not self.is_typed:
             raise InvalidArgument(f"there is no edge type {key!r}: this graph has no types")
         key = tuple(key) if is_edge_type(key) else key
+        if is_edge_type(key) and key in self.relations:
+            return self.relations[key]
         if isinstance(key, str) or is_edge_type(key):
             found = [
                 it for it in self.relations.values() if key in (it.key, it.key[::2], it.key[1])
@@ -192,6 +195,13 @@ class Schema:
 
     def choose(self, value: Any, epoch: int | None, only: NodeType | None = None) -> list[Group]:
         """The groups that the argument `features` asks for, of all types or of `only` one."""
+        if value is not True or epoch is not None or only is not None:
+            return self._choose(value, epoch, only)
+        if self._default is None:
+            self._default = self._choose(value, None, None)
+        return list(self._default)
+
+    def _choose(self, value: Any, epoch: int | None, only: NodeType | None) -> list[Group]:
         types = list(self.node_types.values()) if only is None else [only]
         if isinstance(value, Mapping) and self.is_typed:
             value = {of: [*it] if isinstance(it, Mapping) else it for of, it in value.items()}

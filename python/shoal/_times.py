@@ -37,6 +37,8 @@ def times(
     A timestamp finer than the graph's unit is rounded down, which changes nothing that a read
     sees. A write's times must be `exact`.
     """
+    if (plain := _plain(value, count)) is not None:
+        return plain
     given = _checks.array(name, value)
     if given.dtype == object and all(isinstance(one, DATES) for one in given.flat):
         if has_zone:
@@ -47,6 +49,13 @@ def times(
     elif given.dtype.kind == "M":
         given = _in_unit(name, given, unit, exact)
     return int64s(name, np.broadcast_to(given, count) if given.ndim == 0 else given, count)
+
+
+def _plain(value: Any, count: int) -> Times | None:
+    """The quick way for a few times that are Python's integers."""
+    values = [value] * count if type(value) is int and count <= _checks.FEW else value
+    is_plain = _checks.are_plain(values, -MAX_INT64) and len(values) == count
+    return np.array(values, np.int64) if is_plain else None
 
 
 def is_naive(moment: Any) -> bool:
@@ -95,6 +104,8 @@ def as_of(
 
     On a graph with timestamps, a plain integer counts the graph's unit, and is checked for that.
     """
+    if unit is None and (plain := _plain(value, count)) is not None:
+        return plain
     given = _checks.array(name, value)
     counts = times(name, given, count, unit, has_zone)
     if unit is not None and given.dtype.kind in "iu" and count:

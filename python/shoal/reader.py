@@ -27,6 +27,9 @@ Features = bool | str | Sequence[str] | Mapping[str, Any]
 # How long to wait for a newer schema, if the one at hand will do.
 REFRESH_SECONDS = 2.0
 
+NODE_INTEGERS, EDGE_INTEGERS = ("n_id", "batch"), ("edge_index", "time", "e_id")
+INT64 = np.dtype(np.int64)
+
 SAMPLER = "floyd-mix-1"
 DISJOINT_SAMPLER = "floyd-mix-timed-1"
 
@@ -537,10 +540,11 @@ class Reader:
     def _hand_over(self, fields: dict[str, Any], dtype: str | None) -> dict[str, Any]:
         """Wraps a batch's buffers in NumPy arrays, without copying them, and names its parts."""
         schema, fields["history"] = self._schema, self.history
-        for part in fields["nodes"] + fields["edges"]:
-            for name in ("n_id", "batch", "edge_index", "time", "e_id"):
-                if part.get(name) is not None:
-                    part[name] = view(part[name], np.int64)
+        for parts, names in (fields["nodes"], NODE_INTEGERS), (fields["edges"], EDGE_INTEGERS):
+            for part in parts:
+                for name in names:
+                    if (buffer := part[name]) is not None:
+                        part[name] = view(buffer, INT64)
         for part in fields["nodes"]:
             if plans := part.pop("assemblies"):
                 part["features"] = self._scattered(part["features"], plans, dtype)
@@ -567,7 +571,8 @@ class Reader:
     def _rows(
         self, buffers: list[tuple[int, _native.Buffer]], count: int, dtype: str | None
     ) -> dict[str, NDArray[Any]]:
-        groups = [(self._schema.groups[table], buffer) for table, buffer in buffers]
+        known = self._schema.groups
+        groups = [(known[table], buffer) for table, buffer in buffers]
         return {
             it.name: view(buffer, _checks.NUMPY_DTYPES[it.read_as(dtype)]).reshape(count, it.dim)
             for it, buffer in groups

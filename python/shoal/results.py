@@ -181,14 +181,20 @@ def batch_of(fields: dict[str, Any], kinds: tuple[type[Any], type[Any]]) -> Any:
     nodes, edges = fields.pop("nodes"), fields.pop("edges")
     if "" in nodes:
         fields.pop("missing", None)
-        return kinds[0](
-            **fields, **nodes[""], **edges[PLAIN_EDGES], x=nodes[""]["features"].get("x")
-        )
-    return kinds[1](
-        **fields,
-        nodes={name: BatchNodes(**it, x=it["features"].get("x")) for name, it in nodes.items()},
-        edges={key: BatchEdges(**it) for key, it in edges.items()},
-    )
+        own = nodes[""] | edges[PLAIN_EDGES] | {"x": nodes[""]["features"].get("x")}
+        return _made(kinds[0], fields | own)
+    fields["nodes"] = {
+        name: _made(BatchNodes, it | {"x": it["features"].get("x")}) for name, it in nodes.items()
+    }
+    fields["edges"] = {key: _made(BatchEdges, it) for key, it in edges.items()}
+    return _made(kinds[1], fields)
+
+
+def _made(kind: type[Any], fields: dict[str, Any]) -> Any:
+    """As `kind(**fields)`, which takes five times as long, since the class is frozen."""
+    made = object.__new__(kind)
+    vars(made).update(fields)
+    return made
 
 
 @dataclass(frozen=True, eq=False)

@@ -455,6 +455,8 @@ pub struct Commit {
     pub urgent: bool,
     /// Whether it is a small write of high priority, for which the leader makes an epoch almost at once.
     pub express: bool,
+    /// Whether it may use the room ahead of the clock that is kept for writes of high priority.
+    pub has_own_room: bool,
     /// The bookmark that it moves, if any.
     pub bookmark: Option<BookmarkMove>,
     /// Its times, if the writer gave any.
@@ -472,7 +474,7 @@ pub struct Commit {
 shoal_wire::message! {
     Commit {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
-        8: edges, 9: rows, 10: urgent, 330: express, 11: bookmark, 12: times, 20: groups, 25: backfilled,
+        8: edges, 9: rows, 10: urgent, 330: express, 1330: has_own_room, 11: bookmark, 12: times, 20: groups, 25: backfilled,
         200: has_undated_rows, 201: has_undated_edges
     }
 }

@@ -148,6 +148,11 @@ impl Admission {
         lock(&self.state).pacing.needs_turn()
     }
 
+    /// Notes that a server has said that batches wait for their turns.
+    pub fn hear_of_queue(&self) {
+        lock(&self.state).pacing.hear_of_queue();
+    }
+
     /// Whether no two large batches have lately been in flight together.
     pub fn is_lone(&self) -> bool {
         lock(&self.state).had_company.is_none_or(|then| then.elapsed() > COMPANY_LASTS)

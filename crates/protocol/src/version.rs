@@ -73,6 +73,8 @@ impl Level {
     pub const NODE_RANGES: Self = Self(1);
     /// Handles may have 40 bits.
     pub const WIDE_HANDLES: Self = Self(1);
+    /// Writes of high priority have room of their own ahead of the clock.
+    pub const ROOM_FOR_SCORING: Self = Self(1);
     /// The level of this release.
     const SUPPORTED: Self = Self(1);
 

@@ -23,6 +23,7 @@ mod plan;
 mod recompute;
 mod report;
 pub mod roles;
+mod scorer;
 mod share;
 pub mod tcp;
 mod time;

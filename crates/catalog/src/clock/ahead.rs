@@ -20,23 +20,52 @@ const MEMORY_PER_BYTE: u64 = 16;
 /// How many writes may be ahead. The catalog remembers each.
 const MOST_WRITES: usize = 1 << 16;
 
+/// Whose limits hold for a write. Scoring must go on while a stopped feed has the others wait.
+#[derive(Clone, Copy)]
+pub enum Room {
+    Common,
+    /// Half as much again of each, and eight times the writes, since a scorer's have one payment each.
+    Scoring,
+}
+
+impl Room {
+    fn of(self, most: u64) -> u64 {
+        match self {
+            Self::Common => most,
+            Self::Scoring => most.saturating_add(most / 2),
+        }
+    }
+
+    fn writes(self) -> usize {
+        match self {
+            Self::Common => MOST_WRITES,
+            Self::Scoring => 8 * MOST_WRITES,
+        }
+    }
+}
+
 impl Clock {
-    pub fn has_room_for_edges(&self, partitions: u32) -> bool {
+    pub fn has_room_for_edges(&self, room: Room, partitions: u32) -> bool {
         let most = LEAST_EDGES.max(EDGES_PER_PARTITION * u64::from(partitions));
-        self.ahead_edges < most && self.ahead.len() < MOST_WRITES
+        self.ahead_edges < room.of(most) && self.ahead.len() < room.writes()
     }
 
     /// The same for rows, given the memory of the smallest server.
-    pub fn has_room_for_rows(&self, partitions: u32, memory_bytes: Option<u64>) -> bool {
+    pub fn has_room_for_rows(
+        &self,
+        room: Room,
+        partitions: u32,
+        memory_bytes: Option<u64>,
+    ) -> bool {
         let most = LEAST_BYTES.max(BYTES_PER_PARTITION * u64::from(partitions));
         let most = memory_bytes.map_or(most, |it| most.min(it / MEMORY_PER_BYTE));
-        self.ahead_bytes < most && self.ahead_rows.len() < MOST_WRITES
+        self.ahead_bytes < room.of(most) && self.ahead_rows.len() < room.writes()
     }
 
     /// The same for both together, given the memory of an edge and this graph's share of the smallest server's.
-    pub fn has_room_for_both(&self, edge_bytes: u64, memory_bytes: u64) -> bool {
+    pub fn has_room_for_both(&self, room: Room, edge_bytes: u64, memory_bytes: u64) -> bool {
         let bytes = self.ahead_edges.saturating_mul(edge_bytes).saturating_add(self.ahead_bytes);
-        bytes < memory_bytes.div_ceil(MEMORY_PER_BYTE)
+        bytes < room.of(memory_bytes.div_ceil(MEMORY_PER_BYTE))
     }
 
     /// Notes the rows of a committed write, which ends at `latest`.

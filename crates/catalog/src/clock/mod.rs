@@ -13,6 +13,7 @@ mod copies;
 mod feeds;
 mod noted;
 
+pub(crate) use self::ahead::Room;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -52,7 +52,12 @@ impl Catalog {
         let schema = &layout.graph.as_ref().ok_or(Refusal::NoGraph)?.schema;
         clock.note_waiting(name, now);
         clock.note_use(name, latest, now.at);
-        clock.admit(name, latest, clock.has_room_for_edges(schema.partitions), now)?;
+        clock.admit(
+            name,
+            latest,
+            clock.has_room_for_edges(crate::clock::Room::Common, schema.partitions),
+            now,
+        )?;
         clock.admit_nodes(name, active.unwrap_or(Time::MAX), schema, now).map(|()| Outcome::Done)
     }
 

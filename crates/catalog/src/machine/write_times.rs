@@ -4,6 +4,7 @@ use shoal_types::dating::Dating;
 use shoal_types::{Group, Schema, Time};
 
 use super::Catalog;
+use crate::clock::Room;
 use crate::races::Ruling;
 use crate::{Commit, Refusal, WriteTimes};
 
@@ -50,6 +51,7 @@ impl Catalog {
             return Ok(Admitted::default());
         };
         let (layout, partitions) = (&self.state.layout, schema.partitions);
+        let room = if commit.has_own_room { Room::Scoring } else { Room::Common };
         let (uses_14, memory) = (layout.uses(14), layout.least_memory_bytes());
         if let Some(times) = times {
             clock.check(times, &rules)?;
@@ -58,7 +60,7 @@ impl Catalog {
                 first.map_err(|it| Refusal::Time(format!("nothing was written: {it}")))?;
             }
             clock.note_use(feed, times.latest, now.at);
-            clock.admit(feed, times.latest, clock.has_room_for_edges(partitions), now)?;
+            clock.admit(feed, times.latest, clock.has_room_for_edges(room, partitions), now)?;
             let active_since = commit.active_since.min(ruling.active_since);
             clock.admit_nodes(feed, active_since, schema, now)?;
         }
@@ -74,10 +76,11 @@ impl Catalog {
             (times.map_or(latest, |it| it.latest), row_bytes(commit, ruling, schema));
         let is_undated =
             uses_14 && !now.uses_15 && times.is_none() && commit.edges.max(commit.rows) > 0;
-        let mut has_room = bytes == 0 || clock.has_room_for_rows(partitions, memory);
+        let mut has_room = bytes == 0 || clock.has_room_for_rows(room, partitions, memory);
         if uses_14 && has_feeds && (times.is_some() || is_undated) {
             let share = memory.map(|it| it / (1 + self.other_graphs_with_feeds));
-            has_room &= share.is_none_or(|it| clock.has_room_for_both(edge_bytes(schema), it));
+            has_room &=
+                share.is_none_or(|it| clock.has_room_for_both(room, edge_bytes(schema), it));
             let undated_edges = if is_undated { commit.edges } else { 0 };
             bytes += undated_edges.saturating_mul(edge_bytes(schema));
         }

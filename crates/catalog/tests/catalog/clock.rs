@@ -325,6 +325,23 @@ fn load_beside(rig: &mut Rig, time: i64) {
 }
 
 #[test]
+fn scoring_has_room_of_its_own_while_a_feed_is_stopped() {
+    let mut rig = with_feeds();
+    let score = |rig: &mut Rig, has_own_room, edges| {
+        let commit = Commit { has_own_room, edges, ..write(rig, 150, 150) };
+        rig.commit(&commit).map(drop)
+    };
+    feed(&mut rig, "b", [150, 150], 1 << 20).unwrap();
+    let waits = Err(Refusal::Ahead("a".into()));
+    assert_eq!(feed(&mut rig, "b", [150, 150], 1).map(drop), waits);
+    assert_eq!(score(&mut rig, false, 1), waits);
+    assert_eq!(score(&mut rig, true, 1 << 19), Ok(()));
+    assert_eq!(score(&mut rig, true, 1), waits);
+    feed(&mut rig, "a", [150, 150], 1).unwrap();
+    assert_eq!(score(&mut rig, false, 1), Ok(()));
+}
+
+#[test]
 fn a_feed_that_begins_with_rows_without_times_is_not_passed() {
     let mut rig = with_feeds_in(14);
     load_beside(&mut rig, 150);

@@ -191,6 +191,7 @@ impl StoreThenCommit {
             has_undated_edges: false,
             urgent: false,
             express: false,
+            has_own_room: false,
             bookmark: None,
             times: None,
         };

@@ -125,6 +125,7 @@ impl Rig {
             rows: 0,
             urgent: false,
             express: false,
+            has_own_room: false,
             bookmark: None,
             times: None,
             groups: Vec::new(),

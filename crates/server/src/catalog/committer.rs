@@ -199,6 +199,7 @@ mod tests {
             rows,
             urgent: false,
             express: false,
+            has_own_room: false,
             bookmark: None,
             times: None,
             groups: Vec::new(),

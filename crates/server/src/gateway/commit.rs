@@ -48,6 +48,7 @@ impl Gateway {
             rows: split.rows,
             urgent: self.traffic.is_urgent(),
             express: super::express::is_on(),
+            has_own_room: self.has_own_room(job),
             bookmark: name.bookmark.clone(),
             times: name.times,
             has_undated_rows: split.has_undated_rows,

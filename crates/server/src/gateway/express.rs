@@ -1,14 +1,15 @@
-//! Lets a few small writes of high priority skip every wait that is there to save work.
+//! Lets small writes of high priority skip every wait that is there to save work.
 //!
-//! An *express* write does not [queue](super::queue), shares no [rounds](super::rounds), reaches the other servers on
-//! connections that carry no large part, and has the catalog's leader make an epoch almost at once. That costs calls,
-//! syncs and epochs. So only so many are express at a time, and the rest go first among the ordinary writes.
+//! An *express* write does not [queue](super::queue), waits for no [round](super::rounds), reaches the other servers on
+//! connections that carry no large part, and has the catalog's leader make an epoch almost at once. It shares calls,
+//! syncs and epochs only with those that come while it would wait anyway. Only so many are express at a time, and the
+//! rest go first among the ordinary writes. Those that wait for a [slow partition](super::laggards) may keep half of the places.
 
 use shoal_protocol::Priority;
 use shoal_protocol::proto::WriteRequest;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-const PLACES: usize = 128;
+pub(super) const PLACES: usize = 1024;
 /// The most edges and rows of an express write, and the most bytes.
 const MOST_RECORDS: usize = 16;
 const MOST_BYTES: usize = 32 << 10;

@@ -10,8 +10,9 @@ use std::convert::Infallible;
 
 use parking_lot::Mutex;
 use shoal_catalog::{Command, Refusal};
-use shoal_protocol::Error;
 use shoal_protocol::limits::{FEED_PULSE, MAX_FEEDS};
+use shoal_protocol::version::Level;
+use shoal_protocol::{Error, Priority};
 use shoal_types::Time;
 use tokio::time::{Instant, sleep};
 
@@ -41,14 +42,22 @@ impl HeldUp {
 }
 
 impl Gateway {
+    /// Whether a write may use the room ahead of the clock that is kept for scoring.
+    pub(super) fn has_own_room(&self, job: &Job) -> bool {
+        job.call.priority == Priority::High
+            && self.ports().state().layout.has(Level::ROOM_FOR_SCORING)
+    }
+
     /// Fails if the write's commit would have to wait. `active_since` is as in [`Command::Retry`].
     pub(super) async fn refuse_if_ahead(
         &self,
-        Job { name, call, .. }: &Job,
+        job @ Job { name, call, .. }: &Job,
         active_since: Option<Time>,
     ) -> Result<(), Error> {
         let Some(times) = name.times else { return Ok(()) };
-        let retry = Command::Retry { bookmark: writer(name), latest: times.latest, active_since };
+        // Only its commit can tell whether such a write has room.
+        let latest = if self.has_own_room(job) { Time::MIN } else { times.latest };
+        let retry = Command::Retry { bookmark: writer(name), latest, active_since };
         match self.ports().catalog.propose(retry, call.deadline).await {
             Ok(_) | Err(ProposeError::Refused(Refusal::NodesChanged)) => Ok(()),
             Err(refusal) => Err(Error::unavailable(refusal.to_string())),

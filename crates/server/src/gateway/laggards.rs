@@ -15,25 +15,32 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::hopeless::{CHECK_EVERY, CROWDED};
-use super::no_majority;
 use super::queue::Queue;
+use super::{express, no_majority};
 
 /// A partition is slow if a write has waited this long for it to store a part.
 const SLOW_AFTER: Duration = Duration::from_secs(8);
 /// Such writes may keep half of the fewest places that a gateway has.
 const PLACES: usize = 32;
+/// The same for [express](super::express) writes, which may keep half of their places.
+const EXPRESS_SLOW_AFTER: Duration = Duration::from_millis(100);
 /// A larger write never gives way.
 const MOST_BYTES: usize = 64 << 10;
 
 pub(super) struct Laggards {
     places: Semaphore,
+    express_places: Semaphore,
     /// When a write last gave up waiting for each partition.
     given_up: Mutex<BTreeMap<PartitionId, Instant>>,
 }
 
 impl Default for Laggards {
     fn default() -> Self {
-        Self { places: Semaphore::new(PLACES), given_up: Mutex::default() }
+        Self {
+            places: Semaphore::new(PLACES),
+            express_places: Semaphore::new(express::PLACES / 2),
+            given_up: Mutex::default(),
+        }
     }
 }
 
@@ -49,7 +56,11 @@ impl Laggards {
         bytes: usize,
         partitions: &BTreeSet<PartitionId>,
     ) -> Result<(), Error> {
-        if bytes > MOST_BYTES || self.places.available_permits() > 0 || !queue.has_waiters() {
+        if bytes > MOST_BYTES
+            || express::is_on()
+            || self.places.available_permits() > 0
+            || !queue.has_waiters()
+        {
             return Ok(());
         }
         let given_up = &mut *self.given_up.lock();
@@ -61,6 +72,10 @@ impl Laggards {
     /// Ends once a write of this many `bytes`, which is being stored, has taken long and others need its place.
     pub async fn until_in_the_way(&self, queue: &Queue, bytes: usize) {
         if bytes > MOST_BYTES {
+            return std::future::pending().await;
+        } else if express::is_on() {
+            sleep(EXPRESS_SLOW_AFTER).await;
+            let Ok(_place) = self.express_places.try_acquire() else { return };
             return std::future::pending().await;
         }
         sleep(SLOW_AFTER).await;

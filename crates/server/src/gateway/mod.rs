@@ -24,7 +24,7 @@
 //! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), which in a large cluster go through
-//! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no other ([`express`]).
+//! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no timer ([`express`]).
 //!
 //! A gateway keeps nothing that correctness depends on, so losing one loses no data. Its errors are
 //! exact: `Unavailable` means that no commit of this call can ever be accepted, and `WriteInDoubt` that
@@ -332,7 +332,7 @@ impl Gateway {
     async fn check_times(&self, job @ Job { schema, name, .. }: &Job) -> Result<(), Error> {
         let Some(times) = name.times else { return Ok(()) };
         refuse_future(&self.replicas, schema, times.latest).await?;
-        if self.held_up.has(name) {
+        if self.held_up.has(name) && !self.has_own_room(job) {
             self.refuse_if_ahead(job, None).await?;
         }
         Ok(())

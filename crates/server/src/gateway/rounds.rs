@@ -10,8 +10,12 @@
 //! throughput. They are close together while some writer says that it is waiting to send its next
 //! write. Either way, a round that makes more calls is followed by a longer gap, and one that makes very many
 //! sends them through [relays](super::relays).
+//!
+//! The questions of [express](super::express) writes wait for no timer. Each server has one call of theirs at a time, and
+//! those that come meanwhile share the next.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -217,6 +221,7 @@ impl Drop for UnderWay<'_> {
 }
 
 type Caller<Q> = oneshot::Sender<Result<<Q as Question>::Answer, Problem>>;
+type Answered<A> = oneshot::Receiver<Result<A, Problem>>;
 type Queue<Q> = Vec<(Q, Caller<Q>)>;
 
 /// The rounds of one kind of question.
@@ -224,6 +229,8 @@ pub(super) struct Rounds<Q: Shared> {
     replicas: Arc<Replicas>,
     traffic: Arc<Traffic>,
     next: Mutex<Round<Q>>,
+    /// For each server that has an express call, the questions for its next.
+    express: Mutex<BTreeMap<(GraphId, ServerId), Queue<Q>>>,
     began: Instant,
 }
 
@@ -237,7 +244,13 @@ struct Round<Q: Shared> {
 impl<Q: Shared<Answer: Send>> Rounds<Q> {
     pub fn new(replicas: Arc<Replicas>, traffic: &Arc<Traffic>) -> Arc<Self> {
         let next = Mutex::new(Round { departure: Instant::now(), questions: BTreeMap::new() });
-        Arc::new(Self { replicas, traffic: traffic.clone(), next, began: Instant::now() })
+        Arc::new(Self {
+            replicas,
+            traffic: traffic.clone(),
+            next,
+            express: Mutex::default(),
+            began: Instant::now(),
+        })
     }
 
     /// The end of the present `period`. Questions that wait for that meet in one round.
@@ -277,8 +290,8 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
                     why: Shortage::Busy.into(),
                 })?);
         }
-        if express::is_on() {
-            return Box::pin(self.replicas.ask_on(Lane::Express, graph, to, question)).await;
+        if express::is_on() && bytes <= SMALL_BYTES {
+            return answer_of(to, self.ask_express(graph, to, question)).await;
         }
         let is_alone = self.is_alone();
         if (is_alone && !self.traffic.is_wide.load(Ordering::Relaxed)) || bytes > SMALL_BYTES {
@@ -308,9 +321,41 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
             }
             next.questions.entry((graph, to)).or_default().push((question, caller));
         }
+        answer_of(to, answer).await
+    }
+
+    fn ask_express(
+        self: &Arc<Self>,
+        graph: GraphId,
+        to: ServerId,
+        question: Q,
+    ) -> Answered<Q::Answer> {
+        let ((caller, answer), mut all) = (oneshot::channel(), self.express.lock());
+        let queue = match all.entry((graph, to)) {
+            Entry::Occupied(queue) => queue.into_mut(),
+            Entry::Vacant(none) => {
+                tokio::spawn(self.clone().send_express(graph, to));
+                none.insert(Vec::new())
+            }
+        };
+        queue.push((question, caller));
         answer
-            .await
-            .unwrap_or_else(|_| Err(Problem { server: to, why: "its caller is stopping".into() }))
+    }
+
+    /// Makes one call after another, until no question is left.
+    async fn send_express(self: Arc<Self>, graph: GraphId, to: ServerId) {
+        let next = || {
+            let mut all = self.express.lock();
+            let questions = all.remove(&(graph, to)).filter(|it| !it.is_empty())?;
+            all.insert((graph, to), Vec::new());
+            Some(questions)
+        };
+        while let Some(questions) = next() {
+            let calls = joined(questions).map(|(joint, first, others)| {
+                self.call(graph, to, Way::Express(joint), first, others)
+            });
+            join_all(calls).await;
+        }
     }
 
     fn is_alone(&self) -> bool {
@@ -339,16 +384,8 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
         let (is_relayed, ports) = (round.len() > MOST_DIRECT, self.replicas.ports());
         let (calls, mut parcels) = (FuturesUnordered::new(), BTreeMap::<_, Vec<_>>::new());
         for ((graph, to), questions) in round {
-            let mut questions = questions.into_iter().filter(|(_, caller)| !caller.is_closed());
-            while let Some((mut joint, first)) = questions.next() {
-                let (mut bytes, mut others) = (joint.bytes(), Vec::new());
-                while bytes < FULL_BYTES
-                    && let Some((question, caller)) = questions.next()
-                {
-                    bytes += question.bytes();
-                    others.push((caller, joint.join(question)));
-                }
-                let way = if is_relayed && bytes <= SMALL_BYTES && to != ports.me.server {
+            for (joint, first, others) in joined(questions) {
+                let way = if is_relayed && joint.bytes() <= SMALL_BYTES && to != ports.me.server {
                     let question = Addressed { graph, to, request: joint.into() }.encode();
                     let (answer, relayed) = oneshot::channel();
                     let parcel = Parcel { to, question: question.clone(), answer };
@@ -386,6 +423,9 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
         let asking = async {
             let answer = match way {
                 Way::Direct(joint) => return Box::pin(self.replicas.ask(graph, to, joint)).await,
+                Way::Express(joint) => {
+                    return Box::pin(self.replicas.ask_on(Lane::Express, graph, to, joint)).await;
+                }
                 Way::Relayed(question, relayed) => match relayed.await {
                     Ok(answer) => answer,
                     Err(_) => self.replicas.ports().peers.call(to, Q::LANE, question).await,
@@ -406,9 +446,33 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
     }
 }
 
+async fn answer_of<A>(server: ServerId, answer: Answered<A>) -> Result<A, Problem> {
+    answer.await.unwrap_or_else(|_| Err(Problem { server, why: "its caller is stopping".into() }))
+}
+
+/// Merges the questions that are still waited for into calls. Each comes with its first caller, and with the others
+/// and how many items of the answer are theirs.
+fn joined<Q: Shared>(
+    questions: Queue<Q>,
+) -> impl Iterator<Item = (Q, Caller<Q>, Vec<(Caller<Q>, usize)>)> {
+    let mut questions = questions.into_iter().filter(|(_, caller)| !caller.is_closed());
+    std::iter::from_fn(move || {
+        let (mut joint, first) = questions.next()?;
+        let (mut bytes, mut others) = (joint.bytes(), Vec::new());
+        while bytes < FULL_BYTES
+            && let Some((question, caller)) = questions.next()
+        {
+            bytes += question.bytes();
+            others.push((caller, joint.join(question)));
+        }
+        Some((joint, first, others))
+    })
+}
+
 /// How a call gets to its server.
 enum Way<Q> {
     Direct(Q),
+    Express(Q),
     /// The encoded question is kept, in case the relays give up on it.
     Relayed(Bytes, oneshot::Receiver<Result<Bytes, Declined>>),
 }

@@ -15,6 +15,9 @@ use crate::world::World;
 pub const TIMEOUT: Duration = Duration::from_secs(5);
 
 impl World {
+    /// The writer whose priority is high.
+    pub const SCORER: u64 = u64::MAX;
+
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         (0..self.schema.partitions).map(PartitionId)
     }
@@ -61,7 +64,11 @@ impl World {
             writer,
             began: Instant::now(),
             deadline,
-            priority: Default::default(),
+            priority: if writer == Self::SCORER {
+                shoal_protocol::Priority::High
+            } else {
+                Default::default()
+            },
         };
         let answer = process.spawn(async move { started.gateway.write(request, call).await });
         let cause = "the connection was reset".to_owned();

@@ -7,8 +7,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::{Error, Lack};
+use shoal_types::{NodeId, PartitionId};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::model::{IMPORTED, imported};
 use crate::world::{World, schema, simulate};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -87,6 +89,51 @@ fn slow_disks_are_not_taken_for_an_overload() {
         world.machines.iter().for_each(|machine| machine.drive.lock().is_slow = true);
         let (few, many) = (steadily(world, 0, 50).await, steadily(world, 0, 150).await);
         assert!(many > 2 * few, "{many} against {few}");
+    });
+}
+
+#[test]
+fn scorers_writes_share_their_calls_and_epochs() {
+    simulate(0, 3, schema(1), async |world| {
+        world.import(None).await;
+        let (asked, epoch) = (world.network.lock().questions, world.state().newest());
+        let (began, count) = (Instant::now(), 500);
+        let score = async |number| {
+            sleep_until(began + SECOND / 10 * number / count).await;
+            write(world, World::SCORER).await.unwrap();
+        };
+        join_all((0..count).map(score)).await;
+        assert!(world.network.lock().questions - asked < (count / 4).try_into().unwrap());
+        assert!(world.state().newest().0 - epoch.0 < u64::from(count / 10));
+        assert!(began.elapsed() < SECOND / 4);
+    });
+}
+
+#[test]
+fn scorers_writes_to_a_slow_partition_leave_room_for_the_others() {
+    simulate(0, 6, schema(6), async |world| {
+        world.import(None).await;
+        let frozen = &world.replicas_of(PartitionId(0))[..2];
+        let is_slow =
+            |it| world.replicas_of(it).iter().filter(|it| frozen.contains(it)).count() > 1;
+        let owners = world.schema.owners();
+        let needs_slow = |id| [owners.of(imported(id)), owners.shard_of(NodeId(id))].map(is_slow);
+        let slow = (0..IMPORTED).find(|&id| needs_slow(id)[0]).unwrap();
+        let sound = (0..IMPORTED).find(|&id| needs_slow(id) == [false; 2]).unwrap();
+        let gateway = world.ids().find(|it| !frozen.contains(it)).unwrap();
+        frozen.iter().for_each(|&id| world.freeze(id, 60 * SECOND));
+        let began = Instant::now();
+        let score = async |id, after| {
+            sleep_until(began + after).await;
+            let write = world.compose(&[], &[id]);
+            let outcome = world.write_as(World::SCORER, gateway, &write, TIMEOUT).await;
+            outcome.inspect_err(|_| world.give_up(&write)).map(|_| began.elapsed() - after)
+        };
+        let stuck = join_all((0..3000).map(|number| score(slow, SECOND * number / 1000)));
+        let others = join_all((1..30).map(|number| score(sound, SECOND * number / 10)));
+        let (stuck, others) = futures::join!(stuck, others);
+        assert!(stuck.iter().all(Result::is_err));
+        others.into_iter().for_each(|took| assert!(took.unwrap() < SECOND / 4));
     });
 }
 

@@ -27,10 +27,12 @@ struct Crowd {
     free_mib: Option<u64>,
     /// Whether readers come and go.
     has_readers: bool,
+    /// How many of the writers have high priority.
+    scorers: i64,
 }
 
 const SCATTERED: Crowd =
-    Crowd { writers: 3, share_a_gateway: false, free_mib: None, has_readers: false };
+    Crowd { writers: 3, share_a_gateway: false, free_mib: None, has_readers: false, scorers: 0 };
 const TOGETHER: Crowd = Crowd { writers: 6, share_a_gateway: true, ..SCATTERED };
 /// No write gives this node a row.
 const NOBODY: i64 = 1 << 40;
@@ -50,6 +52,11 @@ fn random_faults_cost_time_but_never_a_write() {
 #[test]
 fn random_faults_spare_writes_that_share_their_calls() {
     run_seeds(TOGETHER);
+}
+
+#[test]
+fn random_faults_spare_scorers_and_the_writers_beside_them() {
+    run_seeds(Crowd { scorers: 4, ..TOGETHER });
 }
 
 #[test]
@@ -154,7 +161,8 @@ async fn write(
             world.ids().find(|&id| crowd.share_a_gateway && world.started(id).is_some());
         loop {
             let gateway = usual.take().unwrap_or_else(|| world.roll(world.ids()));
-            match world.write(gateway, &write).await {
+            let writer = if writer < crowd.scorers { World::SCORER } else { 0 };
+            match world.write_as(writer, gateway, &write, crate::checks::TIMEOUT).await {
                 // Now and then a write that was acknowledged is sent again.
                 Ok(_) if world.chance(5) => is_in_doubt = true,
                 Ok(_) => break,

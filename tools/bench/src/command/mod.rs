@@ -165,6 +165,8 @@ enum Role {
         #[command(flatten)]
         checking: Checking,
     },
+    /// Score payments through gRPC at a fixed rate, for benchmarks/scoring/run.py.
+    Scorer(crate::scorer::Args),
     /// Send bytes to `tcp-pull`, until stopped.
     TcpSource {
         /// The address to listen on.
@@ -206,6 +208,7 @@ pub fn run(mut args: Args, shoal: PathBuf) -> Result<()> {
             let runs = if unchecked { Run::read_all(&logs)? } else { checked(&logs, &checking)? };
             report(&runs, out.as_deref())
         }
+        Some(Role::Scorer(args)) => crate::scorer::run(args),
         Some(Role::TcpSource { listen: address }) => tcp::source(&listen(&address)?),
         Some(Role::TcpPull { from, batch_bytes, duration }) => {
             let bytes_per_s = tcp::pull(&from, batch_bytes, duration.into())?;
