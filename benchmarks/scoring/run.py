@@ -23,6 +23,7 @@ import tempfile
 import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -65,7 +66,7 @@ def score_in_python(priority, given, out):
     graph = shoal.connect(ADDRESSES, priority=priority)
     warnings.simplefilter("ignore", shoal.LateWarning)
     payments, numbers = np.fromfile(given, np.int64).reshape(-1, 6).tolist(), count()
-    results = np.full((len(payments), 6), -1)
+    results, failures = np.full((len(payments), 6), -1), []
     attributes, row = np.zeros((1, 2), np.float32), np.ones((1, 64), np.float32)
 
     def score(payment):
@@ -86,11 +87,13 @@ def score_in_python(priority, given, out):
             try:
                 results[at] = score(payments[at])
             except shoal.Error as error:
-                print(error, file=sys.stderr)
+                failures.append(error)
 
     threads = THREADS * (4 if payments[0][4] else 1)
     with ThreadPoolExecutor(threads) as pool:
         list(pool.map(work, range(threads)))
+    if failures:
+        print("the last failure:", failures[-1], file=sys.stderr)
     results.tofile(out)
 
 
@@ -127,18 +130,24 @@ def cpu_seconds(pids):
     return sum(int(it[11]) + int(it[12]) for it in stats) / os.sysconf("SC_CLK_TCK")
 
 
+def bench(program, seed, logs, options):
+    options += f" --cluster={ADDRESSES} --size={SIZE} --seed={seed} --typed --timed --timeout=20s"
+    command = [program, "bench", "--check-later", f"--logs={logs}", *options.split()]
+    with logs.with_suffix(".log").open("w") as log:
+        return subprocess.Popen(command, stdout=log, stderr=log)
+
+
 def play(program, seed, case, folder, graph, pairs, servers):
     how, *words = case.split("+")
     rate, label = next((int(it) for it in words if it.isdigit()), 1000), f"{time.time():.0f}"
-    options = f"--cluster={ADDRESSES} --size={SIZE} --seed={seed} --typed --timed --check-later"
-    options += f" --phases={'throughput' if 'trainers' in words else 'writes'} --timeout=20s"
-    options += f" --warm-up={WARM_UP + 3}s --duration={SECONDS + 1}s --label={label}"
-    options += f" --logs={folder}/logs --trainers={os.environ.get('TRAINERS', '16')}"
-    clock, quiet = graph.clock, subprocess.DEVNULL
-    stream = subprocess.Popen([program, "bench", *options.split()], stdout=quiet, stderr=quiet)
-    while graph.clock <= clock:
-        assert stream.poll() is None, "the stream has ended"
-        time.sleep(0.02)
+    trainers = []
+    if "trainers" in words:
+        options = f"--trainers={os.environ.get('TRAINERS', '16')} --edges-per-second=0"
+        options += f" --phases=throughput --warm-up={WARM_UP + 3}s --duration={SECONDS}s"
+        trainers.append(bench(program, seed, folder / label, options))
+        while "throughput" not in (folder / f"{label}.log").read_text():
+            assert trainers[0].poll() is None, (folder / f"{label}.log").read_text()
+            time.sleep(0.02)
     rng = np.random.default_rng([seed, int(label)])
     payments = payments_for(graph, pairs, rng, rate, "write" in words)
     shares = 0 if how == "nobody" else -(-rate * (1 + 3 * ("write" in words)) // SHARES[how])
@@ -159,7 +168,7 @@ def play(program, seed, case, folder, graph, pairs, servers):
             os.kill(servers[-1], number if "paused" in words else 0)
             time.sleep(seconds)
     cores = (cores + [cpu_seconds(it) for it in groups]) / (SECONDS - 1)
-    assert {it.wait() for it in [*scorers, stream]} == {0}
+    assert {it.wait() for it in scorers + trainers} <= {0}
 
     line = f"{case} cores {cores[0]:.1f}+{cores[1]:.1f}"
     if shares:
@@ -167,7 +176,9 @@ def play(program, seed, case, folder, graph, pairs, servers):
         for at in range(shares):
             results[at::shares] = np.fromfile(f"{folder}/out{at}", np.int64).reshape(-1, 6)
         failed = results[:, 3] < 0
-        begun, acknowledged, sampled = results[rate * WARM_UP :, :3].T / 1e3
+        # A payment that failed counts as having taken five seconds.
+        times = np.where(failed[:, None], [0, 0, 5e3], results[:, :3] / 1e3)
+        begun, acknowledged, sampled = times[rate * WARM_UP :].T
         steps = {"all": sampled, "start": begun, "write": acknowledged - begun}
         steps["read"] = sampled - acknowledged
         for name, took in steps.items():
@@ -182,16 +193,10 @@ def play(program, seed, case, folder, graph, pairs, servers):
         line += f" wrong {found[:, 0].sum()}/{len(found)} missing {found[:, 1].sum()}"
         line += f" {found[:, 2].mean():.0f}n {found[:, 3].mean() / 1e3:.0f}kB"
     if "trainers" in words:
-        report = [
-            program,
-            "bench",
-            "report",
-            "--unchecked",
-            f"--logs={folder}/logs",
-            f"--out={folder}",
-        ]
+        options = f"--unchecked --logs={folder / label} --out={folder}"
+        report = [program, "bench", "report", *options.split()]
         subprocess.run(report, capture_output=True, check=False)
-        [phase] = json.loads((folder / f"{label}.json").read_text())["phases"]
+        [phase] = json.loads((folder / "bench.json").read_text())["phases"]
         line += f" trainers {phase['delivered_per_s']:.1f}/s"
     print(line, flush=True)
 
@@ -216,7 +221,8 @@ def main(program, seed, *cases):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         show_fsync(folder)
-        try:
+        with ExitStack() as stack:
+            stack.callback(command, f"down --dir={folder}/cluster")
             command(f"up --dir={folder}/cluster --servers={SERVERS} --port={PORT}")
             options = f"--generate=payments --nodes={NODES} --edges={20 * NODES} --seed={seed}"
             options += f" --with-types --with-times=all --row-step={DAY}"
@@ -228,18 +234,16 @@ def main(program, seed, *cases):
             batch = graph.sample(("account", accounts), {PAID: [1]}, features=False)
             payees, payers = batch[PAID].edge_index
             pairs = np.stack([batch["account"].n_id[payers], batch["merchant"].n_id[payees]])
+            options = "--phases=writes --trainers=1 --warm-up=1s --duration=15m"
+            clock, stream = graph.clock, bench(program, seed, folder / "stream", options)
+            stack.callback(stream.wait)
+            stack.callback(stream.terminate)
+            while graph.clock <= clock and stream.poll() is None:
+                time.sleep(0.1)
+            servers = [it["pid"] for it in layout["servers"]]
             for case in cases:
-                play(
-                    program,
-                    int(seed),
-                    case,
-                    folder,
-                    graph,
-                    pairs,
-                    [it["pid"] for it in layout["servers"]],
-                )
-        finally:
-            command(f"down --dir={folder}/cluster")
+                assert stream.poll() is None, (folder / "stream.log").read_text()
+                play(program, int(seed), case, folder, graph, pairs, servers)
 
 
 if __name__ == "__main__":

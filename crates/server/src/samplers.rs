@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_client::{Call, Client, Options};
@@ -17,7 +18,7 @@ use shoal_protocol::{Error, Priority};
 use shoal_types::GraphId;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::budget::Budget;
 use crate::catalog::Mirror;
@@ -30,6 +31,9 @@ const ALLOWANCES: [usize; 4] = [2 << 20, 16 << 20, 64 << 20, 256 << 20];
 /// Each priority has a thread for this much of the server's memory, within these bounds.
 const MEMORY_PER_THREAD: u64 = 128 << 20;
 const THREADS: (u64, u64) = (4, 64);
+
+/// A call waits for a thread for at most this long.
+const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Samplers {
     mirror: Mirror,
@@ -131,7 +135,9 @@ impl Samplers {
     ) -> Result<R, Error> {
         let busy = || Error::unavailable("this server has too many samples to draw: try another");
         let workers = self.workers(priority).map_err(|_| busy())?;
-        let thread = timeout_at(deadline, workers.free.acquire()).await.map_err(|_| busy())?;
+        // Under overload every call waits for as long as it may. It must then still have the time to be answered.
+        let patience = LONGEST_QUEUE.min(deadline.saturating_duration_since(Instant::now()) / 4);
+        let thread = timeout(patience, workers.free.acquire()).await.map_err(|_| busy())?;
         let (answer, answered) = oneshot::channel();
         workers.runtime.spawn_blocking(move || {
             let timeout = Some(deadline.saturating_duration_since(Instant::now()));

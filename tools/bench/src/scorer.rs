@@ -79,10 +79,11 @@ pub fn run(Args { cluster, payments, out }: Args) -> Result<()> {
             sleep_until(due).await;
             tasks.push(tokio::spawn(scorer.score(payment, due)));
         }
-        let mut results = Vec::new();
+        let (mut results, mut failure) = (Vec::new(), None);
         for task in tasks {
-            results.extend(task.await?.inspect_err(|it| eprintln!("{it}")).unwrap_or([-1; 6]));
+            results.extend(task.await?.map_err(|it| failure = Some(it)).unwrap_or([-1; 6]));
         }
+        failure.inspect(|it| eprintln!("the last failure: {it}"));
         anyhow::Ok(results)
     })?;
     Ok(std::fs::write(out, Vec::from_iter(results.into_iter().flat_map(i64::to_le_bytes)))?)
