@@ -41,6 +41,7 @@ mod channels;
 mod client;
 mod cluster;
 mod control;
+mod cores;
 mod features;
 mod feeding;
 mod focus;

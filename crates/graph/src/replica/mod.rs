@@ -19,7 +19,6 @@ mod load;
 mod merge;
 mod nodes;
 mod orders;
-mod parallel;
 mod pending;
 mod price;
 mod recalled;
@@ -39,7 +38,7 @@ mod work;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
@@ -62,6 +61,7 @@ use crate::lists::appender::Appender;
 use crate::lists::expiry::Expiry;
 use crate::nodes::frozen::Frozen;
 use crate::nodes::life::Readable;
+use crate::parallel;
 use crate::record::Record;
 use crate::retention::Retention;
 use crate::state::{ListsState, State};
@@ -83,6 +83,8 @@ pub struct Replica {
     applier: Mutex<Applier>,
     /// A thread that needs both locks takes this one before `applier`.
     saver: Mutex<Saver>,
+    /// See [`Replica::is_step_awaited`].
+    awaiting_saver: AtomicUsize,
     /// A thread that needs both locks takes this one after `applier`.
     orders: Mutex<Orders>,
     recent_saves: Mutex<Vec<(SaveMark, u64)>>,
@@ -92,6 +94,8 @@ pub struct Replica {
     archives: AtomicBool,
     /// Whether [`Replica::seal_lists`] has been called.
     seals_lists: AtomicBool,
+    /// Whether [`Replica::save_nodes_by_range`] has been called.
+    has_node_ranges: AtomicBool,
     /// See [`Replica::set_disk_short`].
     is_disk_short: AtomicBool,
     sealed: SealedMemory,
@@ -212,19 +216,23 @@ impl Replica {
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));
         let (mut lists, mut writers, sealed) = (Vec::new(), Vec::new(), SealedMemory::default());
-        for (relation, appender) in schema.relations.iter().zip(appenders) {
+        let surveyed = Vec::from_iter(schema.relations.iter().zip(&appenders));
+        let slot_bytes = 8 * u64::from(manifest.slots()) * surveyed.len() as u64;
+        let surveyed =
+            parallel::map(&surveyed, slot_bytes, |(relation, Appender { lists, .. })| {
+                let (own, of_type) = load::own_schema(&schema, relation.table);
+                let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
+                let nodes = &nodes[of_type];
+                let expiry = Expiry::new(lists, &shelves, (nodes, &times[of_type]), &own, epoch);
+                Ok::<_, StoreError>((shelves, expiry, load::backlog(lists, nodes, &own)))
+            });
+        for ((relation, appender), surveyed) in schema.relations.iter().zip(appenders).zip(surveyed)
+        {
             let (own, of_type) = load::own_schema(&schema, relation.table);
-            let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
-            let expiry = Expiry::new(
-                &appender.lists,
-                &shelves,
-                (&nodes[of_type], &times[of_type]),
-                &own,
-                epoch,
-            );
+            let (shelves, expiry, backlog) = surveyed?;
             let entries = layout.lists[relation.table].entries;
             lists.push(ListsState {
-                backlog: load::backlog(&appender.lists, &nodes[of_type], &own).into(),
+                backlog: backlog.into(),
                 schema: own,
                 shelves,
                 of_type,
@@ -278,6 +286,8 @@ impl Replica {
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
             seals_lists: false.into(),
+            has_node_ranges: false.into(),
+            awaiting_saver: 0.into(),
             is_disk_short: false.into(),
             sealed,
             recalls: Default::default(),
@@ -401,8 +411,13 @@ impl Replica {
     pub fn view(&self, epoch: Epoch) -> Result<View, ViewError> {
         let state = self.state.load_full();
         if epoch > state.applied {
-            Err(ViewError::NotYet)
-        } else if self.wanted.load().holds(epoch) && state.readable.epochs.holds(epoch) {
+            return Err(ViewError::NotYet);
+        }
+        let is_kept = || {
+            state.readable.note_read(epoch);
+            self.state.load().readable.epochs.holds(epoch)
+        };
+        if self.wanted.load().holds(epoch) && state.readable.epochs.holds(epoch) && is_kept() {
             View::new(self.recall(state, epoch)?, epoch)
         } else {
             Err(ViewError::Expired)
