@@ -43,6 +43,8 @@ def unknown(read):
 # Every way to read the live graph from its replicas.
 READS = {
     "sample": lambda graph: graph.sample([1], [1]),
+    "sample_pairs": lambda graph: graph.sample_pairs([1], [2], [1]),
+    "a missing seed": lambda graph: graph.sample([7], [1], missing="zeros"),
     "features": lambda graph: graph.features([1]),
     "features as of a time": lambda graph: graph.features([1], input_time=5),
     "no group of features": lambda graph: graph.features([1], features=[]),

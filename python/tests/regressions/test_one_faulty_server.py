@@ -35,6 +35,7 @@ def add_and_drop_features(graph, _):
 # Every call that asks a server, given a graph and one of its nodes.
 CALLS = {
     "sample": lambda graph, node: graph.sample([node], [2, 2]),
+    "sample_pairs": lambda graph, node: graph.sample_pairs([node], [node], [2], missing="zeros"),
     "features": lambda graph, node: graph.features([node]),
     "degree": lambda graph, node: graph.degree([node]),
     "owner": lambda graph, node: graph.owner([node]),
