@@ -14,7 +14,7 @@ from ._scattered import Scattered
 from ._schema import EdgeType, Group, NodeType, Relation, Schema, UnknownGroup
 from .errors import Error, InvalidArgument
 from .history import History, unstamp
-from .results import Batch, Rows, TypedBatch, batch_of
+from .results import Batch, Rows, TypedBatch, batch_of, marks
 
 T = TypeVar("T")
 
@@ -201,10 +201,10 @@ class Reader:
         )
         draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
 
-        def read(ids: list[Ids]) -> tuple[dict[str, Any], NDArray[np.bool_]]:
+        def read(ids: list[Ids]) -> tuple[dict[str, Any], list[bool]]:
             times = self._input_time(input_time, sum(map(len, ids)))
             fields = draw([(of.name, it) for (_, of, _), it in zip(named, ids, strict=True)], times)
-            return fields, fields["missing"]
+            return fields, fields.get("_missing", [])
 
         return batch_of(self._with_ids(named, missing, read, deadline), (Batch, TypedBatch))
 
@@ -255,7 +255,7 @@ class Reader:
             how["time_window"] = self._schema.default_time_window(sampled, windows)
         draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
 
-        def read(ids: list[Ids]) -> tuple[_pairs.Paired, NDArray[np.bool_]]:
+        def read(ids: list[Ids]) -> tuple[_pairs.Paired, list[bool]]:
             count = len(ids[0])
             if len(ids[1]) != count:
                 raise InvalidArgument(
@@ -265,8 +265,9 @@ class Reader:
             seeds, times = _pairs.ends_by_type(key, ids[:1], ids[1:], times)
             seeds, places = _pairs.without_repeats(seeds, how["disjoint"])
             fields = draw(list(seeds.items()), None if times is None else times.tobytes())
-            ends = zip(key[::2], (places[:count], places[count:]), strict=True)
-            absent = np.concatenate([fields["nodes"][of]["missing"][at] for of, at in ends])
+            if absent := fields.get("_missing", []):
+                later = 0 if key[0] == key[2] else len(seeds[key[0]])
+                absent = [absent[it] for it in (*places[:count], *(places[count:] + later))]
             fields |= {"padding": 0, "loss_scale": 1.0, "skipped": 0}
             return _pairs.assemble(fields, key, np.arange(count), places, times), absent
 
@@ -293,7 +294,7 @@ class Reader:
         dtype, has_zeros = _checks.dtype(dtype), _has_zeros(missing)
         source = self._source.with_dtype(dtype)
 
-        def read(ids: list[Ids]) -> tuple[Rows, NDArray[np.bool_]]:
+        def read(ids: list[Ids]) -> tuple[Rows, list[bool]]:
             nodes, count = (of.table, ids[0].tobytes()), len(ids[0])
             times = self._input_time(input_time, count)
 
@@ -303,9 +304,10 @@ class Reader:
 
             fields = self._with_groups(features, of.name, fetch, deadline)
             rows = self._rows(fields.pop("features"), count, dtype)
-            fields["missing"] = _marks(fields["missing"], count)
+            absent = fields.pop("missing")
             x: Any = rows.get("x")
-            return Rows(x=x, features=rows, history=self.history, **fields), fields["missing"]
+            fields |= {"missing": marks(absent, count), "history": self.history}
+            return Rows(x=x, features=rows, **fields), absent
 
         return self._with_ids([("ids", of, given)], missing, read, deadline)
 
@@ -395,12 +397,11 @@ class Reader:
                 return source.sample(lists, times, seed, how | own, has_zeros)
 
             fields = self._hand_over(self._with_groups(features, None, read, deadline), dtype)
-            marks = fields["missing"] = _marks(fields["missing"], sum(len(it) for _, it in seeds))
-            for part in fields["nodes"].values():
-                part["missing"] = marks[:0]
-            for of, ids in seeds:
-                part, own, marks = fields["nodes"][of], marks[: len(ids)], marks[len(ids) :]
-                part["missing"] = np.append(part["missing"], own) if len(part["missing"]) else own
+            if absent := fields.pop("missing"):
+                fields["_missing"] = absent
+                for of, ids in seeds:
+                    fields["nodes"][of].setdefault("_missing", []).extend(absent[: len(ids)])
+                    absent = absent[len(ids) :]
             return fields
 
         return draw
@@ -409,12 +410,12 @@ class Reader:
         self,
         named: list[tuple[str, NodeType, Any]],
         missing: Any,
-        read: Callable[[list[Ids]], tuple[T, NDArray[np.bool_]]],
+        read: Callable[[list[Ids]], tuple[T, list[bool]]],
         deadline: Deadline,
     ) -> T:
         """Calls `read` with the ids in some arguments, each given with its name and its type.
 
-        That returns its answer, and which of all the ids were missing.
+        That returns its answer, and whether each of all the ids was missing, if any was.
         """
         given = [it for _, _, it in named]
         if not (_has_zeros(missing) and self._names.exist):
@@ -428,7 +429,7 @@ class Reader:
         ids, are_guesses = look_up()
         while True:
             answer, absent = self._explaining(lambda: read(ids), given, deadline)  # noqa: B023
-            if absent[are_guesses].all():
+            if all(absent and absent[at] for at, is_guess in enumerate(are_guesses) if is_guess):
                 return answer
             # A node has an id that no string had a moment ago. It may be another string's.
             guessed, (ids, are_guesses) = ids, look_up()
@@ -583,11 +584,6 @@ def _has_zeros(missing: Any) -> bool:
     if not isinstance(missing, str) or missing not in ("raise", "zeros"):
         raise InvalidArgument(f"missing must be 'raise' or 'zeros', not {missing!r}")
     return missing == "zeros"
-
-
-def _marks(missing: list[bool], count: int) -> NDArray[np.bool_]:
-    """Whether each of so many seeds is missing. The list is empty if none is."""
-    return np.array(missing) if missing else np.zeros(count, bool)
 
 
 def view(buffer: _native.Buffer, dtype: Any) -> NDArray[Any]:

@@ -30,8 +30,11 @@ class BatchNodes:
     """`[n]`: with `input_time` or `disjoint=True`, the position of each node's seed."""
     num_sampled_nodes: list[int]
     """The number of seeds, then of the nodes first reached at each hop."""
-    missing: NDArray[np.bool_] | None = field(default=None, kw_only=True)
-    """For each seed, whether `missing="zeros"` has stood in for it. A loader's batch has None."""
+
+    @property
+    def missing(self) -> NDArray[np.bool_]:
+        """For each seed, whether `missing="zeros"` has stood in for it."""
+        return marks(vars(self).get("_missing"), self.num_sampled_nodes[0])
 
     def __repr__(self) -> str:
         return f"BatchNodes({self.num_sampled_nodes}, features={list(self.features)})"
@@ -112,8 +115,12 @@ class TypedBatch(Drawn):
     edges: dict[EdgeType, BatchEdges]
     """The edges of every relation. Row 0 of each `edge_index` has positions among the nodes of the
     relation's first type, and row 1 among those of its last."""
-    missing: NDArray[np.bool_] | None = field(default=None, kw_only=True)
-    """As each type's own `missing`, for all the seeds in the order in which they were given."""
+
+    @property
+    def missing(self) -> NDArray[np.bool_]:
+        """As each type's own `missing`, for all the seeds in the order in which they were given."""
+        seeds = sum(it.num_sampled_nodes[0] for it in self.nodes.values())
+        return marks(vars(self).get("_missing"), seeds)
 
     @overload
     def __getitem__(self, key: str) -> BatchNodes: ...
@@ -180,7 +187,6 @@ def batch_of(fields: dict[str, Any], kinds: tuple[type[Any], type[Any]]) -> Any:
     fields = dict(fields)
     nodes, edges = fields.pop("nodes"), fields.pop("edges")
     if "" in nodes:
-        fields.pop("missing", None)
         own = nodes[""] | edges[PLAIN_EDGES] | {"x": nodes[""]["features"].get("x")}
         return _made(kinds[0], fields | own)
     fields["nodes"] = {
@@ -188,6 +194,11 @@ def batch_of(fields: dict[str, Any], kinds: tuple[type[Any], type[Any]]) -> Any:
     }
     fields["edges"] = {key: _made(BatchEdges, it) for key, it in edges.items()}
     return _made(kinds[1], fields)
+
+
+def marks(missing: list[bool] | None, count: int) -> NDArray[np.bool_]:
+    """Whether each of so many seeds is missing. There is no list if none is."""
+    return np.array(missing) if missing else np.zeros(count, bool)
 
 
 def _made(kind: type[Any], fields: dict[str, Any]) -> Any:

@@ -3,7 +3,9 @@
 //! A small read's calls cost far more than its nodes. So only a few are under way at a time, each on a *shuttle*. Reads
 //! that find no shuttle free wait, and the first of them then *drives* the next, with the others as its *riders*. The driver
 //! samples for all of them as one batch, in which each has its own subgraphs, and [splits](super::split) that.
-//! Nobody waits for company, and a rider's thread wakes only once.
+//! A rider's thread wakes only once, and a read that finds no other under way never waits.
+//!
+//! A scorer's reads all have one shape. While a shuttle of theirs has only just left, they wait for its return too.
 //!
 //! One rider's lost partition must not fail the others. So a shared batch gets little time, and if anything goes
 //! wrong, each read goes alone. So does one that has waited long for a shuttle, or that must fail for an unknown seed.
@@ -13,7 +15,7 @@ use std::sync::Mutex;
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 
-use shoal_protocol::Error;
+use shoal_protocol::{Error, Priority};
 use shoal_scheduler::Wanted;
 use shoal_types::{Dtype, TableId, Time};
 
@@ -33,6 +35,8 @@ const SHUTTLE_NODES: usize = 8 * RIDER_NODES;
 const MOST_RIDERS: usize = 32;
 /// A shared batch gets at most this long, and this share of its driver's time.
 const LONGEST_TRIP: (Duration, u32) = (Duration::from_millis(250), 8);
+/// A shuttle has only just left for this long.
+const SPACING: Duration = Duration::from_millis(2);
 /// A shuttle that has been away for this long is not waited for.
 const OVERDUE: Duration = Duration::from_millis(20);
 
@@ -43,6 +47,8 @@ pub struct Shuttles(Mutex<State>);
 struct State {
     /// When each shuttle that is away left.
     away: Vec<Instant>,
+    /// When the last of them left, and with what shape.
+    latest: Option<(Instant, Shape)>,
     waiting: VecDeque<Rider>,
     arrivals: u64,
 }
@@ -92,27 +98,33 @@ struct Trip<'a> {
 }
 
 impl Shuttles {
-    /// Waits for a shuttle, for a read of about this many `nodes`. A driver that `dawdles` waits for riders.
+    /// Waits for a shuttle, for a read of about this many `nodes`. A driver that `dawdles` waits for riders,
+    /// which is only for tests.
     fn board(
         &self,
         (sample, shape, nodes): (&TypedSample, &Shape, usize),
         wanted: Wanted,
         deadline: &Deadline,
-        dawdles: bool,
+        (is_scorer, dawdles): (bool, bool),
     ) -> Result<Boarding<'_>, Error> {
         let drive = |left| {
             dawdles.then(|| std::thread::sleep(OVERDUE / 2));
             let mut trip = Trip { shuttles: self, left, riders: Vec::new(), wanted };
-            trip.fill(shape, nodes);
+            trip.fill(shape, nodes, is_scorer);
             Ok(Boarding::Drive(trip))
         };
         let (mut state, now) = (lock(&self.0), Instant::now());
         state.away.retain(|&left| now < left + OVERDUE);
-        if state.away.len() < if dawdles { 1 } else { CONNECTIONS_PER_SERVER } {
+        let is_free = state.away.len() < if dawdles { 1 } else { CONNECTIONS_PER_SERVER };
+        let just_left =
+            state.latest.as_ref().filter(|it| it.1 == *shape && state.away.contains(&it.0));
+        let spacing = just_left.map_or(Duration::ZERO, |it| SPACING.saturating_sub(now - it.0));
+        if is_free && spacing.is_zero() {
             state.away.push(now);
             drop(state);
             return drive(now);
         }
+        let is_first = is_free && state.waiting.is_empty();
         state.arrivals += 1;
         let ((tell, told), number, seed) = (channel(), state.arrivals, sample.seed);
         let seeds = sample.seeds.iter().map(|&(nodes, ids)| (nodes, ids.to_vec())).collect();
@@ -129,7 +141,10 @@ impl Shuttles {
         });
         drop(state);
 
-        let mut word = deadline.share(LONGEST_TRIP.1).within(OVERDUE).receive(&told);
+        let mut word = deadline
+            .share(LONGEST_TRIP.1)
+            .within(if is_first { spacing } else { OVERDUE })
+            .receive(&told);
         if !matches!(word, Ok(Some(_))) {
             let (mut state, now) = (lock(&self.0), Instant::now());
             if let Some(at) = state.waiting.iter().position(|it| it.number == number) {
@@ -157,8 +172,9 @@ fn for_trip<'a>(deadline: &Deadline<'a>) -> Deadline<'a> {
 
 impl Trip<'_> {
     /// Takes on the waiting reads that can go with the driver's, which has this `shape` and this many `nodes`.
-    fn fill(&mut self, shape: &Shape, mut nodes: usize) {
-        let waiting = &mut lock(&self.shuttles.0).waiting;
+    fn fill(&mut self, shape: &Shape, mut nodes: usize, is_scorer: bool) {
+        let State { waiting, latest, .. } = &mut *lock(&self.shuttles.0);
+        *latest = is_scorer.then(|| (self.left, shape.clone()));
         for rider in std::mem::take(waiting) {
             let has_room = nodes + rider.nodes <= SHUTTLE_NODES && self.riders.len() < MOST_RIDERS;
             match both(self.wanted, rider.wanted).filter(|_| has_room && rider.shape == *shape) {
@@ -219,9 +235,10 @@ impl Reader<'_> {
         };
         let (process, own) = (self.process.clone(), [(sample.seed_count(), *seed)]);
         let read = (sample, &shape, plan.most_nodes(own[0].0, u32::MAX));
-        let dawdles = self.cluster.options.always_teamwork;
+        let options = &self.cluster.options;
+        let manner = (options.priority == Priority::High, options.always_teamwork);
         // A read that is alone keeps its shuttle until it ends.
-        let (shared, _trip) = match process.shuttles.board(read, wanted, &self.deadline, dawdles)? {
+        let (shared, _trip) = match process.shuttles.board(read, wanted, &self.deadline, manner)? {
             Boarding::Done(batch) => (Some(*batch), None),
             Boarding::Drive(trip) if trip.riders.is_empty() => (None, Some(trip)),
             Boarding::Drive(trip) => (self.drive(trip, (sample, &shape), plan)?, None),

@@ -222,6 +222,8 @@ impl Drop for UnderWay<'_> {
 
 type Caller<Q> = oneshot::Sender<Result<<Q as Question>::Answer, Problem>>;
 type Answered<A> = oneshot::Receiver<Result<A, Problem>>;
+/// The further callers of a call, each with how many items of the answer are its own.
+type Others<Q> = Vec<(Caller<Q>, usize)>;
 type Queue<Q> = Vec<(Q, Caller<Q>)>;
 
 /// The rounds of one kind of question.
@@ -412,7 +414,7 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
         to: ServerId,
         way: Way<Q>,
         mut first: Caller<Q>,
-        mut others: Vec<(Caller<Q>, usize)>,
+        mut others: Others<Q>,
     ) {
         let abandoned = async {
             first.closed().await;
@@ -450,11 +452,8 @@ async fn answer_of<A>(server: ServerId, answer: Answered<A>) -> Result<A, Proble
     answer.await.unwrap_or_else(|_| Err(Problem { server, why: "its caller is stopping".into() }))
 }
 
-/// Merges the questions that are still waited for into calls. Each comes with its first caller, and with the others
-/// and how many items of the answer are theirs.
-fn joined<Q: Shared>(
-    questions: Queue<Q>,
-) -> impl Iterator<Item = (Q, Caller<Q>, Vec<(Caller<Q>, usize)>)> {
+/// Merges the questions that are still waited for into calls. Each comes with its callers.
+fn joined<Q: Shared>(questions: Queue<Q>) -> impl Iterator<Item = (Q, Caller<Q>, Others<Q>)> {
     let mut questions = questions.into_iter().filter(|(_, caller)| !caller.is_closed());
     std::iter::from_fn(move || {
         let (mut joint, first) = questions.next()?;
