@@ -174,6 +174,7 @@ impl Cluster {
             usual_rows: Vec::new(),
             urgency: Urgency { priority: Some(self.options.priority), ..Urgency::default() },
             knows_rule_changes: true,
+            outlook: None,
         }
     }
 
