@@ -2,7 +2,8 @@
 
 use shoal_protocol::Error;
 use shoal_protocol::frames::{Malformed, take_array};
-use shoal_protocol::reads::Work;
+use shoal_protocol::reads::{MOST_REMOVALS, Work};
+use shoal_protocol::version::Level;
 use shoal_scheduler::Wanted;
 use shoal_types::{Epoch, Handle, PartitionId, TableId, Time};
 
@@ -46,20 +47,49 @@ impl Reader<'_> {
         epoch: Epoch,
         partition: PartitionId,
         nodes: &[Handle],
-        from: u64,
-        limit: u32,
+        (from, limit): (u64, u32),
+        with_removed: bool,
     ) -> Result<Entries, Error> {
         let relation = self.focus.relation()?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             steps.session.look_at(relation)?;
             let as_of = steps.session.schema.relation().is_untimed.then_some(Time::MAX);
+            let knows_removals = steps.session.has_level(Level::REMOVALS);
             entries(
                 &mut steps.session,
                 partition,
                 (nodes, as_of),
-                Work::Lists { from, limit },
+                Work::Lists { from, limit, with_removed, knows_removals },
                 limit,
             )
+        })
+    }
+
+    /// The answer to [`Work::Removals`], after the first `from`.
+    pub fn removals(
+        self,
+        epoch: Epoch,
+        partition: PartitionId,
+        from: u64,
+    ) -> Result<(bool, Vec<[i64; 6]>), Error> {
+        let relation = self.focus.relation()?;
+        self.read(&[], Wanted::Exactly(epoch), |steps| {
+            steps.session.look_at(relation)?;
+            let (work, mut answer) =
+                (Work::Removals { from, limit: MOST_REMOVALS as u32 }, Default::default());
+            steps.session.ask_one(
+                partition,
+                &[Handle::imported(0)],
+                work,
+                &mut |Chunk { body, .. }| {
+                    let (&has_past, rest) = body.split_first().ok_or(Malformed("no answer"))?;
+                    let numbers =
+                        Vec::from_iter(rest.as_chunks().0.iter().copied().map(i64::from_le_bytes));
+                    answer = (has_past != 0, numbers.as_chunks().0.to_vec());
+                    Ok(())
+                },
+            )?;
+            Ok(answer)
         })
     }
 
