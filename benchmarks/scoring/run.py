@@ -72,14 +72,15 @@ def score_in_python(priority, given, out):
     def score(payment):
         due, payer, payee, when, is_written, is_new = payment
         time.sleep(max(0, due / 1e6 - time.time()))
-        begun = time.time()
+        begun, is_late = time.time(), False
         if is_written:
             nodes = {"account": {"ids": [payer], "x": row, "row_time": [when]}} if is_new else None
             edge = {"src": [payer], "dst": [payee], "time": [when], "edge_attr": attributes}
-            graph.write(nodes=nodes, edges={PAYS: edge})
+            is_late = graph.write(nodes=nodes, edges={PAYS: edge}).late
         acknowledged = time.time()
         batch = sample(graph, payment)
-        times = (int(it * 1e6) - due for it in (begun, acknowledged, time.time()))
+        times = [int(it * 1e6) - due for it in (begun, acknowledged, time.time())]
+        assert is_late or not batch.missing.any(), "a payer that came in time is missing"
         return *times, batch.epoch, digest(batch), batch.stats["calls"]
 
     def work(_):
