@@ -74,7 +74,7 @@ inside the servers on M, with a random variant for each stretch of rows. The gai
 
 It had fallen to 0.79 of `aad1a64`. Profiles of both on Zen 3, in turn, show where. These are ms a batch, from one profile of ours and three of the first version.
 
-| | `aad1a64` | `3b55d87f` |
+| | `aad1a64` | `787763bb` |
 | --- | --- | --- |
 | the servers' own code | 59 to 68 | 61 to 66 |
 | the kernel's copy as a server sends | 5.1 to 7.2 | **11.2** |

@@ -221,3 +221,16 @@ pub(super) fn take_reached(all: &mut Vec<Pointer>, clock: Time) -> Vec<Pointer> 
     reached.truncate(count);
     reached
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_level_knows_its_least_slot() {
+        let mut pointers = [u32::MAX, 70_001, 9_000_000]
+            .map(|slot| Pointer { key: key_of(slot), ..Pointer::default() });
+        pointers.sort_unstable();
+        assert_eq!(Level::new(pointers.into()).unwrap().least_slot, 70_001);
+    }
+}

@@ -35,6 +35,13 @@ impl Bitmap {
         Ok(Self { ranks: ranks(&words), words, checksum: file.checksum })
     }
 
+    #[cfg(test)]
+    pub fn of(members: &[u32]) -> Self {
+        let mut words = vec![0; members.iter().max().map_or(0, |last| last / 64 + 1) as usize];
+        members.iter().for_each(|it| words[*it as usize / 64] |= 1 << (it % 64));
+        Self { ranks: ranks(&words), words, checksum: 0 }
+    }
+
     pub fn bytes(&self) -> u64 {
         Self::memory_for(8 * self.words.len() as u64)
     }

@@ -235,3 +235,30 @@ impl SpanWriter {
         self.ends.finish(files)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mix;
+
+    #[test]
+    fn the_shortcuts_lead_to_the_versions_of_nodes_with_few_or_many() {
+        let slots = Vec::from_iter((0..3000).filter(|&it| mix(it.into()).is_multiple_of(3)));
+        let count = |slot: u32| 1 + mix(slot.into()) as u32 % if slot < 300 { 400 } else { 9 };
+        let mut firsts = vec![0];
+        slots.iter().for_each(|&it| firsts.push(firsts[firsts.len() - 1] + count(it)));
+        // A node's versions end one apart, and its last at the time 0.
+        let before = slots.iter().flat_map(|&it| (0..count(it) as u16).rev());
+        let ends = before.flat_map(u16::to_le_bytes).chain([0; PADDING]).collect();
+        let (all, bitmap) = (Bitmap::of(&slots), Bitmap::of(&firsts));
+        let shortcuts = Shortcuts::new(&all, &bitmap);
+        let span = Span { end: 0, firsts: bitmap, shortcuts, ends, ends_checksum: 0, width: 2 };
+        for (&slot, own) in slots.iter().zip(firsts.windows(2)) {
+            assert_eq!(span.versions(span.rank(&all, slot)), own[0]..own[1]);
+            for later in 0..count(slot) + 2 {
+                let found = span.after(own[0]..own[1], -Time::from(later));
+                assert_eq!(found, own[1] - later.min(count(slot))..own[1]);
+            }
+        }
+    }
+}
