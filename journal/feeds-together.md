@@ -5,7 +5,7 @@
 **The decision.** A read looks at what waits for the clock only for the nodes that can see any of it. And the small writes of feeds set out together, so that they share an epoch.
 
 **The result.** The first took the ratio to about 0.72. With the second, the servers' runtimes take 1.37 cores with feeds, where they took 1.93, and 1.26 without feeds (one run each of a small U8 on six crowded cores).
-The median write took 95 ms there, against 65 before and 72 without feeds.
+The median write took 95 ms there, against 65 before and 72 without feeds. **The ratio has not been measured since.** By those cores it would be between 0.85 and 0.9.
 
 ## Reads
 

@@ -83,7 +83,8 @@ It had fallen to 0.79 of `aad1a64`. Profiles of both on Zen 3, in turn, show whe
 | writes | 14 to 18 | 12 to 14 |
 
 The same bytes are copied, so they must be colder. The first version gave each connection a send buffer of 256 KiB. Now a call's [share of the link](slowest-trainer.md) sets it, up to 1 MiB, and the bytes in flight no longer fit in the processor's cache.
-Over the loopback there is no link to share, so the buffer is now at most 256 KiB there. This changes nothing between machines.
+Over the loopback there is no link to share, so the buffer is now at most 256 KiB there. This changes nothing between machines, and **its gain has not been measured.**
+The niceness of read threads, below, may be a second cause: the first version's readers gave way to the trainers that emptied their sockets.
 
 ## What stands in the way
 
