@@ -4,7 +4,7 @@
 every batch was late, and its work was thrown away.
 
 **The decision.** A large batch takes a *turn* from any server before its first round, and holds it to its end. A server learns how many turns to give from the batches' verdicts, as TCP learns its window.
-A process takes turns only while it knows nothing of the load, or has met a slow batch or a queue. A loader's timeout does not run while its queue moves. Priorities belong in that queue, which is now in order of arrival.
+A process takes turns only while it knows nothing of the load, or has met a slow batch or a queue. A loader's timeout does not run while its queue moves. The queue is in order of arrival, with a start for [higher priorities](scoring.md).
 
 **The result** is a miss at 40 times the capacity. Eight servers shared one core, with a debug build and a machine that was busy otherwise. Each trainer was a process with a loader of two batches. These are single runs.
 
