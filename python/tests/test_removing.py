@@ -183,6 +183,17 @@ def test_a_merged_edge_without_a_time_comes_back_and_keeps_its_past(address, tmp
         assert it.degree(("merchant", [1]), OWNS).tolist() == [1]
 
 
+def test_a_late_write_replaces_an_edge_without_a_time(address):
+    """The new edge was given no time, so the payment's does not put it before the removal."""
+    edge = {"src": [1], "dst": [1]}
+    graph = shoal.import_graph(
+        address, edges={PAYS: edge | {"time": [100]}, OWNS: edge}, time="time"
+    )
+    new = {PAYS: edge | {"time": 95}, OWNS: edge}
+    graph.write(edges=new, remove={OWNS: edge | {"known_at": 98}})
+    assert graph.degree(("merchant", [1]), OWNS).tolist() == [1]
+
+
 def test_a_bad_removal_is_refused_and_changes_nothing(address):
     graph = shoal.import_graph(address, None, {"src": [1], "dst": [2]})
     edge = {"src": [1], "dst": [2]}

@@ -53,7 +53,14 @@ impl Part {
         self.rows.iter_mut().filter(|_| !self.may_wait).for_each(|(_, rows)| rows.traits.clear());
         for (table, lists) in self.lists.iter_mut() {
             if !lists.removals.is_empty() {
-                lists.unraised = [&lists.dates, lists.edges.known()].concat();
+                let given = lists.given_dates.iter().chain(repeat(&Time::MIN));
+                let dated = lists.dates.iter().zip(given);
+                let all = dated.chain(lists.edges.known().iter().map(|it| (it, it)));
+                let unraised = |(&time, &given): (&Time, _)| match given {
+                    Time::MIN => time.max(clock),
+                    _ => time,
+                };
+                lists.unraised = all.map(unraised).collect();
             }
             lists.dates.iter_mut().for_each(delay);
             lists.removals.iter_mut().map(|it| &mut it.known_at).for_each(delay);

@@ -165,6 +165,7 @@ pub struct ListsPart {
     /// They take effect before `entries`.
     pub removals: Vec<Removal>,
     /// Beside those, [`Part::stamp`] keeps here when each of `entries` became known before it raised that to the clock.
+    /// One that the writer gave no time is not earlier than the clock here either.
     pub unraised: Vec<Time>,
 }
 columns! { ListsPart { 1: entries, 3: dates, 60: given_dates, 270: neighbor_ids, 271: unraised; 2: edges, 1270: removals } }
