@@ -183,6 +183,7 @@ def test_a_merged_edge_without_a_time_comes_back_and_keeps_its_past(address, tmp
         assert it.degree(("merchant", [1]), OWNS).tolist() == [1]
 
 
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
 def test_a_late_write_replaces_an_edge_without_a_time(address):
     """The new edge was given no time, so the payment's does not put it before the removal."""
     edge = {"src": [1], "dst": [1]}
