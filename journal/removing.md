@@ -68,3 +68,8 @@ Writing the model also showed two holes in the first draft. A row without a time
 - A hub's array of holes is copied, and its tree is made again, in each epoch that removes from it.
 - With a window, nobody knows how many entries came before. So a list with holes pays one more search by time.
 - `shoal ingest` cannot remove.
+
+## Known limit
+
+The gateway does not know how many edges a removal without `e_id` will take, so no replica reserves memory for them. With millions of edges between two nodes, a server can pass its limit while it applies the write.
+The cure is to count the matches before the commit, or to store a run of holes as one.
