@@ -71,5 +71,5 @@ Writing the model also showed two holes in the first draft. A row without a time
 
 ## Known limit
 
-The gateway does not know how many edges a removal without `e_id` will take, so no replica reserves memory for them. With millions of edges between two nodes, a server can pass its limit while it applies the write.
+The gateway does not know how many edges a removal without `e_id` will take, so no replica reserves memory for them. If one write takes millions, a server can pass its limit while it applies the write.
 The cure is to count the matches before the commit, or to store a run of holes as one.
