@@ -160,7 +160,10 @@ impl Model {
         let mut entry = self.entry(time, clock, &mut lists.edges);
         lists.entries.push((node, entry.neighbor));
         lists.neighbor_ids.extend(self.has_clock().then_some(NodeId(entry.neighbor.0 as i64)));
-        lists.dates.extend((self.has_clock() && !self.is_timed()).then_some(time));
+        let (is_dated, is_given) = (self.has_clock() && !self.is_timed(), time % 3 != 0);
+        lists.dates.extend(is_dated.then_some(time));
+        lists.given_dates.extend(is_dated.then_some(if is_given { time } else { Time::MIN }));
+        let time = if is_dated && !is_given { entry.known_at } else { time };
         let earlier = self.removals.iter().filter(|it| entry.known_at < it.known_at);
         let own = lists.removals.iter().filter(|it| it.given > Some(time));
         let taking = earlier.chain(own).filter(|it| entry.is_meant(node.0, it));
