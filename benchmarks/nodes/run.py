@@ -197,6 +197,9 @@ def main() -> None:
             load(server, options)
         else:
             server.report_start()
+            # A server that has been short of memory would go on compacting all that it has.
+            server.kill()
+            server = Server(options)
             read(server, options)
             write(server, options)
     finally:

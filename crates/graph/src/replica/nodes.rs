@@ -24,15 +24,17 @@ impl Replica {
         self.has_node_ranges.store(true, Relaxed);
     }
 
-    /// Puts a save of the oldest ranges in place of one of all nodes, if that is allowed and they are many.
+    /// About how many steps of [`Work::NodeRanges`] save all nodes, if that is allowed and they are many.
+    pub(super) fn node_steps(&self) -> Option<u64> {
+        let manifest = self.has_node_ranges.load(Relaxed).then(|| self.manifest.load())?;
+        let Manifest { layout, schema, .. } = &**manifest;
+        let bytes = ranges::all(layout, schema).into_iter().map(|it| it.bytes(layout, schema));
+        Some(bytes.sum::<u64>().div_ceil(manifest.node_step_bytes())).filter(|&steps| steps > 2)
+    }
+
+    /// Puts such a step in place of a save of all nodes.
     pub(super) fn by_range(&self, work: Work) -> Work {
-        let is_large = || {
-            let Manifest { layout, schema, .. } = &**self.manifest.load();
-            let bytes = ranges::all(layout, schema).into_iter().map(|it| it.bytes(layout, schema));
-            bytes.sum::<u64>() > 2 * self.manifest.load().node_step_bytes()
-        };
-        let is_by_range = work == Work::Nodes && self.has_node_ranges.load(Relaxed) && is_large();
-        if is_by_range { Work::NodeRanges } else { work }
+        if work == Work::Nodes && self.node_steps().is_some() { Work::NodeRanges } else { work }
     }
 
     /// Carries out [`Work::Nodes`] or [`Work::NodeRanges`].

@@ -31,6 +31,9 @@ enum Stage {
         slot: u32,
     },
     Nodes,
+    NodeRanges {
+        left: u64,
+    },
     /// Dropping idle nodes leaves more rows to be removed.
     DroppedNodes,
     Done,
@@ -70,10 +73,17 @@ impl Round {
                         (Some(work), Stage::Stripes { at, slot: next })
                     }
                 },
-                Stage::Nodes if replica.schema.drops_idle() => {
-                    (Some(Work::Nodes), Stage::DroppedNodes)
+                Stage::Nodes => match replica.node_steps() {
+                    Some(left) => (None, Stage::NodeRanges { left }),
+                    None => (Some(Work::Nodes), Stage::NodeRanges { left: 0 }),
+                },
+                Stage::NodeRanges { left: 0 } if replica.schema.drops_idle() => {
+                    (None, Stage::DroppedNodes)
                 }
-                Stage::Nodes => (Some(Work::Nodes), Stage::Done),
+                Stage::NodeRanges { left: 0 } => (None, Stage::Done),
+                Stage::NodeRanges { left } => {
+                    (Some(Work::NodeRanges), Stage::NodeRanges { left: left - 1 })
+                }
                 Stage::Done => return None,
             };
             if work.is_some() {
