@@ -40,6 +40,7 @@ No run has had a partition so large that a batch touches only a small part of it
 Nodes above the low handles are hot if a batch has them several times. The client now adds up what that count saved and what it cost, by fixed prices from a profile, and after a loss tries it in only one batch of 16.
 Shuffled U8 then has 221 MB, where the old code had 225 and the smaller requests alone should have left about 212. At home it is on the edge for accounts: 131,000 rows were asked about to save 63,000.
 In the run with fewer low handles, where it paid more clearly, a batch had 107 MB in place of 120.
+But counting always took 256 ms of the trainer's CPU against about 180, once each on a busy machine. So a question is now priced at 300 ns and not 150.
 The prices are those of CPU. A cluster whose links are the limit would rather count always, and nothing tells the client so yet.
 
 ## Wrong guesses
