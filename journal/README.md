@@ -57,6 +57,8 @@ in the history, at the commit that its entry names.
 | [announced-slices](announced-slices.md) | Loaders say what they will read next, and memory goes to what is read: followed rows, and excerpts of lists. |
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
 | [disk-reads](disk-reads.md) | Draws go in the order of the disk, to one replica, and are hedged late. |
+| [many-nodes](many-nodes.md) | The tables of nodes stay in memory but are packed, load side by side, and are saved by range. |
+| [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
 | [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |

@@ -20,6 +20,8 @@ Profiles of an aged and a young cluster, side by side, had 17,078 and 14,907 sam
 
 ## On H
 
+*[compaction-share.md](compaction-share.md) has the later runs.*
+
 `make soak SOAK=--history` has been tried only in two scaled forms, and **both failed**. No batch of the first was wrong, and the second was stopped unchecked.
 
 | | memory of a server | what happened |

@@ -42,6 +42,6 @@ Then 22 ran one at a time, all with the release build of 239b0ff6, on three shar
 
 Each failure is the checker's wait of 60 s for a status without problems, which ended on "the memory of server 0 is full". Only in run 19 was a replica also still being built.
 So it is a time limit, but probably not slowness alone. A server samples its room once a minute (`monitoring/measuring.rs`), and one sample without room shows that warning until the next. That is as long as the checker waits.
-These servers have 256 MiB. In run 3, whose logs were read, the replicas moved steadily, and the last move ended a few seconds after the first such sample was due. Why a server had no room at that moment was not found out, nor whether idle cores avoid it.
+These servers have 256 MiB. In run 3, whose logs were read, the replicas moved steadily, and the last move ended a few seconds after the first such sample was due. [The warning counted memory that was not the graph's](../compaction-share.md#the-memory-of-server-0-is-full).
 
 **Test.** None but that command.
