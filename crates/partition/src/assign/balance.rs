@@ -126,6 +126,11 @@ impl Balance {
         self.lightest
     }
 
+    /// The nodes of the fullest partition, over the mean.
+    pub fn most_nodes(&self) -> f64 {
+        self.loads.iter().map(|it| it[0]).fold(0.0, f64::max)
+    }
+
     fn find_lightest(&mut self) {
         self.lightest = std::array::from_fn(|kind| {
             let order =

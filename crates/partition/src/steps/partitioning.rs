@@ -30,9 +30,13 @@ const MAX_REFINING_PASSES: u32 = 24;
 /// of the passes, and cuts a further 0.1% of the edges.
 const REFINED: [f64; 2] = [1e-4, 5e-4];
 const LARGE: u64 = 1 << 22;
-/// Shards only estimate each other's moves, and so keep finding small gains around a partition that cannot be balanced.
-/// In a large graph, refinement also stops once a gain that is below this has ceased to fall.
-const NOISE: f64 = 2.5e-3;
+/// Shards only estimate each other's moves, and so keep claiming gains wherever the balance is tight. With hundreds of
+/// partitions those stay near 0.4%. In a large graph, refinement also stops once a gain that is below this has ceased to fall.
+const NOISE: f64 = 0.01;
+/// In a graph with more edge endpoints than this, a pass takes half a minute of all machines. So it gets only so many, or
+/// twice as many while a partition has over 5% too many nodes. That cuts up to a further 1.5% of the edges.
+const HUGE: u64 = 1 << 31;
+const HUGE_PASSES: u32 = 4;
 
 pub(crate) fn find_homes(runner: &mut Runner<'_>, weights: Weights, need: Need) -> Result<Homes> {
     let job = runner.job;
@@ -103,7 +107,7 @@ fn refine(
     need: Need,
 ) -> Result<Homes> {
     let (mut decided, mut last_gain) = (Vec::<Move>::new(), f64::INFINITY);
-    for _ in 0..MAX_REFINING_PASSES {
+    for passes in 1..=MAX_REFINING_PASSES {
         let mut gain = 0.0;
         pass += 1;
         for shards in rounds(runner.job) {
@@ -114,13 +118,53 @@ fn refine(
                 refine::decide((&weights, &mut balance), (shards.start, &refined), &mut decided);
         }
         runner.spent.push(Set::Labels(pass - 1));
-        let (gain, is_large) =
-            (gain / (weights.neighbors + weights.nodes) as f64, weights.neighbors > LARGE);
-        let is_level = is_large && gain <= NOISE && gain > 0.95 * last_gain;
-        if is_level || gain <= REFINED[usize::from(is_large)] {
+        let gain = gain / (weights.neighbors + weights.nodes) as f64;
+        if is_refined(weights.neighbors, passes, [last_gain, gain], balance.most_nodes()) {
             break;
         }
         last_gain = gain;
     }
     Ok(Homes::Found { pass, moves: decided })
+}
+
+/// Whether so many `passes` are enough, given the gains of the last two and the fullest partition's nodes over the mean.
+fn is_refined(neighbors: u64, passes: u32, [last_gain, gain]: [f64; 2], most_nodes: f64) -> bool {
+    let is_large = neighbors > LARGE;
+    let is_level = is_large && gain <= NOISE && gain > 0.95 * last_gain;
+    let is_over =
+        neighbors > HUGE && passes >= HUGE_PASSES * if most_nodes <= 1.05 { 1 } else { 2 };
+    is_level || is_over || gain <= REFINED[usize::from(is_large)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Those of 27 million payments in 255 partitions.
+    const GAINS: [f64; 11] = [
+        f64::INFINITY,
+        37658.0,
+        0.023,
+        0.00881,
+        0.00642,
+        0.00528,
+        0.0047,
+        0.0043,
+        0.00404,
+        0.00404,
+        0.00395,
+    ];
+
+    #[test]
+    fn refinement_ends_although_the_shards_keep_claiming_gains() {
+        let passes = |neighbors, most_nodes| {
+            let mut gains = (1..).zip(GAINS.windows(2));
+            gains
+                .find(|&(at, it)| is_refined(neighbors, at, [it[0], it[1]], most_nodes))
+                .map(|it| it.0)
+        };
+        assert_eq!(passes(54_000_000, 1.03), Some(9));
+        assert_eq!(passes(80_000_000_000, 1.03), Some(4));
+        assert_eq!(passes(80_000_000_000, 1.2), Some(8));
+    }
 }
