@@ -193,6 +193,7 @@ impl StoreThenCommit {
             has_undated_removals: false,
             urgent: false,
             express: false,
+            has_own_room: false,
             bookmark: None,
             times: None,
         };
