@@ -122,6 +122,7 @@ in the history, at the commit that its entry names.
 | [types](types.md) | Many types in one partition, one call for a hop along all relations, and edges without times in a graph that has them. |
 | [feature-groups](feature-groups.md) | Groups that are added to a live graph, cost nothing until written, and can be given their past. |
 | [staged-import](staged-import.md) | An import is stages of tasks on shards of the nodes, so that the servers' machines can share it. |
+| [import-at-full-size](import-at-full-size.md) | String ids are spread over the shards too, and where the time of importing 40 billion edges goes. |
 | [typed-import](typed-import.md) | Types and groups on the way in and out: one partitioning, a table for each group, and one form of batch in Python. |
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |

@@ -107,6 +107,8 @@ the places, and a worker has only its server's settings. A place that is not all
 
 ## Left undone
 
+[A later entry](import-at-full-size.md) takes up the first and the third of these.
+
 - String ids, and the nodes of a graph without a table of them, are still collected whole by every process as it opens the input.
 - A plain list's record is held whole while it is written.
 - A worker fetches and then computes, and a lost disk makes the import start over.

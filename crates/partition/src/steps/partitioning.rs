@@ -34,7 +34,7 @@ const LARGE: u64 = 1 << 22;
 /// partitions those stay near 0.4%. In a large graph, refinement also stops once a gain that is below this has ceased to fall.
 const NOISE: f64 = 0.01;
 /// In a graph with more edge endpoints than this, a pass takes half a minute of all machines. So it gets only so many, or
-/// twice as many while a partition has over 5% too many nodes. That cuts up to a further 1.5% of the edges.
+/// twice as many while a partition has over 5% too many nodes. See journal/import-at-full-size.md.
 const HUGE: u64 = 1 << 31;
 const HUGE_PASSES: u32 = 4;
 
