@@ -5,7 +5,20 @@
 **The decision.** Leave the order to the kernel. Each priority has its own pool of threads in a server, and a connection moves there after its first call, so a call is never handed from thread to thread.
 Urgent threads, in the server and in the scorer, ask for a time slice of 300 µs and a nice value of -10. Small reads share their calls, and so do small writes.
 
-[benchmarks/scoring](../benchmarks/scoring) has the results.
+**The result** is open: [the targets were not measured](../benchmarks/scoring) on a quiet machine.
+
+## Where a payment's time goes
+
+On S, with four cores of a crowded machine, in Python. These are single runs, as p50/p99 in ms. The limit is 20 ms at p99 for all steps together.
+
+| | until a thread begins it | the write | the sample |
+| --- | --- | --- | --- |
+| 200 samples a second | 0.2/5.6 | | 5.1/14.7 |
+| 100 writes a second, each with its sample | 0.4/7.8 | 18/41 | 9.8/27 |
+| the same again | 0.5/10.6 | 28/105 | 13/41 |
+
+So the write comes first, and its fsyncs of 0.4 ms do not explain it. We did not trace its steps. A sample takes twice as long after a write, probably since its replicas must first apply the epoch.
+At these rates a sample makes 6 or 7 calls. Through gRPC the servers spent about 2.6 ms of CPU on each, with the stream's share, and no function stood out. The target allows 1.6 ms for everything, so it depends on full shuttles.
 
 ## Whose threads move
 
