@@ -57,6 +57,8 @@ in the history, at the commit that its entry names.
 | [announced-slices](announced-slices.md) | Loaders say what they will read next, and memory goes to what is read: followed rows, and excerpts of lists. |
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
 | [disk-reads](disk-reads.md) | Draws go in the order of the disk, to one replica, and are hedged late. |
+| [many-nodes](many-nodes.md) | The tables of nodes stay in memory but are packed, load side by side, and are saved by range. |
+| [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
 | [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
@@ -80,6 +82,7 @@ in the history, at the commit that its entry names.
 | [gpu-cache](gpu-cache.md) | A GPU keeps hot rows, and assembles each batch itself. |
 | [convoys](convoys.md) | On wide clusters a process's batches share their calls, and a lone batch takes its rows on several threads. |
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
+| [scoring](scoring.md) | Each priority has its own threads, and small reads and writes share their calls. |
 | [separate-machines](separate-machines.md) | What 248 machines gave, before and after their voters were relieved. |
 | [tellers](tellers.md) | In a large cluster, one roll call of the voters confirms many batches. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
@@ -121,6 +124,7 @@ in the history, at the commit that its entry names.
 | [types](types.md) | Many types in one partition, one call for a hop along all relations, and edges without times in a graph that has them. |
 | [feature-groups](feature-groups.md) | Groups that are added to a live graph, cost nothing until written, and can be given their past. |
 | [staged-import](staged-import.md) | An import is stages of tasks on shards of the nodes, so that the servers' machines can share it. |
+| [import-at-full-size](import-at-full-size.md) | String ids are spread over the shards too, and where the time of importing 40 billion edges goes. |
 | [typed-import](typed-import.md) | Types and groups on the way in and out: one partitioning, a table for each group, and one form of batch in Python. |
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |
