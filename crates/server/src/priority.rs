@@ -26,7 +26,8 @@ static ARE_WRITES_AHEAD: AtomicBool = AtomicBool::new(false);
 /// If writes are ahead of other programs, reads need not step back for them. They then stay level with those
 /// programs, which would otherwise starve them on a busy machine.
 pub(crate) fn lower(by: i32) {
-    let by = if ARE_WRITES_AHEAD.load(Relaxed) { by - READS } else { by };
+    // Nothing but writes may go ahead of other programs.
+    let by = if ARE_WRITES_AHEAD.load(Relaxed) { (by - READS).max(0) } else { by };
     // On Linux, the process's id names its first thread, and no id the calling one. If this fails, the thread just
     // keeps its priority.
     getpriority_process(Some(getpid()))

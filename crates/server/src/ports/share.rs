@@ -1,8 +1,8 @@
 //! Gives compaction its share of a core, however many threads compete for it.
 //!
 //! Compaction runs behind the reads, which on busy cores could leave it a tenth of one. So it keeps account of how much
-//! longer it has waited for a core than it has had one. While that *debt* is large it runs ahead of the reads, though
-//! still behind the writes. Compaction that has work to do thus gets half of a core or more.
+//! longer it has waited for a core than it has had one. While that *debt* is large it has the priority that
+//! the server was started with, which is no lower than that of the reads. It aims at half of a core.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
