@@ -4,7 +4,8 @@
 
 **The decisions.**
 
-- **Compaction gets half of a core** (`server/src/ports/share.rs`). It adds up how much longer it has waited for a core than it has run, by the kernel's own counts, and runs ahead of the reads until that debt is paid. On idle cores nothing changes.
+- **Compaction gets half of a core** (`server/src/ports/share.rs`). It adds up how much longer it has waited for a core than it has run, by the kernel's own counts, and stops giving way to reads until that debt is paid. On idle cores nothing changes.
+  At first it then went ahead of other programs too, where writes may, which `test_a_merge_that_writes_wait_for_does_not_give_way_to_other_programs` caught. It is now level with the reads there, so among many of those it can get less than half.
   A thread without privileges cannot raise its priority again, so the debt belongs to the process, and the next job starts ahead.
 - **Writers slow down first** (`budget/brake.rs`). Once memory is short and a backlog holds much of it, writes may take what is left only at a rate that would make it last four seconds.
 - **A slow read no longer makes a replica differ from its peers.** See below.
