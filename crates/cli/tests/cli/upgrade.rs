@@ -138,7 +138,6 @@ fn a_level_is_used_once_every_server_has_it_and_then_keeps_other_programs_out() 
         restart_with(&mut service, 0, old);
         eventually(saying, || service.cluster.servers()[0].log_tail().contains(saying));
         service.cluster.kill(0);
-        service.cluster.terminate(0);
         service.machines[0].wipe().unwrap();
     }
     restart_with(&mut service, 0, new);
