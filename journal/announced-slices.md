@@ -35,7 +35,7 @@ The changes were not run apart. What a server asks for shows their parts, for th
 | option | why not |
 | --- | --- |
 | A call of its own for announcing | *Reasoned about.* The client would have to know who keeps each partition, and do that again after every fault. An outlook takes about 45 bytes a cursor, on calls of tens of KB. |
-| Loading every row of an announced slice | *Reasoned about.* It is simpler, and starts faster. But a node that is created later has a row at every earlier time, and 18 billion nodes would be loaded for the 3 billion that are read. |
+| Loading every row of an announced slice | *Reasoned about.* It is simpler, and starts faster. But it loads the nodes that nobody reads, and even those that are created later, since a search finds their first rows at every earlier time. |
 | Shorter segments | *Reasoned about.* Each costs four bytes a list for all 180 days, old imports would not gain, and replicas of two releases would write different files. |
 | Keeping pages | *Reasoned about.* A list has about 1 KB in a segment, so every page has some of every day. |
 | A file in memory for each day | *Reasoned about.* Nothing is copied, but a draw spans eight runs in place of two or three. |

@@ -525,34 +525,57 @@ impl Model {
             let until = Vec::from_iter(
                 nodes.iter().filter(|_| is_bounded).map(|_| earliest + random.below(span) as Time),
             );
-            let seeds = Vec::from_iter(nodes.iter().map(|_| random.next()));
-            let (mut expected, mut drawn) =
-                <((Vec<u32>, Vec<Handle>, EdgeData), (_, _, _))>::default();
-            for (at, handle) in nodes.iter().enumerate() {
-                let times = match until.get(at) {
-                    Some(&until) => window.map_or(Time::MIN, |window| until - window)..=until,
-                    None => Time::MIN..=Time::MAX,
-                };
-                let (node, entries) = (&self.nodes[handle], self.entries(*handle, epoch, times));
-                let (degree, mut positions) = (entries.len() as u64, Vec::new());
-                match last {
-                    true => positions.extend(degree.saturating_sub(fanout.into())..degree),
-                    false => {
-                        draw::positions(seeds[at], node.id, degree, Fanout(fanout), &mut positions)
-                    }
-                }
-                expected.0.push(positions.len() as u32);
-                for entry in positions.into_iter().map(|position| entries[position as usize]) {
-                    expected.1.push(node.list[entry].1);
-                    expected.2.push_from(&node.edges, entry, &self.schema);
+            self.check_draws(view, nodes, (fanout, last, window), &until, &mut random)?;
+        }
+        Ok(())
+    }
+
+    /// Draws whole windows as of every time of a slice, and of the times just outside it.
+    pub fn check_slice(&self, view: &View, slice: &std::ops::Range<Time>, window: i64) {
+        let nodes = Vec::from_iter(
+            self.handles.iter().copied().filter(|&it| self.exists(it, view.epoch())),
+        );
+        for until in (slice.start - 1..=slice.end).filter(|&it| it - window >= view.horizon()) {
+            let (how, until) = ((u32::MAX, false, Some(window)), vec![until; nodes.len()]);
+            self.check_draws(view, &nodes, how, &until, &mut Random(0)).unwrap();
+        }
+    }
+
+    fn check_draws(
+        &self,
+        view: &View,
+        nodes: &[Handle],
+        (fanout, last, window): (u32, bool, Option<i64>),
+        until: &[Time],
+        random: &mut Random,
+    ) -> Result<(), ReadError> {
+        let epoch = view.epoch();
+        let seeds = Vec::from_iter(nodes.iter().map(|_| random.next()));
+        let (mut expected, mut drawn) = <((Vec<u32>, Vec<Handle>, EdgeData), (_, _, _))>::default();
+        for (at, handle) in nodes.iter().enumerate() {
+            let times = match until.get(at) {
+                Some(&until) => window.map_or(Time::MIN, |window| until - window)..=until,
+                None => Time::MIN..=Time::MAX,
+            };
+            let (node, entries) = (&self.nodes[handle], self.entries(*handle, epoch, times));
+            let (degree, mut positions) = (entries.len() as u64, Vec::new());
+            match last {
+                true => positions.extend(degree.saturating_sub(fanout.into())..degree),
+                false => {
+                    draw::positions(seeds[at], node.id, degree, Fanout(fanout), &mut positions)
                 }
             }
-            expected.2.known_at.clear();
-            let subgraphs = Some(Subgraphs { seeds: &seeds, until: &until, window, last });
-            let draw = Draw { seed: 0, fanout: Fanout(fanout), limit: usize::MAX, subgraphs };
-            view.draw_with(nodes, draw, &mut drawn.0, &mut drawn.1, Some(&mut drawn.2))?;
-            assert_eq!(drawn, expected, "epoch {epoch}");
+            expected.0.push(positions.len() as u32);
+            for entry in positions.into_iter().map(|position| entries[position as usize]) {
+                expected.1.push(node.list[entry].1);
+                expected.2.push_from(&node.edges, entry, &self.schema);
+            }
         }
+        expected.2.known_at.clear();
+        let subgraphs = Some(Subgraphs { seeds: &seeds, until, window, last });
+        let draw = Draw { seed: 0, fanout: Fanout(fanout), limit: usize::MAX, subgraphs };
+        view.draw_with(nodes, draw, &mut drawn.0, &mut drawn.1, Some(&mut drawn.2))?;
+        assert_eq!(drawn, expected, "epoch {epoch}");
         Ok(())
     }
 }

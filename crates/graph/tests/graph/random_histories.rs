@@ -91,6 +91,8 @@ struct Run {
     held: Vec<View>,
     opened_at: Epoch,
     seals_lists: bool,
+    /// The slices that were last announced, each with its window.
+    announced: Vec<(std::ops::Range<Time>, i64)>,
 }
 
 impl Run {
@@ -169,6 +171,8 @@ impl Run {
                     let draw = Draw { seed: 0, fanout: Fanout::ALL, limit: usize::MAX, subgraphs };
                     _ = view.draw_with(&nodes, draw, &mut vec![], &mut vec![], None);
                 }
+                self.announced =
+                    outlook.cursors.iter().map(|it| (it.now.start..it.next.end, window)).collect();
                 replica.count_tick(true);
                 replica.evict(Epoch::IMPORT);
                 replica.warm(u64::MAX).unwrap();
@@ -214,6 +218,12 @@ impl Run {
                 continue;
             }
             self.pair.check(epoch);
+            if epoch == applied || self.pins.contains(&epoch) {
+                let view = replica.view(epoch).unwrap();
+                self.announced
+                    .iter()
+                    .for_each(|(slice, window)| model.check_slice(&view, slice, *window));
+            }
             let (since, mut changed) = (Epoch(epoch.0.saturating_sub(3)), Vec::new());
             let known = replica.view(epoch).unwrap().changed_since(since, usize::MAX, &mut changed);
             assert_eq!(known, since >= self.opened_at);
@@ -264,8 +274,16 @@ fn check_history(
         pair.replica.save_alone(Some(Work::Waited), &mut |_| ()).unwrap();
     }
     let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
-    let mut run =
-        Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at, seals_lists };
+    let mut run = Run {
+        pair,
+        log: vec![],
+        horizon,
+        pins: vec![],
+        held: vec![],
+        opened_at,
+        seals_lists,
+        announced: vec![],
+    };
     for step in steps {
         let checks = matches!(
             step,

@@ -104,6 +104,8 @@ fn two_jobs_with_two_cursors_each_need_memory_only_for_the_days_of_their_windows
         assert!(step < 2 || pair.replica.list_memory().wishes[Tier::Slices] < room);
         assert!(pair.replica.list_memory().used_bytes <= room + (6 << 20));
     }
+    let view = pair.replica.view(pair.replica.applied()).unwrap();
+    [20, 40, 60, 80].into_iter().for_each(|at| pair.model.check_slice(&view, &(at..at + 2), 2));
     pair.check_all();
     pair.replica.scrub_memory(&mut |_| ()).unwrap();
 }
