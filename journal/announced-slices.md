@@ -46,3 +46,26 @@ The changes were not run apart. What a server asks for shows their parts, for th
 - **That a slice's rows would stay in low frames.** Memory goes back to the kernel only from the end, and the first slice lands above whatever was loaded before it. When the limit then settled, a tenth of the slice was lost in every tick. Such rows now move down.
 - **That misses say how much more a slice needs.** Counted twice over at a cold start, they evicted every newest row. Only rows that find no frame count now, and only once the slice fills its share.
 - **That the benchmark could announce by the time of day.** On a starved machine its batches took longer than a slice, and so read days that had been dropped, which made them slower still. It now names the days of the batches under way, as a loader does.
+
+## Where the time goes on the whole of H
+
+[The results](../benchmarks/history#slice-by-slice) are single runs. For four cursors, with eight batches in flight on 32 cores:
+
+| | batches/s | servers' CPU ms a batch | trainers' and writers' | MB/s from the disk |
+| --- | --- | --- | --- | --- |
+| ample memory, which is the limit | 20.75 | 376 | 304 | 48 |
+| six times the memory | 16.6 | 602 | 343 | 424 |
+| the same, after the unread nodes | 0.4 | 19,000 | | 829 |
+
+The least that three servers must read for four cursors is about 35 MB/s, a day of lists and rows for each cursor every 4 s. Reading a whole segment again each day makes that about 130, by arithmetic.
+The rest is 1,889 reads a batch, and perhaps excerpts that were lost and read again: we did not separate the two. The slowest 1% of batches took 2 s, which fits a shelf being on disk for some ticks.
+
+**What stands in the way.**
+
+- **The index of unread nodes.** After 3.9 million of them the six replicas could not do without 414 MB. With the reserve of 168 and some 280 that we did not trace, 138 MB were left for slices that asked for 415. All but 22 went to rows, so nearly every draw read the disk.
+  Ids and row heads must leave memory before that target can be met. Half of H with unread nodes of twice the memory failed in the same way.
+- **The cliff.** A slice that has a third of its memory gives a fiftieth of the rate. Keeping the lists of fewer cursors whole, and fewer rows, might do better. Not tried.
+- **Half of a small server is not for slices.** The reserve, the process and unmerged writes take 350 MB or more of 1,000. At 512 GiB they are 2%.
+- **A leading segment is read again each day** unless there is room for all of it. Extending an excerpt by as many days as fit would spare most of that.
+- **Eviction walks hash tables and slots.** At 190 million old rows, one sweep is 45 ticks, by arithmetic. Nothing has been run at that size.
+- A reader that does not use a loader's `time_slice` no longer has its rows loaded ahead. Its segments still are.
