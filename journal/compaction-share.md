@@ -37,6 +37,9 @@ Rewrites of rows still wait for every reader of an earlier generation.
 | the share and the brake | It was stopped after 26 minutes, with its batches unchecked. Memory was level. The logs had 15 warnings of files that differ, and 12 of 53 samples were unhealthy. |
 | also the fix for slow reads | It ran for the whole hour, through a kill and a wipe. No files differed, though work met a slow read 33 times. Only the 7 samples of the rebuild were unhealthy, of 120. The pin gave the same bytes at the end, and after all servers were killed. |
 
+Both runs were made as root, while compaction could still go ahead of other programs. The soak was not repeated without that.
+**The second run has no verdict:** recomputing its 7,330 batches had not ended when it was stopped, so neither their bytes nor their speed were judged.
+
 In the second run a server's mean memory in turnovers 2 to 6 was 362, 376, 378, 347 and 382 MB, and its disk 2.18 to 2.30 GB.
 
 ## "The memory of server 0 is full"
