@@ -89,7 +89,7 @@ impl Disk for Threads {
     }
 
     async fn execute_behind_reads(&self, job: Job) {
-        self.execute(Some(u64::MAX), job).await;
+        self.execute_compaction(u64::MAX, job).await;
     }
 
     async fn save(&self, _: &Path, file: Arc<File>, offset: u64, bytes: Vec<u8>) -> io::Result<()> {
@@ -166,7 +166,9 @@ impl Pace {
     const SMALL_BYTES: u64 = 256 << 10;
 
     fn spend(&mut self, bytes: u64) {
-        self.share.iter_mut().for_each(|share| share.adjust(bytes == 0));
+        if bytes == 0 || self.done_bytes + bytes >= Self::SMALL_BYTES {
+            self.share.iter_mut().for_each(|share| share.adjust(bytes == 0));
+        }
         let Some(rate) = self.bytes_per_s.filter(|_| bytes > 0) else { return };
         let was_small = self.done_bytes < Self::SMALL_BYTES;
         self.done_bytes += bytes;

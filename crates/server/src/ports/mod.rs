@@ -119,7 +119,7 @@ pub type Job = Box<dyn FnOnce(&mut dyn FnMut(u64)) + Send>;
 pub trait Disk: Send + Sync {
     /// Runs a job to its end, at no more than `bytes_per_s` if that is given.
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job);
-    /// Runs a job to its end, at a lower priority than reads.
+    /// Runs a job to its end, behind the reads unless it is owed some of the share that compaction has.
     async fn execute_behind_reads(&self, job: Job);
     /// Runs a job at no more than `bytes_per_s`, and gives it a fixed share of the cores. It is in a hurry while it
     /// says that it has moved no bytes.
