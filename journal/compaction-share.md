@@ -57,3 +57,5 @@ The partitions of a lost keeper went to the next replica in turn, which could be
 That needs several partitions for each server, and the import's default is still at most one. Its gain on H was not measured.
 
 A server that returns still takes reads before it has its slices. It learns what to load only from the reads that it gets, so loading first needs a peer to tell it what is hot. That was not built, and nor was copying the slices first.
+
+A drain in `shoal check --long-history --seed 2` took over 60 s on two crowded cores, since copies go file by file behind the reads. Commit 0c3d9ca8 gives them the share of compaction. It is untested, and was not adopted.

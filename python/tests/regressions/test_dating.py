@@ -2,7 +2,7 @@
 
 import itertools
 import json
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
 import numpy as np
@@ -297,6 +297,7 @@ def test_imported_features_wait_while_a_feed_may_create_their_node(cluster, is_s
         add(graph=name, patience="2s")
     with ThreadPoolExecutor() as threads:
         adding = threads.submit(add, graph=name)
+        assert not wait([adding], timeout=3).done
         slow(src=[1], dst=[2 if is_sooner else 1], time=52)
         for write in fast, slow:
             write(src=[1], dst=[1], time=100)
