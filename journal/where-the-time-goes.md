@@ -64,6 +64,7 @@ A write was acknowledged within 214 ms at p99 beside 25 trainers, 475 ms beside 
 
 Writes were acknowledged within 0.6 s at p99, and cost the trainers nothing that showed. No read failed through the kill.
 But 17 of 30,335 failed at the cold start, and 26 in the run without writes. All were due in the first 26 s, and ran out of their 5 s, some on servers that were still loading rows.
+A thousand batches of the two runs, drawn afterwards, were right, and so were 200 of the second rehearsal. Those of the first table were not checked.
 The partitioner cut 47% of the edges, against 29% at an eighth.
 
 **What it says.** The guess was that the calls of a batch and the parts of a write would bind. Neither did: the cores were idle for two fifths of the time. What grows with the number of machines is the chance that one of them is slow.

@@ -182,9 +182,7 @@ fn many_tables_survive_compaction_and_opening_while_groups_come_and_go() {
                             &mut |_| (),
                         )
                         .unwrap();
-                    if epoch.0.is_multiple_of(2) {
-                        saved.save_alone(Some(Work::NodeRanges), &mut |_| ()).unwrap();
-                    }
+                    saved.save_alone(Some(Work::NodeRanges), &mut |_| ()).unwrap();
                     drop(saved);
                     saved = Replica::open(dir.path()).unwrap();
                     saved.scrub_memory(&mut |_| ()).unwrap();

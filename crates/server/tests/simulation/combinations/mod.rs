@@ -297,10 +297,7 @@ impl<G: Subject> Run<G> {
             match kind {
                 0 => {
                     replica.compact(&mut |_| ()).unwrap();
-                    if replica.applied().0.is_multiple_of(2) {
-                        let by_range = Some(shoal_graph::Work::NodeRanges);
-                        replica.save_alone(by_range, &mut |_| ()).unwrap();
-                    }
+                    replica.save_alone(Some(shoal_graph::Work::NodeRanges), &mut |_| ()).unwrap();
                 }
                 1 => {
                     replica.limit_row_memory(self.dice.pick(&[0, 40]));
