@@ -496,7 +496,7 @@ ROUTES = {
     **dict.fromkeys(["Graph/ReadBookmark", "Graph/ListBookmarks"], ("write", SMALL)),
     **dict.fromkeys(["Graph/NoteRefusal", "Graph/Backlog"], ("write", SMALL)),
     **dict.fromkeys(["Graph/SetFeeds", "Graph/AddFeatures"], ("write", 80 << 10)),
-    **dict.fromkeys(["Graph/Sample", "Graph/Features"], ("read", 4 * MIB)),
+    **dict.fromkeys(["Graph/Sample", "Graph/Features"], ("read", 80 << 10)),
     "Graph/ShowFeatures": ("write", SMALL),
     "Graph/AbandonFeatures": ("write", SMALL),
     "Graph/DropFeatures": ("admin", SMALL),
