@@ -11,6 +11,7 @@ from .cluster import LocalCluster, local
 from .errors import (
     ClampWarning,
     EpochExpired,
+    Erased,
     Error,
     InvalidArgument,
     LagWarning,
@@ -27,13 +28,15 @@ from .graph import Graph, Snapshot, connect
 from .history import History
 from .importing import import_features, import_graph
 from .loader import Loader
-from .results import Ack, Batch, LoaderBatch, Rows, TypedBatch, TypedLoaderBatch
+from .results import Ack, Batch, Erasure, LoaderBatch, Rows, TypedBatch, TypedLoaderBatch
 
 __all__ = [
     "Ack",
     "Batch",
     "ClampWarning",
     "EpochExpired",
+    "Erased",
+    "Erasure",
     "Error",
     "Graph",
     "History",

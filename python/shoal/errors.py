@@ -72,6 +72,14 @@ class EpochExpired(Error):
     """The epoch is past the retention time, and no pin holds it."""
 
 
+class Erased(Error):
+    """A read of an earlier epoch needs a node that has been erased since. See `allow_erased`."""
+
+
+class ErasedNode(Erased, UnknownNode):
+    """That node is one of those that were asked for, and is among `ids`."""
+
+
 class TimeExpired(Error):
     """The request needs edges or rows that have left the graph's window. See `graph.horizon`."""
 

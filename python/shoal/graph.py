@@ -20,12 +20,14 @@ from ._writes import Sections
 from .errors import Error, InvalidArgument, LateWarning, Unavailable, warn
 from .history import Stamped, unstamp
 from .reader import Reader, view
-from .results import Ack
+from .results import Ack, Erasure
 
 # `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
 REPR_SECONDS = 0.5
 # Part of the refusal of a key that a write with other bytes has used.
 KEY_REUSED = "for a write with other contents"
+# Part of the refusal of a write whose string was erased after it had been stored.
+UNNAMED = "a string id of this write has just been erased"
 # Python shows the same warning only once for each line of code. This message holds no numbers, so
 # that it stays the same and is not repeated for every write.
 LATE_MESSAGE = (
@@ -306,11 +308,51 @@ class Graph(Reader):
                     return answer
             return send_or_repeat(sections.nodes())
 
-        fields, is_very_late = self._explaining(send_as_needed, sections.given_ids(), deadline)
+        while True:
+            try:
+                fields, is_very_late = self._explaining(
+                    send_as_needed, sections.given_ids(), deadline
+                )
+                break
+            except InvalidArgument as error:
+                if UNNAMED not in str(error):
+                    raise
+            self._names.catch_up(deadline)
+            sections = Sections(self, nodes, edges, key is not None, deadline)
+            rows, links = sections.nodes(), sections.edges(create_missing)
         ack = Ack(*fields, history=self.history)
         if is_very_late or (ack.superseded and not sections.dates_rows()):
             warn(LateWarning(SUPERSEDED_MESSAGE if ack.superseded else LATE_MESSAGE))
         return ack
+
+    def erase(
+        self,
+        ids: Any,
+        *,
+        # Off, this makes many small erasures cost one purge. It is on because the files hold the
+        # nodes until then. Turn it off if erasures come all day. See journal/erasing.md.
+        wait: bool = True,
+        timeout: float = 600,
+    ) -> Erasure:
+        """Destroys nodes in every epoch and pin, with their rows, their edges and their string ids.
+
+        It returns once no running server's files hold them, and needs the admin token. See
+        `docs/erasing.md`.
+
+        Args:
+            ids: The nodes, or `(type, ids)`. Ids that no node has are ignored.
+            wait: If False, it returns once no read shows the nodes, and the servers purge their
+                files within a day.
+            timeout: Seconds. After that it raises `WriteInDoubt`, and can be called again.
+        """
+        deadline, wait = self._names.deadline(timeout), _checks.flag("wait", wait)
+        of, given = self._schema.split("ids", ids)
+        names = self._names_of[of.name]
+        numbers = names.ids_to_remove("ids", given, deadline).tobytes()
+        erasure = Erasure(*self._client.erase(of.name, numbers, wait, deadline.left()))
+        if names.exist:
+            names.catch_up(deadline)
+        return erasure
 
     def add_features(
         self,
@@ -530,7 +572,7 @@ class Snapshot(Reader, Stamped):
         start = 0
         while len(page := view(self._snapshot.ids(table, partition, start, timeout), np.int64)):
             start += len(page)
-            yield page
+            yield page[page >= 0]  # An erased node keeps its place.
 
     def pin(self, name: str, *, timeout: float | None = None) -> "Snapshot":
         """Keeps this epoch readable, as `graph.snapshot(name)`, until `graph.unpin(name)`."""

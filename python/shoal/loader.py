@@ -42,6 +42,7 @@ class Loader:
         time_window, temporal_strategy, disjoint, induced, features: As for `Graph.sample`. On a
             graph with types, `time_window` defaults to half the shortest window among the
             relations that are sampled.
+        allow_erased: As for `Graph.sample`, but only `skip_unknown` leaves out a seed.
         skip_unknown: Leaves out of a batch the seeds that the graph does not have, or did not have
             yet at their time. `skipped` counts them, on each batch and on the loader.
         labels: One label for each entry of `input_nodes`.
@@ -86,6 +87,9 @@ class Loader:
         # as in PyG, because it reads every node's whole list. Turn it on for a model that is deeper
         # than its sample. See journal/typed-import.md.
         induced: bool = False,
+        # This lets a pin be trained on after an erasure. It is off because the batch then has other
+        # bytes than it had. Turn it on if a few missing nodes do no harm. See journal/erasing.md.
+        allow_erased: bool = False,
         # This lets a pass go on past seeds that do not exist. The gain was not measured. It is off
         # because it would hide wrong ids. Turn it on if seeds can go idle, or can be newer than
         # their times. See journal/bugs/padding_hides_a_real_seed.md.
@@ -167,6 +171,7 @@ class Loader:
             timeout=timeout,
         )
         sampling["just_before"] = inputs.is_just_before
+        sampling["allow_erased"] = _checks.flag("allow_erased", allow_erased)
         self.plan = Plan(
             inputs,
             job,

@@ -12,7 +12,7 @@ from ._checks import Ids
 from ._names import Deadline, Names
 from ._scattered import Scattered
 from ._schema import EdgeType, Group, NodeType, Relation, Schema, UnknownGroup
-from .errors import Error, InvalidArgument
+from .errors import ErasedNode, Error, InvalidArgument, UnknownNode
 from .history import History, unstamp
 from .results import Batch, Rows, TypedBatch, batch_of, marks
 
@@ -150,6 +150,9 @@ class Reader:
         # as in PyG, because it reads every node's whole list. Turn it on for a model that is deeper
         # than its sample. See journal/typed-import.md.
         induced: bool = False,
+        # This lets a pin be trained on after an erasure. It is off because the batch then has other
+        # bytes than it had. Turn it on if a few missing nodes do no harm. See journal/erasing.md.
+        allow_erased: bool = False,
         features: Features = True,
         # On 64 machines, 16-bit rows gave 1.86 times the batches, and on one machine 1.09 times.
         # The examples' scores moved by less than 0.001. It is off because it rounds the stored
@@ -178,6 +181,8 @@ class Reader:
             temporal_strategy: `"uniform"`, or `"last"` to take each node's latest edges.
             disjoint: Gives each seed a subgraph of its own even without times.
             induced: Gives every edge among the batch's nodes, in place of those that were drawn.
+            allow_erased: On a snapshot, leaves out the nodes that have been erased since its epoch,
+                in place of raising `Erased`. `batch.erased` counts them.
             features: The names of the groups to fetch, or a dict of them by node type. True means
                 `x`, and False none.
             dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type, which halves
@@ -199,6 +204,7 @@ class Reader:
         how = _times.sampling(
             has_times, time_window, temporal_strategy, disjoint, induced, self.time_unit
         )
+        how["allow_erased"] = _checks.flag("allow_erased", allow_erased)
         draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
 
         def read(ids: list[Ids]) -> tuple[dict[str, Any], list[bool]]:
@@ -419,7 +425,10 @@ class Reader:
         """
         given = [it for _, _, it in named]
         if not (_has_zeros(missing) and self._names.exist):
-            ids = [self._names_of[of.name].ids(name, it, deadline) for name, of, it in named]
+            try:
+                ids = [self._names_of[of.name].ids(name, it, deadline) for name, of, it in named]
+            except UnknownNode as error:
+                return self._despite_erasure(error, named, read, deadline)
             return self._explaining(lambda: read(ids), given, deadline)[0]
 
         def look_up() -> tuple[list[Ids], list[bool]]:
@@ -435,6 +444,25 @@ class Reader:
             guessed, (ids, are_guesses) = ids, look_up()
             if all(map(np.array_equal, guessed, ids)):
                 return answer
+
+    def _despite_erasure(
+        self,
+        unknown: UnknownNode,
+        named: list[tuple[str, NodeType, Any]],
+        read: Callable[[list[Ids]], tuple[T, list[bool]]],
+        deadline: Deadline,
+    ) -> T:
+        """Raises the error for `unknown` strings, unless this is a snapshot that had them."""
+        if self._epoch is None:
+            raise unknown
+        ids = [self._names_of[of.name].likely_ids(name, it, deadline)[0] for name, of, it in named]
+        try:
+            return read(ids)[0]
+        except ErasedNode as error:
+            error.ids = unknown.ids
+            raise error from None
+        except UnknownNode:
+            raise unknown from None
 
     def _reach(self, min_epoch: Any, deadline: Deadline) -> None:
         """Makes sure that the next read is of this epoch or a later one."""

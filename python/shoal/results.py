@@ -69,6 +69,8 @@ class Drawn(Stamped):
     """The history that `epoch` belongs to. `stamp` holds both, for saving."""
     seed: int
     """The random seed. With the epoch, the seed nodes and the fanouts, it replays this batch."""
+    erased: int
+    """About how many erased nodes `allow_erased` has left out."""
     lag: float
     """How stale the result may be. It includes every write that was acknowledged more than `lag`
     seconds before you received it."""
@@ -194,6 +196,18 @@ def batch_of(fields: dict[str, Any], kinds: tuple[type[Any], type[Any]]) -> Any:
     }
     fields["edges"] = {key: _made(BatchEdges, it) for key, it in edges.items()}
     return _made(kinds[1], fields)
+
+
+@dataclass(frozen=True)
+class Erasure:
+    """What `Graph.erase` has done."""
+
+    epoch: int
+    """An epoch in which no list has the nodes' edges."""
+    found: int
+    """How many of the ids had a node."""
+    away: list[str]
+    """The addresses of the servers that were down. Each erases the nodes before it answers again."""
 
 
 def marks(missing: list[bool] | None, count: int) -> NDArray[np.bool_]:

@@ -11,6 +11,8 @@ use pyo3::prelude::*;
 use shoal_client::{Call, Error, Lack, Resource};
 
 import_exception!(shoal.errors, EpochExpired);
+import_exception!(shoal.errors, Erased);
+import_exception!(shoal.errors, ErasedNode);
 import_exception!(shoal.errors, InvalidArgument);
 import_exception!(shoal.errors, TimeExpired);
 import_exception!(shoal.errors, OtherHistory);
@@ -35,6 +37,8 @@ thread_local! {
 pub fn prepare_for_forks(py: Python) {
     shoal_client::prepare_for_forks();
     py.get_type::<EpochExpired>();
+    py.get_type::<Erased>();
+    py.get_type::<ErasedNode>();
     py.get_type::<InvalidArgument>();
     py.get_type::<TimeExpired>();
     py.get_type::<OtherHistory>();
@@ -104,6 +108,8 @@ pub fn exception(error: Error) -> PyErr {
         Error::WriteInDoubt { key, .. } => WriteInDoubt::new_err((message, key)),
         Error::ChangeInDoubt(_) => WriteInDoubt::new_err((message, "")),
         Error::UnknownNode { ids, .. } => UnknownNode::new_err((message, ids)),
+        Error::Erased { ids } if ids.is_empty() => Erased::new_err(message),
+        Error::Erased { ids } => ErasedNode::new_err((message, ids)),
         Error::EpochExpired(_) => EpochExpired::new_err(message),
         Error::TimeExpired(_) => TimeExpired::new_err(message),
         Error::InvalidArgument(_) | Error::TooLarge(_) => InvalidArgument::new_err(message),

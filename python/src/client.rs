@@ -146,6 +146,22 @@ impl Client {
         call(py, timeout, |call| self.0.drop_features(node_type, name, call)).map(|it| it.0)
     }
 
+    fn erase(
+        &self,
+        py: Python,
+        node_type: &str,
+        ids: &[u8],
+        wait: bool,
+        timeout: f64,
+    ) -> PyResult<(u64, u64, Vec<String>)> {
+        let (ids, erase) = (
+            crate::call::ids(ids),
+            if wait { shoal_client::Client::erase } else { shoal_client::Client::hide },
+        );
+        call(py, Some(timeout), |call| erase(&self.0, node_type, &ids, call))
+            .map(|it| (it.epoch.0, it.found, it.away))
+    }
+
     fn change_rules(
         &self,
         py: Python,

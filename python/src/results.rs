@@ -118,6 +118,7 @@ pub fn batch(py: Python, batch: TypedBatch) -> PyResult<Bound<PyDict>> {
     fields.set_item("edges", of_edges.collect::<PyResult<Vec<_>>>()?)?;
     fields.set_item("epoch", batch.epoch.0)?;
     fields.set_item("seed", batch.seed)?;
+    fields.set_item("erased", batch.erased)?;
     fields.set_item("stats", stats(py, &batch.stats)?)?;
     fields.set_item("lag", seconds(batch.lag))?;
     Ok(fields)

@@ -14,6 +14,7 @@ from_dictionary! {
         fanouts: Vec<(u32, Vec<i32>)>,
         groups: Vec<u32>,
         induced: bool,
+        allow_erased: bool,
         disjoint: bool,
         time_window: Option<i64>,
         last: bool,
@@ -39,6 +40,7 @@ impl Sampling {
                 .collect(),
             groups: self.groups.iter().copied().map(TableId).collect(),
             induced: self.induced,
+            allow_erased: self.allow_erased,
             disjoint: self.disjoint,
             time_rules: TimeRules {
                 window: self.time_window,

@@ -362,6 +362,17 @@ pub enum Command {
     ReadKeys(Position),
     /// Makes an unfinished import go on from the epoch of a backup.
     Resume(Resume),
+    /// Has the servers purge the [erasures](crate::Erasures) up to this epoch as soon as they can.
+    Purge(Epoch),
+    /// A server reports the last erasure of which its files have nothing.
+    Purged {
+        /// The server that reports this.
+        by: Receipt,
+        /// The erasure's epoch.
+        epoch: Epoch,
+    },
+    /// The string ids of the erasure with this epoch have been erased too.
+    Unnamed(Epoch),
 }
 shoal_wire::oneof! {
     Command {
@@ -389,6 +400,7 @@ shoal_wire::oneof! {
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce, 5: known_version },
         71: ChangeRules { 1: change, 2: nonce, 3: known_version }, 72: NoteBackfill(1: it),
         250: ReadPage(1: it), 251: ReadKeys(1: it), 252: Resume(1: it),
+        280: Purge(1: it), 281: Purged { 1: by, 2: epoch }, 282: Unnamed(1: it),
     }
 }
 
@@ -469,6 +481,10 @@ pub struct Commit {
     pub removals: u64,
     /// Whether one of those has no `known_at`.
     pub has_undated_removals: bool,
+    /// The last erasure that is known not to concern its nodes as they were looked up.
+    pub erased: Epoch,
+    /// Set if it is a step of an erasure.
+    pub erases: Option<crate::ErasingStep>,
     /// The groups of features that it writes, each with whether it is being [backfilled](shoal_types::Group::shown).
     /// The write is refused if that has changed, or the group has been dropped.
     pub groups: Vec<(TableId, bool)>,
@@ -480,7 +496,7 @@ shoal_wire::message! {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
         8: edges, 9: rows, 10: urgent, 330: express, 1330: has_own_room, 11: bookmark, 12: times,
         20: groups, 25: backfilled, 200: has_undated_rows, 201: has_undated_edges, 1270: removals,
-        1271: has_undated_removals
+        1271: has_undated_removals, 1280: erased, 1281: erases
     }
 }
 

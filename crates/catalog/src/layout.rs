@@ -44,6 +44,8 @@ pub struct Layout {
     pub graph: Option<Graph>,
     /// Whether a write has asked to remove edges of the graph.
     pub has_removals: bool,
+    /// Set once nodes have been erased.
+    pub erasures: Option<crate::Erasures>,
     /// The epochs that are kept by name.
     pub pins: BTreeMap<String, Epoch>,
     /// If the graph comes from a backup, the epoch that its imported files are at.
@@ -55,7 +57,7 @@ shoal_wire::message! {
     Layout {
         1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
         8: servers, 9: graph, 10: pins, 15: overruled, 80: dated_from, 220: swapped_out_at,
-        1250: restored_epoch, 1270: has_removals, 1390: levels
+        1250: restored_epoch, 1270: has_removals, 1280: erasures, 1390: levels
     }
 }
 

@@ -43,9 +43,11 @@ pub struct WriteRecord {
     pub has_feeds: bool,
     /// See [`Dating::reached`].
     pub reached: Option<shoal_types::Time>,
+    /// Set if it is a step of an erasure. Its epoch then has no other write.
+    pub erased: Option<crate::ErasedIds>,
 }
 shoal_wire::message! {
-    WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes, 6: latest, 7: has_feeds, 60: reached }
+    WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes, 6: latest, 7: has_feeds, 60: reached, 1280: erased }
 }
 
 impl WriteRecord {

@@ -84,12 +84,15 @@ pub enum Refusal {
         "nothing was written: the features named {0:?} have just been changed: send the write again"
     )]
     GroupChanged(String),
+    /// This epoch is an erasure's, of which the write's gateway had not heard. The same attempt may be committed again.
+    #[error("nothing was written: nodes have just been erased: send the write again")]
+    Erased(Epoch),
 }
 shoal_wire::oneof! {
     Refusal {
         1: NotDurable(1: it), 2: Fenced, 3: NodesChanged, 4: NoMoreRows(1: it), 5: KeyReused,
         6: Bookmark(1: it), 7: Time(1: it), 8: NoGraph, 9: AlreadyImported, 10: Expired(1: it),
         11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 25: SwappedOut, 20: Ahead(1: it),
-        30: GroupChanged(1: it), 200: FeedsAreIdle, 201: MayBeIdle(1: it),
+        30: GroupChanged(1: it), 200: FeedsAreIdle, 201: MayBeIdle(1: it), 280: Erased(1: it),
     }
 }

@@ -15,6 +15,7 @@ mod cluster;
 mod columns;
 mod companion;
 mod down;
+mod erase;
 mod export;
 mod generate;
 mod generator;
@@ -77,6 +78,8 @@ enum Command {
     Export(export::Args),
     /// Show a graph's clock, or move it on after a gap in the writes.
     Clock(clock::Args),
+    /// Destroy nodes, with their rows, edges and string ids, in every epoch.
+    Erase(erase::Args),
     /// Show or change how much of its past a graph keeps.
     Window(window::Args),
     /// List a cluster's graphs.
@@ -121,6 +124,7 @@ impl Command {
             Self::Backup(args) => backup::run(args),
             Self::Export(args) => export::run(args),
             Self::Clock(args) => clock::run(args),
+            Self::Erase(args) => erase::run(args),
             Self::Window(args) => window::run(args),
             Self::Graphs(args) => graphs::list(args),
             Self::Drop(args) => graphs::drop(args),

@@ -69,6 +69,8 @@ pub struct Process {
     pub budget: shoal_protocol::hedging::Budget,
     /// When an acknowledgement last made this process ask for a newer map.
     asked_for_map: Mutex<Option<Instant>>,
+    /// When the last read began that would have brought word of any erasure.
+    pub heard: Mutex<Option<Instant>>,
 }
 
 impl Cluster {
@@ -175,6 +177,7 @@ impl Cluster {
             urgency: Urgency { priority: Some(self.options.priority), ..Urgency::default() },
             knows_rule_changes: true,
             outlook: None,
+            erased: map.erased,
         }
     }
 
@@ -234,6 +237,11 @@ impl Cluster {
     /// Whether an epoch that a server has answered for [has the rules](ClusterMap::dated_from) of format 13.
     pub fn is_dated(&self, epoch: Epoch) -> bool {
         self.map.load().dated_from.is_none_or(|first| first <= epoch)
+    }
+
+    /// The last epoch that is known to have erased nodes, or zero.
+    pub fn erased(&self) -> Epoch {
+        self.map.load().erased
     }
 
     /// The addresses that the user gave.

@@ -69,6 +69,11 @@ impl Plan {
         }
     }
 
+    /// The plan for a change that may take this long.
+    pub fn long_change(hedge_delay: Duration) -> Self {
+        Self { kind: Kind::Change, hedge_delay, gateway: None }
+    }
+
     fn small_call(kind: Kind, deadline: Deadline) -> Self {
         Self { kind, hedge_delay: HEDGE_DELAY.min(deadline.left() / 4), gateway: None }
     }
@@ -120,7 +125,19 @@ impl Cluster {
         remedy: &str,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<R, Error> {
-        match self.call(deadline, Plan::small_call(Kind::Change, deadline), request, send) {
+        self.change_by(Plan::small_call(Kind::Change, deadline), deadline, request, remedy, send)
+    }
+
+    /// As [`Cluster::change`], by any plan.
+    pub(crate) fn change_by<Q: Clone, R>(
+        &self,
+        plan: Plan,
+        deadline: Deadline,
+        request: Q,
+        remedy: &str,
+        send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
+    ) -> Result<R, Error> {
+        match self.call(deadline, plan, request, send) {
             Ok((_, reply)) => Ok(reply.into_inner()),
             Err(Failed { error: error @ Error::Unavailable { .. }, in_doubt: true }) => {
                 Err(Error::change_in_doubt(error, remedy))

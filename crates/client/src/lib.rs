@@ -26,6 +26,7 @@
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
 //! | the reads that a client and a snapshot both offer | `source` |
 //! | reads and writes of types and of named features | `typed`, `focus`, `features` |
+//! | erasing nodes | `erasing`, `read::erased` |
 //! | string ids | `names` |
 //! | what a server does for gRPC's `Sample` and `Features`, and for strings in `Write` | `messages` |
 //! | what happens after a restore or another import | `history` |
@@ -43,6 +44,7 @@ mod client;
 mod cluster;
 mod control;
 mod cores;
+mod erasing;
 mod features;
 mod feeding;
 mod focus;
@@ -71,6 +73,7 @@ mod write_router;
 pub use batch::{Batch, EdgeValues, Rows, Sample, Stats, Subgraphs, TimeRules};
 pub use buffer::Buffer;
 pub use client::Client;
+pub use erasing::Erasure;
 pub use features::FeatureImport;
 pub use feeding::Feeding;
 pub use freshness::Lag;

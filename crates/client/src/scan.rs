@@ -2,7 +2,8 @@
 //!
 //! Each page is an ordinary read with its own deadline, so a scan fails over like a batch and holds
 //! nothing on a server in between. No page is large, however long a list is. A scan that may outlast
-//! the retention time needs its epoch pinned.
+//! the retention time needs its epoch pinned. It leaves out the nodes that have been erased, and may fail with
+//! [`Error::Erased`] if more are erased meanwhile.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -129,12 +130,21 @@ impl Snapshot {
         })
     }
 
-    /// One page of a partition's ids, beginning with its `from`th node. It is empty past the end.
+    /// One page of a partition's ids, beginning with its `from`th node. It is empty past the end. An erased node has -1 in its place.
     pub fn ids(&self, partition: PartitionId, from: u64, call: &Call) -> Result<Vec<i64>, Error> {
         check_partition(self, partition)?;
         let reader = || self.client().reader(call);
         let nodes = reader().scan(self.epoch(), partition, from, PAGE_NODES as u32)?;
-        Ok(reader().describe(self.epoch(), &nodes, false)?.0.to_vec())
+        let kept = Vec::from_iter(nodes.iter().copied().filter(|it| !it.is_blank()));
+        let mut ids = match reader().describe(self.epoch(), &kept, false) {
+            // One has been erased since the scan, which now gives a blank for it.
+            Err(Error::Erased { .. }) => return self.ids(partition, from, call),
+            described => described?.0.to_vec().into_iter(),
+        };
+        Ok(nodes
+            .iter()
+            .map(|it| if it.is_blank() { -1 } else { ids.next().unwrap_or(-1) })
+            .collect())
     }
 
     /// A partition's share of the edges, in at least one page. Every edge is in one partition's share.
@@ -266,8 +276,9 @@ impl<'a> Scan<'a> {
         let Some(from) = self.scanned else { return Ok(None) };
         check_partition(self.snapshot, self.partition)?;
         let limit = self.page_nodes as u32;
-        let nodes = self.reader().scan(self.snapshot.epoch(), self.partition, from, limit)?;
+        let mut nodes = self.reader().scan(self.snapshot.epoch(), self.partition, from, limit)?;
         self.scanned = (nodes.len() == self.page_nodes).then_some(from + u64::from(limit));
+        nodes.retain(|it| !it.is_blank());
         Ok(Some(nodes))
     }
 
@@ -349,7 +360,7 @@ impl<'a> Scan<'a> {
         for (place, (&node, &count)) in nodes.iter().zip(&entries.counts).enumerate() {
             // An undirected edge is listed at both ends, and taken from the one with the lesser handle.
             for (entry, &neighbor) in neighbors.by_ref().take(count as usize) {
-                if schema.directed() || node <= neighbor {
+                if !neighbor.is_blank() && (schema.directed() || node <= neighbor) {
                     sources.push(neighbor);
                     listed_at.push(place);
                     known_at.extend(entries.known_at.get(entry));

@@ -31,6 +31,9 @@ pub struct TypedSample<'a> {
     /// Whether a seed that is unknown, or does not exist yet at its time, has zeros and no neighbors. It is off
     /// because a mistyped id would go unnoticed. Turn it on for scoring. See journal/scoring.md.
     pub zeros_for_missing: bool,
+    /// Whether a snapshot's batch leaves out the nodes that have been erased since its epoch, in place of failing. It is
+    /// off because the batch then has other bytes than it had. See journal/erasing.md.
+    pub allow_erased: bool,
 }
 
 /// A sampled subgraph, exact at one epoch.
@@ -46,6 +49,8 @@ pub struct TypedBatch {
     pub seed: u64,
     /// With [`TypedSample::zeros_for_missing`], whether each seed is missing. It is empty if none is.
     pub missing: Vec<bool>,
+    /// About how many nodes [`TypedSample::allow_erased`] has left out.
+    pub erased: u64,
     /// How far behind the writes `epoch` is.
     pub lag: Lag,
     /// What it cost.

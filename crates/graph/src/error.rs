@@ -156,6 +156,9 @@ pub enum ReadError {
     /// The reader is of an earlier release, and would lose the past of removed edges.
     #[error("edges have been removed, which the reader does not know of")]
     HasRemovals,
+    /// One of the nodes has been erased.
+    #[error("a node has been erased")]
+    Erased,
     /// The answer would have come from damaged bytes.
     #[error(transparent)]
     Damaged(#[from] Damage),

@@ -18,6 +18,7 @@
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
 //! | `time` | what waits for the clock, the times that rows were given, and when edges without times became known |
 //! | `removed` | the entries that reads pass over, because their edges were removed |
+//! | `erased` | the nodes that have been erased, and what is stored in place of their edges |
 //! | `former` | the times of rows and of activity that earlier epochs had |
 //! | `carried` | what an import takes of those from an export |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
@@ -39,6 +40,7 @@ mod division;
 pub mod draw;
 mod edge_data;
 mod envelope;
+mod erased;
 mod error;
 mod former;
 mod lists;
@@ -71,7 +73,7 @@ pub use error::{
 };
 pub use lists::price::ListHistory;
 pub use machine::Memory;
-pub use part::{ListsPart, NodesPart, Part, Removal, RowTraits, RowsPart};
+pub use part::{Erasure, ListsPart, NodesPart, Part, Removal, RowTraits, RowsPart, Spot};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
 pub use removed::changes::Pending as PendingRemoval;
@@ -86,4 +88,4 @@ pub use segment::SegmentWriter;
 pub use shoal_types::*;
 pub use time::ahead::NewEntries;
 pub use time::waitlist::Wait;
-pub use view::{Draw, Rows, Subgraphs, View};
+pub use view::{Draw, Rows, Subgraphs, Trail, View};

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 
+use crate::erased;
 use crate::packed::{columns, framed};
 use crate::removed;
 use crate::sections::{Sections, sections};
@@ -30,10 +31,12 @@ pub struct Record {
     pub lists: Sections<ListChanges>,
     /// For tables of any kind.
     pub(crate) waiting: Sections<Arc<waitlist::Changes>>,
+    /// The nodes that it erased.
+    pub(crate) erased: Option<erased::Changes>,
     /// The checksum of the other fields, once it has been [sealed](Record::seal).
     checksum: u64,
 }
-shoal_wire::message! { Record { 1: epoch, 2: clock, 3: nodes, 4: rows, 5: lists, 6: waiting; checksum } }
+shoal_wire::message! { Record { 1: epoch, 2: clock, 3: nodes, 4: rows, 5: lists, 6: waiting, 1280: erased; checksum } }
 sections!(NodeChanges, row_times::Changes, ListChanges, Arc<waitlist::Changes>);
 
 /// What an epoch changed among the nodes of one type.
@@ -98,8 +101,8 @@ impl Record {
     }
 
     fn digest(&self) -> u64 {
-        let Self { epoch, clock, nodes, rows, lists, waiting, .. } = self;
-        FixedState::default().hash_one((epoch, clock, nodes, rows, lists, waiting))
+        let Self { epoch, clock, nodes, rows, lists, waiting, erased, .. } = self;
+        FixedState::default().hash_one((epoch, clock, nodes, rows, lists, waiting, erased))
     }
 
     /// What it costs to replay, in units of one entry.
@@ -115,7 +118,9 @@ impl Record {
                 + it.removed.as_ref().map_or(0, |it| 4 * it.len())
         });
         let waiting = self.waiting.values().map(|it| it.bytes() as usize / 16);
-        16 + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).sum::<usize>() as u64
+        let erased = self.erased.iter().map(|it| 1 + it.nodes.len() + it.ids.len());
+        16 + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).chain(erased).sum::<usize>()
+            as u64
     }
 
     /// Whether it changes no table.
@@ -138,8 +143,9 @@ impl Record {
                 + (it.dates.len() * size_of::<(u32, Date)>()) as u64
         });
         let waiting = self.waiting.values().map(|it| it.bytes());
+        let erased = self.erased.iter().map(|it| 8 * (it.nodes.len() + it.ids.len()) as u64);
         size_of::<Self>() as u64
-            + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).sum::<u64>()
+            + of_nodes.chain(of_rows).chain(of_lists).chain(waiting).chain(erased).sum::<u64>()
     }
 
     /// Whether it can be replayed in a partition that has this many slots for each type.

@@ -132,6 +132,17 @@ impl State {
         slots - self.vacant + self.archive.nodes
     }
 
+    /// How many nodes of each type exist at the epoch `applied`.
+    pub fn existing_nodes(&self) -> impl Iterator<Item = u64> {
+        self.nodes.iter().zip(&self.times).map(|(nodes, times)| {
+            let (erased, when) = (times.erased.own(), nodes.when(self.applied, &self.schema));
+            let exists = |&&node: &&Handle| nodes.find(&[node], &when, &mut Vec::new()).is_ok();
+            let erased =
+                if nodes.drops_idle { erased.iter().filter(exists).count() } else { erased.len() };
+            nodes.count + self.archive.nodes - erased as u64
+        })
+    }
+
     /// The start of a relation's window at the epoch `applied`.
     pub fn horizon_of(&self, lists: &ListsState) -> Time {
         lists.schema.horizon(self.applied, self.timeline().last().clock)

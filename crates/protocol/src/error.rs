@@ -50,6 +50,12 @@ pub enum Error {
         /// The name of their type. It is empty in a graph without types.
         node_type: Box<str>,
     },
+    /// At the epoch that was read, the answer had a node that has since been erased.
+    #[error("{}", describe_erased(ids))]
+    Erased {
+        /// Those of the ids that the caller gave, as far as they are known.
+        ids: Vec<i64>,
+    },
     /// The epoch is past retention and not pinned.
     #[error("{0}")]
     EpochExpired(String),
@@ -134,6 +140,13 @@ fn describe_unknown(node_type: &str, ids: &[i64], too_new: Option<&TooNew>) -> S
     )
 }
 
+fn describe_erased(ids: &[i64]) -> String {
+    let node = if ids.is_empty() { "a node".into() } else { format!("node {}", some_of(ids)) };
+    format!(
+        "at that epoch this answer had {node}, which has since been erased: read a newer epoch, or sample with allow_erased=True"
+    )
+}
+
 fn some_of(ids: &[i64]) -> String {
     let shown: Vec<_> = ids.iter().take(IDS_SHOWN).map(i64::to_string).collect();
     match ids.len() - shown.len() {
@@ -197,6 +210,11 @@ impl Error {
         matches!(self, Self::UnknownNode { ids, .. } if ids.len() == ITEMS_SENT)
     }
 
+    /// The error for a write that would create a node whose string id was erased after the writer had stored it.
+    pub fn unnamed() -> Self {
+        Self::InvalidArgument("nothing was written: a string id of this write has just been erased: give the strings again".into())
+    }
+
     /// [`Error::EpochExpired`] for this epoch.
     pub fn expired(epoch: shoal_types::Epoch) -> Self {
         Self::EpochExpired(format!(
@@ -246,6 +264,7 @@ impl Error {
             Kind::UnknownNode => {
                 Self::UnknownNode { ids, too_new: None, node_type: node_type.into() }
             }
+            Kind::Erased => Self::Erased { ids },
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
             Kind::InvalidArgument if lack == failure::Lack::TooLarge => Self::TooLarge(message),
@@ -284,6 +303,10 @@ impl From<Error> for Status {
                 failure.node_type = node_type.into();
                 failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
                 (Code::NotFound, Kind::UnknownNode)
+            }
+            Error::Erased { ids } => {
+                failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
+                (Code::NotFound, Kind::Erased)
             }
             Error::ChangeInDoubt(_) => (Code::Unknown, Kind::ChangeInDoubt),
             Error::EpochExpired(_) => (Code::OutOfRange, Kind::EpochExpired),

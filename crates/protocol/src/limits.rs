@@ -159,3 +159,9 @@ pub fn check_graph_name(name: &str) -> Result<(), Error> {
         "{name:?} cannot name a graph: use up to {MAX_GRAPH_NAME_BYTES} letters, digits, '.', '_' and '-'"
     )))
 }
+
+/// The most ids that one call erases.
+pub const MAX_ERASED_IDS: usize = 8_000;
+/// A loader hands over no batch unless its client has asked the servers about erasures this recently. No erasure counts
+/// as finished until a little later.
+pub const ERASURE_NOTICE: Duration = Duration::from_secs(2);

@@ -58,11 +58,13 @@ pub struct ClusterMap {
     pub tellers: Vec<ServerId>,
     /// The level that the cluster uses.
     pub level: crate::version::Level,
+    /// The last epoch that erased nodes, or zero.
+    pub erased: Epoch,
 }
 shoal_wire::message! {
     ClusterMap {
         1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers,
-        11: tellers, 30: mixes_tables, 80: dated_from, 390: level
+        11: tellers, 30: mixes_tables, 80: dated_from, 390: level, 1280: erased
     }
 }
 

@@ -107,12 +107,14 @@ pub struct Read {
     pub usual_rows: Vec<(u32, Vec<u8>)>,
     /// The slices of time that the call's loader is reading, and will read next.
     pub outlook: Option<Outlook>,
+    /// The last [erasure](ClusterMap::erased) that the client knows of. A replica must have it, whichever epoch is read.
+    pub erased: Epoch,
 }
 shoal_wire::message! {
     Read {
         1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
         9: pieces, 10: changes_since, 11: urgency, 12: knows_rule_changes, 20: sections,
-        30: usual_rows, 340: outlook
+        30: usual_rows, 340: outlook, 1280: erased
     }
 }
 
@@ -348,11 +350,14 @@ pub enum Refusal {
     /// The epoch does not have the group of this name. Every replica would say the same.
     #[error("has no features named {0:?} at that epoch")]
     NoFeatures(String),
+    /// One of the nodes has been erased.
+    #[error("has erased one of the nodes")]
+    Erased,
 }
 shoal_wire::oneof! {
     Refusal {
         1: NotServing, 2: Behind, 3: Overloaded, 4: OtherGraph, 5: Expired, 6: Unknown(1: it),
-        7: TooLarge, 8: NoRoom, 9: Stopped, 20: NoFeatures(1: it),
+        7: TooLarge, 8: NoRoom, 9: Stopped, 20: NoFeatures(1: it), 280: Erased,
     }
 }
 

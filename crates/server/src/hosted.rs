@@ -48,7 +48,7 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 /// What a server runs for one graph.
 pub(crate) struct Hosted {
     pub replicas: Arc<Replicas>,
-    pub gateway: Gateway,
+    pub gateway: Arc<Gateway>,
     mirror: Mirror,
     holdings: Arc<Held>,
 }
@@ -156,11 +156,21 @@ impl Graphs {
             let ports = Ports { me: self.me, catalog, peers, disk: disk() };
             let (start_epoch, budget) = (mirror.state().newest(), self.budget.clone());
             let (replicas, working) = Replicas::open(&data, start_epoch, ports, budget).await?;
+            let gateway = Arc::new(Gateway::new(replicas.clone()));
+            let eraser = gateway.clone();
+            let working = async move { tokio::join!(working, eraser.erase_owed_strings()).0 };
             tasks.by_graph.insert(id, tasks.running.spawn(working));
             let holdings = Arc::new(Held { replicas: replicas.clone(), mirror: mirror.clone() });
-            let hosted =
-                Hosted { gateway: Gateway::new(replicas.clone()), replicas, mirror, holdings };
+            let hosted = Hosted { gateway, replicas, mirror, holdings };
             self.hosted.send_modify(|all| drop(all.insert(id, Arc::new(hosted))));
+        }
+        let names = &self.mirror.state().layout.names;
+        for (name, &id) in names {
+            let table =
+                names.get(&format!("{COMPANION_PREFIX}{name}")).and_then(|&id| self.get(id));
+            if let Some((graph, table)) = self.get(id).zip(table) {
+                *graph.gateway.names.lock() = Arc::downgrade(&table.gateway);
+            }
         }
         Ok(())
     }

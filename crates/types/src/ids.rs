@@ -84,6 +84,7 @@ impl Handle {
     pub const MAX_INDEX: u32 = u32::MAX - 1;
     const OF_ID: u64 = 1 << 63;
     const UNBORN: u64 = 1 << 62;
+    const BLANK: u64 = 1 << 61;
 
     /// The handle with this index.
     #[inline]
@@ -108,6 +109,35 @@ impl Handle {
     pub fn unborn_place(self) -> Option<(PartitionId, u32)> {
         let partition = PartitionId(((self.0 ^ Self::UNBORN) >> 32) as u32);
         (self.0 >> 62 == 1).then_some((partition, self.0 as u32))
+    }
+
+    /// What a read gives in place of an erased node, if this many nodes of its type have been erased.
+    pub fn blank(erased: usize) -> Self {
+        Self(Self::BLANK | (erased as u64).min((Self::BLANK >> Self::BITS) - 1) << Self::BITS)
+    }
+
+    /// A [blank](Handle::blank) that also says which node it stands for.
+    #[must_use]
+    pub fn standing_for(self, node: Self) -> Self {
+        Self(self.0 | node.0)
+    }
+
+    /// The argument of [`Handle::blank`], if that made this handle.
+    #[inline]
+    pub fn blank_among(self) -> Option<u64> {
+        self.is_blank().then_some((self.0 ^ Self::BLANK) >> Self::BITS)
+    }
+
+    /// Whether it is a [blank](Handle::blank).
+    #[inline]
+    pub fn is_blank(self) -> bool {
+        self.0 >> 61 == 1
+    }
+
+    /// The node that a blank [stands for](Handle::standing_for). Any other handle is its own.
+    #[must_use]
+    pub fn behind_blank(self) -> Self {
+        if self.is_blank() { Self(self.0 & Self::MAX.0) } else { self }
     }
 
     /// The handle as an index, if it is small enough.

@@ -19,7 +19,7 @@ from ._tensors import rows_tensor
 # The fields of a batch that an attribute of the user's own `Data` takes the place of.
 REPLACEABLE = ("n_id", "e_id", "time")
 # The fields that PyG's batches lack, so that a script may well use their names for something else.
-ADDED = ("epoch", "history", "seed", "lag", "stats", "padding", "loss_scale", "skipped")
+ADDED = ("epoch", "history", "seed", "lag", "stats", "padding", "loss_scale", "skipped", "erased")
 NODE_FIELDS = ("n_id", "batch", "num_sampled_nodes")
 # A group of features cannot be handed over under any of these names.
 TAKEN = {*ADDED, *NODE_FIELDS, *EDGE_FIELDS, "edge_index", "num_sampled_edges", "num_nodes"}

@@ -501,7 +501,10 @@ impl From<shoal_protocol::Error> for Failure {
             Error::EpochExpired(_) => Kind::EpochExpired,
             Error::InvalidArgument(_) | Error::TooLarge(_) => Kind::InvalidArgument,
             Error::TimeExpired(_) => Kind::TimeExpired,
-            Error::OtherHistory(_) | Error::Unauthorized(_) | Error::Interrupted => Kind::Other,
+            Error::Erased { .. }
+            | Error::OtherHistory(_)
+            | Error::Unauthorized(_)
+            | Error::Interrupted => Kind::Other,
         };
         Self { kind, message }
     }

@@ -49,6 +49,7 @@ impl shoal_server::reads::Graphs for OneGraph {
 impl Holdings for OneReplica {
     fn map(&self) -> Arc<ClusterMap> {
         Arc::new(ClusterMap {
+            erased: Epoch(0),
             version: 1,
             schema: Some(self.0.schema().clone()),
             ..Default::default()
@@ -96,6 +97,7 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
     let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let (graph, epoch, patience) = (GraphId(0), Epoch(1), Duration::ZERO);
     let read = Read {
+        erased: Epoch(0),
         claim: Default::default(),
         graph,
         map_version: 1,

@@ -172,6 +172,7 @@ impl Servers {
         let others = (3 * bands..each.len()).filter(|_| scenario.has_tellers);
         let tellers = others.map(|id| ServerId(id as u32)).take(2 + each.len() / 16).collect();
         let map = ClusterMap {
+            erased: Epoch(0),
             version: 1,
             servers,
             placement,

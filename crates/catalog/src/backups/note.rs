@@ -26,6 +26,8 @@ pub struct Note {
     pub(crate) schema: Option<Schema>,
     /// Set if the graph has times.
     pub(crate) clock: Option<ClockNote>,
+    /// The last erasure and the strings that are still to be erased, if those have changed.
+    pub(crate) erased: Option<(Epoch, crate::OwedStrings)>,
     pub(crate) pins: Changes<String, Epoch>,
     pub(crate) bookmarks: Changes<String, Vec<u8>>,
     /// The [`Register`](crate::births::Register)'s counts, by their places.
@@ -35,7 +37,7 @@ pub struct Note {
 shoal_wire::message! {
     Note {
         1: serial, 2: epoch, 3: is_whole, 4: counters, 5: schema, 6: clock, 7: pins, 8: bookmarks, 9: rows,
-        10: prolonged_keys
+        10: prolonged_keys, 1280: erased
     }
 }
 
@@ -71,6 +73,7 @@ impl Note {
             counters,
             schema,
             clock,
+            erased,
             pins,
             bookmarks,
             rows,
@@ -78,6 +81,7 @@ impl Note {
         } = later;
         (self.serial, self.epoch, self.counters) = (serial, epoch, counters);
         self.schema = schema.or(self.schema.take());
+        self.erased = erased.or(self.erased.take());
         if let Some(clock) = clock {
             self.clock.get_or_insert_default().add(clock, self.is_whole);
         }
@@ -110,6 +114,11 @@ impl Note {
     /// The level that the cluster used.
     pub fn level(&self) -> Level {
         self.counters.level
+    }
+
+    /// The last epoch that erased nodes, or zero.
+    pub fn erased(&self) -> Epoch {
+        self.erased.as_ref().map(|it| it.0).unwrap_or_default()
     }
 
     /// The oldest retained epoch.

@@ -65,6 +65,7 @@ impl Catalog {
             has_removals,
             ref graph,
             ref pins,
+            ref erasures,
             // A restored graph has its level from the first epoch on.
             levels: _,
             // So are these.
@@ -84,6 +85,7 @@ impl Catalog {
             .map(|Graph { schema, fingerprint: _, placements: _, manifests: _ }| schema);
         let (format, position) = (format.unwrap_or_default(), *position);
         let level = layout.level();
+        let erased = erasures.as_ref().map(|it| (it.last.epoch, it.owed.clone()));
         let no_clock = Default::default();
         Note {
             serial: sum.serial,
@@ -101,6 +103,7 @@ impl Catalog {
             },
             schema: schema.filter(|&it| Some(it) != sum.schema()).cloned(),
             clock: clock.as_ref().map(|it| sum.clock.as_ref().unwrap_or(&no_clock).until(it)),
+            erased: erased.filter(|it| Some(it) != sum.erased.as_ref()),
             pins: sum.pins.until(pins),
             bookmarks: sum.bookmarks.until(bookmarks.entries()),
             rows: sum.rows.until(register.counts()),
@@ -128,11 +131,13 @@ impl Catalog {
             // The import was begun with it.
             schema: _,
             clock,
+            erased,
             pins,
             bookmarks,
             rows,
             prolonged_keys,
         } = note;
+        erased.into_iter().for_each(|it| self.resume_erasures(it));
         self.resumption = None;
         let layout = self.edit();
         (layout.pins, layout.dated_from) = (pins.into_entries().collect(), dated_from);

@@ -29,13 +29,14 @@ impl Catalog {
             self.arbiter.release(commit.key);
             return Ok(ack);
         }
-        if self.is_swapped_out {
+        if self.is_swapped_out && commit.erases.is_none() {
             return Err(Refusal::SwappedOut);
         }
         if commit.write.begun < self.state.fence {
             return Err(Refusal::Fenced);
         }
         self.withdrawals.check(commit.key, commit.write)?;
+        self.require_erasures_known(commit, record)?;
         self.require_times(commit)?;
         let Some(ruling) = self.rule(commit, listing, &nodes, &schema, record) else {
             self.arbiter.refuse(commit.write);
@@ -85,6 +86,7 @@ impl Catalog {
             latest: admitted.dating.map(|it| it.latest),
             has_feeds: admitted.dating.is_some_and(|it| it.has_feeds),
             reached: admitted.dating.and_then(|it| it.reached),
+            erased: commit.erases.map(|step| self.erase(step, &nodes, record.epoch)),
         });
         self.note_times(commit, admitted);
         Ok(ack)

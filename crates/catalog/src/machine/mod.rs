@@ -9,6 +9,7 @@
 mod backups;
 mod clock;
 mod commits;
+mod erasing;
 mod features;
 pub(crate) mod graphs;
 mod history;
@@ -106,7 +107,8 @@ impl Catalog {
         self.note_leader(entry.leader);
         let before = self.state.now;
         self.state.now = self.state.now.after(entry.elapsed.min(MAX_STEP));
-        self.state.fence = self.state.now.before(COMMIT_WINDOW);
+        let fence = std::mem::replace(&mut self.state.fence, self.state.now.before(COMMIT_WINDOW));
+        self.tend_erasures(fence);
         self.ages.advance(&mut self.state, entry.retention);
         self.arbiter.expire(&self.state);
         self.replaced.expire(self.state.fence);
@@ -121,7 +123,11 @@ impl Catalog {
             writes: Vec::new(),
             new_clock: None,
         };
-        for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
+        // A step of an erasure comes first, since its epoch takes no other write.
+        let is_erasure = |it: &(&Command, _)| it.0.commit().is_some_and(|it| it.erases.is_some());
+        let (erasures, others): (Vec<_>, Vec<_>) =
+            entry.commands.iter().zip(&mut verdicts).partition(is_erasure);
+        for (command, verdict) in erasures.into_iter().chain(others) {
             match command {
                 Command::Commit(commit) => {
                     *verdict = self
@@ -259,6 +265,9 @@ impl Catalog {
             Command::ReadPage(request) => self.read_page(request),
             Command::ReadKeys(last) => self.read_keys(*last),
             Command::Resume(step) => self.take_resume_step(step),
+            Command::Purge(through) => Ok(self.hurry_purge(*through)),
+            Command::Purged { by, epoch } => self.purged(*by, *epoch),
+            Command::Unnamed(epoch) => Ok(self.unnamed(*epoch)),
             Command::ReadClock => self.read_clock(),
             Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),

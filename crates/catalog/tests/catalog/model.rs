@@ -172,6 +172,8 @@ impl StoreThenCommit {
         let key = if self.has(Bug::RetryUnderAnotherKey) { number } else { 0 };
         let newest_layout = state.rig.state().layout.version;
         let commit = Commit {
+            erased: Epoch(0),
+            erases: None,
             write: WriteId { begun: attempt.begun, nonce: number as u64 },
             key: Digest::from(key as u128),
             contents: Digest::of(b"contents"),

@@ -114,6 +114,8 @@ impl Rig {
     pub fn stored(&mut self, partitions: &[u32], servers: &[u32]) -> Commit {
         self.writes += 1;
         Commit {
+            erased: Epoch(0),
+            erases: None,
             write: WriteId { begun: self.state().now, nonce: self.writes },
             key: u128::from(self.writes).into(),
             contents: Digest::of(b"contents"),

@@ -112,8 +112,17 @@ pub fn run(args: Args) -> Result<()> {
         std::process::exit(INTERRUPTED);
     })?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
-    let written =
-        pool.install(|| write(&snapshot, &schema, &bookmarks, last_writes.as_ref(), &out));
+    let erased = client.last_erasure();
+    let is_whole = || {
+        anyhow::ensure!(
+            client.last_erasure() == erased,
+            "nodes were erased during the export, whose files may hold some: delete them, and export again"
+        );
+        Ok(())
+    };
+    let written = pool
+        .install(|| write(&snapshot, &schema, &bookmarks, last_writes.as_ref(), (&out, &is_whole)));
+    let written = written.or_else(|error| is_whole().and(Err(error)));
     let [nodes, edges] = written.inspect_err(|_| pin.release_if_new())?;
     pin.release();
 
@@ -248,7 +257,7 @@ fn write(
     schema: &Schema,
     bookmarks: &Bookmarks,
     last_writes: Option<&LastWrites>,
-    out: &Folder,
+    (out, is_whole_yet): (&Folder, &(dyn Fn() -> Result<()> + Sync)),
 ) -> Result<[u64; 2]> {
     let (folder, is_simple) = (out.begin()?, typed::is_simple(schema, snapshot.epoch()));
     let mut parts = typed::parts(schema, snapshot.epoch());
@@ -414,6 +423,7 @@ fn write(
     }
     about["files"] = files.into_iter().collect();
     seal_description(&mut about);
+    is_whole_yet()?;
     out.finish(&format!("{about:#}\n"), schema_file.as_deref())?;
     Ok([nodes, edges])
 }

@@ -11,6 +11,7 @@
 //! taken, it is fetched again if its lag is over `max_lag`, or if it is older than an epoch that the
 //! client has seen. In the second case it is fetched at exactly that epoch. At the newest epoch it would
 //! be newer than the batches that wait behind it, and each of those would have to be fetched again too.
+//! A batch is also fetched again if nodes have been erased meanwhile, even a snapshot's.
 
 mod choices;
 
@@ -67,6 +68,8 @@ pub struct TypedRecipe {
     pub groups: Vec<TableId>,
     /// As in a [`TypedSample`].
     pub induced: bool,
+    /// As in a [`TypedSample`]. In a loader, an erased seed still fails its batch.
+    pub allow_erased: bool,
     /// As in a [`Recipe`].
     pub disjoint: bool,
     /// As in a [`Recipe`].
@@ -90,6 +93,7 @@ impl TypedRecipe {
             groups: self.groups.clone(),
             subgraphs: subgraphs(times, self.time_rules, self.disjoint),
             induced: self.induced,
+            allow_erased: self.allow_erased,
             ..TypedSample::default()
         }
     }
@@ -137,6 +141,8 @@ struct Order {
     seeds: Vec<(TableId, Vec<i64>)>,
     times: Option<Vec<Time>>,
     seed: u64,
+    /// The last erasure that the client knew of when this batch was asked for.
+    erased: Epoch,
 }
 
 /// A thread, which ends when this is dropped.
@@ -160,6 +166,7 @@ impl Loader {
                 .collect(),
             groups: sample.groups,
             induced: false,
+            allow_erased: false,
             disjoint,
             time_rules,
             timeout,
@@ -237,7 +244,8 @@ impl Loader {
         }
         let worker = self.idle.pop().map_or_else(|| Worker::start(&self.shared), Ok)?;
         self.advance_to(self.origin.seen());
-        let order = Order { number: self.asked, min_epoch: self.min_epoch, seeds, times, seed };
+        let (number, erased) = (self.asked, self.origin.cluster.erased());
+        let order = Order { number, min_epoch: self.min_epoch, seeds, times, seed, erased };
         worker.orders.send(order).map_err(|_| worker_lost())?;
         self.asked += 1;
         self.busy.push_back(worker);
@@ -266,8 +274,20 @@ impl Loader {
         };
         self.idle.push(worker);
         lock(&self.shared.choices).forget_before(order.number + 1);
-        self.advance_to(self.origin.seen());
-        let Source::Live(client) = &self.shared.source else { return result };
+        let erased = match result {
+            Ok(_) => self.shared.last_erasure(&order, interrupted)?,
+            Err(_) => order.erased,
+        };
+        self.advance_to(self.origin.seen().max(erased));
+        let Source::Live(client) = &self.shared.source else {
+            if erased <= order.erased {
+                return result;
+            }
+            drop(result);
+            let mut batch = self.shared.fetch(&order, interrupted)?;
+            batch.stats.refetches = 1;
+            return Ok(batch);
+        };
         let is_stale =
             |batch: &TypedBatch| client.options().max_lag.is_some_and(|most| batch.lag() > most);
         let (is_over_max_lag, is_too_old) = match &result {
@@ -287,9 +307,11 @@ impl Loader {
             let level = || client.reader_until(deadline).sample(&sample, exactly);
             let mut batch = match (!needs_newest).then(level) {
                 Some(Ok(batch)) if !is_stale(&batch) => batch,
-                None | Some(Ok(_) | Err(Error::EpochExpired(_) | Error::UnknownNode { .. })) => {
-                    client.read_newest_until(deadline, |it, wanted| it.sample(&sample, wanted))?
-                }
+                None
+                | Some(
+                    Ok(_)
+                    | Err(Error::EpochExpired(_) | Error::UnknownNode { .. } | Error::Erased { .. }),
+                ) => client.read_newest_until(deadline, |it, wanted| it.sample(&sample, wanted))?,
                 Some(Err(error)) => return Err(error),
             };
             batch.stats.refetches = 1;
@@ -316,14 +338,19 @@ impl Drop for Loader {
 }
 
 impl Shared {
-    fn fetch_ahead(&self, order: &Order) -> Result<TypedBatch, Error> {
-        let stopped = || self.stopped.load(Ordering::Relaxed);
-        let (sample, call) = self.request(order, &stopped)?;
+    /// The last erasure that a batch must heed.
+    fn last_erasure(&self, order: &Order, interrupted: &dyn Fn() -> bool) -> Result<Epoch, Error> {
+        let (client, call) = (self.source.client(), self.request(order, interrupted)?.1);
+        client.reader(&call).last_erasure(Wanted::Newest(Epoch::IMPORT))
+    }
+
+    fn fetch(&self, order: &Order, interrupted: &dyn Fn() -> bool) -> Result<TypedBatch, Error> {
+        let (sample, call) = self.request(order, interrupted)?;
         let agree = |wanted| lock(&self.choices).agree(order.number, wanted);
         let client = self.source.client();
         let reader = client.reader_until(client.deadline(&call).patient());
         if let Source::Snapshot(snapshot) = &self.source {
-            return reader.sample(&sample, Wanted::Exactly(snapshot.epoch()));
+            return reader.keeping_seeds().sample(&sample, Wanted::Exactly(snapshot.epoch()));
         }
         client.hand_over(reader.agreeing(&agree).sample(&sample, Wanted::Newest(order.min_epoch))?)
     }
@@ -349,7 +376,8 @@ impl Shared {
         interrupted: &'a dyn Fn() -> bool,
     ) -> Result<(TypedSample<'a>, Call<'a>), Error> {
         let recipe = self.recipe.as_ref().map_err(Error::clone)?;
-        let sample = recipe.sample(&order.seeds, order.times.as_deref(), order.seed);
+        let mut sample = recipe.sample(&order.seeds, order.times.as_deref(), order.seed);
+        sample.allow_erased &= matches!(self.source, Source::Snapshot(_));
         Ok((sample, Call { timeout: recipe.timeout, interrupted: Some(interrupted) }))
     }
 }
@@ -361,11 +389,13 @@ impl Worker {
         let work = move || {
             inbox.iter().try_for_each(|order| {
                 let began = Instant::now();
-                let result = shared.fetch_ahead(&order).map(|mut batch| {
-                    shared.look_for_limit(&batch);
-                    batch.stats.fetch_time = began.elapsed();
-                    batch
-                });
+                let result = shared.fetch(&order, &|| shared.stopped.load(Ordering::Relaxed)).map(
+                    |mut batch| {
+                        shared.look_for_limit(&batch);
+                        batch.stats.fetch_time = began.elapsed();
+                        batch
+                    },
+                );
                 outbox.send((order, result)).ok()
             })
         };

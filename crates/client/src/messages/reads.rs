@@ -59,6 +59,7 @@ impl Client {
                     groups,
                     subgraphs,
                     induced: request.induced,
+                    allow_erased: request.allow_erased,
                     zeros_for_missing,
                 };
                 let batch = source.sample_typed(&sample, call)?;
@@ -102,7 +103,8 @@ impl Client {
                         num_sampled_edges: counts(it.num_sampled_edges),
                     }
                 });
-                let (nodes, edges, epoch) = (nodes.collect(), edges.collect(), batch.epoch.0);
+                let (nodes, edges, epoch, erased) =
+                    (nodes.collect(), edges.collect(), batch.epoch.0, batch.erased);
                 let (lag, graph, mark) = self.provenance(request, batch.lag)?;
                 let [pair_src, pair_dst] =
                     pairs.as_ref().map(|it| it.places.clone()).unwrap_or_default();
@@ -110,8 +112,18 @@ impl Client {
                     Some(pairs) => pairs.spread(&batch.missing),
                     None => batch.missing,
                 };
-                let reply =
-                    SampleReply { nodes, edges, seed, epoch, lag, graph, mark, pair_src, pair_dst };
+                let reply = SampleReply {
+                    nodes,
+                    edges,
+                    seed,
+                    epoch,
+                    lag,
+                    graph,
+                    mark,
+                    pair_src,
+                    pair_dst,
+                    erased,
+                };
                 Ok((reply, missing))
             },
         )
@@ -325,6 +337,7 @@ fn lists(request: &SampleRequest) -> Result<Vec<&NodeIds>, String> {
     let Some(pairs) = &request.pairs else { return Ok(request.seeds.iter().collect()) };
     let count = |it: &NodeIds| it.ids.len() + it.names.len();
     match pairs.src.as_ref().zip(pairs.dst.as_ref()) {
+        _ if request.allow_erased => Err("allow_erased is for seeds, and not for pairs".into()),
         _ if !request.seeds.is_empty() => Err("give either seeds or pairs".into()),
         Some((src, dst)) if count(src) == count(dst) => Ok(vec![src, dst]),
         _ => Err("pairs needs as many nodes in src as in dst".into()),

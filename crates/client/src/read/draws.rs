@@ -7,6 +7,7 @@ use shoal_protocol::reads::{self, Work};
 use shoal_types::{Handle, Owners};
 
 use super::edge_values::EdgeCollector;
+use super::erased::has_blank;
 use super::hubs::run_or_page;
 use super::session::{Session, Stop};
 use super::task::{Chunk, Section, Sink, Task};
@@ -37,7 +38,7 @@ pub fn fetch(
     let room = most
         .fold(MAX_BATCH_EDGES.min(session.focus.memory_bytes / 64), usize::min)
         .saturating_sub(earlier);
-    let (sections, mut total) = (task.sections, 0);
+    let (sections, mut total, mut has_blanks) = (task.sections, 0, false);
     let sink: &mut Sink = &mut |Chunk { partition, section, nodes, body, .. }| {
         let (Section { schema, work, .. }, (draws, values)) =
             (&sections[section], &mut outputs[section]);
@@ -52,9 +53,11 @@ pub fn fetch(
                 neighbors.truncate(before);
             })?;
         total += neighbors.len() - before;
+        has_blanks |= has_blank(&neighbors[before..]);
         Ok(())
     };
     session.in_slices(task, sink, run_or_page)?;
+    session.has_blanks |= has_blanks;
     if total > room { Err(Error::too_large().into()) } else { Ok(()) }
 }
 

@@ -49,7 +49,7 @@ impl Creations {
         nodes: impl Iterator<Item = Handle>,
     ) -> Result<(), Stop> {
         let (mut new, mut pieces) = (Vec::new(), Pieces::default());
-        for node in nodes {
+        for node in nodes.map(Handle::behind_blank) {
             self.1.entry(node).or_insert_with(|| {
                 new.push(node);
                 Time::MIN
@@ -70,7 +70,7 @@ impl Creations {
     }
 
     fn exists(&self, node: Handle, time: Time) -> bool {
-        self.1[&node] <= time
+        self.1[&node.behind_blank()] <= time
     }
 }
 

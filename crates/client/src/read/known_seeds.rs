@@ -5,6 +5,7 @@
 
 use foldhash::HashMap;
 use shoal_types::{Epoch, Handle, NodeId, TableId};
+use std::ops::RangeInclusive;
 
 /// The most seeds that one look-up finds ahead, and the most that are kept.
 const MOST: (usize, usize) = (1 << 16, 1 << 20);
@@ -26,12 +27,20 @@ impl KnownSeeds {
         if self.handles.len() > MOST.1 {
             self.handles.clear();
         }
-        let found = ids.iter().zip(handles).filter(|(_, node)| node.unlocated_id().is_none());
+        let found = ids
+            .iter()
+            .zip(handles)
+            .filter(|(_, node)| node.unlocated_id().is_none() && !node.is_blank());
         self.handles.extend(found.map(|(&id, &node)| ((nodes, NodeId(id)), (node, epoch))));
     }
 
-    /// A seed's handle, if that holds from `epoch` on. It is then forgotten.
-    pub fn take(&mut self, nodes: TableId, id: NodeId, epoch: Epoch) -> Option<Handle> {
-        self.handles.remove(&(nodes, id)).filter(|it| it.1 <= epoch).map(|it| it.0)
+    /// A seed's handle, if it was found within these epochs. It is then forgotten.
+    pub fn take(
+        &mut self,
+        nodes: TableId,
+        id: NodeId,
+        epochs: RangeInclusive<Epoch>,
+    ) -> Option<Handle> {
+        self.handles.remove(&(nodes, id)).filter(|it| epochs.contains(&it.1)).map(|it| it.0)
     }
 }

@@ -7,7 +7,7 @@ use std::iter::repeat_n;
 use std::sync::Arc;
 
 use shoal_protocol::Error;
-use shoal_types::{Schema, Time};
+use shoal_types::{Handle, Schema, Time};
 
 use super::plan::Plan;
 use super::session::Stop;
@@ -16,23 +16,29 @@ use crate::buffer::{Buffer, Element, Pool, Writers};
 use crate::{Subgraphs, TypedBatch, TypedSample};
 
 impl Steps<'_> {
-    /// As [`Steps::sample`], and heeds [`TypedSample::zeros_for_missing`].
+    /// As [`Steps::sample`], and heeds [`TypedSample::zeros_for_missing`]. Erased seeds get this far only if they are spared.
     pub fn sample_all(
         &mut self,
         sample: &TypedSample,
         plan: &Plan,
         reads: &[(usize, u64)],
     ) -> Result<TypedBatch, Stop> {
-        if !sample.zeros_for_missing {
+        let Scratch { given, lists, blanks, .. } = &mut *self.scratch;
+        *blanks = Default::default();
+        lists.iter().for_each(|(table, places)| blanks.count(*table, &given[places.clone()]));
+        if !sample.zeros_for_missing && blanks.nodes() == 0 {
             return self.sample(sample, plan, reads);
         }
-        let given = self.scratch.given.iter();
-        let mut missing = Vec::from_iter(given.map(|it| it.unlocated_id().is_some()));
+        let is_missing = |it: &Handle| {
+            it.is_blank() || (sample.zeros_for_missing && it.unlocated_id().is_some())
+        };
+        let mut missing = Vec::from_iter(given.iter().map(is_missing));
         let outcome = self.sample_without(&missing, sample, plan, reads);
         let (
             Err(Stop::Failed(Error::UnknownNode { too_new: Some(_), .. })),
             Subgraphs::AsOf(times, _),
-        ) = (&outcome, sample.subgraphs)
+            true,
+        ) = (&outcome, sample.subgraphs, sample.zeros_for_missing)
         else {
             return outcome;
         };
@@ -65,6 +71,14 @@ impl Steps<'_> {
         let fewer =
             Vec::from_iter(reads.iter().zip(own).map(|(it, own)| (count_present(own), it.1)));
         let mut batch = self.without(missing, |steps| steps.sample(&rest, plan, &fewer))?;
+        if !whole.zeros_for_missing {
+            // The seeds were erased, and stay out. The others' subgraphs keep their numbers.
+            let numbers = present(&Vec::from_iter(0..missing.len() as i64), missing);
+            let subgraphs =
+                batch.nodes.iter_mut().flat_map(|it| &mut it.batch).flat_map(|it| &mut it[..]);
+            subgraphs.for_each(|it| *it = numbers[*it as usize]);
+            return Ok(batch);
+        }
         batch.missing = missing.to_vec();
         let (schema, pool) = (&self.session.tables, &self.scratch.fetcher.buffers);
         let read_as = |stored| self.session.focus.read_as(stored);

@@ -28,6 +28,7 @@ mod draws;
 mod edge_values;
 mod edges;
 mod entries;
+mod erased;
 mod existing;
 mod fetch;
 mod filling;

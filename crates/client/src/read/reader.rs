@@ -12,6 +12,7 @@ use shoal_types::{Epoch, Group, Handle, PartitionId, TableId, Time};
 
 use super::depot::Role;
 use super::device::DeviceCaches;
+use super::erased::Spares;
 use super::plan::Plan;
 use super::session::{Session, Stop};
 use super::shuttle::RIDER_NODES;
@@ -47,6 +48,8 @@ struct Tried {
     waited: Duration,
     /// See [`Session::doubtful_epoch`].
     doubtful_epoch: Option<Epoch>,
+    /// The epoch that it chose last.
+    epoch: Epoch,
 }
 
 /// The working memory of past reads, kept for the next ones.
@@ -79,6 +82,9 @@ pub struct Reader<'a> {
     /// Given the epoch that the request has chosen, returns the one to try first.
     agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
     role: Role,
+    /// Which erased nodes it goes on without, and the most that a request may allow.
+    pub(super) spares: Spares,
+    may_spare: Spares,
 }
 
 impl<'a> Reader<'a> {
@@ -89,7 +95,17 @@ impl<'a> Reader<'a> {
         deadline: Deadline<'a>,
     ) -> Self {
         let process = cluster.process.get();
-        Self { cluster, process, workspaces, focus, deadline, agree: None, role: Role::Alone }
+        Self {
+            cluster,
+            process,
+            workspaces,
+            focus,
+            deadline,
+            agree: None,
+            role: Role::Alone,
+            spares: Spares::None,
+            may_spare: Spares::Seeds,
+        }
     }
 
     /// Lets a loader adjust the chosen epoch, though never to one older than the client has seen.
@@ -97,7 +113,37 @@ impl<'a> Reader<'a> {
         Self { agree: Some(agree), ..self }
     }
 
+    /// Makes an erased seed fail a batch even with [`TypedSample::allow_erased`], since its place counts.
+    pub fn keeping_seeds(self) -> Self {
+        Self { may_spare: Spares::Neighbors, ..self }
+    }
+
     pub fn sample(mut self, sample: &TypedSample, wanted: Wanted) -> Result<TypedBatch, Error> {
+        let (cluster, workspaces, focus, deadline) =
+            (self.cluster, self.workspaces, self.focus, self.deadline);
+        if sample.allow_erased && matches!(wanted, Wanted::Exactly(_)) {
+            self.spares = self.may_spare;
+        }
+        match (self.sample_with_others(sample, wanted), wanted) {
+            // The batches that it went with have held it to their epoch.
+            (Err(Error::Erased { .. }), Wanted::Newest(_)) => {
+                let (plan, own) = (
+                    Plan::new(sample, &cluster.newest_schema.load())?,
+                    [(sample.seed_count(), sample.seed)],
+                );
+                let alone = Reader::new(cluster, workspaces, focus, deadline);
+                let wanted = alone.having(&sample.groups, wanted);
+                alone.read(&sample.seeds, wanted, |steps| steps.sample_all(sample, &plan, &own))
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    fn sample_with_others(
+        mut self,
+        sample: &TypedSample,
+        wanted: Wanted,
+    ) -> Result<TypedBatch, Error> {
         let plan = Plan::new(sample, &self.cluster.newest_schema.load())?;
         let (mut wanted, kind) =
             (self.having(&sample.groups, wanted), std::mem::discriminant(&sample.subgraphs));
@@ -160,7 +206,7 @@ impl<'a> Reader<'a> {
             .filter_map(|&table| schema.group_of(table))
             .filter_map(|it| it.shown.or(it.added));
         let added = added.filter(|&epoch| epoch != Group::NOT_YET);
-        match wanted {
+        match self.past_erasures(wanted) {
             Wanted::Newest(least) => Wanted::Newest(added.fold(least, Epoch::max)),
             exactly => exactly,
         }
@@ -231,23 +277,35 @@ impl<'a> Reader<'a> {
         })
     }
 
-    /// Locates `ids`, and runs `fetch` at the epoch that is chosen. Either may have to be done again.
-    pub(super) fn read<T>(
-        mut self,
+    /// Locates `ids`, and runs `fetch` at the epoch that is chosen. Either may have to be done again. It also returns that epoch.
+    pub(super) fn read_once<T>(
+        &mut self,
         ids: &Given,
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
+    ) -> (Result<T, Error>, Epoch) {
+        let mut tried = Tried::default();
+        (self.persist(ids, wanted, fetch, &mut tried), tried.epoch)
+    }
+
+    fn persist<T>(
+        &mut self,
+        ids: &Given,
+        wanted: Wanted,
+        fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
+        tried: &mut Tried,
     ) -> Result<T, Error> {
-        let (allowed, mut tried) = (self.deadline.left(), Tried::default());
-        let result = self.attempt(ids, wanted, &fetch, &mut tried);
+        let allowed = self.deadline.left();
+        let result = self.attempt(ids, wanted, &fetch, tried);
         if let (Some(epoch), Ok(_) | Err(Error::UnknownNode { .. })) =
             (tried.doubtful_epoch, &result)
         {
             let fresher =
                 match self.cluster.resolve(None, self.deadline.share(2).within(CATALOG_WAIT)) {
                     Ok(newest) if newest <= epoch => return result,
-                    newest => newest
-                        .and_then(|it| self.attempt(ids, Wanted::Newest(it), &fetch, &mut tried)),
+                    newest => {
+                        newest.and_then(|it| self.attempt(ids, Wanted::Newest(it), &fetch, tried))
+                    }
                 };
             // Reads do not depend on the catalog, and the first result's lag is true.
             return if matches!(fresher, Err(Error::Unavailable { .. })) {
@@ -266,7 +324,7 @@ impl<'a> Reader<'a> {
             return result;
         }
         self.deadline = self.deadline.counted_from(Instant::now());
-        self.attempt(ids, wanted, &fetch, &mut tried)
+        self.attempt(ids, wanted, &fetch, tried)
     }
 
     /// One try at a read. It notes in `tried` how that went.
@@ -286,6 +344,7 @@ impl<'a> Reader<'a> {
         let mut session =
             Session::new(self.cluster, &self.process, self.focus, wanted, self.deadline);
         session.role = std::mem::replace(&mut self.role, Role::Alone);
+        session.spares = self.spares;
         scratch.device.caches.clone_from(&self.workspaces.device_caches);
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);
@@ -302,7 +361,11 @@ impl<'a> Reader<'a> {
                     steps.session.stats.rows_from_cache = 0;
                     let epoch = steps.session.epoch;
                     self.cluster
-                        .reading(epoch, || steps.locate_at_epoch().and_then(|()| fetch(&mut steps)))
+                        .reading(epoch, || {
+                            steps.locate_at_epoch()?;
+                            steps.refuse_erased(ids)?;
+                            fetch(&mut steps)
+                        })
                         .map(|result| fetched = Some(result))
                 }
                 Next::Finish(outcome) => {
@@ -314,6 +377,7 @@ impl<'a> Reader<'a> {
         *tried = Tried {
             waited: steps.session.waited(),
             doubtful_epoch: steps.session.doubtful_epoch(),
+            epoch: steps.session.epoch,
         };
         let is_worth_keeping = steps.session.most_drawn_bytes <= MAX_KEPT_DRAW_BYTES;
         let mut idle = lock(&workspaces);

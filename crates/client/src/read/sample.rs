@@ -12,6 +12,7 @@ use shoal_types::{Handle, NodeId, Time, subgraph_seed};
 
 use super::disk_order::DiskOrder;
 use super::edges::Growth;
+use super::erased::Spares;
 use super::filling::{AsOf, Want};
 use super::invalidations::Invalidations;
 use super::labels::Labels;
@@ -80,6 +81,7 @@ impl Steps<'_> {
     ) -> Result<TypedBatch, Stop> {
         let disjoint = self.begin(sample, plan, reads)?;
         let (disjoint, seed) = (disjoint.as_ref(), sample.seed);
+        let known = self.session.cluster.erased();
         let _in_flight = self.session.process.cores.begin_batch();
 
         // The last hop reaches nearly every partition, so it also asks which cached rows have changed.
@@ -106,6 +108,7 @@ impl Steps<'_> {
         let mut edge_counts = vec![Vec::new(); plan.relations.len()];
         while hop.number < plan.hops {
             self.draw(&hop, if hop.number + 1 == plan.hops { &caches } else { &[] })?;
+            self.take_blanks(&hop)?;
             self.label(&hop, &mut edge_counts)?;
             let ends = self.node_counts(disjoint);
             for ((frontier, counts), end) in
@@ -122,6 +125,10 @@ impl Steps<'_> {
                 let ends = [relation.source, relation.target].map(|at| labels[at].nodes());
                 induced::collect(&mut self.session, relation, ends, all)?;
             }
+            // One of the batch's own nodes may have been erased meanwhile, whose row a cache would still give.
+            if self.session.has_blanks && self.session.cluster.erased() > known {
+                return Err(Error::Erased { ids: Vec::new() }.into());
+            }
             edge_counts.iter_mut().for_each(Vec::clear);
         }
 
@@ -134,6 +141,7 @@ impl Steps<'_> {
             epoch,
             seed,
             missing: Vec::new(),
+            erased: self.scratch.blanks.nodes(),
             lag,
             stats: std::mem::take(&mut self.session.stats),
         })
@@ -255,6 +263,23 @@ impl Steps<'_> {
         }
         draws::fetch(session, task, earlier, &mut outputs)?;
         Ok(order.map_or(Ok(()), |it| it.undo(&sections, &mut outputs, &deadline))?)
+    }
+
+    /// Takes the erased nodes out of what a hop has drawn, or fails if the read does not allow that.
+    fn take_blanks(&mut self, hop: &Hop) -> Result<(), Stop> {
+        if !std::mem::take(&mut self.session.has_blanks) {
+            return Ok(());
+        }
+        let Scratch { relations, blanks, .. } = &mut *self.scratch;
+        for (relation, all) in
+            hop.plan.relations.iter().zip(relations).filter(|it| hop.samples(it.0))
+        {
+            blanks.take_from(all, &relation.schema);
+        }
+        match self.session.spares == Spares::None && blanks.nodes() > 0 {
+            true => Err(Error::Erased { ids: Vec::new() }.into()),
+            false => Ok(()),
+        }
     }
 
     /// Labels the neighbors that a hop has drawn, and appends how many they are to each relation's `counts`.

@@ -224,6 +224,7 @@ impl Reader<'_> {
             groups,
             subgraphs,
             induced: _,
+            allow_erased: _,
             zeros_for_missing,
         } = sample;
         let shape = Shape {

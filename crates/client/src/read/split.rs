@@ -69,7 +69,7 @@ pub fn split(
     schema: &Schema,
     pool: &Arc<Pool>,
 ) -> Result<Vec<TypedBatch>, Error> {
-    let TypedBatch { nodes, edges, epoch, seed: _, missing, lag, stats } = whole;
+    let TypedBatch { nodes, edges, epoch, seed: _, missing, erased: _, lag, stats } = whole;
     let subgraphs = Vec::from_iter(reads.iter().map(|it| if are_disjoint { it.0 } else { 1 }));
     let empty = |(&(_, seed), missing): (_, &[bool])| TypedBatch {
         nodes: vec![],
@@ -78,6 +78,7 @@ pub fn split(
         seed,
         missing: if missing.contains(&true) { missing.to_vec() } else { vec![] },
         lag,
+        erased: 0,
         stats: Stats::default(),
     };
     let missing = cut(&missing, reads.iter().map(|it| it.0));

@@ -12,6 +12,7 @@ use super::device::DeviceFetcher;
 use super::draws::Draws;
 use super::edge_values::EdgeCollector;
 use super::edges::Edges;
+use super::erased::Blanks;
 use super::fetch::Fetcher;
 use super::labels::Labels;
 use super::pieces::Pieces;
@@ -49,6 +50,7 @@ pub struct Scratch {
     pub relations: Vec<Collected>,
     /// Some handles that have been located.
     pub handles: Vec<Handle>,
+    pub blanks: Blanks,
 }
 
 /// What a batch has of one relation.
@@ -117,6 +119,7 @@ impl Steps<'_> {
             && cluster.is_wide()
             && !cluster.schema.drops_idle()
             && epoch <= cluster.seen.mark().epoch;
+        let erased = cluster.erased();
         let mut known = looks_ahead.then(|| lock(&process.known_seeds));
         // Only a read that needs nearly every partition anyway looks up the others' seeds.
         let carries = count >= LEAST_TO_CARRY || cluster.options.always_teamwork;
@@ -130,7 +133,7 @@ impl Steps<'_> {
             lists.push((nodes, given.len()..given.len() + ids.len()));
             for &id in ids {
                 let known = known.as_mut().filter(|_| given.len() >= ALWAYS_LOOKED_UP);
-                let handle = known.and_then(|it| it.take(nodes, NodeId(id), epoch));
+                let handle = known.and_then(|it| it.take(nodes, NodeId(id), erased..=epoch));
                 unlocated.extend(handle.is_none().then_some((given.len() as u32, NodeId(id))));
                 given.push(handle.unwrap_or_default());
             }

@@ -13,6 +13,7 @@
 //! An entry is in memory until the next checkpoint, which writes a *run*: a sorted [file] with keys from
 //! anywhere. So that a look-up reads few files, runs are then [merged](saving) into *stripes*, each of which
 //! has its own range of keys. An entry may be in several files for a while, and is the same in all.
+//! Only an id that was erased can get another entry, and then the later one counts.
 
 mod file;
 mod saving;
@@ -27,6 +28,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(crate) use self::file::BLOCK_BYTES;
 use self::file::{Entry, SortedFile};
 use crate::disk::folder::{Folder, Kind};
+use crate::erased::Erased;
 use crate::{Damage, Epoch, FileEntry, Handle, Manifest, NodeId, StoreError, mix};
 
 /// Set in the key of a row. No id has it.
@@ -156,8 +158,12 @@ impl Archive {
         &self,
         ids: impl Iterator<Item = NodeId>,
         epoch: Epoch,
+        erased: &Erased,
     ) -> Result<HashMap<NodeId, Handle>, Damage> {
-        let found = self.get(ids.filter_map(|id| id.0.try_into().ok()).collect(), epoch)?;
+        let is_last =
+            |value: &[u8]| !postcard::from_bytes(value).is_ok_and(|it| erased.has(Handle(it)));
+        let found =
+            self.get(ids.filter_map(|id| id.0.try_into().ok()).collect(), epoch, is_last)?;
         let decode = |(id, value): (u64, Vec<u8>)| {
             let node = postcard::from_bytes(&value).map_err(|it| Damage::new(&self.dir, it))?;
             Ok((NodeId(id as i64), Handle(node)))
@@ -178,12 +184,20 @@ impl Archive {
             };
             Ok((key - ROW, node.ok_or_else(|| Damage::new(&self.dir, "a string has no id"))?))
         };
-        self.get(rows.map(|row| ROW | row).collect(), epoch)?.into_iter().map(decode).collect()
+        self.get(rows.map(|row| ROW | row).collect(), epoch, |_| true)?
+            .into_iter()
+            .map(decode)
+            .collect()
     }
 
-    /// Reads from disk, and so may block.
-    fn get(&self, mut keys: Vec<u64>, epoch: Epoch) -> Result<HashMap<u64, Vec<u8>>, Damage> {
-        let mut found = HashMap::default();
+    /// Reads from disk, and so may block. It looks no further for a key once it has a value that `is_last`.
+    fn get(
+        &self,
+        mut keys: Vec<u64>,
+        epoch: Epoch,
+        is_last: impl Fn(&[u8]) -> bool,
+    ) -> Result<HashMap<u64, Vec<u8>>, Damage> {
+        let mut found = HashMap::<_, Entry<Vec<u8>>>::default();
         keys.sort_unstable();
         keys.dedup();
         for &key in &keys {
@@ -192,10 +206,12 @@ impl Archive {
             }
         }
         for files in [&self.files.stripes[..]].into_iter().chain(self.files.runs.chunks(1)) {
-            keys.retain(|key| !found.contains_key(key));
+            keys.retain(|key| !found.get(key).is_some_and(|it| is_last(&it.value)));
             for file in files {
                 file.find(&keys, |Entry { key, born, value }| {
-                    found.insert(key, Entry { key, born, value: value.to_vec() });
+                    if found.get(&key).is_none_or(|it| it.born < born) {
+                        found.insert(key, Entry { key, born, value: value.to_vec() });
+                    }
                 })?;
             }
         }

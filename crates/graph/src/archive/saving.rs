@@ -4,11 +4,13 @@
 //! after that epoch are large enough, it is written again with its share of them. That takes room for only
 //! one more stripe. A run is deleted when every stripe has passed it.
 
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::file::{BLOCK_BYTES, Entry, SortedFile, SortedWriter};
 use super::{Archive, Files};
+use super::{NodeId, PADDING, ROW};
 use crate::disk::folder::{FileSet, Folder, Kind};
 use crate::{Damage, Epoch, Manifest, StoreError};
 
@@ -21,6 +23,9 @@ const SMALL_RUN_SHARE: u64 = 4;
 
 type Entries<'a> = Box<dyn Iterator<Item = Result<Entry<Vec<u8>>, Damage>> + 'a>;
 
+/// Whether the node with a row number has been erased.
+type IsErased<'a> = &'a dyn Fn(u64) -> bool;
+
 const ALL_KEYS: RangeInclusive<u64> = 0..=u64::MAX;
 
 impl Archive {
@@ -28,7 +33,7 @@ impl Archive {
     /// that are small and not much larger than itself, so that there are few.
     pub fn save(
         &self,
-        set: &FileSet,
+        (set, is_erased): (&FileSet, IsErased),
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<(), StoreError> {
@@ -46,7 +51,7 @@ impl Archive {
             manifest.files.retain(|file| *file != run.entry);
         }
         let mut writer = SortedWriter::new(set.create(Kind::NewStrings));
-        merge(inputs, pace, |entry| writer.push(entry))?;
+        merge(inputs, is_erased, pace, |entry| writer.push(entry))?;
         writer.finish(&mut manifest.files)
     }
 
@@ -62,6 +67,7 @@ impl Archive {
     /// manifest's epoch.
     pub fn merge_stripe(
         &self,
+        is_erased: IsErased,
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
@@ -85,7 +91,7 @@ impl Archive {
         let inputs = sources.iter().map(|file| entries(file, keys.clone()));
         let mut begin = || SortedWriter::new(next_set().create(Kind::Strings));
         let mut writer = begin();
-        merge(inputs.collect::<Result<_, _>>()?, pace, |entry| {
+        merge(inputs.collect::<Result<_, _>>()?, is_erased, pace, |entry| {
             if cuts.next_if(|&cut| cut <= entry.key).is_some() {
                 std::mem::replace(&mut writer, begin()).finish(&mut manifest.files)?;
             }
@@ -134,15 +140,19 @@ fn entries(file: &SortedFile, keys: RangeInclusive<u64>) -> Result<Entries<'_>, 
     Ok(Box::new(file.entries(keys)))
 }
 
-/// Calls `each` with the entries of sorted inputs in order, once for each key.
+/// Calls `each` with the entries of sorted inputs in order, once for each key. It leaves out the strings that are erased.
 fn merge(
     mut inputs: Vec<Entries>,
+    is_erased: IsErased,
     pace: &mut dyn FnMut(usize),
     mut each: impl FnMut(&Entry<Vec<u8>>) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     let heads = inputs.iter_mut().map(|input| input.next().transpose());
     let mut heads = heads.collect::<Result<Vec<_>, _>>()?;
-    while let Some(least) = heads.iter().flatten().min_by_key(|entry| entry.key) {
+    while let Some(least) = heads.iter_mut().flatten().min_by_key(|it| (it.key, Reverse(it.born))) {
+        if least.key.checked_sub(ROW).is_some_and(is_erased) {
+            least.value = vec![PADDING; 1 + size_of::<NodeId>()];
+        }
         each(least)?;
         pace(size_of::<u64>() + least.value.len());
         let key = least.key;

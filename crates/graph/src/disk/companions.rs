@@ -15,7 +15,7 @@ use crate::StoreError;
 const PREFIXES: [&str; 2] = [pages::PREFIX, parity::PREFIX];
 
 /// The name of the file that a companion belongs to. Any other name is returned as it is.
-pub(super) fn main_name(name: &OsStr) -> Option<&str> {
+pub(crate) fn main_name(name: &OsStr) -> Option<&str> {
     let name = name.to_str()?;
     Some(PREFIXES.iter().find_map(|prefix| name.strip_prefix(prefix)).unwrap_or(name))
 }

@@ -36,6 +36,7 @@ pub(crate) enum Kind {
     Waiting,
     Dates,
     Holes,
+    Erased,
     Former,
     Starts,
     Neighbors,
@@ -55,7 +56,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 38] = [
+const KINDS: [(Kind, &str); 39] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -77,6 +78,7 @@ const KINDS: [(Kind, &str); 38] = [
     (Kind::Waiting, "waiting"),
     (Kind::Dates, "dates"),
     (Kind::Holes, "holes"),
+    (Kind::Erased, "erased"),
     (Kind::Former, "former"),
     (Kind::Starts, "starts"),
     (Kind::Neighbors, "neighbors"),
@@ -140,6 +142,11 @@ pub(crate) struct FileSetName {
 }
 
 impl FileSetName {
+    /// The set of the file that has this name, if it is one that a replica uses.
+    pub fn of_file(name: &str) -> Option<Self> {
+        parse(name).map(|it| it.1)
+    }
+
     /// The name of the set's file of one kind.
     pub fn of(self, kind: Kind) -> String {
         let (_, word) =

@@ -49,7 +49,24 @@ pub(crate) struct Layout {
     pub saves_former_since: Option<Epoch>,
     /// From format 14 on, what has [waited](crate::time::waited) for the clock is moved to files of its own.
     pub waited: Option<Moved>,
+    /// How far erased nodes have been taken out of the files, once that has been asked for.
+    pub purge: Option<Purge>,
 }
+
+/// The last purge that was begun.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Purge {
+    /// The files have nothing that was erased up to this epoch.
+    pub done: Epoch,
+    /// What that is to become.
+    pub target: Epoch,
+    /// The files before these have been checked. So have those with the serial numbers that it has `made` itself.
+    pub next: FileSetName,
+    pub made: Vec<u64>,
+    /// No file that is written from these on has anything that was erased up to `done`.
+    pub ended: FileSetName,
+}
+shoal_wire::message! { Purge { 1: done, 2: target, 3: next, 4: made, 5: ended } }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NodesLayout {

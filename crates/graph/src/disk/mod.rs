@@ -3,7 +3,7 @@
 //! `docs/storage.md` describes each kind of file. The modules that use a kind define its contents.
 
 pub(crate) mod by_group;
-mod companions;
+pub(crate) mod companions;
 pub(crate) mod descriptor;
 mod entry;
 pub(crate) mod folder;

@@ -94,13 +94,14 @@ impl Wire for Manifest {
         sections.put_field(11, out);
         layout.saves_former_since.put_field(70, out);
         layout.waited.put_field(80, out);
+        layout.purge.put_field(1280, out);
         layout.node_ranges.put_field(1310, out);
     }
 
     fn take(bytes: &[u8]) -> Result<Self, Malformed> {
         shoal_wire::take_fields!(
             bytes, 1: schema, 2: partition, 3: epoch, 4: save, 5: serial, 6: kept, 7: stripe_bytes,
-            8: uploaded_as, 9: logged, 10: log, 11: sections, 70: saves_former_since, 80: waited,
+            8: uploaded_as, 9: logged, 10: log, 11: sections, 70: saves_former_since, 80: waited, 1280: purge,
             1310: node_ranges
         );
         let (mut files, sections): (Vec<FileEntry>, Vec<Section>) = (log, sections);
@@ -140,6 +141,7 @@ impl Wire for Manifest {
             dropped_before,
             saves_former_since,
             waited,
+            purge,
         };
         Ok(Self { schema, partition, epoch, files, layout, save, serial, uploaded_as })
     }

@@ -10,12 +10,14 @@
 use std::ops::Range;
 
 use super::LiveStripe;
+use super::blanking::Blanking;
 use super::count::EntryCount;
 use super::list::List;
 use super::sealed::shelf::Shelves;
 use super::stripe::{NARROW_BYTES, data_bytes};
 use super::writer::{ListsWriter, Plan};
 use crate::disk::folder::FileSet;
+use crate::erased::blanks::Blanks;
 use crate::nodes::life::Readable;
 use crate::{EdgeData, Epoch, Handle, Repeats, StoreError};
 
@@ -37,6 +39,10 @@ pub(crate) struct Merge<'a> {
     shelves: &'a Shelves,
     /// The entries that have left the window since the old stripes were made.
     pub expired: EntryCount,
+    /// Set if the old stripes may have erased edges.
+    pub blanks: Option<Blanks<'a>>,
+    /// Set if the present list has.
+    blanking: Option<Blanking<'a>>,
     marks: Vec<(u32, u64)>,
     recent: Vec<u32>,
     neighbors: Vec<Handle>,
@@ -83,6 +89,8 @@ impl<'a> Merge<'a> {
             readable,
             shelves,
             expired: EntryCount::default(),
+            blanks: None,
+            blanking: None,
             marks: Vec::new(),
             recent: Vec::new(),
             neighbors: Vec::new(),
@@ -117,6 +125,8 @@ impl<'a> Merge<'a> {
         merger: &mut impl Merger,
     ) -> Result<(), StoreError> {
         writer.begin_list(|| merger.next_files())?;
+        self.blanking =
+            self.blanks.and_then(|it| Blanking::of(list, it, merger.handle(writer.slot())));
         self.write_list(old, node, list, writer, merger)?;
         if self.plan.schema.repeats() == Repeats::Merge {
             self.write_members(list, writer)?;
@@ -193,7 +203,9 @@ impl<'a> Merge<'a> {
         let (schema, tails) = (&self.plan.schema, list.tail.tails);
         while !range.is_empty() {
             let mut end = range.end.min(range.start + PIECE_ENTRIES);
-            if range.start < list.in_stripe {
+            if let Some(blanking) = self.blanking {
+                blanking.copy(list, range.start..end, schema, writer)?;
+            } else if range.start < list.in_stripe {
                 end = end.min(list.in_stripe);
                 writer.copy(list.stripe, list.start + range.start..list.start + end)?;
             } else {
@@ -221,6 +233,9 @@ impl<'a> Merge<'a> {
     /// In a graph that merges repeated edges, each list has a sorted copy in which repeats are looked
     /// up. This writes the new copy, by merging the old one with the tail.
     fn write_members(&mut self, list: &List, writer: &mut ListsWriter) -> Result<(), StoreError> {
+        if let Some(blanking) = self.blanking {
+            return blanking.write_members(list, writer);
+        }
         // The copy in a stripe of a later epoch may have entries that the list does not have yet.
         let sorted = if list.stripe.epoch() <= self.epoch { list.in_stripe } else { 0 };
         self.neighbors.clear();

@@ -14,6 +14,7 @@
 //! | `appender` | adding entries to the tails, and dropping repeated edges |
 //! | `count`, `expiry` | counting the entries, and those that are in the window |
 //! | `merge` | merging tails into stripes |
+//! | `blanking` | leaving erased edges out of a merge |
 //! | `sealing`, `sealed` | moving old entries into segments, which need not be in memory |
 //! | `writer` | writing stripes, for an import or a merge |
 //! | `list` | one node's list at one epoch |
@@ -26,6 +27,7 @@
 //! | `search` | finding a time in many lists at once |
 
 pub(crate) mod appender;
+mod blanking;
 pub(crate) mod count;
 pub(crate) mod cuts;
 pub(crate) mod entries;

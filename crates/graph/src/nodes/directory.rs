@@ -170,6 +170,18 @@ impl Directory {
         }
     }
 
+    /// The last life of an id that was written, and had begun by an epoch.
+    pub fn written(&self, id: NodeId, epoch: Epoch) -> Option<Life> {
+        self.pieces[piece_of(id)].read().get(id, epoch)
+    }
+
+    /// The handle of each life that an id has had up to an epoch, as far as those are remembered.
+    pub fn handles_of(&self, id: NodeId, epoch: Epoch) -> impl Iterator<Item = Handle> {
+        let earlier = move |it: &Life| self.written(id, Epoch(it.born.0 - 1));
+        let written = std::iter::successors(self.written(id, epoch), earlier);
+        written.map(|it| it.handle).chain(self.imported.get(id))
+    }
+
     /// Gives a piece its lives, before it has any. Those of one id must be oldest first.
     pub(super) fn fill(&self, piece: usize, lives: &[Life]) {
         let mut piece = self.pieces[piece].write();

@@ -119,6 +119,11 @@ impl Nodes {
         (!self.drops_idle || self.slots.life(slot).born <= epoch).then(|| self.handle(slot))
     }
 
+    /// Whether a node is in this partition.
+    pub fn owns(&self, node: Handle) -> bool {
+        self.owners.of(node) == self.partition
+    }
+
     pub fn handle_of_row(&self, row: u64) -> Handle {
         self.owners.handle(self.partition, row)
     }

@@ -4,6 +4,7 @@
 //! [`placing`] its new nodes.
 
 mod dating;
+mod erasure;
 mod placing;
 mod removal;
 
@@ -11,6 +12,7 @@ use shoal_types::Position;
 use shoal_types::dating::Dating;
 use shoal_wire::{Fields, Malformed, Wire};
 
+pub use self::erasure::{Erasure, Spot};
 pub use self::removal::Removal;
 use crate::edge_data::EdgeData;
 use crate::envelope::Envelope;
@@ -32,6 +34,8 @@ pub struct Part {
     pub rows: Sections<RowsPart>,
     /// For each relation.
     pub lists: Sections<ListsPart>,
+    /// What the write erases. It then has no section.
+    pub erasure: Option<Erasure>,
     /// Whether its rows are the past of a group that [nobody can read yet](Group::shown). They keep their times, and
     /// count as activity only through [`NodesPart::active_sources`].
     pub is_backfill: bool,
@@ -50,7 +54,7 @@ pub struct Part {
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps, 1201: fills_steps_ahead; may_wait, dating, position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps, 1201: fills_steps_ahead, 1280: erasure; may_wait, dating, position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.
@@ -229,6 +233,7 @@ impl Part {
     /// Whether it has no section.
     pub fn is_empty(&self) -> bool {
         self.nodes.iter().count() + self.rows.iter().count() + self.lists.iter().count() == 0
+            && self.erasure.is_none()
     }
 
     /// Whether its tables and columns are those of the schema, and agree with each other.
@@ -249,6 +254,10 @@ impl Part {
         self.nodes.iter().all(|(table, it)| is_type(table) && it.is_sound())
             && self.rows.iter().all(fits_rows)
             && self.lists.iter().all(fits_lists)
+            && self
+                .erasure
+                .iter()
+                .all(|it| is_type(it.table) && it.nodes.is_sorted() && it.spots.is_sorted())
     }
 
     /// The bytes that are sent and stored, with a version and a checksum.
@@ -267,6 +276,13 @@ impl Part {
         let mut fields = Fields(body.map_or(&[], |(body, _checksum)| body));
         std::iter::from_fn(move || fields.read().ok()?)
             .flat_map(|section| {
+                if section.tag == 1280 {
+                    let mut inner = Fields(section.bytes);
+                    let spots = std::iter::from_fn(|| inner.read().ok()?).filter(|it| it.tag == 3);
+                    // A packed spot takes at least this many bytes, unless handles and times are tiny.
+                    let spots = spots.map(|it| it.bytes.len() as u64 / 12).sum();
+                    return [Some((TableId::LISTS, Outline::Removals(spots))), None];
+                }
                 let mut inner = Fields(if section.tag == 3 { section.bytes } else { &[] });
                 let removals =
                     std::iter::from_fn(|| inner.read().ok()?).filter(|it| it.tag == 1270);

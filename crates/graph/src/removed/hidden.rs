@@ -34,7 +34,7 @@ impl<'a> Hidden<'a> {
     pub fn new(holes: &'a Holes, epoch: Epoch, until: Time) -> Self {
         let which = match holes.hide_all(epoch, until) {
             true => Which::All,
-            false => holes.tree().map_or(Which::SomeOfFew, |tree| {
+            false => holes.tree(epoch).map_or(Which::SomeOfFew, |tree| {
                 Which::SomeOfMany(tree, tree.hidden(epoch, until))
             }),
         };
@@ -108,7 +108,7 @@ impl<'a> Hidden<'a> {
     #[inline(always)]
     pub fn hides(&self, at: usize) -> bool {
         let (epoch, time) = self.holes.hides_from(at);
-        (epoch <= self.epoch) & (time <= self.until)
+        ((epoch <= self.epoch) & (time <= self.until)) | (self.holes.erased(at) <= self.epoch)
     }
 }
 

@@ -23,6 +23,12 @@ const KNOWN_AT: usize = 2;
 const REMOVED_AT: usize = 3;
 const TIES: usize = 4;
 const NEIGHBOR: usize = 2;
+/// Holes by time have this column too, if any of them is of an erased edge.
+const ERASED: usize = 5;
+/// The epoch of what has not happened.
+pub(crate) const NEVER: Epoch = Epoch(u64::MAX);
+/// Each erasure puts a list's holes in another order. It has trees for this many of those, and other reads do without.
+const TREES: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Hole {
@@ -34,8 +40,26 @@ pub(crate) struct Hole {
     pub place: Place,
     /// Any other has this instead.
     pub neighbor: Handle,
+    /// The epoch from which a hole by time hides its entry as of any time, because its edge was erased. If the edge had not
+    /// been removed before, `removed` is [`NEVER`].
+    pub erased: Option<Epoch>,
 }
-shoal_wire::message! { Hole { 1: position, 2: removed, 3: removed_at, 4: place, 5: neighbor } }
+
+impl Hole {
+    /// The first epoch in which it hides its entry from any read.
+    pub fn first_epoch(&self) -> Epoch {
+        self.removed.min(self.erased.unwrap_or(NEVER))
+    }
+
+    /// Takes in another hole for the same entry, which an erasure has made.
+    pub(super) fn absorb(&mut self, other: Self) {
+        if other.removed < self.removed {
+            (self.removed, self.removed_at) = (other.removed, other.removed_at);
+        }
+        (self.neighbor, self.erased) = (other.neighbor, self.erased.or(other.erased));
+    }
+}
+shoal_wire::message! { Hole { 1: position, 2: removed, 3: removed_at, 4: place, 5: neighbor, 1280: erased } }
 
 /// The holes of one list, in its order. There is at least one. They never change, and a clone is cheap.
 ///
@@ -44,13 +68,14 @@ shoal_wire::message! { Hole { 1: position, 2: removed, 3: removed_at, 4: place, 
 pub(crate) struct Holes {
     words: Arc<[u64]>,
     /// Only if they are many. It is made by the first read that needs it.
-    tree: Option<Arc<OnceLock<Tree>>>,
+    tree: Option<Arc<[OnceLock<Tree>; TREES]>>,
 }
 
 impl Holes {
     pub fn new(holes: &[Hole], is_timed: bool) -> Option<Self> {
-        let epoch = holes.iter().map(|it| it.removed).max()?;
-        let time = holes.iter().filter(|_| is_timed).map(|it| it.removed_at).max();
+        let epoch = holes.iter().map(|it| it.erased.unwrap_or(it.removed)).max()?;
+        let time =
+            holes.iter().filter(|it| is_timed && it.erased.is_none()).map(|it| it.removed_at).max();
         let mut words = vec![epoch.0, time.unwrap_or(Time::MIN) as u64, holes.len() as u64];
         words.extend((0..).zip(holes).map(|(before, it)| it.position.wrapping_sub(before)));
         words.extend(holes.iter().map(|it| it.removed.0));
@@ -58,6 +83,9 @@ impl Holes {
             words.extend(holes.iter().map(|it| it.place.0 as u64));
             words.extend(holes.iter().map(|it| it.removed_at as u64));
             words.extend(holes.iter().map(|it| it.place.1));
+            if holes.iter().any(|it| it.erased.is_some()) {
+                words.extend(holes.iter().map(|it| it.erased.unwrap_or(NEVER).0));
+            }
         } else {
             words.extend(holes.iter().map(|it| it.neighbor.0));
         }
@@ -92,6 +120,12 @@ impl Holes {
         self.ranks()[at] + at as u64
     }
 
+    /// The epoch from which a hole hides its entry as of any time, or [`NEVER`].
+    #[inline(always)]
+    pub fn erased(&self, at: usize) -> Epoch {
+        self.words.get(HEAD + ERASED * self.len() + at).map_or(NEVER, |&it| Epoch(it))
+    }
+
     /// The place of a hole by time.
     #[inline(always)]
     pub fn place(&self, at: usize) -> Place {
@@ -103,7 +137,10 @@ impl Holes {
             let (position, (removed, removed_at)) = (self.position(at), self.hides_from(at));
             let hole = Hole { position, removed, ..Hole::default() };
             match self.is_timed() {
-                true => Hole { removed_at, place: self.place(at), ..hole },
+                true => {
+                    let erased = Some(self.erased(at)).filter(|&it| it < NEVER);
+                    Hole { removed_at, place: self.place(at), erased, ..hole }
+                }
                 false => Hole { neighbor: Handle(self.column(NEIGHBOR)[at]), ..hole },
             }
         })
@@ -161,15 +198,18 @@ impl Holes {
         (self.words[0] <= epoch.0) & (self.words[1] as Time <= until)
     }
 
-    /// It is `None` if they are few.
+    /// The tree for reads of an epoch. It is `None` if they are few.
     #[inline(always)]
-    pub(super) fn tree(&self) -> Option<&Tree> {
-        Some(self.tree.as_ref()?.get_or_init(|| Tree::new(self)))
+    pub(super) fn tree(&self, epoch: Epoch) -> Option<&Tree> {
+        let mut trees =
+            self.tree.as_ref()?.iter().map(|it| it.get_or_init(|| Tree::new(self, epoch)));
+        trees.find(|it| it.epochs.contains(&epoch))
     }
 
     /// No checksum covers the tree, so this works it out anew.
     pub(super) fn has_right_tree(&self) -> bool {
-        self.tree.as_ref().and_then(|it| it.get()).is_none_or(|it| *it == Tree::new(self))
+        let mut trees = self.tree.iter().flat_map(|it| it.iter()).filter_map(OnceLock::get);
+        trees.all(|it| *it == Tree::new(self, it.epochs.start))
     }
 }
 

@@ -85,6 +85,9 @@ impl Removed {
             table.change(new, |old, new| {
                 let mut all = Vec::from_iter(old.into_iter().flat_map(Holes::iter).chain(new));
                 all.sort_by_key(|it| it.position);
+                all.dedup_by(|new, old| {
+                    (new.position == old.position).then(|| old.absorb(*new)).is_some()
+                });
                 Holes::new(&all, is_timed)
             });
         }
@@ -101,6 +104,14 @@ impl Removed {
             self.count += EntryCount { entries, self_loops };
         }
         self.next_position = self.next_position.max(*next_position);
+    }
+
+    /// Forgets the pending removals whose ends `are_erased`.
+    pub fn forget_pending(&mut self, are_erased: impl Fn((NodeId, NodeId)) -> bool) {
+        for it in Vec::from_iter(self.pending.iter().filter(|it| are_erased(it.ends)).copied()) {
+            self.pending.remove(&it);
+            self.checksum ^= digest(&it);
+        }
     }
 
     /// Stops counting the entries that have left the window.
@@ -159,7 +170,7 @@ impl Removed {
         let latest_horizon = schema.next_horizon(clock);
         if latest_horizon > Time::MIN {
             self.by_time.sweep(is_whole, |holes| {
-                let is_needed = |it: &Hole| it.place.0 >= horizon(first_from(it.removed));
+                let is_needed = |it: &Hole| it.place.0 >= horizon(first_from(it.first_epoch()));
                 let expired = holes.iter().take(holes.count_before(latest_horizon));
                 (!expired.clone().all(|it| is_needed(&it)))
                     .then(|| Holes::new(&Vec::from_iter(holes.iter().filter(is_needed)), true))

@@ -5,6 +5,7 @@ use crate::Handle;
 /// So one handle in this many, or fewer, passes without being a member.
 const BITS_PER_MEMBER: usize = 64;
 
+#[derive(Hash)]
 pub(crate) struct Sieve {
     words: Vec<u64>,
     shift: u32,

@@ -8,6 +8,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::holes::Holes;
+use super::holes::NEVER;
 use crate::{Epoch, Time};
 
 /// A node of this many holes is not divided.
@@ -15,6 +16,8 @@ pub(super) const LEAF: usize = 32;
 
 #[derive(PartialEq)]
 pub(super) struct Tree {
+    /// The epochs that it is for. Erased entries come first in the order, so each erasure calls for another tree.
+    pub epochs: Range<Epoch>,
     /// For each hole in that order, the epoch and the time from which it hides its entry.
     order: Vec<(Epoch, Time)>,
     /// For each level, the nodes one after another. A node has a *cell* for each of its holes in that order, which counts
@@ -64,9 +67,15 @@ pub(super) fn levels(holes: usize) -> u32 {
 }
 
 impl Tree {
-    pub fn new(holes: &Holes) -> Self {
-        let mut order =
-            Vec::from_iter((0..holes.len()).map(|at| (holes.hides_from(at), at as u32)));
+    /// The tree for reads of an epoch.
+    pub fn new(holes: &Holes, epoch: Epoch) -> Self {
+        let erasures = || (0..holes.len()).map(|at| holes.erased(at));
+        let first = erasures().filter(|&it| it <= epoch).max().unwrap_or_default();
+        let epochs = first..erasures().filter(|&it| it > epoch).min().unwrap_or(NEVER);
+        let hides_from = |at| {
+            if holes.erased(at) <= epoch { (Epoch(0), Time::MIN) } else { holes.hides_from(at) }
+        };
+        let mut order = Vec::from_iter((0..holes.len()).map(|at| (hides_from(at), at as u32)));
         order.sort_unstable();
         let (order, mut members): (Vec<_>, Vec<_>) = order.into_iter().unzip();
         let count = holes.len();
@@ -87,7 +96,7 @@ impl Tree {
             }
             cells
         };
-        Self { order, lefts: (0..levels(count)).rev().map(level).collect() }
+        Self { epochs, order, lefts: (0..levels(count)).rev().map(level).collect() }
     }
 
     /// How many entries are hidden from a read.

@@ -12,7 +12,9 @@ use shoal_types::Position;
 
 use super::Replica;
 use super::draft::Draft;
+use super::erasing;
 use super::removing;
+use crate::erased;
 use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
 use crate::record::Record;
@@ -57,7 +59,9 @@ impl Replica {
         draft.require(epoch > state.applied, || {
             format!("the replica is at epoch {}", state.applied)
         })?;
-        let mut parts = parts.into_iter();
+        let mut parts = parts.into_iter().peekable();
+        let erasure = parts.peek().and_then(|it| it.erasure.as_ref());
+        let spots = erasure.map(|it| self.spots(&state, &applier.unsaved, it)).transpose()?;
         let (archive, archived) = self.archive(&state, epoch, &mut parts)?;
         parts.try_for_each(|part| draft.add(part))?;
         draft.finish();
@@ -67,7 +71,18 @@ impl Replica {
         let Draft { mut record, rows, mut added, dates, written, nodes: drafted, .. } = draft;
         drop(drafted);
         let appenders = applier.lists.iter().map(|it| &it.0);
-        let revived = removing::work_out(&state, appenders, &written, &mut record)?;
+        let revived = removing::work_out(
+            &state,
+            appenders,
+            &written,
+            erasure.zip(spots.as_deref()),
+            &mut record,
+        )?;
+        record.erased = erasure.filter(|it| it.is_last).map(|it| erased::Changes {
+            table: it.table,
+            nodes: it.nodes.clone(),
+            ids: it.ids.clone(),
+        });
         let relations = state.lists.iter().zip(&mut applier.lists).zip(dates).zip(revived);
         for (((lists, (appender, _)), dates), revived) in relations {
             let held = (&state.times[lists.of_type], state.timeline().last().clock);
@@ -99,6 +114,7 @@ impl Replica {
             times.apply(&record, schema);
             times.update_indexes(record.clock);
         }
+        erasing::apply(&record, &nodes, &mut times, schema);
         let relations = state.lists.iter().zip(&mut applier.lists).zip(&mut added);
         for ((lists, (appender, expiry)), added) in relations {
             let (nodes, table) = (&nodes[lists.of_type], lists.table());

@@ -81,9 +81,12 @@ impl Replica {
     ) -> Result<(), StoreError> {
         let (archive, epoch) = (self.state.load().archive.clone(), order.epoch);
         let mut manifest = self.manifest_after(order);
-        archive.merge_stripe(&mut || saver.next_files(), &mut manifest, &mut |bytes| {
-            pacer.add(bytes)
-        })?;
+        archive.merge_stripe(
+            &|row| order.has_erased_row(row),
+            &mut || saver.next_files(),
+            &mut manifest,
+            &mut |bytes| pacer.add(bytes),
+        )?;
         let files = archive.prepare(&self.folder, &manifest)?;
         self.commit(saver, manifest)?;
         self.publish(&mut self.applier.lock(), |state| state.archive.adopt(files, epoch));

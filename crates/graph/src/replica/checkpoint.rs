@@ -63,7 +63,9 @@ impl Replica {
         let groups = state.rows.clone();
         drop(state);
         save_log(&unsaved, &set, &mut manifest.files, pacer)?;
-        archive.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
+        archive.save((&set, &|row| order.has_erased_row(row)), &mut manifest, &mut |bytes| {
+            pacer.add(bytes)
+        })?;
         let archive_files = archive.prepare(&self.folder, &manifest)?;
         let waited = self.move_waited(saver, order, &mut manifest, pacer)?;
         let mut first = Some(set);

@@ -33,6 +33,8 @@ pub(super) struct Draft<'a, 'f> {
     may_wait: bool,
     /// The same for [`Part::lifts_bars`].
     lifts_bars: bool,
+    /// Whether the last part was of an erasure, once there has been a part.
+    has_erasure: Option<bool>,
 }
 
 pub(super) struct NodesDraft<'a, 'f> {
@@ -72,12 +74,17 @@ impl<'a, 'f> Draft<'a, 'f> {
             written: state.lists.iter().map(|_| Vec::new()).collect(),
             may_wait: true,
             lifts_bars: false,
+            has_erasure: None,
         }
     }
 
     pub fn add(&mut self, part: &'a Part) -> Result<(), BrokenInvariant> {
         let State { schema, rows, .. } = self.state;
         self.require(part.fits(schema), || "a part does not fit the schema".into())?;
+        let is_erasure = part.erasure.is_some();
+        let is_alone =
+            self.has_erasure.replace(is_erasure).is_none_or(|before| !before && !is_erasure);
+        self.require(is_alone, || "an erasure shares its epoch with another write".into())?;
         self.may_wait = part.may_wait;
         self.lifts_bars = part.lifts_bars && schema.timed.is_some();
         for at in 0..self.nodes.len() {

@@ -143,6 +143,7 @@ impl<'a> Loader<'a> {
         self.replay(layout.nodes_saved.epoch, |record| {
             all.iter_mut().for_each(|nodes| nodes.apply(record, schema));
             times.iter_mut().for_each(|times| times.apply(record, schema));
+            super::erasing::apply(record, &all, &mut times, schema);
             true
         })?;
         for (nodes, times) in all.iter_mut().zip(&mut times) {

@@ -13,10 +13,12 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 
 use super::Replica;
+use super::erasing;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
 use crate::disk::folder::{FileSet, Kind};
 use crate::disk::layout::{Layout, Progress};
+use crate::erased::blanks::Blanks;
 use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
 use crate::lists::late::Late;
@@ -29,6 +31,7 @@ use crate::lists::{Lists, LiveStripe};
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
 use crate::state::{ListsState, State};
+use crate::time::tables::TimeTables;
 use crate::{Epoch, FileEntry, Handle, Manifest, Schema, StoreError, TableId};
 
 /// The new tails catch up with recent writes at most this many times while applying goes on. Then
@@ -45,6 +48,8 @@ struct Source {
     /// How far each stripe's tails were filled then.
     filled: Vec<Filled>,
     nodes: Nodes,
+    /// The tables of every type, if the stripes may have erased edges.
+    erasures: Option<Vec<TimeTables>>,
 }
 
 impl Source {
@@ -52,6 +57,14 @@ impl Source {
     fn width(&self, run: Range<usize>) -> u8 {
         let widths = self.lists.stripes[run.clone()].iter().map(|live| live.stripe.layout.width);
         widths.chain(self.filled[run].iter().map(|it| width_for(it.neighbor_bits))).fold(0, u8::max)
+    }
+
+    fn blanks(&self, whole: &Schema, readable: &Readable) -> Option<Blanks<'_>> {
+        Some(erasing::blanks(
+            self.erasures.as_ref()?,
+            (self.schema.relation(), whole),
+            &readable.epochs,
+        ))
     }
 
     /// The first slot after those of a stripe.
@@ -121,7 +134,7 @@ impl Run {
     }
 
     /// Whether merging would only write the same stripe again.
-    fn is_unchanged(&self) -> bool {
+    fn is_unchanged(&self, whole: &Schema) -> bool {
         let (Self { source, stripes, readable, .. }, [only]) = (self, self.old()) else {
             return false;
         };
@@ -129,6 +142,10 @@ impl Run {
         source.filled[stripes.start].entries == 0
             && !only.stripe.has_needless(readable)
             && source.shelves.copies_in(files, first..source.end_of(stripes.start)).is_none()
+            && source.blanks(whole, readable).is_none_or(|blanks| {
+                let extent = (source.end_of(stripes.start), source.progress.epoch);
+                !only.has_unblanked(extent, blanks, |slot| source.nodes.handle(slot))
+            })
     }
 
     fn merged_bytes(&self) -> u64 {
@@ -148,7 +165,8 @@ impl Replica {
     ) -> Result<(), StoreError> {
         let mut manifest = self.manifest_after(order);
         let runs = slots.iter().filter_map(|(&table, &slot)| self.run_of(order, table, slot));
-        let (unchanged, runs): (Vec<_>, Vec<_>) = runs.partition(Run::is_unchanged);
+        let (unchanged, runs): (Vec<_>, Vec<_>) =
+            runs.partition(|it| it.is_unchanged(&self.schema));
         for Run { table, stripes, .. } in unchanged {
             manifest.layout.lists[table].stripes[stripes.start].1 = order.progress();
         }
@@ -193,14 +211,16 @@ impl Replica {
         let kept = self.manifest.load().layout.kept.clone();
         let readable = Readable::new(kept, &nodes.timeline, &schema);
         let (progress, shelves) = (order.progress(), shelves.without_memory());
-        let source = Source { schema, progress, lists, shelves, filled, nodes };
-        Some(Run {
-            table,
-            at,
-            stripes: self.schedule(|it| it.run_from(at, slot)),
-            source,
-            readable,
-        })
+        let stripes = self.schedule(|it| it.run_from(at, slot));
+        let blanks =
+            erasing::blanks(&order.times, (schema.relation(), &self.schema), &readable.epochs);
+        let is_older = |it: &(_, Progress)| it.1.epoch < blanks.last();
+        let has_erasures =
+            self.manifest.load().layout.lists[table].stripes[stripes.clone()].iter().any(is_older)
+                || (schema.relation().is_untimed && !blanks.neighbors.is_empty());
+        let erasures = has_erasures.then(|| order.times.clone());
+        let source = Source { schema, progress, lists, shelves, filled, nodes, erasures };
+        Some(Run { table, at, stripes, source, readable })
     }
 
     /// Writes a run's new stripes, and puts them in the place of the old ones in `manifest`.
@@ -260,6 +280,7 @@ impl Replica {
         let mut writer = ListsWriter::new(plan(), old[0].stripe.layout.first, &work.next_files())?;
         let plan = plan();
         let mut merge = Merge::new(progress.epoch, &plan, readable, shelves);
+        merge.blanks = source.blanks(&self.schema, readable);
         for index in run {
             merge.add(&lists.stripes[index], source.end_of(index), &mut writer, work)?;
         }

@@ -13,6 +13,7 @@ mod archive;
 mod births;
 mod checkpoint;
 mod draft;
+mod erasing;
 mod excerpts;
 mod groups;
 mod lingering;
@@ -316,8 +317,7 @@ impl Replica {
         let lists = Vec::from_iter(state.lists.iter().map(|it| (it, state.held(it))));
         Stats {
             nodes: state.stored_nodes(),
-            existing_nodes: state.nodes.iter().map(|it| it.count).sum::<u64>()
-                + state.archive.nodes,
+            existing_nodes: state.existing_nodes().sum(),
             entries: lists
                 .iter()
                 .map(|(it, all)| stored(it).entries + all.without(it.held).entries)
@@ -334,8 +334,7 @@ impl Replica {
     /// The nodes of each type, and the entries of each relation, that the last epoch applied has.
     pub fn counts_by_table(&self) -> Vec<(crate::TableId, u64)> {
         let state = self.state.load();
-        let types =
-            state.schema.node_types.iter().zip(&state.nodes).map(|(of, it)| (of.table, it.count));
+        let types = state.schema.node_types.iter().map(|it| it.table).zip(state.existing_nodes());
         types
             .chain(
                 state

@@ -166,6 +166,7 @@ impl Replica {
                 | Work::Groups { .. }),
             ) => self.compact_rows(saver, &order, &work.row_jobs(), pacer),
             Some(Work::Waited) => self.begin_moving_waited(saver, &order, pacer),
+            Some(Work::Purge { through }) => self.purge(saver, &order, *through, pacer),
             Some(Work::Strings) => self.merge_archive(saver, &order, pacer),
             None => self.commit(saver, self.manifest_after(&order)),
         });

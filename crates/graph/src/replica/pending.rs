@@ -53,6 +53,11 @@ impl Pending {
         &self.nodes[0].timeline
     }
 
+    /// Whether the first type's node with this row number has been erased.
+    pub fn has_erased_row(&self, row: u64) -> bool {
+        self.times[0].erased.has(self.nodes[0].handle_of_row(row))
+    }
+
     pub fn frees_slots(&self) -> bool {
         self.nodes[0].drops_idle && matches!(self.work, Some(Work::Nodes | Work::NodeRanges))
     }

@@ -179,8 +179,10 @@ impl Replica {
                 RowJob::Seal { through, is_span } => {
                     // A row may yet be written with the time of the clock.
                     let through = through.min(timeline.last().clock.saturating_sub(1));
+                    let erased = &order.times[rows.of_type].erased;
+                    let is_erased = &|id, stored| erased.has_id(id, stored..=order.epoch);
                     let seal = |own: &mut _| {
-                        store.seal((through, is_span, horizon_at), next_set, own, pace)
+                        store.seal((through, is_span, horizon_at), is_erased, next_set, own, pace)
                     };
                     sealed.push((store, manifest.change(&rows.schema, seal)?));
                 }

@@ -126,6 +126,7 @@ impl Replica {
                 state.rows.iter().filter_map(|it| Some(it.bytes_of(jobs.get(&it.table())?))).sum()
             }
             Work::Waited => state.reached_bytes(),
+            Work::Purge { .. } => manifest.next_purge_bytes(),
             Work::Strings => manifest.layout.stripe_bytes.min(manifest.bytes()),
         }
     }

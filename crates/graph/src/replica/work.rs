@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::Epoch;
 use crate::disk::folder::table_of;
 use crate::{TableId, Time};
 
@@ -59,12 +60,17 @@ pub enum Work {
     Waited,
     /// As [`Work::Nodes`], for those that were saved longest ago. It needs format 15.
     NodeRanges,
+    /// Beginning a purge, or checking the next files for it.
+    Purge {
+        /// The last epoch whose erasures it is for.
+        through: Epoch,
+    },
 }
 shoal_wire::oneof! {
     Work {
         1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
         9: Seal { 1: through, 2: table }, 12: Shelf { 1: shelf, 2: table }, 19: SealSpan { 1: through, 2: table },
-        20: Groups { 1: jobs }, 21: Relations { 1: slots }, 80: Waited, 1310: NodeRanges,
+        20: Groups { 1: jobs }, 21: Relations { 1: slots }, 80: Waited, 1280: Purge { 1: through }, 1310: NodeRanges,
     }
 }
 
@@ -115,6 +121,7 @@ impl Work {
             | Self::Nodes
             | Self::NodeRanges
             | Self::Waited
+            | Self::Purge { .. }
             | Self::Strings => BTreeMap::new(),
         }
     }

@@ -133,6 +133,10 @@ impl RowFile {
         Ok(Self { entry, locations, shape, file: ScatteredFile::new(file, path), salt })
     }
 
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
     /// Whether it says which version each cell is.
     pub fn has_keys(&self) -> bool {
         self.shape.key_bytes > 0

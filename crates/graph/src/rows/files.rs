@@ -54,6 +54,13 @@ impl Files {
         self.published.store(Arc::new(files));
     }
 
+    /// Puts a file in place of another that has the same versions at the same locations.
+    pub fn replace(&self, old: &Arc<RowFile>, new: &Arc<RowFile>) {
+        let files = self.published.load();
+        let files = files.iter().map(|it| if Arc::ptr_eq(it, old) { new } else { it }.clone());
+        self.published.store(Arc::new(files.collect()));
+    }
+
     /// Removes files that no reader needs any more, and so frees their locations.
     pub fn withdraw(&self, gone: &[Arc<RowFile>]) {
         if !gone.is_empty() {

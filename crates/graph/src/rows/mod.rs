@@ -38,9 +38,11 @@
 //! | `residency` | loading, evicting, moving and scrubbing the rows in memory |
 //! | `past` | the same for sealed rows |
 //! | `sealing` | sealing steps, and deleting those that have left the window |
+//! | `blanking` | writing files again without their erased rows |
 //! | `compaction` | checkpoints, dropping expired versions, and rewriting sparse files |
 
 mod arena;
+mod blanking;
 mod cold;
 mod compaction;
 mod file;
@@ -70,6 +72,7 @@ mod search;
 mod store;
 mod version;
 
+pub(crate) use blanking::IsErased;
 pub(crate) use gather::{Gathered, Unstored, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;

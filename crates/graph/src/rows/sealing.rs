@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+use super::IsErased;
+use super::file::Cell;
 use super::file::{Key, read_cells};
 use super::files::file_at;
 use super::lease::Lease;
@@ -99,6 +101,7 @@ impl RowStore {
     pub fn seal(
         self: &Arc<Self>,
         (through, is_span, horizon_at): (Time, bool, HorizonAt),
+        is_erased: IsErased,
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
@@ -119,7 +122,7 @@ impl RowStore {
             };
             listing.through = through;
             let ends = Ends { step: &step, after, through, is_span };
-            for writer in self.write_steps(ends, ended, next_set, manifest, pace)? {
+            for writer in self.write_steps((ends, is_erased), ended, next_set, manifest, pace)? {
                 listing.steps.push(writer.finish(&mut manifest.files)?);
             }
         }
@@ -132,7 +135,7 @@ impl RowStore {
     /// Writes each version of some steps for which `ended` gives an end and a first reader.
     fn write_steps(
         self: &Arc<Self>,
-        Ends { step, after, through, is_span }: Ends,
+        (Ends { step, after, through, is_span }, is_erased): (Ends, IsErased),
         ended: impl Fn(&Version, &Version) -> Option<(Time, Epoch)>,
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &Manifest,
@@ -140,6 +143,7 @@ impl RowStore {
     ) -> Result<Vec<StepWriter>, StoreError> {
         let file_bytes = (manifest.bytes() / SHARE).clamp(FILE_BYTES.start, FILE_BYTES.end);
         let (mut writers, mut buffer) = (BTreeMap::new(), Vec::new());
+        let zeros = vec![0; manifest.schema.row_bytes()];
         let mut slots = (0..manifest.slots()).filter(|&it| self.index.length(it) > 1).peekable();
         while slots.peek().is_some() {
             let (group, lease) =
@@ -176,6 +180,12 @@ impl RowStore {
                     let cell = match lease.checked(it.slot, it.version)? {
                         Some(cell) => cell,
                         None => on_disk(it).0.check(on_disk(it).1, bytes)?,
+                    };
+                    // The row may still be in memory, although its file no longer has it.
+                    let cell = if is_erased(cell.id, it.version.stamp.epoch()) {
+                        Cell::new(cell.id, &zeros)
+                    } else {
+                        cell
                     };
                     let key = Key { slot: it.slot, stamp: it.version.stamp, time: it.version.time };
                     let end = if is_span { step.floor(through) } else { it.end };

@@ -343,6 +343,7 @@ impl SegmentWriter {
             dropped_before: Time::MIN,
             saves_former_since: None,
             waited: None,
+            purge: None,
         };
         let save = crate::SaveMark::default();
         files.sort_by_cached_key(FileEntry::table);

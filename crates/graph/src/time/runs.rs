@@ -218,6 +218,17 @@ impl<T: Items> Runs<T> {
         (self.bytes, self.runs) = (kept.iter().map(|run| run.bytes).sum(), kept);
     }
 
+    /// Puts what `change` gives in place of each run's items, which must keep their slots and times.
+    pub fn rewrite(&mut self, change: impl Fn(Epoch, &T) -> Option<T>) {
+        let changed = self.runs.iter().enumerate().filter_map(|(at, run)| {
+            let new = Run { items: Arc::new(change(run.epoch, &run.items)?), ..*run };
+            Some((at, Run { checksum: run.checksum ^ run.digest() ^ new.digest(), ..new }))
+        });
+        for (at, run) in Vec::from_iter(changed) {
+            self.runs.set(at, run);
+        }
+    }
+
     /// What leaves memory as the clock moves on from `before` to `after`. A piece is `None` if it has changed in memory.
     pub fn leaving(&self, [before, after]: [Time; 2]) -> impl Iterator<Item = Option<Piece<T>>> {
         self.beyond(before).filter_map(move |run| {

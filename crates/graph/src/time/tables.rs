@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 
 use super::ahead::{Ahead, NewEntries};
 use super::dates::{Dates, NewDates};
@@ -12,6 +13,7 @@ use super::waitlist::{self, Key, Waitlist};
 use crate::disk::folder::{FileEntry, FileSet, Kind};
 use crate::disk::items::{items, save_items};
 use crate::disk::loaded::Loaded;
+use crate::erased::Erased;
 use crate::former::Former;
 use crate::nodes::timeline::Timeline;
 use crate::nodes::{Nodes, When};
@@ -37,6 +39,8 @@ pub(crate) struct TimeTables {
     pub removed: Sections<Removed>,
     /// For each of the type's groups.
     pub row_times: Sections<RowTimes>,
+    /// The type's erased nodes.
+    pub erased: Arc<Erased>,
 }
 
 sections!(Ahead, Waitlist, Dates, Removed, RowTimes);
@@ -154,6 +158,7 @@ impl TimeTables {
             .chain(self.dates.values().map(Dates::bytes))
             .chain(self.removed.values().map(Removed::bytes))
             .chain(self.row_times.values().map(RowTimes::bytes))
+            .chain([self.erased.bytes()])
             .sum()
     }
 
@@ -164,6 +169,7 @@ impl TimeTables {
             && self.dates.values().all(Dates::is_intact)
             && self.removed.values().all(Removed::is_intact)
             && self.row_times.values().all(RowTimes::is_intact)
+            && self.erased.is_intact()
     }
 
     /// Loads them as they were when their files were last written, at which time the type had this many `slots`.
@@ -177,7 +183,12 @@ impl TimeTables {
         let nonsense = || Damage::new(dir, "its files of nodes do not agree");
         let (schema, (ahead, waiting, dates, removed, row_times)) =
             (&manifest.schema, Default::default());
-        let mut all = Self { of_type: own.table, ahead, waiting, dates, removed, row_times };
+        let erased = items(load_in(own.table, Kind::Erased)?.bytes()).next();
+        let erased =
+            Erased::new(erased.map_or(Some(Default::default()), |it| it).ok_or_else(nonsense)?)
+                .into();
+        let mut all =
+            Self { of_type: own.table, ahead, waiting, dates, removed, row_times, erased };
         for table in schema.relations.iter().filter(|it| it.target == own.table).map(|it| it.table)
         {
             let schema = schema.only(table).ok_or_else(nonsense)?;
@@ -233,6 +244,13 @@ impl TimeTables {
         for (table, removed) in self.removed.iter() {
             save_items(removed.pieces(), set.of_table(table).create(Kind::Holes), files, pace)?;
         }
+        let erased = (!self.erased.is_empty()).then(|| self.erased.saved.clone());
+        save_items(
+            erased.into_iter(),
+            set.of_table(self.of_type).create(Kind::Erased),
+            files,
+            pace,
+        )?;
         for (table, times) in self.row_times.iter() {
             save_items(times.pieces(), set.of_table(table).create(Kind::RowTimes), files, pace)?;
         }

@@ -133,6 +133,15 @@ impl Changes {
             + self.count() as u64 * Waitlist::ITEM_BYTES
     }
 
+    /// The same rows, with zeros for the slots that `are_erased`, if that changes any.
+    pub fn blanked(&self, are_erased: impl Fn(u32) -> bool) -> Option<Self> {
+        let is_due = |it: &Item| are_erased(it.slot) && it.bytes.iter().any(|&byte| byte != 0);
+        let mut new = self.items.iter().any(is_due).then(|| self.clone())?;
+        let due = new.items.iter_mut().filter(|it| is_due(it));
+        due.for_each(|it| it.bytes = vec![0; it.bytes.len()].into());
+        Some(new)
+    }
+
     /// Whether they can be those of a table with this many slots, whose items have `width` bytes.
     pub fn fits(&self, slots: u32, width: usize) -> bool {
         let widths = [width, if self.zero_rows > 0 { 0 } else { width }];
@@ -210,6 +219,11 @@ impl Waitlist {
     /// See [`Runs::update_index`].
     pub fn update_index(&mut self, clock: Time) {
         self.runs.update_index(clock);
+    }
+
+    /// See [`Runs::rewrite`].
+    pub fn rewrite(&mut self, change: impl Fn(Epoch, &Changes) -> Option<Changes>) {
+        self.runs.rewrite(change);
     }
 
     /// See [`Runs::forget`].

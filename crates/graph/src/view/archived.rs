@@ -17,8 +17,10 @@ impl View {
     ) -> Result<(), Damage> {
         let mut in_memory = Vec::with_capacity(ids.len());
         self.locate_in_memory(epoch, ids, |found| in_memory.push(found));
+        let erased = &self.times().erased;
+        in_memory.iter_mut().for_each(|it| *it = it.filter(|it| !erased.had(it.0, epoch)));
         let missing = ids.iter().zip(&in_memory).filter(|(_, found)| found.is_none());
-        let archived = self.state.archive.handles(missing.map(|(&id, _)| id), epoch)?;
+        let archived = self.state.archive.handles(missing.map(|(&id, _)| id), epoch, erased)?;
         for (id, found) in ids.iter().zip(in_memory) {
             each(found.or_else(|| Some((*archived.get(id)?, Time::MAX))));
         }
@@ -31,6 +33,7 @@ impl View {
         nodes: &[Handle],
         each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
+        self.refuse_erased(nodes)?;
         let schema = &self.state.schema;
         let archived_row = |node: Handle| {
             let row = schema.owners().place(node).1;

@@ -17,6 +17,7 @@ use crate::machine::prefetch_all;
 use crate::removed::changes::Pending;
 use crate::removed::hidden::Hidden;
 use crate::removed::holes::Holes;
+use crate::removed::holes::NEVER;
 use crate::removed::marks::{Mark, Marks};
 use crate::removed::{Removed, Table};
 use crate::state::ListsState;
@@ -208,7 +209,8 @@ impl<'a> Gaps<'a> {
             let has_hole = |mark: &Mark| {
                 let holes = self.holes.get(slot);
                 holes.is_some_and(|it| {
-                    it.at_place(mark.place).is_some_and(|at| it.hides_from(at).0 <= epoch)
+                    it.at_place(mark.place)
+                        .is_some_and(|at| it.hides_from(at).0.min(it.erased(at)) <= epoch)
                 })
             };
             let marks = table.get(slot).into_iter().flat_map(|it| it.at(epoch, clock));
@@ -356,7 +358,8 @@ impl Gap<'_> {
         let all = self.hidden.holes;
         let rest = all.count_below(self.first.saturating_add(number)).max(self.holes.start);
         let hiding = (rest..self.holes.end).filter(|&at| self.hidden.hides(at));
-        hiding.map(move |at| (all.position(at) - self.first, all.hides_from(at).1))
+        let time = |at| if all.erased(at) < NEVER { all.place(at).0 } else { all.hides_from(at).1 };
+        hiding.map(move |at| (all.position(at) - self.first, time(at)))
     }
 }
 

@@ -95,6 +95,20 @@ impl View {
     fn read<'a>(
         &'a self,
         nodes: &[Handle],
+        times: (&'a [Time], Option<i64>),
+        choice: Choice<'a>,
+        neighbors: &mut Vec<Handle>,
+        mut edges: Option<&mut EdgeData>,
+    ) -> Result<(), ReadError> {
+        let first = neighbors.len();
+        self.read_stored(nodes, times, choice, neighbors, edges.as_deref_mut())?;
+        self.blank_entries(first, neighbors, edges);
+        Ok(())
+    }
+
+    fn read_stored<'a>(
+        &'a self,
+        nodes: &[Handle],
         (until, window): (&'a [Time], Option<i64>),
         mut choice: Choice<'a>,
         neighbors: &mut Vec<Handle>,

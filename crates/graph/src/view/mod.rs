@@ -12,12 +12,14 @@ mod answer;
 mod archived;
 mod counts;
 mod dated;
+mod erased;
 mod gaps;
 mod lists;
 mod picks;
 mod rows;
 mod runs;
 mod spans;
+mod tracing;
 mod waiting;
 mod wholes;
 
@@ -26,6 +28,7 @@ use std::sync::Arc;
 
 pub use self::lists::{Draw, Subgraphs};
 pub use self::rows::Rows;
+pub use self::tracing::Trail;
 use crate::machine::prefetch_all;
 use crate::nodes::{Nodes, When};
 use crate::rows::Lease;
@@ -57,6 +60,8 @@ pub struct View {
     group: Option<(usize, Lease)>,
     /// Whether its lists have the entries that were removed.
     has_removed: bool,
+    /// Whether it gives erased nodes as they are stored, and not as blanks.
+    has_erased: bool,
 }
 
 impl View {
@@ -88,14 +93,22 @@ impl View {
         let lease = |at: usize| Lease::new(&state.rows[at].store, epoch).map(|it| (at, it));
         let group = group.map(|at| lease(at).ok_or(ViewError::Expired)).transpose()?;
         let when = state.nodes[of_type].when(epoch, &state.schema);
-        Ok(Self { state, when, of_type, relation, group, has_removed: false })
+        Ok(Self { state, when, of_type, relation, group, has_removed: false, has_erased: false })
     }
 
     /// A view of the relation at a place in the state, with its removed entries, at the last epoch applied.
     pub(crate) fn for_removing(state: Arc<State>, relation: usize) -> Self {
         let of_type = state.lists[relation].of_type;
         let when = state.nodes[of_type].when(state.applied, &state.schema);
-        Self { state, when, of_type, relation: Some(relation), group: None, has_removed: true }
+        Self {
+            state,
+            when,
+            of_type,
+            relation: Some(relation),
+            group: None,
+            has_removed: true,
+            has_erased: true,
+        }
     }
 
     /// The node that has a slot at this epoch, if any.
@@ -188,7 +201,8 @@ impl View {
             handles.resize(handles.len() + ids.len(), None);
             Ok(())
         } else {
-            self.locate_at(epoch.min(self.when.epoch), ids, |it| handles.push(it.map(|it| it.0)))
+            let lasting = |it: Option<(Handle, _)>| it.map(|it| it.0).filter(|it| !it.is_blank());
+            self.locate_at(epoch.min(self.when.epoch), ids, |it| handles.push(lasting(it)))
         }
     }
 
@@ -196,8 +210,11 @@ impl View {
         &self,
         epoch: Epoch,
         ids: &[NodeId],
-        each: impl FnMut(Option<(Handle, Time)>),
+        mut each: impl FnMut(Option<(Handle, Time)>),
     ) -> Result<(), Damage> {
+        let each = |found: Option<(Handle, Time)>| {
+            each(found.and_then(|(node, active)| Some((self.shown(node, epoch)?, active))))
+        };
         if !self.state.archive.is_empty() {
             return self.locate_with_archive(epoch, ids, each);
         }
@@ -211,7 +228,18 @@ impl View {
         ids: &[NodeId],
         mut each: impl FnMut(Option<(Handle, Time)>),
     ) {
-        self.nodes().directory.get_each(ids, (epoch, self.when.horizon), |life| {
+        let (directory, erased, mut asked) =
+            (&self.nodes().directory, &self.times().erased, ids.iter());
+        directory.get_each(ids, (epoch, self.when.horizon), |mut life| {
+            // An imported id that was erased may have been written since.
+            if !erased.is_empty()
+                && let Some(&id) = asked.next()
+                && life.is_some_and(|it| erased.had(it.handle, epoch))
+            {
+                life = directory
+                    .written(id, epoch)
+                    .filter(|it| it.exists_at(epoch, self.when.horizon));
+            }
             each(life.map(|life| (life.handle, life.active)));
         });
     }
@@ -234,7 +262,7 @@ impl View {
     /// Appends the time at which each node was created, or `Time::MIN` if it has always been there. For a node
     /// that was created before the horizon, it may be any time up to the horizon.
     pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
-        self.with_slots(nodes, |slots| {
+        self.with_any_slots(nodes, |slots| {
             for slots in slots.chunks(spans::BLOCK) {
                 let created = self.creations(slots);
                 times.extend(slots.iter().map(|&slot| created(slot)));
@@ -244,16 +272,30 @@ impl View {
     }
 
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no
-    /// more. The order is that of their row numbers, so it is the same on every replica.
+    /// more. The order is that of their row numbers, so it is the same on every replica. An erased node keeps its place, as a blank.
     pub fn scan(&self, from: u64, limit: usize, nodes: &mut Vec<Handle>) -> Result<(), ReadError> {
+        let first = nodes.len();
         self.nodes().scan(&self.when, from, limit, nodes);
-        Ok(self.scan_archive(from, limit, nodes)?)
+        self.scan_archive(from, limit, nodes)?;
+        self.blank_nodes(&mut nodes[first..]);
+        Ok(())
     }
 
     /// Checks that the nodes exist here, and calls `rest` with their slots. Every kind of read begins
     /// with this.
     #[inline(always)]
     fn with_slots(
+        &self,
+        nodes: &[Handle],
+        rest: impl FnOnce(&[u32]) -> Result<(), ReadError>,
+    ) -> Result<(), ReadError> {
+        self.refuse_erased(nodes)?;
+        self.with_any_slots(nodes, rest)
+    }
+
+    /// The same for nodes that may have been erased.
+    #[inline(always)]
+    fn with_any_slots(
         &self,
         nodes: &[Handle],
         rest: impl FnOnce(&[u32]) -> Result<(), ReadError>,

@@ -90,6 +90,7 @@ impl Round {
             Refusal::Stopped => self.fail(Error::unavailable(format!("server {server} {why}"))),
             Refusal::NoFeatures(name) => self.fail(Error::no_features(&name, self.terms.epoch)),
             Refusal::TooLarge => self.fail(Error::too_large()),
+            Refusal::Erased => self.fail(Error::Erased { ids: Vec::new() }),
             Refusal::NoRoom => {
                 self.set_back(partition, server, Cause::Refused(why), cx.now);
                 if self.lacks_room(partition, cx) {

@@ -41,6 +41,7 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     problems.extend(of_moves(&status.partitions, survey));
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status, survey)));
 
+    problems.extend(of_erasures(survey));
     problems.extend(of_zones(status, survey));
     problems.extend(of_growth(status, "memory", |days| days.memory));
     problems.extend(of_growth(status, "disk", |days| days.disk));
@@ -204,6 +205,18 @@ fn of_growth(
     (days < WARNING_DAYS).then(|| {
         format!(
             "the {resource} of server {id} {when}: add servers, or remove pins that nobody needs"
+        )
+    })
+}
+
+/// Names the servers that were away during an erasure, and still have its nodes in their files.
+fn of_erasures(survey: &Survey) -> Option<String> {
+    let layout = &survey.state.layout;
+    let servers = Vec::from_iter(layout.unpurged(layout.finished_erasure()));
+    (!servers.is_empty()).then(|| {
+        format!(
+            "these servers have yet to take erased nodes out of their files: {}",
+            listed(&servers)
         )
     })
 }

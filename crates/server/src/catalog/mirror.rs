@@ -283,6 +283,7 @@ fn map_of(state: &State) -> ClusterMap {
         version: layout.version,
         mixes_tables: true,
         level: layout.level(),
+        erased: layout.erased(),
         dated_from: Some(if layout.uses(13) { layout.dated_from } else { ClusterMap::UNDATED }),
         schema,
         lineage: layout.lineage.clone(),

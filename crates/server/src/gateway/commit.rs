@@ -11,6 +11,7 @@ use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::attempt::Attempt;
+use super::erasing::NamesAny;
 use super::split::Split;
 use super::{Gateway, Job, RETRY};
 use crate::catalog::ProposeError;
@@ -19,29 +20,52 @@ use crate::catalog::ProposeError;
 const COMMANDS_AT_A_TIME: usize = 32;
 
 /// What the catalog made of an attempt, unless the write has failed.
-pub(super) enum Verdict {
+enum Verdict {
     Committed(Ack),
     /// The parts are too old, or no longer durable.
     StoreAgain,
     /// The nodes must be looked up again.
     LostRace,
+    /// An erasure came first, and this server has heard of it.
+    Erased,
 }
 
 impl Gateway {
-    pub(super) async fn commit(
+    /// Stores and commits a write. It gives `None` if its nodes must be looked up again.
+    pub(super) async fn store_and_commit(
         &self,
         job: &mut Job,
         split: &Split,
-        mut attempt: Attempt,
+        names_any: NamesAny<'_>,
+    ) -> Result<Option<Ack>, Error> {
+        while job.outlasts_erasures(&self.ports().state(), names_any) {
+            let mut attempt = self.store(job, split).await?;
+            loop {
+                match self.commit(job, split, &mut attempt).await? {
+                    Verdict::Committed(ack) => return Ok(Some(ack)),
+                    Verdict::LostRace => return Ok(None),
+                    Verdict::Erased if job.outlasts_erasures(&self.ports().state(), names_any) => {}
+                    Verdict::Erased | Verdict::StoreAgain => break,
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn commit(
+        &self,
+        job: &mut Job,
+        split: &Split,
+        attempt: &mut Attempt,
     ) -> Result<Verdict, Error> {
         let (name, deadline, state) = (&job.name, job.call.deadline, attempt.state.clone());
-        self.reserve_at_members(job, &mut attempt, split.unsettled().count()).await?;
+        self.reserve_at_members(job, attempt, split.unsettled().count()).await?;
         let commit = Commit {
             write: attempt.write,
             key: name.key_digest(),
             contents: name.contents,
             partitions: split.parts.keys().copied().collect(),
-            receipts: std::mem::take(&mut attempt.receipts),
+            receipts: attempt.receipts.clone(),
             layout: state.layout.version,
             active_since: split.active_since,
             edges: split.edges,
@@ -55,6 +79,8 @@ impl Gateway {
             has_undated_edges: split.has_undated_edges,
             removals: split.removals,
             has_undated_removals: split.has_undated_removals,
+            erased: job.erased,
+            erases: split.erases,
             groups: split.row_tables.clone(),
             backfilled: name.backfilled,
         };
@@ -96,6 +122,13 @@ impl Gateway {
             Refusal::Withdrawn => {
                 job.key_was_withdrawn = true;
                 Vec::new()
+            }
+            &Refusal::Erased(epoch) => {
+                let heard = self.ports().state_where(|state| state.newest() >= epoch);
+                return timeout_at(deadline, heard)
+                    .await
+                    .map(|_| Verdict::Erased)
+                    .map_err(|_| super::out_of_touch());
             }
             Refusal::Fenced => Vec::new(),
             Refusal::NotDurable(weak) => weak.iter().copied().map(PartitionId).collect(),

@@ -49,6 +49,8 @@ pub(super) struct Missing {
     /// The graph's clock at that epoch, or [`Time::MIN`] if the answer did not say. If another write
     /// has created the node since, its first row is no earlier than this.
     pub clock: Time,
+    /// Whether its id may have been erased.
+    pub was_erased: bool,
 }
 
 /// A node that exists.
@@ -134,8 +136,10 @@ impl Directory {
         let with_activity = schema.drops_idle();
         let departure =
             || if with_activity { self.active_rounds.departure() } else { self.rounds.departure() };
-        let mut open = by_shard(schema, ids);
-        let mut handles = vec![Err(Missing { epoch: at_least, clock: Time::MIN }); ids.len()];
+        let (mut open, erased) =
+            (by_shard(schema, ids), self.replicas.ports().state().layout.erased());
+        let mut handles =
+            vec![Err(Missing { epoch: at_least, clock: Time::MIN, was_erased: false }); ids.len()];
         let mut calls = FuturesUnordered::new();
         let mut patience = (*self.usual_wait.lock() * HEDGE_FACTOR).clamp(MIN_HEDGE, MAX_HEDGE);
         let work = ID_TIME * ids.len() as u32;
@@ -184,9 +188,9 @@ impl Directory {
             for shard in shards {
                 let answer = answers.next().flatten();
                 let Some(waiting) = open.get_mut(&shard) else { continue };
-                if let Some((answer, activity)) =
-                    answer.filter(|(answer, _)| waiting.is_settled_by(answer, at_least, schema))
-                {
+                if let Some((answer, activity)) = answer.filter(|(answer, _)| {
+                    answer.epoch >= erased && waiting.is_settled_by(answer, at_least, schema)
+                }) {
                     let Activity { clock, times } =
                         activity.unwrap_or(Activity { clock: Time::MIN, times: Vec::new() });
                     self.clock.fetch_max(clock, Ordering::Relaxed);
@@ -197,8 +201,11 @@ impl Directory {
                         Found { handle, active, exact_at: exact.map(|_| answer.epoch) }
                     };
                     for (&at, handle) in waiting.places.iter().zip(&answer.handles) {
-                        handles[at] =
-                            handle.map(&mut found).ok_or(Missing { epoch: answer.epoch, clock });
+                        handles[at] = handle.map(&mut found).ok_or(Missing {
+                            epoch: answer.epoch,
+                            clock,
+                            was_erased: answer.has_erased,
+                        });
                     }
                     self.sizes.lock().hear(shard, answer.nodes);
                     open.remove(&shard);

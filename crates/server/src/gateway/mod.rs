@@ -23,6 +23,8 @@
 //! In a graph with times, a write may be refused as being from the [`future`], or be [`held_up`] until a slower
 //! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
 //!
+//! [`erasing`] nodes is a write of its own kind, after which their [`strings`] are erased too.
+//!
 //! Concurrent writes share their calls to other servers ([`rounds`]), which in a large cluster go through
 //! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no timer ([`express`]),
 //! and those of feeds set out [`together`].
@@ -36,6 +38,7 @@
 mod attempt;
 mod choice;
 mod commit;
+mod erasing;
 mod express;
 mod fading;
 pub(crate) mod future;
@@ -62,6 +65,7 @@ mod sizes;
 mod split;
 mod stalled;
 mod store;
+mod strings;
 mod superseded;
 mod times;
 mod together;
@@ -84,7 +88,6 @@ use shoal_types::{Epoch, PartitionId, Schema};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::commit::Verdict;
 use self::future::{check_backfill, refuse_future};
 use self::held_up::HeldUp;
 use self::laggards::Laggards;
@@ -141,6 +144,8 @@ pub struct Gateway {
     look_ups: Semaphore,
     laggards: Laggards,
     attempts: AtomicU32,
+    /// The gateway of the graph's table of string ids, if it has one.
+    pub(crate) names: Mutex<std::sync::Weak<Self>>,
 }
 
 /// Who has sent a write, and how long it waits.
@@ -174,6 +179,8 @@ struct Job {
     rows: WrittenRows,
     /// Whether the catalog has said that some call with the write's key was withdrawn.
     key_was_withdrawn: bool,
+    /// See [`Commit::erased`](shoal_catalog::Commit::erased).
+    erased: Epoch,
 }
 
 impl Gateway {
@@ -201,6 +208,7 @@ impl Gateway {
             look_ups: Semaphore::new(repeats::MAX_LOOK_UPS),
             laggards: Laggards::default(),
             attempts: 0.into(),
+            names: Mutex::default(),
         }
     }
 
@@ -303,7 +311,16 @@ impl Gateway {
         let losses = Losses::default();
         Ok((
             ticket,
-            Job { schema, name, bytes, call, losses, rows, key_was_withdrawn: false },
+            Job {
+                schema,
+                name,
+                bytes,
+                call,
+                losses,
+                rows,
+                key_was_withdrawn: false,
+                erased: Epoch(0),
+            },
             write,
         ))
     }
@@ -329,6 +346,7 @@ impl Gateway {
         loop {
             let (began, deadline) = (Instant::now(), job.call.deadline);
             let room = self.reserve(given.price(&job.schema), deadline).await?;
+            job.erased = self.ports().state().layout.erased();
             let resolved = self.resolve(job, &write, given.bytes).await?;
             job.bytes = given.bytes + resolved.zero_bytes;
             ticket.grow(job.bytes, self.free_memory()).await?;
@@ -349,13 +367,10 @@ impl Gateway {
             let servers = self.ports().state().layout.servers.len();
             self.cost.lock().note(job.bytes, split.touched.len(), servers);
             job.call.limit();
-            loop {
-                let attempt = self.store(job, &split).await?;
-                match self.commit(job, &split, attempt).await? {
-                    Verdict::Committed(ack) => return Ok(ack),
-                    Verdict::StoreAgain => {}
-                    Verdict::LostRace => break,
-                }
+            if let Some(ack) =
+                self.store_and_commit(job, &split, &|erased| write.names_any(erased)).await?
+            {
+                return Ok(ack);
             }
             job.losses.note(began, job.call.deadline)?;
         }

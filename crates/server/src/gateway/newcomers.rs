@@ -39,7 +39,13 @@ impl Newcomers {
         let Newcomer { unborn, write, ack } = self.young.get(&id).or_else(|| self.old.get(&id))?;
         // If the write was a repeat of one that had been committed, it was acknowledged but is not in
         // the log under this name.
-        let record = state.log.record(ack.epoch)?.writes.iter().find(|it| it.write == *write)?;
+        let record = state
+            .log
+            .record(ack.epoch)
+            .filter(|it| it.epoch > state.layout.erased())?
+            .writes
+            .iter()
+            .find(|it| it.write == *write)?;
         let handle =
             Settlement::of(&record.nodes, id.table).handle(*unborn, state.schema()?.owners());
         let drops_idle = state.schema()?.drops_idle();

@@ -124,6 +124,7 @@ impl Gateway {
         missing.extend(renewable.iter().filter(|&&id| !write.has_row(id)));
         missing.sort_unstable();
         let (mut active_since, mut first_look) = (Time::MAX, None);
+        let has_erased = answers.iter().any(|it| it.is_err_and(|it| it.was_erased));
         let mut found = Vec::with_capacity(ids.len());
         for (id, answer) in ids.iter().zip(answers) {
             let is_fading = fading.contains_key(id);
@@ -142,6 +143,9 @@ impl Gateway {
         let created = Vec::from_iter(created.map(|place| ids[place]).chain(missing));
         if !created.iter().all(|node| write.may_create(schema, node.table)) {
             return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
+        }
+        if has_erased {
+            Box::pin(self.require_strings(job, &created)).await?;
         }
         let mut near = BTreeMap::new();
         for &(place, hint) in write.hints.iter().filter(|&&(place, _)| found[place].is_none()) {

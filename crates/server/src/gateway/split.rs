@@ -43,6 +43,7 @@ pub(super) struct Split {
     pub has_undated_edges: bool,
     pub removals: u64,
     pub has_undated_removals: bool,
+    pub erases: Option<shoal_catalog::ErasingStep>,
     /// The nodes that it may create, and those that may be dropped as idle before its commit, in
     /// order. The catalog decides which of them exist. Each piece but the last fills a command.
     pub pieces: Vec<Arc<Vec<Unsettled>>>,
@@ -150,6 +151,7 @@ impl Split {
             has_undated_edges: write.times.known().contains(&TIMELESS),
             removals: write.removal_count() as u64,
             has_undated_removals: write.removals.iter().any(|run| run.known_at().is_empty()),
+            erases: None,
             pieces: pieces.map(|piece| Arc::new(piece.to_vec())).collect(),
             looked,
             active_since,

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shoal_catalog::Time;
 use shoal_catalog::WriteId;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_types::PartitionId;
@@ -114,6 +115,8 @@ pub struct PartStore {
     /// The parts that are waiting to be written. A part enters `index` before it leaves this map.
     queued: Mutex<HashMap<PartName, SealedPart>>,
     closed: Mutex<Vec<PartFile>>,
+    /// Held while a file has left `closed`, and is still on disk.
+    deleting: Mutex<()>,
     /// A thread that needs both locks takes `index` before this one.
     unread: Mutex<Unread>,
     room: Arc<Semaphore>,
@@ -149,6 +152,7 @@ impl PartStore {
             index: Mutex::default(),
             queued: Mutex::default(),
             closed: Mutex::default(),
+            deleting: Mutex::default(),
             unread: Mutex::default(),
             room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             queue: sender,
@@ -288,6 +292,17 @@ impl PartStore {
         }
     }
 
+    /// When the oldest of the parts that `count` was begun. No crash brings back one that is older. Blocks.
+    pub(crate) fn oldest(&self, counts: impl Fn(&PartName) -> bool) -> io::Result<Option<Time>> {
+        let mut names = Vec::from_iter(self.queued.lock().keys().copied());
+        names.extend(self.index.lock().keys());
+        let _no_deletion = self.deleting.lock();
+        names.extend(self.closed.lock().iter().flat_map(|file| &file.parts).map(|it| it.0));
+        std::fs::File::open(&self.dir)?.sync_all()?;
+        let begun = names.iter().filter(|it| counts(it)).map(|it| it.write.begun);
+        Ok(begun.chain(self.has_unread().then_some(Time(0))).min())
+    }
+
     /// Keeps files small on a small disk, since space is given back a whole file at a time.
     pub(crate) fn limit_files_to(&self, bytes: u64) {
         self.file_bytes.store(bytes.min(FILE_BYTES), Ordering::Relaxed);
@@ -295,12 +310,26 @@ impl PartStore {
 
     /// Deletes the closed files that hold no needed part, and returns those that hold few. Blocks.
     pub fn sweep(&self, is_needed: impl Fn(PartName) -> bool) -> Vec<SparseFile> {
+        self.sweep_erased(None, is_needed)
+    }
+
+    /// As [`PartStore::sweep`], but it also returns the files with a needless part that was begun by the time of an `erasure`.
+    pub(crate) fn sweep_erased(
+        &self,
+        erasure: Option<Time>,
+        is_needed: impl Fn(PartName) -> bool,
+    ) -> Vec<SparseFile> {
         let mut sparse = Vec::new();
         self.delete_where(|file| {
             let needed = file.parts.iter().filter(|(name, _)| is_needed(*name));
             let (needed, bytes): (Vec<_>, Vec<u64>) = needed.copied().unzip();
             let is_needless = needed.is_empty();
-            if !is_needless && bytes.iter().sum::<u64>() * SPARSE <= file.bytes {
+            let is_erased =
+                |&(name, _): &(PartName, _)| Some(name.write.begun) <= erasure && !is_needed(name);
+            if !is_needless
+                && (bytes.iter().sum::<u64>() * SPARSE <= file.bytes
+                    || file.parts.iter().any(is_erased))
+            {
                 sparse.push(SparseFile { path: file.path.clone(), needed });
             }
             is_needless
@@ -331,6 +360,7 @@ impl PartStore {
     }
 
     fn delete_where(&self, mut test: impl FnMut(&PartFile) -> bool) {
+        let _deleting = self.deleting.lock();
         let chosen: Vec<PartFile> = self.closed.lock().extract_if(.., |file| test(file)).collect();
         for file in chosen {
             let mut index = self.index.lock();

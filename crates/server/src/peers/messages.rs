@@ -4,14 +4,17 @@
 //! meant for, so another process that has taken over an address refuses it. Questions carry no format
 //! version, since the catalog starts only servers that support the version in use.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_catalog::{Digest, Receipt, WriteId};
 use shoal_graph::{FileEntry, SaveMark};
+use shoal_graph::{Spot, Trail};
 use shoal_protocol::ServerId;
 use shoal_protocol::reads::Witness;
 use shoal_types::{Epoch, GraphId, Handle, Node, PartitionId, Position};
+use shoal_types::{NodeId, TableId};
 use shoal_wire::Wire;
 
 use crate::budget::turns::Turn;
@@ -66,6 +69,8 @@ questions! {
     31: Collect on Writes gives Relayed;
     32: CallRoll on Writes gives Vec<Witness>;
     33: Testify on Writes gives Witness;
+    280: Lives on Repairs gives Option<Vec<(NodeId, Handle)>>;
+    281: Trace on Repairs gives Option<(Vec<Spot>, Option<Trail>)>;
     350: IsTroubled on Repairs gives bool;
 }
 
@@ -86,8 +91,10 @@ pub(crate) struct Located {
     pub active_since: shoal_types::Time,
     /// How many nodes the partition owns.
     pub nodes: u64,
+    /// Whether an id that was not found is that of an erased node.
+    pub has_erased: bool,
 }
-shoal_wire::message! { Located { 1: epoch, 2: handles, 3: active_since, 4: nodes } }
+shoal_wire::message! { Located { 1: epoch, 2: handles, 3: active_since, 4: nodes, 280: has_erased } }
 
 /// As [`Locate`], and asks how close each node is to going idle.
 pub(crate) struct LocateActive(pub Locate);
@@ -206,6 +213,28 @@ shoal_wire::message! { Superseded { 1: parts } }
 impl Superseded {
     pub const WAIT: Duration = Duration::from_millis(250);
 }
+
+/// Asks for [every handle](shoal_graph::View::lives) that some ids of a type have had. There is no answer from a replica
+/// that lacks the epoch `at_least`.
+#[derive(Clone)]
+pub(crate) struct Lives {
+    pub shard: PartitionId,
+    pub table: TableId,
+    pub ids: Vec<NodeId>,
+    pub at_least: Epoch,
+}
+shoal_wire::message! { Lives { 1: shard, 2: table, 3: ids, 4: at_least } }
+
+/// Asks in the same way for the next [spots](shoal_graph::View::trace) that a partition knows for some nodes.
+#[derive(Clone)]
+pub(crate) struct Trace {
+    pub partition: PartitionId,
+    pub table: TableId,
+    pub nodes: Arc<Vec<Handle>>,
+    pub from: Trail,
+    pub at_least: Epoch,
+}
+shoal_wire::message! { Trace { 1: partition, 2: table, 3: nodes, 4: from, 5: at_least } }
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone)]

@@ -155,6 +155,7 @@ impl Piece<'_> {
         // The client has been sent the call's schema, and works out the epoch's horizon from that and the clock.
         let rules = map.schema.as_ref().and_then(Schema::rules_changed);
         if map.lineage.mark(epoch).branch != claim.branch
+            || view.applied() < call.read.erased
             || (rules != self.schema.rules_changed() && matches!(work, Work::Created | Work::Clock))
         {
             return Err(Refusal::Behind);
@@ -225,6 +226,7 @@ impl Piece<'_> {
                 ReadError::Unknown(_) => {
                     End::Refused(unknown(&views[at], &self.nodes[self.sections[at].nodes.clone()]))
                 }
+                ReadError::Erased => End::Refused(Refusal::Erased),
                 ReadError::TimeExpired => End::Refused(Refusal::Expired),
                 ReadError::Forgotten => End::Refused(Refusal::NotServing),
                 // Such a reader shows this text, and could not read a new kind of refusal.

@@ -192,6 +192,8 @@ impl Replicas {
             Request::Collect(question) => self.reply(self.collect(question).await),
             Request::CallRoll(question) => self.reply(self.call_roll(question.0).await),
             Request::Testify(question) => self.reply(self.testify(question).await?),
+            Request::Lives(question) => self.reply(self.lives(question).await),
+            Request::Trace(question) => self.reply(self.trace(question).await?),
             Request::Survey(_) => self.reply(self.survey(graph).await),
         })
     }
@@ -385,8 +387,17 @@ fn locate_in(slot: &Slot, ids: &[Node]) -> Option<(Located, Activity)> {
         read.inspect_err(|damage| slot.condemn(&replica, damage)).ok()?;
     }
     let active_since = times.iter().copied().fold(shoal_types::Time::MAX, Ord::min);
-    let located =
-        Located { epoch: view.epoch(), handles, active_since, nodes: view.stored_nodes() };
+    let has_erased = ids
+        .iter()
+        .zip(&handles)
+        .any(|(node, found)| found.is_none() && view.has_erased_id(node.id));
+    let located = Located {
+        epoch: view.epoch(),
+        handles,
+        active_since,
+        has_erased,
+        nodes: view.stored_nodes(),
+    };
     Some((located, Activity { clock: view.clock(), times }))
 }
 

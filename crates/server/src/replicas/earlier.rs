@@ -152,6 +152,11 @@ impl Earlier {
         self.of(partition).iter().rev().map(|kept| self.dir.join(kept.name())).collect()
     }
 
+    /// Every folder that it has, with the drafts. Blocks.
+    pub fn all_folders(&self) -> io::Result<Vec<PathBuf>> {
+        Ok(names(&self.dir)?.iter().map(|name| self.dir.join(name)).collect())
+    }
+
     /// Deletes a partition's earlier checkpoints. What a failure leaves is found at the next start. Blocks.
     pub fn give_up(&self, partition: PartitionId) {
         if let Err(error) = self.of(partition).iter().try_for_each(|kept| self.delete(kept)) {

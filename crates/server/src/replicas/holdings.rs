@@ -49,6 +49,9 @@ impl Holdings for Held {
         let (At::Exactly(wanted) | At::AtLeast(wanted)) = at;
         let slot = self.replicas.slot(partition).ok_or(Refusal::NotServing)?;
         let replica = slot.serving_at(wanted, until.into()).await.ok_or(Refusal::NotServing)?;
+        if replica.purged() < self.mirror.state().layout.finished_erasure() {
+            return Err(Refusal::NotServing);
+        }
         let refusal = |error| match error {
             ViewError::NotYet => Refusal::Behind,
             ViewError::Expired => Refusal::Expired,

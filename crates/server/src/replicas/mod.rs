@@ -11,7 +11,7 @@
 //! | subject | modules |
 //! | --- | --- |
 //! | following the log | [`follow`], [`applying`], [`halt`], [`reserved`], [`backlog`], [`chase`], [`reading`] |
-//! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`] |
+//! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`], [`erasing`] |
 //! | getting a replica | [`repair`], [`upload`], [`staging`] |
 //! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers, [`roll_call`] |
 //! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`origin`], [`inventory`] |
@@ -24,6 +24,7 @@ mod applying;
 mod backlog;
 mod chase;
 mod earlier;
+mod erasing;
 mod follow;
 mod generation;
 mod halt;
@@ -264,6 +265,7 @@ impl Replicas {
         tasks.spawn(self.clone().keep_measuring());
         tasks.spawn(self.clone().scrub_memory());
         tasks.spawn(self.clone().report());
+        tasks.spawn(self.clone().report_purges());
         tasks.spawn(self.clone().offer_places());
         tasks.spawn(self.clone().hold_roll_calls());
         tasks.spawn(self.clone().bound_log());

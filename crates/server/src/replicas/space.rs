@@ -27,6 +27,8 @@ const TICK: Duration = Duration::from_millis(500);
 /// Parts that are no longer needed are deleted this often while there is room, and at every tick
 /// otherwise.
 const SWEEP_EVERY: Duration = Duration::from_secs(3);
+/// A backup that has not been heard of for this long is taken to have ended.
+const BACKUP_SILENCE: Duration = Duration::from_secs(60);
 const READ_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 fn reserve(space: Space, replica_bytes: u64) -> u64 {
@@ -46,7 +48,9 @@ impl Replicas {
                 self.end_overdue_promises(&state);
             }
             let is_short = self.headroom.is_disk_short();
-            if is_short || swept.elapsed() >= SWEEP_EVERY {
+            let is_purging =
+                state.layout.purged_by(self.ports.me.server) < state.layout.purging().epoch;
+            if is_short || is_purging || swept.elapsed() >= SWEEP_EVERY {
                 self.sweep_parts(state, commits.0.clone(), is_short).await;
                 swept = Instant::now();
             }
@@ -105,8 +109,21 @@ impl Replicas {
     ) {
         let (slots, parts) = (self.slots(), self.parts.clone());
         let ended: Vec<_> = slots.iter().flat_map(|slot| slot.end_loans()).collect();
+        // Nor are the parts from before an erasure kept for a server that is away, unless a backup may still need them.
+        let purging = state.layout.purging();
+        let is_backed_up = state
+            .backup
+            .is_none_or(|it| it.epoch >= purging.epoch || state.now.since(it.at) > BACKUP_SILENCE);
+        let is_away = state.layout.roster().any(|(_, it)| it.silent_since.is_some());
+        let unwanted = if early {
+            Epoch(u64::MAX)
+        } else if is_away && is_backed_up {
+            purging.epoch
+        } else {
+            Epoch(0)
+        };
         let saved = |slot: &Arc<Slot>| {
-            let own = slot.replica().filter(|_| early).map(|replica| replica.checkpointed());
+            let own = slot.replica().map(|replica| replica.checkpointed().min(unwanted));
             Some((slot.partition, own.max(*slot.given_up.lock())?))
         };
         let checkpoints: HashMap<PartitionId, Epoch> = slots.iter().filter_map(saved).collect();
@@ -117,12 +134,15 @@ impl Replicas {
             let epochs: HashMap<WriteId, Epoch> = (cut.chain(state.log.after(Epoch(0))))
                 .flat_map(|record| record.writes.iter().map(|write| (write.write, record.epoch)))
                 .collect();
-            parts.sweep(|PartName { write, partition }| match epochs.get(&write) {
-                Some(&epoch) if epoch <= state.log.base() => false,
-                Some(epoch) if !state.log.covers(partition, Epoch(epoch.0 - 1)) => false,
-                Some(epoch) => checkpoints.get(&partition).is_none_or(|saved| saved < epoch),
-                None => write.begun >= state.fence,
-            })
+            parts.sweep_erased(
+                Some(purging.at).filter(|_| purging.epoch > Epoch(0)),
+                |PartName { write, partition }| match epochs.get(&write) {
+                    Some(&epoch) if epoch <= state.log.base() => false,
+                    Some(epoch) if !state.log.covers(partition, Epoch(epoch.0 - 1)) => false,
+                    Some(epoch) => checkpoints.get(&partition).is_none_or(|saved| saved < epoch),
+                    None => write.begun >= state.fence,
+                },
+            )
         };
         for file in self.ports.disk.run(job).await {
             self.parts.vacate(file, &self.ports.disk).await;

@@ -20,6 +20,7 @@ use shoal_protocol::proto::{
     SetFeedsReply, SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply,
     WithdrawRequest, WriteReply, WriteRequest,
 };
+use shoal_protocol::proto::{AwaitErasureReply, AwaitErasureRequest, EraseReply, EraseRequest};
 use shoal_protocol::proto::{FeaturesReply, FeaturesRequest, SampleReply, SampleRequest};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Relation, Repeats, TableId};
@@ -287,6 +288,19 @@ impl Graph for Server {
             request.into_inner();
         let change = hidden.map(TableId).map_or(GroupChange::Drop, GroupChange::Abandon);
         self.change_features(graph, (node_type, name, change, nonce), known_version, deadline).await
+    }
+
+    async fn erase(&self, request: Request<EraseRequest>) -> Result<Response<EraseReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        Ok(Response::new(self.erase_nodes(graph, request.into_inner(), deadline).await?))
+    }
+
+    async fn await_erasure(
+        &self,
+        request: Request<AwaitErasureRequest>,
+    ) -> Result<Response<AwaitErasureReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        Ok(Response::new(self.await_purge(graph, request.into_inner(), deadline).await?))
     }
 
     async fn change_rules(

@@ -6,6 +6,7 @@
 
 mod backup;
 mod catalog;
+mod erasing;
 mod features;
 mod graph;
 mod guard;

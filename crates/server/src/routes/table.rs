@@ -67,6 +67,8 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Graph/AbandonFeatures", Write, Small),
     route("/shoal.v1.Graph/DropFeatures", Admin, Small),
     route("/shoal.v1.Graph/ChangeRules", Admin, List),
+    route("/shoal.v1.Graph/Erase", Admin, List),
+    route("/shoal.v1.Graph/AwaitErasure", Admin, Small),
     route("/shoal.v1.Graph/MoveClock", Admin, Small),
     route("/shoal.v1.Admin/Status", Read, Costly(16)),
     route("/shoal.v1.Admin/Change", Admin, Small),

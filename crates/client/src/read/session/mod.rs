@@ -17,6 +17,7 @@ use shoal_scheduler::{Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema, TableId};
 
 use super::depot::Role;
+use super::erased::Spares;
 use super::task::{Parcel, Section, Sink, Task};
 use crate::batch::Stats;
 use crate::caching::Caching;
@@ -48,6 +49,9 @@ pub struct Session<'a> {
     /// The bytes of the present task's answer so far, without the copies that hedges have brought.
     pub taken_bytes: usize,
     pub role: Role,
+    pub spares: Spares,
+    /// Whether a draw has brought a [blank](Handle::blank) that has not been dealt with.
+    pub has_blanks: bool,
     /// Whether it has begun any task.
     pub has_begun: bool,
     /// The reads that are to hear the reports of the present round.
@@ -92,6 +96,8 @@ impl<'a> Session<'a> {
             most_drawn_bytes: 0,
             taken_bytes: 0,
             role: Role::Alone,
+            spares: Spares::None,
+            has_blanks: false,
             has_begun: false,
             listeners: Vec::new(),
             read,

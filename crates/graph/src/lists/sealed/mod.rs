@@ -17,6 +17,7 @@
 //! | --- | --- |
 //! | `spool` | sealing the shelves of an import |
 //! | `writer` | writing a shelf's files |
+//! | `blanking` | writing a segment again without its erased edges |
 //! | `rule` | when a shelf is sealed, and where its segments end |
 //! | `slices` | which times of each shelf are in memory for the jobs that have announced them |
 //! | `excerpt` | the copy in memory of such times |
@@ -28,6 +29,7 @@
 //! | `format` | the bytes of a page |
 //! | `layout` | what the manifest says |
 
+pub(crate) mod blanking;
 pub(crate) mod cache;
 pub(crate) mod excerpt;
 pub(crate) mod format;

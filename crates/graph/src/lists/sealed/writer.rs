@@ -113,6 +113,14 @@ impl<'a> ShelfWriter<'a> {
         TallyWriter::bytes(entries)
     }
 
+    /// Completes only the new segments, for a shelf that keeps its index. No list may have been ended.
+    pub fn finish_segments(
+        self,
+        files: &mut Vec<FileEntry>,
+    ) -> Result<Vec<SegmentLayout>, StoreError> {
+        self.open.into_iter().map(|open| open.finish(files)).collect()
+    }
+
     /// Completes the files, adds them to `files`, and returns all the shelf's segments.
     pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<Vec<SegmentLayout>, StoreError> {
         self.index.finish(files)?;

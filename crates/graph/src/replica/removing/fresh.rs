@@ -94,7 +94,15 @@ impl Removing<'_> {
             }
             if let Some((_, removed_at)) = first {
                 let (place, is_self_loop) = ((known_at, 0), node == neighbor);
-                taken.push(Taken { slot, neighbor, is_self_loop, place, position: 0, removed_at });
+                taken.push(Taken {
+                    slot,
+                    neighbor,
+                    is_self_loop,
+                    place,
+                    position: 0,
+                    removed_at,
+                    is_erased: false,
+                });
                 places.push(fresh.entries.len());
             }
             fresh.entries.push((slot, known_at));

@@ -10,6 +10,7 @@ use crate::lists::count::EntryCount;
 use crate::removed::Place;
 use crate::removed::changes::Changes;
 use crate::removed::holes::Hole;
+use crate::removed::holes::NEVER;
 use crate::removed::marks::Mark;
 use crate::{ReadError, Time};
 
@@ -18,12 +19,14 @@ impl Removing<'_> {
         let (before, mut changes) = (self.view.clock(), Changes::default());
         let due = self.removed.due(before, self.clock).into_iter();
         let mut reached = Vec::from_iter(due.map(|(slot, it)| (slot, it.place, it.removed_at)));
-        let mut counts = BTreeMap::<Time, EntryCount>::new();
+        let (mut counts, mut erased) = (BTreeMap::<Time, EntryCount>::new(), Vec::new());
         taken.sort_unstable_by_key(|it| (it.slot, it.place));
         for taken in taken.chunk_by(|a, b| a.slot == b.slot) {
             let marks = self.removed.marks.get(taken[0].slot);
             let marks = marks.map_or(Vec::new(), |it| it.at(self.epoch, before));
-            for &Taken { slot, neighbor, is_self_loop, place, position, removed_at } in taken {
+            for &Taken { slot, neighbor, is_self_loop, place, position, removed_at, is_erased } in
+                taken
+            {
                 let by_commit = self.removed.by_commit.get(slot).filter(|_| !self.is_timed());
                 let marked = marks.binary_search_by_key(&place, |it| it.place).map(|at| marks[at]);
                 let is_first = match self.is_timed() {
@@ -35,9 +38,17 @@ impl Removing<'_> {
                     *counts.entry(known_at).or_default() +=
                         EntryCount { entries: 1, self_loops: is_self_loop.into() };
                 }
-                if is_first && !self.is_timed() {
+                // An erasure also takes the neighbor out of an earlier hole.
+                if (is_first || is_erased) && !self.is_timed() {
                     let hole = Hole { position, removed: self.epoch, neighbor, ..Hole::default() };
                     changes.by_commit.push((slot, hole));
+                }
+                // An erased entry that is ahead of the clock is simply removed at its own time.
+                if is_erased && place.0 <= self.clock {
+                    erased.extend(
+                        (self.is_timed() || self.is_dated()).then_some((slot, place, removed_at)),
+                    );
+                    continue;
                 }
                 let is_sooner = is_first || marked.is_ok_and(|it| removed_at < it.removed_at);
                 if !is_sooner || !(self.is_timed() || self.is_dated()) {
@@ -62,6 +73,25 @@ impl Removing<'_> {
             changes.next_position = changes.next_position.max(position + 1);
             changes.by_time.push((slot, hole));
         }
+        for (&(slot, place, _), position) in erased.iter().zip(self.positions(&erased, fresh)?) {
+            let old = self
+                .removed
+                .by_time
+                .get(slot)
+                .and_then(|it| Some(it.position(it.at_place(place)?)));
+            let (position, erased) = (old.unwrap_or(position), Some(self.epoch));
+            changes.next_position = changes.next_position.max(position + 1);
+            let hole = Hole {
+                position,
+                removed: NEVER,
+                removed_at: Time::MAX,
+                place,
+                erased,
+                ..Hole::default()
+            };
+            changes.by_time.push((slot, hole));
+        }
+        changes.by_time.sort_by_key(|it| it.0);
         Ok(changes)
     }
 

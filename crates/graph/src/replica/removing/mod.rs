@@ -4,6 +4,7 @@
 //! three places to look: the list as the epoch before shows it (`stored`), the entries of its own epoch (`fresh`), and those of
 //! later epochs, for which it stays [`Pending`] until the clock has reached it. `hiding` turns what was taken into holes and marks.
 
+mod erased;
 mod fresh;
 mod hiding;
 mod stored;
@@ -19,6 +20,7 @@ use crate::removed::changes::{Changes, Pending};
 use crate::removed::{Place, Removed};
 use crate::state::{ListsState, State};
 use crate::{ApplyError, BrokenInvariant, Epoch, Handle, NodeId, ReadError, Repeats, Time, View};
+use crate::{Erasure, Spot};
 
 /// One part's section for the relation.
 pub(super) struct Written<'a> {
@@ -67,6 +69,8 @@ struct Taken {
     /// Its position in order of commit, if the relation has no times.
     position: u64,
     removed_at: Time,
+    /// Whether its edge is erased, and so is hidden as of any time.
+    is_erased: bool,
 }
 
 /// For the entries whose repeats must be judged anew: the part that removes the last one with that slot and neighbor.
@@ -78,6 +82,7 @@ pub(super) fn work_out<'a>(
     state: &Arc<State>,
     appenders: impl Iterator<Item = &'a Appender>,
     written: &[Vec<Written>],
+    erasure: Option<(&Erasure, &[Spot])>,
     record: &mut Record,
 ) -> Result<Vec<Vec<usize>>, ApplyError> {
     let (epoch, clock, mut all) = (record.epoch, record.clock, Vec::new());
@@ -88,7 +93,8 @@ pub(super) fn work_out<'a>(
         let old = &state.times[lists.of_type].removed;
         let may_revive = lists.schema.repeats() == Repeats::Merge && !written.is_empty();
         let is_due = |it: &Removed| may_revive || it.reaches_past(state.timeline().last().clock);
-        if written.iter().all(|it| it.part.removals.is_empty())
+        if erasure.is_none()
+            && written.iter().all(|it| it.part.removals.is_empty())
             && !old.get(table).is_some_and(is_due)
         {
             all.push(Vec::new());
@@ -98,10 +104,11 @@ pub(super) fn work_out<'a>(
         let id_of = &|slot| created.get(&slot).copied().unwrap_or_else(|| nodes.slots.id(slot));
         let (view, removed) = (&View::for_removing(state.clone(), at), &old[table]);
         let removing = Removing { view, lists, appender, removed, written, id_of, epoch, clock };
-        let Outcome { changes, revived } = removing.outcome().map_err(|error| match error {
-            ReadError::Damaged(damage) => ApplyError::Disk(damage.into()),
-            other => BrokenInvariant { epoch, problem: other.to_string() }.into(),
-        })?;
+        let Outcome { changes, revived } =
+            removing.outcome(erasure).map_err(|error| match error {
+                ReadError::Damaged(damage) => ApplyError::Disk(damage.into()),
+                other => BrokenInvariant { epoch, problem: other.to_string() }.into(),
+            })?;
         if changes.len() > 0 {
             record.lists[table].removed = Some(changes);
         }
@@ -111,7 +118,7 @@ pub(super) fn work_out<'a>(
 }
 
 impl Removing<'_> {
-    fn outcome(&self) -> Result<Outcome, ReadError> {
+    fn outcome(&self, erasure: Option<(&Erasure, &[Spot])>) -> Result<Outcome, ReadError> {
         let mut by_handles = ByHandles::default();
         for (at, written) in self.written.iter().enumerate() {
             let with_handles =
@@ -123,7 +130,15 @@ impl Removing<'_> {
         let mut lasting = self.doubtful_repeats(&by_handles);
         let mut taken = self.take_stored(&by_handles, &mut lasting)?;
         let fresh = self.take_fresh(&by_handles, &mut lasting, &mut taken)?;
+        let (erased, bare) =
+            erasure.map(|it| self.take_erased(it)).transpose()?.unwrap_or_default();
+        taken.extend(erased);
         let mut changes = self.hide(taken, &fresh)?;
+        changes.counts.extend((bare.entries > 0).then_some((
+            Time::MIN,
+            bare.entries,
+            bare.self_loops,
+        )));
         let ahead = self.removals().filter(|(_, it)| it.known_at > self.clock);
         changes.pending.extend(ahead.map(|(_, &Removal { ends, known_at, e_id, time, .. })| {
             Pending { ends, known_at, e_id, time, epoch: self.epoch }

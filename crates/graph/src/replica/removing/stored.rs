@@ -17,11 +17,11 @@ const SHORT_ENTRIES: u64 = 512;
 const PAGE_ENTRIES: u64 = 1 << 16;
 
 /// A list to go through.
-struct Search {
-    slot: u32,
-    node: Handle,
+pub(super) struct Search {
+    pub slot: u32,
+    pub node: Handle,
     /// The numbers of its entries, which count from the start of the window.
-    entries: Range<u64>,
+    pub entries: Range<u64>,
 }
 
 impl Removing<'_> {
@@ -69,7 +69,15 @@ impl Removing<'_> {
             }
             if let Some(removed_at) = taking.map(|it| it.1.known_at).min() {
                 let (place, is_self_loop) = ((known_at, 0), node == neighbor);
-                taken.push(Taken { slot, neighbor, is_self_loop, place, position, removed_at });
+                taken.push(Taken {
+                    slot,
+                    neighbor,
+                    is_self_loop,
+                    place,
+                    position,
+                    removed_at,
+                    is_erased: false,
+                });
                 numbers.push(number);
             }
         }
@@ -112,7 +120,7 @@ impl Removing<'_> {
     }
 
     /// Calls `each` with the number and the neighbor of every entry of some searches, and perhaps of others in their lists.
-    fn go_through(
+    pub(super) fn go_through(
         &self,
         searches: &[Search],
         mut each: impl FnMut(&Search, u64, Handle),

@@ -99,7 +99,10 @@ impl Replicas {
         ];
         due.rotate_left(number as usize % 2);
         let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
-        let first = replica.due_move_of_waited();
+        // A purge takes two turns in three.
+        let purge = replica.due_purge(state.layout.purging().epoch).map(widen);
+        let purge = purge.filter(|_| number % 3 > 0 || due.iter().all(Option::is_none));
+        let first = replica.due_move_of_waited().or(purge);
         let work = first.or(due.into_iter().flatten().next()).filter(|_| !is_resting);
         let is_due = saves_anyway || work.is_some();
         next_save(state, slot, &replica, work).filter(|save| is_due && save.number == number)

@@ -1,0 +1,119 @@
+//! Records [erasures](crate::Erasures), and decides when they are purged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_protocol::limits::ERASURE_NOTICE;
+use shoal_types::Epoch;
+
+use super::Catalog;
+use crate::{
+    Commit, EpochRecord, ErasedIds, ErasingStep, Erasure, Erasures, Outcome, OwedStrings, Receipt,
+    Refusal, Unsettled, Verdict,
+};
+
+/// By this long after an erasure, loaders have heard of it and small writes that began before it have ended.
+const GRACE: Duration = ERASURE_NOTICE.saturating_add(Duration::from_secs(1));
+/// If nobody waits for an erasure, its purge begins after this long. That leaves as long again to end it within a day.
+const UNHURRIED: Duration = Duration::from_secs(12 * 3600);
+
+impl Catalog {
+    fn erasures(&mut self) -> &mut Erasures {
+        self.edit().erasures.get_or_insert_default()
+    }
+
+    /// Refuses a write that may name an erased node, or would share its epoch with a step of an erasure.
+    pub(super) fn require_erasures_known(
+        &self,
+        commit: &Commit,
+        record: &EpochRecord,
+    ) -> Result<(), Refusal> {
+        if record.writes.first().is_some_and(|it| it.erased.is_some()) {
+            Err(Refusal::Erased(record.epoch))
+        } else if commit.erased < self.state.layout.erased() {
+            Err(Refusal::Erased(self.state.layout.erased()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Records that an `epoch` is a step of an erasure.
+    pub(super) fn erase(
+        &mut self,
+        step: ErasingStep,
+        nodes: &[Unsettled],
+        epoch: Epoch,
+    ) -> ErasedIds {
+        let (before, at) = (self.state.layout.erased(), self.state.now);
+        let ids = Arc::new(Vec::from_iter(nodes.iter().map(|it| it.id)));
+        self.edit().has_removals = true;
+        if step.is_last {
+            self.state.nodes = self.state.nodes.saturating_sub(step.nodes);
+            let erasures = self.erasures();
+            erasures.last = Erasure { epoch, at };
+            erasures.due.get_or_insert(at.after(UNHURRIED));
+            erasures.owed.extend(step.are_named.then(|| (epoch, ids.clone())));
+        }
+        ErasedIds { before, ids, found: step.found }
+    }
+
+    /// Gives a restored graph its original's erasures. A backup's files may be from before their purge.
+    pub(super) fn resume_erasures(&mut self, (epoch, owed): (Epoch, OwedStrings)) {
+        let at = self.state.now;
+        *self.erasures() =
+            Erasures { last: Erasure { epoch, at }, due: Some(at), owed, ..Erasures::default() };
+    }
+
+    pub(super) fn hurry_purge(&mut self, through: Epoch) -> Outcome {
+        let now = self.state.now;
+        if self
+            .state
+            .layout
+            .erasures
+            .as_ref()
+            .is_some_and(|it| it.purging.epoch < through && it.due > Some(now))
+        {
+            self.erasures().due = Some(now);
+        }
+        Outcome::Done
+    }
+
+    pub(super) fn purged(&mut self, by: Receipt, epoch: Epoch) -> Verdict {
+        self.require_current(by)?;
+        if self.state.layout.erasures.is_some() && self.state.layout.purged_by(by.server) != epoch {
+            self.erasures().purged.insert(by.server, (by.incarnation, epoch));
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn unnamed(&mut self, epoch: Epoch) -> Outcome {
+        if self.state.layout.owed_strings().iter().any(|it| it.0 == epoch) {
+            self.erasures().owed.retain(|it| it.0 != epoch);
+        }
+        Outcome::Done
+    }
+
+    /// Finishes a purge or begins the next, if that is due. Call it for each entry, before its commands.
+    pub(super) fn tend_erasures(&mut self, fence: crate::Time) {
+        let (layout, now) = (&self.state.layout, self.state.now);
+        let Some(&Erasures { last, purging, finished, due, .. }) = layout.erasures.as_ref() else {
+            return;
+        };
+        self.state.fence = self.state.fence.max(fence);
+        if finished == purging.epoch {
+            if due.is_some_and(|it| it <= now) {
+                let erasures = self.erasures();
+                (erasures.purging, erasures.due) = (last, None);
+            }
+        } else if now.since(purging.at) >= GRACE {
+            // A stored write that began before the erasure may have the nodes' rows, and is kept for as long as it can commit.
+            self.state.fence = self.state.fence.max(purging.at.after(Duration::from_millis(1)));
+            let has_purged = |id| layout.purged_by(id) >= purging.epoch;
+            if layout.unpurged(purging.epoch).all(|id| layout.servers[&id].silent_since.is_some())
+                && layout.placements().iter().all(|it| it.is_durable(has_purged))
+            {
+                self.erasures().finished = purging.epoch;
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Erases nodes. See docs/erasing.md.
+
+use std::time::Duration;
+
+use shoal_protocol::limits::MAX_ERASED_IDS;
+use shoal_protocol::proto::graph_client::GraphClient;
+use shoal_protocol::version::Level;
+use shoal_protocol::{Channel, Error, proto};
+use shoal_types::Epoch;
+
+use crate::control::Plan;
+use crate::options::Deadline;
+use crate::read::Wanted;
+use crate::{Call, Client};
+
+/// A server may be silent about an erasure for this long before another is asked.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// What an erasure has done.
+#[derive(Clone, Debug, Default)]
+pub struct Erasure {
+    /// An epoch in which no list has the nodes' edges.
+    pub epoch: Epoch,
+    /// How many of the ids had a node.
+    pub found: u64,
+    /// The addresses of the servers that were not running. Each erases the nodes before it answers again.
+    pub away: Vec<String>,
+}
+
+impl Client {
+    /// Destroys some nodes of one type in every epoch, with their rows, their edges and their string ids. Ids that no
+    /// node has are ignored. It returns once no running server's files hold anything that has been erased.
+    pub fn erase(&self, node_type: &str, ids: &[i64], call: &Call) -> Result<Erasure, Error> {
+        let deadline = self.deadline(call);
+        let erasure = self.hide(node_type, ids, call)?;
+        Ok(Erasure { away: self.await_purge(erasure.epoch, deadline)?, ..erasure })
+    }
+
+    /// As [`Client::erase`], but returns as soon as no read shows the nodes. The servers purge their files within a day.
+    pub fn hide(&self, node_type: &str, ids: &[i64], call: &Call) -> Result<Erasure, Error> {
+        let (deadline, mut erasure) = (self.deadline(call), Erasure::default());
+        if !self.has_level(Level::ERASURES, deadline) {
+            let problem = "this cluster cannot erase nodes yet: finish upgrading its servers, and see `shoal status`";
+            return Err(Error::InvalidArgument(problem.into()));
+        } else if let Some(id) = ids.iter().find(|&&id| id < 0) {
+            return Err(Error::InvalidArgument(format!(
+                "{id} is not a node's id: ids are never negative"
+            )));
+        }
+        let mut ids = ids.to_vec();
+        ids.sort_unstable();
+        ids.dedup();
+        let remedy = "It is safe to erase the same nodes again";
+        for ids in ids.chunks(MAX_ERASED_IDS).chain(ids.is_empty().then_some(&[][..])) {
+            let request = proto::EraseRequest {
+                r#type: node_type.into(),
+                ids: ids.to_vec(),
+                nonce: getrandom::u64().ok(),
+            };
+            let mut is_in_doubt = erasure.epoch > Epoch(0);
+            let reply = loop {
+                let send = async |mut graph: GraphClient<Channel>, it| graph.erase(it).await;
+                let plan = Plan::long_change(PATIENCE.min(deadline.left() / 4));
+                match self.cluster.change_by(plan, deadline, request.clone(), remedy, send) {
+                    Err(error @ (Error::Unavailable { .. } | Error::ChangeInDoubt(_)))
+                        if deadline.left() > PATIENCE.max(deadline.timeout / 5) =>
+                    {
+                        is_in_doubt |= matches!(error, Error::ChangeInDoubt(_));
+                        deadline.check_interrupted()?;
+                        std::thread::sleep(PAUSE);
+                    }
+                    Err(error @ Error::Unavailable { .. }) if is_in_doubt => {
+                        return Err(Error::change_in_doubt(error, remedy));
+                    }
+                    reply => break reply?,
+                }
+            };
+            (erasure.epoch, erasure.found) =
+                (erasure.epoch.max(Epoch(reply.epoch)), erasure.found + reply.found);
+            self.advance_to(erasure.epoch);
+        }
+        // The reply brings the map that has the erasure, which this client's loaders and snapshots then heed at once.
+        match self.reader_until(deadline).probe(Wanted::Newest(erasure.epoch)) {
+            Err(error @ Error::Unavailable { .. }) => Err(Error::change_in_doubt(error, remedy)),
+            probed => probed.map(|_| erasure),
+        }
+    }
+
+    /// The last epoch that has erased nodes, as far as this client's reads have heard, or zero.
+    pub fn last_erasure(&self) -> Epoch {
+        self.cluster.erased()
+    }
+
+    /// Waits until no running server's files hold what has been erased up to an epoch. Returns the others' addresses.
+    fn await_purge(&self, epoch: Epoch, deadline: Deadline) -> Result<Vec<String>, Error> {
+        let mut request = proto::AwaitErasureRequest { epoch: epoch.0, strings: None };
+        loop {
+            let send = async |mut graph: GraphClient<Channel>, it| graph.await_erasure(it).await;
+            match self.cluster.ask(deadline.within(PATIENCE), request, send) {
+                Ok(reply) if reply.finished => return Ok(reply.away),
+                Ok(reply) => request.strings = reply.strings,
+                Err(Error::Unavailable { .. }) => std::thread::sleep(PAUSE.min(deadline.left())),
+                Err(error) => return Err(error),
+            }
+            if deadline.passed() {
+                return Err(Error::ChangeInDoubt(
+                    "the nodes are hidden, but some servers still have them in their files, and go on erasing: erase the \
+                     same nodes again to wait for that".into()));
+            }
+        }
+    }
+}

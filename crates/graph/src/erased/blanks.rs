@@ -1,0 +1,74 @@
+//! What is stored in place of the entries of erased edges.
+//!
+//! Such an entry is *blank*. It keeps its place, the time at which it became known, and whether it is a self-loop, on
+//! which counts and searches depend. Its id and attributes are zeros, and its neighbor says nothing about the edge.
+
+use super::Erased;
+use crate::time::ahead::NewEntries;
+use crate::{EdgeData, Epoch, Handle};
+
+/// The erased ends of one relation's edges.
+#[derive(Clone, Copy)]
+pub(crate) struct Blanks<'a> {
+    /// Among the nodes that have the lists, and among their neighbors.
+    pub owners: &'a Erased,
+    pub neighbors: &'a Erased,
+    /// A neighbor that was erased after this epoch keeps its handle. A read of an earlier epoch as of a time asks when
+    /// it was created, if the relation has no times. In any other relation this is the greatest epoch.
+    pub known_after: Epoch,
+}
+
+impl Blanks<'_> {
+    /// The last epoch that erased an end of either kind, or zero.
+    pub fn last(&self) -> Epoch {
+        self.owners.last.max(self.neighbors.last)
+    }
+
+    /// The neighbor that an entry in the list of `own` gets, if the entry is to be blank. It takes no more bytes. In a
+    /// list that can still be read it is an erased node too, and that is how a read knows the entry.
+    #[inline(always)]
+    pub fn neighbor(&self, own: Handle, neighbor: Handle) -> Option<Handle> {
+        let other = if self.owners.has(own) {
+            Handle((own == Handle(0)).into())
+        } else if self.neighbors.epoch_of(neighbor)? > self.known_after {
+            neighbor
+        } else {
+            let mut erased = self.neighbors.saved.nodes.iter().map(|it| it.0);
+            erased.find(|&it| it != own).unwrap_or(neighbor)
+        };
+        Some(if neighbor == own { own } else { other })
+    }
+
+    /// Some entries with the erased ones blank, if that changes any. `handle_of` gives the node that had a slot, unless
+    /// it is gone, and then its entries are blank too.
+    pub fn apply(
+        &self,
+        entries: &NewEntries,
+        handle_of: impl Fn(u32) -> Option<Handle>,
+    ) -> Option<NewEntries> {
+        let mut blanked = None;
+        for (at, (&slot, &neighbor)) in entries.lists.iter().zip(&entries.neighbors).enumerate() {
+            if let Some(other) =
+                handle_of(slot).map_or(Some(Handle(0)), |it| self.neighbor(it, neighbor))
+            {
+                let NewEntries { neighbors, edges, .. } =
+                    blanked.get_or_insert_with(|| entries.clone());
+                neighbors[at] = other;
+                edges.blank(at, neighbors.len());
+            }
+        }
+        blanked.filter(|it| (&it.neighbors, &it.edges) != (&entries.neighbors, &entries.edges))
+    }
+}
+
+impl EdgeData {
+    /// Makes the values of one of so many entries those of a blank one.
+    pub(crate) fn blank(&mut self, at: usize, entries: usize) {
+        let width = self.attrs.len() / entries;
+        self.attrs[at * width..][..width].fill(0);
+        self.ids.get_mut(at).into_iter().for_each(|id| *id = 0);
+        if let Some((time, &known)) = self.times.get_mut(at).zip(self.known_at.get(at)) {
+            *time = known;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Keeps [erased](crate::erased) nodes out of what a view shows.
+//!
+//! A view heeds every erasure that its replica has applied, whichever epoch it is of.
+
+use super::View;
+use crate::{Damage, EdgeData, Epoch, Handle, NodeId, ReadError};
+
+impl View {
+    /// The last epoch that its replica had applied.
+    pub fn applied(&self) -> Epoch {
+        self.state.applied
+    }
+
+    /// Appends every handle that each of these ids has had and that is not erased, as far as those are remembered.
+    pub fn lives(&self, ids: &[NodeId], lives: &mut Vec<(NodeId, Handle)>) -> Result<(), Damage> {
+        let (erased, epoch) = (&self.times().erased, self.when.epoch);
+        let archived = self.state.archive.handles(ids.iter().copied(), epoch, erased)?;
+        for &id in ids {
+            let all =
+                self.nodes().directory.handles_of(id, epoch).chain(archived.get(&id).copied());
+            lives.extend(all.filter(|&it| !erased.has(it)).map(|it| (id, it)));
+        }
+        Ok(())
+    }
+
+    /// Whether an id has ever been erased, in any type.
+    pub fn has_erased_id(&self, id: NodeId) -> bool {
+        self.state.times.iter().any(|it| it.erased.has_id(id, Epoch(0)..=self.state.applied))
+    }
+
+    /// What a look-up at an epoch gives for a node. One that was erased later is a blank.
+    #[inline(always)]
+    pub(super) fn shown(&self, node: Handle, epoch: Epoch) -> Option<Handle> {
+        let erased = &self.times().erased;
+        erased.epoch_of(node).map_or(Some(node), |it| (it > epoch).then(|| erased.blank()))
+    }
+
+    #[inline(always)]
+    pub(super) fn refuse_erased(&self, nodes: &[Handle]) -> Result<(), ReadError> {
+        let erased = &self.times().erased;
+        match erased.own().is_empty() || self.has_erased || !nodes.iter().any(|&it| erased.has(it))
+        {
+            true => Ok(()),
+            false => Err(ReadError::Erased),
+        }
+    }
+
+    pub(super) fn blank_nodes(&self, nodes: &mut [Handle]) {
+        let erased = &self.times().erased;
+        nodes.iter_mut().filter(|it| erased.has(**it)).for_each(|it| *it = erased.blank());
+    }
+
+    /// Blanks the erased ones among the entries that a read has appended, from the `first` on.
+    pub(super) fn blank_entries(
+        &self,
+        first: usize,
+        neighbors: &mut [Handle],
+        mut edges: Option<&mut EdgeData>,
+    ) {
+        let Some(relation) = self.lists().map(|it| it.schema.relation()) else { return };
+        let Some(source) = self.state.nodes.iter().position(|it| it.of_type == relation.source)
+        else {
+            return;
+        };
+        let (erased, entries) = (&self.state.times[source].erased, neighbors.len());
+        // From an erasure's epoch on, holes hide its entries.
+        if self.has_erased
+            || erased.is_empty()
+            || (erased.last <= self.when.epoch && !self.has_removed)
+        {
+            return;
+        }
+        for (at, neighbor) in
+            neighbors.iter_mut().enumerate().skip(first).filter(|it| erased.has(*it.1))
+        {
+            *neighbor = erased.blank().standing_for(if relation.is_untimed {
+                *neighbor
+            } else {
+                Handle(0)
+            });
+            edges.iter_mut().for_each(|edges| edges.blank(at, entries));
+        }
+    }
+}
