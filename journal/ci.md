@@ -76,6 +76,11 @@ The pool now has three workers for four cores. The tests of `faults::` follow it
 `shoal check` sets it to eight hours, so `crates/cli/tests/cli/rebuilds.rs` cuts all power three times during a rebuild, under load. Its first form killed two members of five, and never recovered: a member that restarts must hear from three of the other four.
 Its second let one of them return, and a review found that it then needed no rebuild. Now one member and one other server stay dead. That passed 16 times of 16, and the case that waits five minutes passed once. An earlier run of that case failed while the disk was full.
 
+## A port that was taken in between
+
+One run failed because a notebook's kernel could not listen. Jupyter asks the kernel for free ports, closes them, and starts a process that binds them a second later. Meanwhile any of the other tests' connections may take one.
+Those two tests now use Unix sockets. Two tests of a server's start chose their ports in the same way, and now reserve them as the other tests do.
+
 ## Not explained
 
 Each of these failed once, at a load of about 180 on 32 cores.

@@ -3,13 +3,15 @@
 import os
 import re
 import sys
+import tempfile
 
 import nbclient
 import nbformat
 import numpy as np
 import pandas as pd
 import pytest
-from jupyter_client.manager import start_new_kernel
+from jupyter_client.manager import KernelManager
+from traitlets.config import Config
 
 from cluster import BIN, PATIENCE, ROOT, free_ports, run
 from reference import code_blocks
@@ -31,14 +33,22 @@ def amlsim(tmp_path):
     return str(tmp_path)
 
 
+@pytest.fixture
+def kernel_config():
+    """Unix sockets, since another test may take a TCP port before the kernel listens on it."""
+    with tempfile.TemporaryDirectory() as short_path:
+        yield Config({"KernelManager": {"transport": "ipc", "ip": f"{short_path}/kernel"}})
+
+
 def assert_finds_the_fraud(output):
     precision, recall = re.search(r"precision (\S+), recall ([\d.]+)", output).groups()
     assert min(float(precision), float(recall)) > 0.9
 
 
-def test_the_notebook(amlsim, monkeypatch):
+def test_the_notebook(amlsim, monkeypatch, kernel_config):
     monkeypatch.setenv("AMLSIM", amlsim)
-    notebook = nbclient.execute(nbformat.read(ROOT / "examples/amlsim/amlsim.ipynb", 4))
+    notebook = nbformat.read(ROOT / "examples/amlsim/amlsim.ipynb", 4)
+    notebook = nbclient.execute(notebook, config=kernel_config)
     assert_finds_the_fraud(notebook.cells[-1].outputs[-1].text)
 
 
@@ -130,9 +140,12 @@ def test_a_page_with_one_example(page):
 
 
 @pytest.mark.parametrize("has_cell_ids", [True, False])
-def test_a_cell_that_runs_again_stops_the_servers_of_its_last_run(has_cell_ids):
+def test_a_cell_that_runs_again_stops_the_servers_of_its_last_run(has_cell_ids, kernel_config):
     """JupyterLab and VS Code send each cell's id. Other clients send only its text."""
-    kernel, client = start_new_kernel()
+    kernel = KernelManager(config=kernel_config)
+    kernel.start_kernel()
+    client = kernel.client()
+    client.start_channels()
 
     def execute(cell, code):
         request = client.session.msg("execute_request", {"code": code, "silent": False})
@@ -151,6 +164,7 @@ graph = shoal.import_graph(both[0].address, edges={"src": [1], "dst": [len(folde
 graph
 """
     try:
+        client.wait_for_ready(timeout=PATIENCE)
         execute("first", "import shoal; folders = []")
         execute("other", "folders.append(shoal.local(1).dir)")
         execute("import", imports)

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use shoal_client::admin::Admin;
-use shoal_local::{Cluster, Plan};
+use shoal_local::{Cluster, Plan, Port};
 use shoal_protocol::access::Right;
 use tempfile::TempDir;
 
@@ -20,7 +20,8 @@ fn mode(path: &Path) -> u32 {
 fn a_server_does_not_listen_beyond_loopback_without_sound_keys() {
     let dir = TempDir::new().unwrap();
     let (data, keys) = (dir.path().join("data"), Keys::make(&dir.path().join("keys")));
-    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let reserved = Port::reserve(1).unwrap().remove(0);
+    let port = reserved.number();
     let complaint = |more: &[&str]| {
         let (listen, own) = (format!("0.0.0.0:{port}"), format!("127.0.0.1:{port}"));
         let serve =
@@ -54,7 +55,7 @@ fn a_data_folder_is_made_private() {
 }
 
 /// Kills its process when the test ends, however that is.
-struct Newcomer(std::process::Child, String);
+struct Newcomer(std::process::Child, Port);
 
 impl Drop for Newcomer {
     fn drop(&mut self) {
@@ -76,17 +77,17 @@ fn only_a_server_with_the_clusters_keys_can_join() {
     fs::copy(locked.keys.authority(), folder.join("ca.pem")).unwrap();
 
     let start = |keys: Option<&Keys>| {
-        let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let (address, data) = (free.to_string(), locked.dir.path().join(free.port().to_string()));
+        let port = Port::reserve(1).unwrap().remove(0);
+        let (address, data) = (port.address(), locked.dir.path().join(port.number().to_string()));
         let mut command = std::process::Command::new(SHOAL);
         command.args(["serve", "--listen", &address, "--cluster", locked.cluster.address()]);
         command.arg("--data").arg(data).stderr(std::process::Stdio::null());
         command.envs(keys.map(|keys| ("SHOAL_KEYS", keys.for_servers())));
-        Newcomer(command.spawn().unwrap(), address)
+        Newcomer(command.spawn().unwrap(), port)
     };
     let strangers = [None, Some(&foreign), Some(&insider)].map(start);
     let page =
-        |server: &Newcomer, path| shoal_local::http_get(&server.1, path).ok().map(|page| page.0);
+        |server: &Newcomer, path| shoal_local::http_get(&server.1.address(), path).ok().map(|page| page.0);
     eventually("the strangers run", || {
         strangers.iter().all(|one| page(one, "/health") == Some(200))
     });
