@@ -69,7 +69,6 @@ Writing the model also showed two holes in the first draft. A row without a time
 - With a window, nobody knows how many entries came before. So a list with holes pays one more search by time.
 - `shoal ingest` cannot remove.
 
-## Known limit
+## How many edges a removal takes
 
-The gateway does not know how many edges a removal without `e_id` will take, so no replica reserves memory for them. If one write takes millions, a server can pass its limit while it applies the write.
-The cure is to count the matches before the commit, or to store a run of holes as one.
+The gateway does not know that, so [the replicas count them](bugs/removal_outgrows_memory.md) before they store the part.

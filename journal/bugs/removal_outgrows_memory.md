@@ -1,6 +1,6 @@
 # One removal takes a server past its memory
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -9,8 +9,12 @@ With 3 million edges it refused all later writes, also after a restart. A contai
 
 **Cause.** A write is admitted by its own size. Nobody knows before the commit how many edges a removal matches, and each match takes about 300 bytes while it is applied.
 
-**Fix.** None was tried. Either a replica counts the matches before it stores the part, and refuses what does not fit, or a hole stands for a run of entries.
+**Fix.** The price of a part now counts the entries that its removals will take, both before a replica stores it and before it applies it. So the write is refused, or waits for room.
+A hole for a run of entries would not help, since edges between one pair are not next to each other. Pricing by the lists' lengths needs no reading, but would refuse one removal from a hub.
+The entries that a removal ahead of the clock has marked are owed their holes' memory too.
 
-**Test.** None yet.
+A removal with `e_id` still counts as one edge. Counting those would read a hub's history before every chargeback is acknowledged.
 
-**Cost.** None.
+**Test.** `test_a_removal_is_admitted_by_the_edges_that_it_takes` in `test_budget.py`.
+
+**Cost.** A removal without `e_id` goes through its lists three times in place of once, unless they have fewer than 4,096 entries in all.

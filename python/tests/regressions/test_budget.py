@@ -101,6 +101,25 @@ def test_a_write_that_can_never_fit_is_refused_for_good(servers, limit, write):
     assert_within(cluster, limit)
 
 
+@pytest.mark.parametrize("times", [{"time": "t"}, {}], ids=["timed", "untimed"])
+def test_a_removal_is_admitted_by_the_edges_that_it_takes(servers, times):
+    cluster, pairs, e_id = limited(servers(1), 400), 4000, np.arange(2_000_000)
+    table = {"src": e_id % pairs, "dst": e_id % pairs + pairs, "e": e_id}
+    table |= {"t": e_id} if times else {}
+    shoal.import_graph(cluster.address, None, table, edge_id="e", partitions=1, **times)
+    graph, src = cluster.connect(), np.arange(pairs)
+    with pytest.raises(shoal.InvalidArgument, match=r"memory is too small .* split the write"):
+        settle(graph, remove={"src": src, "dst": src + pairs})
+    assert graph.degree(src).tolist() == [500] * pairs
+
+    # These name the same lists, and take few of their edges.
+    graph.write(remove={"src": src, "dst": np.roll(src, 1) + pairs})
+    graph.write(remove={"src": src, "dst": src + pairs, "e_id": src})
+    graph.write(remove={"src": src[:100], "dst": src[:100] + pairs})
+    assert graph.degree(src).tolist() == [0] * 100 + [499] * (pairs - 100)
+    assert_within(cluster, 400)
+
+
 @pytest.mark.isolated
 def test_a_write_that_its_replicas_could_not_save_is_refused(servers):
     cluster = servers(3)

@@ -261,6 +261,11 @@ impl Part {
         Self::take(ENVELOPE.unseal(bytes)?).map_err(|_| DecodeError::Malformed)
     }
 
+    /// Whether an encoded part removes any edge.
+    pub fn removes(bytes: &[u8]) -> bool {
+        Self::outline(bytes).any(|it| matches!(it.1, Outline::Removals(_)))
+    }
+
     /// Counts the items of an encoded part, without checking or copying any.
     pub(crate) fn outline(bytes: &[u8]) -> impl Iterator<Item = (TableId, Outline)> {
         let body = Envelope::body(bytes).and_then(<[u8]>::split_last_chunk::<8>);

@@ -42,7 +42,7 @@ use self::holes::{Hole, Holes};
 use self::marks::{Mark, Marks};
 pub(crate) use self::table::Table;
 use crate::lists::count::EntryCount;
-use crate::price::Cost;
+use crate::price::{Cost, Owed};
 use crate::{Epoch, NodeId, Schema, Time};
 
 /// When an entry became known, and how many entries before it in its list did so at the same time.
@@ -73,6 +73,8 @@ pub(crate) struct Removed {
 impl Removed {
     /// The most that a removal costs if it finds one entry.
     pub const COST: Cost = Cost::new(640, 160, 160);
+    /// The same for each further entry.
+    pub const MATCH_COST: Cost = Cost::new(200, 160, 100);
     /// The memory of an item in one of its ordered sets, besides the item.
     const ITEM_OVERHEAD: usize = 24;
 
@@ -211,6 +213,13 @@ impl Removed {
             .all(|it| it.is_intact() && it.iter().all(|it| it.1.has_right_tree()))
             && self.marks.is_intact()
             && self.pending.iter().map(digest).fold(0, |sum, it| sum ^ it) == self.checksum
+    }
+
+    /// What its marks will take when the clock reaches them, in an epoch that brings no room for that.
+    pub fn owed(&self, clock: Time) -> Owed {
+        let ahead = if self.reaches_past(clock) { self.marks.bytes } else { 0 };
+        let cost = Self::MATCH_COST * (ahead / size_of::<(Mark, Time)>() as u64);
+        Owed { memory: cost.lasting_memory, disk: cost.disk }
     }
 
     /// The memory that it takes.

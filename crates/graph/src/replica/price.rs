@@ -7,6 +7,7 @@ use std::path::Path;
 use super::Replica;
 use super::groups::is_needed;
 use super::load::own_schema;
+use super::removing::most_matches;
 use crate::archive::BLOCK_BYTES;
 use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Kind;
@@ -158,9 +159,9 @@ impl Manifest {
 }
 
 impl Replica {
-    /// What an [encoded part](Part::encode) would cost this replica.
+    /// What an [encoded part](Part::encode) would cost this replica. It blocks if the part [removes](Part::removes) edges.
     pub fn cost_of(&self, part: &[u8]) -> Cost {
-        let state = self.state.load();
+        let state = self.state.load_full();
         let written_nodes = state.nodes.iter().map(|it| it.slot_count).max().unwrap_or(0).into();
         let held = Counts { written_nodes, versions: self.row_versions(), ..Counts::default() };
         // While feeds keep something ahead of the clock, any of its rows and entries may have to wait too.
@@ -192,7 +193,12 @@ impl Replica {
                 .all(|it| it.table != table)
                 .then_some(RowStore::FIRST_COST),
         });
-        held.cost_of(part, &state.schema) + waiting.sum() + least.sum()
+        let removing = Part::removes(part).then(|| Part::decode(part).ok()).flatten();
+        let matches = removing.map_or(0, |it| most_matches(&state, &it));
+        held.cost_of(part, &state.schema)
+            + waiting.sum()
+            + least.sum()
+            + Removed::MATCH_COST * matches
     }
 
     /// About how much of the memory that it holds or [owes](Replica::owed) the compaction that is due will free.
@@ -231,6 +237,7 @@ impl Replica {
             let ahead = lists::price::cost(&it.schema, nodes.slot_count.into(), ahead);
             Owed { memory: ahead.lasting_memory + index, disk: ahead.disk }
                 + it.lists.owed(&it.schema, &it.filled, nodes.slot_count)
+                + state.times[it.of_type].removed[it.table()].owed(clock)
         });
         let of_rows = state.rows.iter().map(|it| it.store.owed());
         // The same goes for rows.

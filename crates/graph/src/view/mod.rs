@@ -98,12 +98,19 @@ impl View {
         Self { state, when, of_type, relation: Some(relation), group: None, has_removed: true }
     }
 
+    /// The slot of a node, if it is in this partition at this epoch.
+    pub(crate) fn slot_of(&self, node: Handle) -> Option<u32> {
+        let mut found = Vec::new();
+        self.nodes().find(&[node], &self.when, &mut found).ok()?;
+        found.pop()
+    }
+
     /// The node that has a slot at this epoch, if any.
     pub(crate) fn node_in(&self, slot: u32) -> Option<Handle> {
-        let (nodes, mut found) = (self.nodes(), Vec::new());
+        let nodes = self.nodes();
         let node =
             (slot < nodes.slot_count).then(|| nodes.handle_since(slot, self.when.epoch))??;
-        (nodes.find(&[node], &self.when, &mut found).is_ok() && found == [slot]).then_some(node)
+        (self.slot_of(node) == Some(slot)).then_some(node)
     }
 
     #[inline(always)]

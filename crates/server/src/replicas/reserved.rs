@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_catalog::{State, Time, WriteId};
-use shoal_graph::{Cost, Counts};
+use shoal_graph::{Cost, Counts, Part};
 use shoal_protocol::Resource;
 use shoal_types::PartitionId;
 use tokio::time::Instant;
@@ -135,6 +135,7 @@ impl Replicas {
     async fn costs(&self, parts: Vec<(PartName, SealedPart)>) -> Vec<Cost> {
         let Some(schema) = self.ports.state().schema().cloned() else { return Vec::new() };
         let bytes: usize = parts.iter().map(|(_, part)| part.bytes().len()).sum();
+        let is_quick = bytes <= INLINE_BYTES && !parts.iter().any(|it| Part::removes(it.1.bytes()));
         let replicas = Vec::from_iter(parts.iter().map(|(name, _)| self.serving(name.partition)));
         let job = move || {
             let costs = parts.iter().zip(replicas).map(|((_, part), replica)| match replica {
@@ -143,7 +144,7 @@ impl Replicas {
             });
             costs.collect()
         };
-        if bytes <= INLINE_BYTES { job() } else { self.ports.disk.run(job).await }
+        if is_quick { job() } else { self.ports.disk.run(job).await }
     }
 
     /// Ends the promises for the writes that should have been committed by now, but for those that wait to be applied.

@@ -3,15 +3,19 @@
 //! A removal takes the entries between its ends that became known before it. On a tie it takes those of earlier writes. It has
 //! three places to look: the list as the epoch before shows it (`stored`), the entries of its own epoch (`fresh`), and those of
 //! later epochs, for which it stays [`Pending`] until the clock has reached it. `hiding` turns what was taken into holes and marks.
+//! `matches` counts beforehand how many entries that will be. It and `stored` read the lists through `scan`.
 
 mod fresh;
 mod hiding;
+mod matches;
+mod scan;
 mod stored;
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 
+pub(super) use self::matches::most_matches;
 use crate::lists::appender::Appender;
 use crate::part::{ListsPart, Removal};
 use crate::record::Record;
