@@ -53,12 +53,12 @@ def test_the_notebook(amlsim, monkeypatch, kernel_config):
 
 
 def test_the_guide_from_tables_to_a_model(tmp_path, amlsim):
-    """A Python block is the file named in its first line; the shell blocks are one session."""
+    """The shell blocks are one session. Python and TOML are files, named in their first lines."""
     port, script = str(free_ports(3)), []
     for language, code in code_blocks("docs/guide.md"):
         code = code.replace("7400", port)
-        if language == "python":
-            (tmp_path / re.match(r"# (\w+\.py)\n", code)[1]).write_text(code)
+        if language in ("python", "toml"):
+            (tmp_path / re.match(r"# (\w+\.\w+)\n", code)[1]).write_text(code)
         elif language == "sh":
             script.append(code)
     assert len((tmp_path / "amlsim.py").read_text().splitlines()) <= 25
