@@ -101,7 +101,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         listen,
         advertise,
         data,
-        zone,
+        zone: zone.filter(|name| !name.is_empty()),
         cluster: addresses(&list),
         cluster_name: cluster_name.unwrap_or_default(),
         retention,

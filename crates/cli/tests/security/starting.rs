@@ -86,8 +86,9 @@ fn only_a_server_with_the_clusters_keys_can_join() {
         Newcomer(command.spawn().unwrap(), port)
     };
     let strangers = [None, Some(&foreign), Some(&insider)].map(start);
-    let page =
-        |server: &Newcomer, path| shoal_local::http_get(&server.1.address(), path).ok().map(|page| page.0);
+    let page = |server: &Newcomer, path| {
+        shoal_local::http_get(&server.1.address(), path).ok().map(|page| page.0)
+    };
     eventually("the strangers run", || {
         strangers.iter().all(|one| page(one, "/health") == Some(200))
     });

@@ -67,6 +67,7 @@ pub(crate) struct Caller {
     admission: OnceLock<(Right, Arc<Place>)>,
     /// This is set once the connection has moved to the server's own threads.
     is_inside: SetOnce<()>,
+    is_dismissed: SetOnce<()>,
 }
 
 trait Wire: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -101,6 +102,7 @@ impl Callers {
             requests: 0.into(),
             admission: OnceLock::new(),
             is_inside: SetOnce::new(),
+            is_dismissed: SetOnce::new(),
         });
         let mut connection = place.on_probation(caller.open(stream)).await??;
         if place.on_probation(caller.serve_stranger(&mut connection)).await? {
@@ -125,6 +127,11 @@ impl Caller {
     /// The connection's right and place, unless it is a stranger.
     pub fn admission(&self) -> Option<&(Right, Arc<Place>)> {
         self.admission.get()
+    }
+
+    /// Closes the connection once its calls have been answered.
+    pub fn dismiss(&self) {
+        self.is_dismissed.set(()).ok();
     }
 
     /// Makes the TLS handshake, if there is one, and starts to speak HTTP.
@@ -191,6 +198,7 @@ impl Caller {
             tokio::select! {
                 () = poll_fn(|context| self.take_turn(&mut connection, context)) => return,
                 () = place.asked_to_leave() => connection.as_mut().graceful_shutdown(),
+                () = self.is_dismissed.wait() => connection.as_mut().graceful_shutdown(),
             }
             poll_fn(|context| self.take_turn(&mut connection, context)).await;
         };

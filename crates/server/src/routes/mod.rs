@@ -4,6 +4,7 @@
 //! start. So are `shoal status` and the monitoring pages, which an operator needs when a server fails
 //! to start. The calls that touch replicas answer "unavailable" until the server has started.
 
+mod addressee;
 mod backup;
 mod catalog;
 mod features;
@@ -68,6 +69,7 @@ pub(crate) fn of(server: &Arc<Server>, keys: Keys, bound: SocketAddr) -> axum::R
         .add_service(AdminServer::from_arc(server.clone()));
     let guard = Arc::new(guard::Guard::new(keys, &server.address, bound));
     let routes = routes.into_axum_router().layer(from_fn_with_state(server.clone(), writes::admit));
+    let routes = routes.layer(from_fn_with_state(server.clone(), addressee::check));
     routes.layer(from_fn_with_state(guard, guard::guard))
 }
 
