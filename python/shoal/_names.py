@@ -102,14 +102,17 @@ class Names:
             return value
         return self.ids(name, strings, deadline, lenient=True)
 
-    def ids_to_create(self, name: str, value: Any, deadline: Deadline) -> Ids:
+    def ids_to_create(self, name: str, value: Any, deadline: Deadline, revives: bool) -> Ids:
         """Converts nodes that a write may create to ids.
 
         In a graph with string ids, a new string is given an id, and an integer is accepted only if
-        it is already the id of some string.
+        it is already the id of some string. An erased string is stored only if it `revives`.
         """
         if self.exist and (strings := _strings(name, value)) is not None:
-            return _int64s(self._connect(deadline).ids(strings, True, deadline.left()))
+            table = self._connect(deadline)
+            if revives:
+                return _int64s(table.ids(strings, True, deadline.left()))
+            return _int64s(table.register_unless_erased(strings, deadline.left()))
         ids = _checks.ids(name, value)
         if self.exist and len(ids):
             try:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,8 @@ class Sections:
         self, graph: Reader, nodes: Any, edges: Any, has_key: bool, deadline: Deadline
     ) -> None:
         self._graph, self._has_key, self._deadline = graph, has_key, deadline
+        self.revives = False
+        """Whether erased strings are stored again. Only a write that creates their nodes may."""
         self._nodes = list(_sections("nodes", nodes, NODE_COLUMNS))
         self._edges = list(_sections("edges", edges, EDGE_COLUMNS))
         self.encoded_for: list[int] = []
@@ -108,7 +111,7 @@ class Sections:
         if has_ids != bool(features) and not (has_ids and node_type):
             raise InvalidArgument("ids and x go together: pass both or neither")
         names = graph._names_of[node_type]
-        ids = names.ids_to_create("ids", given["ids"] if has_ids else (), self._deadline)
+        ids = names.ids_to_create("ids", given["ids"] if has_ids else (), self._deadline, self.revives)
 
         def rows(name: str) -> bytes:
             def convert(groups: list[Group]) -> bytes:
@@ -166,7 +169,8 @@ class Sections:
         hints: dict[str, Any] = {}
         for end, node_type in names.items():
             own, ids = self._graph._names_of[node_type], given.get(end)
-            read = own.ids_to_create if create_missing else own.ids_to_write
+            create = partial(own.ids_to_create, revives=self.revives)
+            read = create if create_missing else own.ids_to_write
             ends[end] = read(end, () if ids is None else ids, self._deadline)
             hints |= self._hints(given, f"{end}_near", node_type, len(ends[end]))
         count, e_id = len(ends["src"]), given.get("e_id")

@@ -318,7 +318,7 @@ class Graph(Reader):
                 if UNNAMED not in str(error):
                     raise
             self._names.catch_up(deadline)
-            sections = Sections(self, nodes, edges, key is not None, deadline)
+            sections.revives = True
             rows, links = sections.nodes(), sections.edges(create_missing)
         ack = Ack(*fields, history=self.history)
         if is_very_late or (ack.superseded and not sections.dates_rows()):

@@ -2,6 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
+use shoal_client::Found;
 
 use crate::call::{self, call};
 use crate::results::Buffer;
@@ -28,6 +29,20 @@ impl Names {
             }
         });
         ids.map(Buffer::new)
+    }
+
+    /// As `ids` with `register`, but a string that has been erased only gets the id that it would have.
+    fn register_unless_erased(
+        &self,
+        py: Python,
+        names: Vec<PyBackedStr>,
+        timeout: f64,
+    ) -> PyResult<Buffer> {
+        let names = Vec::from_iter(names.iter().map(|name| &**name));
+        let found = call(py, Some(timeout), |call| self.0.register_unless_erased(&names, call))?;
+        Ok(Buffer::new(Vec::from_iter(
+            found.into_iter().map(|(Found::Id(id) | Found::Free(id))| id),
+        )))
     }
 
     /// The id that each string has or would get, and whether it has none yet.

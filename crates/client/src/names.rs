@@ -175,11 +175,27 @@ impl Names {
         })
     }
 
-    /// The id of each name. A name that has no id is given one permanently, but that creates no node.
+    /// The id of each name. A name that has no id is given one until it is erased, but that creates no node.
     pub fn register(&self, names: &[&str], call: &Call) -> Result<Vec<i64>, Error> {
+        Ok(self
+            .store(names, true, call)?
+            .into_iter()
+            .map(|(Found::Id(id) | Found::Free(id))| id)
+            .collect())
+    }
+
+    /// As [`Names::register`], for a write that may never create its nodes. A name that has been erased stays without an id.
+    /// A write that does create its node fails with [`Error::unnamed`].
+    pub fn register_unless_erased(&self, names: &[&str], call: &Call) -> Result<Vec<Found>, Error> {
+        self.store(names, false, call)
+    }
+
+    fn store(&self, names: &[&str], revives: bool, call: &Call) -> Result<Vec<Found>, Error> {
+        let mut erased = HashSet::new();
         let (deadline, width) = (self.client.deadline(call), self.table.width as usize);
         self.check(names)?;
-        let (mut ids, mut open) = (vec![0; names.len()], Vec::from_iter(0..names.len()));
+        let (mut ids, mut open) =
+            (vec![Found::Free(0); names.len()], Vec::from_iter(0..names.len()));
         // Another writer may take a free id first. So after claiming an id, search again to see who got
         // it.
         while !open.is_empty() {
@@ -192,7 +208,8 @@ impl Names {
                 call,
             )?) {
                 match found {
-                    Found::Id(id) => ids[at] = id,
+                    Found::Id(_) => ids[at] = found,
+                    Found::Free(id) if erased.contains(&id) => ids[at] = found,
                     // It is how a missing value is written, and would link all that have one.
                     Found::Free(_) if names[at].is_empty() => {
                         let problem = "an id is an empty string: fill it in, or drop that record";
@@ -205,7 +222,10 @@ impl Names {
                 }
             }
             for claims in Vec::from_iter(claims).chunks(PAGE_BYTES / width) {
-                self.claim(claims, &rest(deadline, call))?;
+                match self.claim(claims, revives, &rest(deadline, call)) {
+                    Err(Error::Erased { ids }) => erased.extend(ids),
+                    claimed => claimed?,
+                }
             }
         }
         Ok(ids)
@@ -360,14 +380,21 @@ impl Names {
     }
 
     /// Gives each id its name, unless it has one by then.
-    fn claim(&self, claims: &[(i64, &str)], call: &Call) -> Result<(), Error> {
+    fn claim(&self, claims: &[(i64, &str)], revives: bool, call: &Call) -> Result<(), Error> {
         let (mut ids, mut x) = (Vec::new(), Vec::new());
         for &(id, name) in claims {
             ids.push(id);
             self.table.push_row(name, &mut x);
         }
         match self.client.write(
-            &Write { ids: &ids, x: &x, keep_rows: true, ids_have_names: true, ..Write::default() },
+            &Write {
+                ids: &ids,
+                x: &x,
+                keep_rows: true,
+                refuse_erased: !revives,
+                ids_have_names: true,
+                ..Write::default()
+            },
             call,
         ) {
             // A registered name that is never used does no harm, and the caller's own write has not

@@ -66,6 +66,8 @@ pub struct Write<'a> {
     pub dst_near: &'a [i64],
     /// Leaves the row of each of `ids` that exists already as it is.
     pub keep_rows: bool,
+    /// Whether it fails with [`Error::Erased`] if it names ids that have been erased, and have no node.
+    pub refuse_erased: bool,
     /// Promises that the string id of every node that this may create has been
     /// [registered](crate::Names::register). In a graph with string ids, only such a write can create
     /// nodes.
@@ -320,6 +322,7 @@ impl Client {
             src_near: write.src_near.to_vec(),
             dst_near: write.dst_near.to_vec(),
             keep_rows: write.keep_rows,
+            refuse_erased: write.refuse_erased,
             ids_have_names: write.ids_have_names,
             nodes: write.nodes.iter().map(WriteNodes::encoded).collect(),
             edges: write.edges.iter().map(WriteEdges::encoded).collect(),

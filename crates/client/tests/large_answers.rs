@@ -39,7 +39,7 @@ fn a_read_stops_receiving_once_its_answers_together_are_over_the_limit() {
         (0..SERVERS).map(|id| (ServerId(id), TcpListener::bind("127.0.0.1:0").unwrap()));
     let listeners: Vec<_> = listeners.collect();
     let map = ClusterMap {
-        erased: Epoch(0),
+        erased: Default::default(),
         version: 1,
         schema: Some(Schema::plain(GraphId(1), SERVERS, 1, Dtype::Float32)),
         servers: listeners

@@ -94,8 +94,13 @@ fn ingest(feed: &Feed, args: &Args) -> Result<()> {
         "say the type of --edges with --edge-type"
     );
     export.iter().try_for_each(|it| it.check_direction(target.directed()))?;
-    let registrar = Registrar::connect((&feed.client, &feed.name), target.strings, feed.patience)?
-        .map(Arc::new);
+    let registrar = Registrar::connect(
+        (&feed.client, &feed.name),
+        target.strings,
+        args.create_missing,
+        feed.patience,
+    )?
+    .map(Arc::new);
     let mut columns = target.complete(args.columns())?;
     columns.casts.rounds_twice = before.records > 0 && !before.rounds_once;
     let is_narrow =

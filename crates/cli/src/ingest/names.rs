@@ -6,7 +6,8 @@
 //! waiting for, and the clock of a full graph with a window must be told that time to make room.
 //!
 //! New strings also get stand-ins while the records that are in the graph are passed over. They are those of
-//! nodes that a renewal has shed, and must not be recorded again.
+//! nodes that a renewal has shed, and must not be recorded again. So do erased strings, which only a record that
+//! creates their node brings back.
 
 use std::fs::File;
 use std::io;
@@ -32,6 +33,7 @@ pub struct Registrar {
     names: Names,
     /// See [`Target::strings`](super::target::Target::strings).
     strings: [bool; 3],
+    create_missing: bool,
     patience: Duration,
     stand_ins: Mutex<StandIns>,
     is_writing: AtomicBool,
@@ -94,6 +96,7 @@ impl Registrar {
     pub fn connect(
         (client, feed): (&Client, &str),
         strings: [bool; 3],
+        create_missing: bool,
         patience: Duration,
     ) -> Result<Option<Self>, Error> {
         let named = client.schema().node_types.iter().find(|it| it.names.is_some());
@@ -106,6 +109,7 @@ impl Registrar {
             feed: feed.into(),
             names,
             strings,
+            create_missing,
             patience,
             stand_ins,
             is_writing,
@@ -118,7 +122,10 @@ impl Registrar {
         let (call, _feeding) = (Call::default(), self.client.feeding(Some(&self.feed)));
         let ids = match self.is_writing.load(Relaxed) {
             true => {
-                self.names.register(names, &call).map(|ids| ids.into_iter().map(Some).collect())
+                let id = |found| if let Found::Id(id) = found { Some(id) } else { None };
+                self.names
+                    .register_unless_erased(names, &call)
+                    .map(|ids| ids.into_iter().map(id).collect())
             }
             false => self.names.ids(names, &call),
         };
@@ -157,9 +164,10 @@ impl Registrar {
     ) -> anyhow::Result<()> {
         let mut records = records.peekable();
         let next = records.peek().and_then(|record| record.known_at());
-        let places = Vec::from_iter(
-            records.flat_map(|it| it.strings(self.strings)).filter(|id| **id < NO_HINT),
-        );
+        let mentions = records.flat_map(|it| {
+            it.creations(self.strings, self.create_missing).zip(it.strings(self.strings))
+        });
+        let (creations, places): (Vec<_>, Vec<_>) = mentions.filter(|it| *it.1 < NO_HINT).unzip();
         let strings = places.iter().map(|id| self.stand_ins.lock().take(**id));
         let strings = strings.collect::<io::Result<Vec<_>>>()?;
         let names = Vec::from_iter(strings.iter().map(String::as_str));
@@ -169,7 +177,15 @@ impl Registrar {
                 let found = self.names.find(&names, &Call::default())?.into_iter();
                 return Ok(found.map(|(Found::Id(id) | Found::Free(id))| id).collect());
             }
-            let ids = self.names.register(&names, &Call::default());
+            let created =
+                Vec::from_iter(names.iter().zip(&creations).filter(|it| *it.1).map(|it| *it.0));
+            let found = self
+                .names
+                .register(&created, &Call::default())
+                .and_then(|_| self.names.register_unless_erased(&names, &Call::default()));
+            let ids = found.map(|all| {
+                Vec::from_iter(all.into_iter().map(|(Found::Id(id) | Found::Free(id))| id))
+            });
             if ids.as_ref().is_err_and(|error| error.full().is_some()) {
                 self.client.note_refusal(Some(&self.feed), next.iter());
             }

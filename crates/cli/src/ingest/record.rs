@@ -99,6 +99,22 @@ impl Record {
         nodes.into_iter().flatten().flatten()
     }
 
+    /// For each of its [`Record::strings`], whether it may create that node.
+    pub fn creations(
+        &self,
+        [of_rows, of_src, of_dst]: [bool; 3],
+        create_missing: bool,
+    ) -> impl Iterator<Item = bool> + use<> {
+        let nodes = match self {
+            Self::Edge { first_rows, .. } => {
+                let creates = |end| create_missing || first_rows.iter().any(|it| it.0 == end);
+                [of_src.then(|| creates(0)), of_dst.then(|| creates(1))]
+            }
+            Self::Row { .. } => [of_rows.then_some(true), None],
+        };
+        nodes.into_iter().flatten().flat_map(|creates| [creates, false])
+    }
+
     pub fn time(&self) -> Option<Time> {
         let (Self::Edge { time, .. } | Self::Row { time, .. }) = self;
         *time

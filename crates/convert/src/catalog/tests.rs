@@ -106,8 +106,6 @@ impl Past {
                 (NodeId(write as i64), PartitionId(draw as u32 % 2), format!("{}", draw % 3));
             let from = graph.bookmarks.get(&name).to_vec();
             let mut commit = Commit {
-                erased: Epoch(0),
-                erases: None,
                 write: WriteId { begun: state.now, nonce: write },
                 key: key(write),
                 contents: key(write),

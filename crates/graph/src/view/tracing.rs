@@ -53,7 +53,7 @@ impl View {
     }
 
     /// The slot of a node that exists in this partition, unless it has been erased.
-    pub(crate) fn slot_of(&self, node: Handle) -> Option<u32> {
+    pub(crate) fn living_slot(&self, node: Handle) -> Option<u32> {
         let mut slots = Vec::new();
         let is_there = self.nodes().owns(node) && !self.times().erased.has(node);
         (is_there && self.nodes().find(&[node], &self.when, &mut slots).is_ok()).then(|| slots[0])
@@ -133,7 +133,7 @@ impl Search<'_> {
         while trail.list < end {
             let next = end.min(trail.list + LISTS_TOGETHER as u64);
             let lists = (trail.list..next)
-                .filter_map(|at| Some((at, node_at(at), self.view.slot_of(node_at(at))?)));
+                .filter_map(|at| Some((at, node_at(at), self.view.living_slot(node_at(at))?)));
             let (lists, mut degrees, mut short) = (Vec::from_iter(lists), Vec::new(), Vec::new());
             self.view.degrees(&Vec::from_iter(lists.iter().map(|it| it.1)), &mut degrees)?;
             for (&(at, node, slot), degree) in lists.iter().zip(degrees) {

@@ -200,11 +200,13 @@ impl Directory {
                         let active = exact.unwrap_or(answer.active_since);
                         Found { handle, active, exact_at: exact.map(|_| answer.epoch) }
                     };
-                    for (&at, handle) in waiting.places.iter().zip(&answer.handles) {
+                    for ((&at, handle), place) in
+                        waiting.places.iter().zip(&answer.handles).zip(0..)
+                    {
                         handles[at] = handle.map(&mut found).ok_or(Missing {
                             epoch: answer.epoch,
                             clock,
-                            was_erased: answer.has_erased,
+                            was_erased: answer.erased.binary_search(&place).is_ok(),
                         });
                     }
                     self.sizes.lock().hear(shard, answer.nodes);

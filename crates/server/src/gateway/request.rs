@@ -41,6 +41,7 @@ pub(crate) struct Write {
     /// Whether nodes that exist already keep their rows, so that the write's rows are used only for new
     /// nodes.
     pub keeps_rows: bool,
+    pub refuses_erased: bool,
     pub ids_have_names: bool,
     /// Whether its rows are the past of a hidden group. They create no node, and move no clock.
     pub is_backfill: bool,
@@ -117,6 +118,7 @@ impl Write {
             creates_missing: request.create_missing && request.backfill.is_none(),
             hints: of_rows.chain(of_edges).collect(),
             keeps_rows: request.keep_rows,
+            refuses_erased: request.refuse_erased,
             ids_have_names: request.ids_have_names,
             is_backfill: request.backfill.is_some(),
             outdated,

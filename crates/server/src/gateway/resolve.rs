@@ -125,6 +125,10 @@ impl Gateway {
         missing.sort_unstable();
         let (mut active_since, mut first_look) = (Time::MAX, None);
         let has_erased = answers.iter().any(|it| it.is_err_and(|it| it.was_erased));
+        if has_erased && write.refuses_erased {
+            let erased = ids.iter().zip(&answers).filter(|it| it.1.is_err_and(|it| it.was_erased));
+            return Err(Error::Erased { ids: erased.map(|it| it.0.id.0).collect() });
+        }
         let mut found = Vec::with_capacity(ids.len());
         for (id, answer) in ids.iter().zip(answers) {
             let is_fading = fading.contains_key(id);

@@ -91,10 +91,10 @@ pub(crate) struct Located {
     pub active_since: shoal_types::Time,
     /// How many nodes the partition owns.
     pub nodes: u64,
-    /// Whether an id that was not found is that of an erased node.
-    pub has_erased: bool,
+    /// Those of the ids that were not found and have been erased, by their places, which are ascending.
+    pub erased: Vec<u32>,
 }
-shoal_wire::message! { Located { 1: epoch, 2: handles, 3: active_since, 4: nodes, 280: has_erased } }
+shoal_wire::message! { Located { 1: epoch, 2: handles, 3: active_since, 4: nodes, 280: erased } }
 
 /// As [`Locate`], and asks how close each node is to going idle.
 pub(crate) struct LocateActive(pub Locate);

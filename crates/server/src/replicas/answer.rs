@@ -387,17 +387,11 @@ fn locate_in(slot: &Slot, ids: &[Node]) -> Option<(Located, Activity)> {
         read.inspect_err(|damage| slot.condemn(&replica, damage)).ok()?;
     }
     let active_since = times.iter().copied().fold(shoal_types::Time::MAX, Ord::min);
-    let has_erased = ids
-        .iter()
-        .zip(&handles)
-        .any(|(node, found)| found.is_none() && view.has_erased_id(node.id));
-    let located = Located {
-        epoch: view.epoch(),
-        handles,
-        active_since,
-        has_erased,
-        nodes: view.stored_nodes(),
-    };
+    let is_erased =
+        |&at: &u32| handles[at as usize].is_none() && view.has_erased_id(ids[at as usize].id);
+    let erased = (0..ids.len() as u32).filter(is_erased).collect();
+    let located =
+        Located { epoch: view.epoch(), handles, active_since, erased, nodes: view.stored_nodes() };
     Some((located, Activity { clock: view.clock(), times }))
 }
 

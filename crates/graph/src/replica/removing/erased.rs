@@ -1,6 +1,6 @@
 //! Finds the entries that a step of an erasure takes, at the spots that it has been given.
 
-use super::stored::Search;
+use super::scan::{Scan, Search};
 use super::{Removing, Taken};
 use crate::lists::count::EntryCount;
 use crate::removed::sieve::Sieve;
@@ -25,7 +25,7 @@ impl Removing<'_> {
         };
         let spots = spots.iter().filter(|it| it.0 == relation.table && it.2 >= horizon);
         let spots = Vec::from_iter(
-            spots.filter_map(|&(_, node, time)| Some((self.view.slot_of(node)?, node, time))),
+            spots.filter_map(|&(_, node, time)| Some((self.view.living_slot(node)?, node, time))),
         );
 
         let (mut taken, mut bare, mut ahead) =
@@ -67,7 +67,7 @@ impl Removing<'_> {
                 node,
                 entries: 0..degree,
             });
-            self.go_through(
+            Scan { view: self.view, lists: self.lists }.go_through(
                 &Vec::from_iter(searches),
                 |&Search { slot, node, .. }, number, neighbor| {
                     if !is_taken(node, neighbor) {

@@ -52,7 +52,15 @@ impl Removing<'_> {
             }
             if let Some(removed_at) = taking.map(|it| it.1.known_at).min() {
                 let (place, is_self_loop) = ((known_at, 0), node == neighbor);
-                taken.push(Taken { slot, neighbor, is_self_loop, place, position, removed_at });
+                taken.push(Taken {
+                    slot,
+                    neighbor,
+                    is_self_loop,
+                    place,
+                    position,
+                    removed_at,
+                    is_erased: false,
+                });
                 numbers.push(number);
             }
         }

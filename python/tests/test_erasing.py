@@ -1,0 +1,295 @@
+"""Erasing nodes. Their rows, attributes and strings are planted, and sought in all files."""
+
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet
+import pytest
+
+import shoal
+import story
+from cluster import BIN, PATIENCE, eventually, run
+
+PAYS = ("account", "pays", "merchant")
+NODES, HUB = 60, 0
+ROW, AMOUNT, NAME = b"row-kept", b"amt-kept", "a-name-to-forget"
+
+
+def marked(mark, is_secret):
+    return np.where(np.asarray(is_secret)[:, None], np.frombuffer(mark, np.float32), np.float32(1))
+
+
+def holders(folder, *marks):
+    """The files that have any of these bytes."""
+
+    def holds(path):
+        try:
+            contents = path.read_bytes() if path.is_file() else b""
+        except FileNotFoundError:
+            return False
+        return any(it in contents for it in marks)
+
+    # Unlike `rglob`, `walk` goes on if a server deletes a folder meanwhile.
+    paths = (Path(inner, it) for inner, _, names in os.walk(folder) for it in names)
+    return [str(it) for it in paths if holds(it)]
+
+
+def payments(first, count=400):
+    rng = np.random.default_rng(first)
+    src, dst = (rng.random((2, count)) ** 2 * NODES).astype(np.int64)
+    attributes = marked(AMOUNT, (src == HUB) | (dst == HUB))
+    return {"src": src, "dst": dst, "time": first + np.arange(count), "edge_attr": attributes}
+
+
+def load(cluster, **options):
+    ids = np.arange(NODES)
+    nodes = {"id": ids, "x": marked(ROW, ids == HUB)}
+    options |= {"edge_attr": "edge_attr", "partitions": 3}
+    return shoal.import_graph(cluster.address, nodes, payments(0), **options)
+
+
+def write(graph, first, is_timed=False):
+    edges = payments(first)
+    if not is_timed:
+        del edges["time"]
+    graph.write(**edges, ids=[HUB], x=marked(ROW, [True]))
+
+
+def drawn(graph, node, **options):
+    batch = graph.sample([node], [2], seed=3, **options)
+    return batch.n_id.tolist(), batch.edge_attr.tolist()
+
+
+def command(name, cluster, *words, **options):
+    return run(BIN / "shoal", name, "--cluster", cluster.address, *words, **options)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"time": "time", "directed": True}, {"time": "time", "window": 900, "drop_idle": True}],
+    ids=str,
+)
+def test_an_erased_hub_is_in_no_file_no_epoch_and_no_cache(start_cluster, options, tmp_path):
+    cluster = start_cluster(3)
+    graph, other = load(cluster, **options), cluster.connect(same_host=False)
+    write(graph, 400, "time" in options)
+    pin = graph.snapshot().pin("before")
+    old = other.snapshot("before")
+    before = {node: drawn(old, node) for node in range(1, NODES)}
+    past = {"input_time": 700} if "time" in options else {}
+    for _ in range(5):
+        assert HUB in other.sample(np.arange(1, NODES), [-1, 2], **past).n_id
+    seeds = {"input_nodes": np.arange(1, NODES), "prefetch": 8}
+    loops = [iter(shoal.Loader(it, [-1], allow_erased=True, **seeds)) for it in (other, old)]
+    [next(it) for it in loops]
+    assert holders(cluster.folder, ROW)
+    assert holders(cluster.folder, AMOUNT)
+
+    erasure = graph.erase([HUB, 999], timeout=PATIENCE)
+    assert (erasure.found, erasure.away) == (1, [])
+    assert holders(cluster.folder, ROW, AMOUNT) == []
+    assert not any(HUB in batch.n_id for loop in loops for batch in loop)
+    assert HUB not in other.sample(np.arange(1, NODES), [-1, 2], **past).n_id
+    assert graph.num_nodes == NODES - 1 == len(np.concatenate(list(pin.ids())))
+    for it in (graph, other, pin, old):
+        with pytest.raises(shoal.Erased if it in (pin, old) else shoal.UnknownNode):
+            it.features([HUB])
+    for node, (nodes, attributes) in before.items():
+        if HUB in nodes:
+            with pytest.raises(shoal.Erased):
+                drawn(old, node)
+            assert drawn(old, node, allow_erased=True)[0] == [it for it in nodes if it != HUB]
+        else:
+            assert drawn(old, node) == (nodes, attributes)
+    batch = pin.sample([HUB, 1], [-1], disjoint=True, allow_erased=True)
+    assert (batch.erased, batch.n_id[0], set(batch.batch)) == (1, 1, {1})
+    everyone = {"input_nodes": np.arange(NODES), "batch_size": NODES, "allow_erased": True}
+    with pytest.raises(shoal.Erased):
+        list(shoal.Loader(pin, [2], **everyone))
+    assert [it.skipped for it in shoal.Loader(pin, [2], skip_unknown=True, **everyone)] == [1]
+
+    command("export", cluster, "--epoch", pin.epoch, "--out", tmp_path)
+    edges = pyarrow.parquet.read_table(tmp_path / "edges")
+    assert len(edges) == graph.num_edges
+    assert HUB not in edges["src"].to_pylist() + edges["dst"].to_pylist()
+
+    graph.write(ids=[HUB], x=marked(ROW, [False]))
+    assert graph.degree([HUB]).tolist() == [0]
+    assert graph.features([HUB]).x.tolist() == [[1, 1]]
+    cluster.kill(0, 1, 2)
+    cluster.restart_the_dead()
+    eventually(lambda: cluster.status()["healthy"])
+    assert graph.sample([HUB], [-1]).x.tolist() == [[1, 1]]
+    assert len(edges) == graph.num_edges
+
+
+def test_a_server_that_was_away_erases_before_it_is_healthy(start_cluster):
+    cluster = start_cluster(3)
+    graph = load(cluster)
+    write(graph, 400)
+    cluster.kill(2)
+    assert graph.erase([HUB], timeout=PATIENCE).away == [cluster.address.split(",")[2]]
+    assert holders(cluster.folder, ROW)
+    assert "eras" in str(cluster.status()["problems"])
+    cluster.restart_the_dead()
+    eventually(lambda: cluster.status()["healthy"])
+    assert holders(cluster.folder, ROW, AMOUNT) == []
+
+
+def test_erasures_that_come_often_starve_neither_each_other_nor_reads_and_writes(start_cluster):
+    graph, is_done = load(start_cluster(3)), threading.Event()
+
+    def erase_more():
+        while not is_done.is_set():
+            edge = {"src": [1000], "dst": [3], "edge_attr": marked(AMOUNT, [False])}
+            graph.write(**edge, create_missing=True, timeout=PATIENCE)
+            assert graph.erase([1000], wait=False, timeout=PATIENCE).found == 1
+
+    def work():
+        while not is_done.is_set():
+            edges = {"src": [1] * 500, "dst": [2] * 500, "edge_attr": marked(AMOUNT, [False] * 500)}
+            graph.write(**edges, timeout=PATIENCE)
+            graph.sample([3], [-1, 2], timeout=PATIENCE)
+
+    with ThreadPoolExecutor() as pool:
+        running = [pool.submit(it) for it in (erase_more, work)]
+        try:
+            graph.erase([HUB], timeout=2 * PATIENCE)
+        finally:
+            is_done.set()
+        [it.result() for it in running]
+
+
+@pytest.mark.parametrize("options", [{}, {"window": 99, "drop_idle": True}], ids=str)
+def test_a_string_goes_with_its_last_node(start_cluster, options):
+    cluster, later = start_cluster(3), NAME[::-1]
+    pays = {"src": [NAME, "shop", "bob"], "dst": ["shop"] * 3, "time": [1, 2, 3]}
+    graph = shoal.import_graph(cluster.address, edges={PAYS: pays}, time="time", **options)
+    edge = {"src": [later], "dst": ["shop"], "time": [4]}
+    graph.write(edges={PAYS: edge}, create_missing=True, key="once")
+    pin, strings = graph.snapshot().pin("before"), (NAME.encode(), later.encode())
+    assert all(holders(cluster.folder, it) for it in strings)
+
+    def payers():
+        batch = graph.sample(("merchant", ["shop"]), [-1], features=False)
+        return graph.names(("account", batch["account"].n_id))
+
+    ids = f"{NAME}\n{later}\nshop\nnobody\n"
+    assert "3 of these 4" in command("erase", cluster, "--node-type", "account", "-", input=ids)
+    assert holders(cluster.folder, *strings) == []
+    eventually(lambda: payers() == ["bob"])
+    with pytest.raises(shoal.Erased):
+        pin.sample(("account", [NAME]), [1], features=False)
+    with pytest.raises(shoal.UnknownNode, match="nobody"):
+        pin.sample(("account", ["nobody"]), [1], features=False)
+
+    # Neither a write that is refused nor one that comes again stores a string.
+    with pytest.raises(shoal.UnknownNode):
+        graph.write(edges={PAYS: edge})
+    with pytest.raises(AssertionError, match=later):
+        line = f'{{"src": "{later}", "dst": "shop", "time": 5}}\n'
+        command("ingest", cluster, "--name", "feed", "--edge-type", ",".join(PAYS), input=line)
+    graph.write(edges={PAYS: edge}, create_missing=True, key="once")
+    assert (payers(), holders(cluster.folder, *strings)) == (["bob"], [])
+
+    graph.write(edges={PAYS: edge}, create_missing=True)
+    assert payers() == ["bob", later]
+
+
+def replays(snapshot, **options):
+    """For some reads of the story's shops, the accounts that each holds, and its payments."""
+    found, clock = {}, snapshot.clock
+    for shop in story.SHOPS + story.OLD_SHOPS:
+        for fanouts in [2], [9], [2, 2]:
+            for time in None, clock - 9, clock + 5:
+                past = {} if time is None else {"input_time": time, "time_window": 20}
+                try:
+                    batch = snapshot.sample(("shop", [shop]), fanouts, seed=3, **past, **options)
+                except (shoal.UnknownNode, shoal.TimeExpired, shoal.Erased) as error:
+                    found[shop, len(fanouts), fanouts[0], time] = type(error)
+                    continue
+                accounts, pays = batch["account"], batch[story.PAYS]
+                rows = dict(zip(accounts.n_id.tolist(), map(bytes, accounts.x), strict=True))
+                payers = accounts.n_id[pays.edge_index[0]].tolist()
+                edges = list(zip(payers, pays.time.tolist(), pays.edge_attr.tolist(), strict=True))
+                found[shop, len(fanouts), fanouts[0], time] = rows, edges
+    return found
+
+
+def check_replays(snapshot, before, erased):
+    """A replay keeps its bytes unless it held an erased node, which it may then leave out."""
+    strict, lenient = replays(snapshot), replays(snapshot, allow_erased=True)
+    for read, was in before.items():
+        if isinstance(was, type) or not erased & set(was[0]):
+            assert strict[read] == lenient[read] == was
+            continue
+        rows, edges = lenient[read]
+        assert strict[read] is shoal.Erased
+        assert rows.items() <= {it for it in was[0].items() if it[0] not in erased}
+        if read[1] == 1:
+            assert edges == [it for it in was[1] if it[0] not in erased]
+
+
+def newest_payments(graph):
+    """Each payment's sum, with its payer and its time. The story's sums are all but unique."""
+    snapshot, found = story.newest(graph), set()
+    shops = np.concatenate(list(snapshot.ids("shop")))
+    for past in {}, {"input_time": snapshot.clock - 5, "time_window": 20}:
+        batch = snapshot.sample(("shop", shops), [-1], features=False, **past)
+        pays, payers = batch[story.PAYS], batch["account"].n_id
+        columns = payers[pays.edge_index[0]], pays.time, pays.edge_attr[:, 0]
+        found |= {(bool(past), *it) for it in zip(*(it.tolist() for it in columns), strict=True)}
+        assert past or snapshot.degree(("shop", shops), story.PAYS).sum() == len(pays.time)
+    return found
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SHOAL_ERASING_SEEDS", "2"))))
+def test_a_story_goes_on_as_its_twin_does_without_the_nodes(start_cluster, tmp_path, seed):
+    """It has feeds, idle nodes, strings, groups, pins and removals, and odd seeds seal history."""
+    cluster, elsewhere, length = start_cluster(3), start_cluster(1), 60
+    tale = story.Story(seed, length, is_large=seed % 2 == 1, drops_idle=seed % 3 < 2, removes=True)
+    graph, twin = (tale.load(it.address, "story") for it in (cluster, elsewhere))
+
+    def take(steps):
+        for at in steps:
+            tale.take(at, graph, cluster.address, "story")
+            tale.take(at, twin, elsewhere.address, "story")
+
+    middle = tale.random.randrange(15, 30)
+    take(range(middle))
+    ids = np.sort(np.concatenate(list(story.newest(graph).ids("account"))))
+    ids = np.append(tale.numbers.choice(ids, 2 + len(ids) // 8), graph.ids_of(("account", ["a1"])))
+    names, erased = graph.names(("account", ids)), set(ids.tolist())
+    before = {pin: replays(graph.snapshot(pin)) for pin in graph.pins}
+    had = {it for it in newest_payments(graph) if it[1] in erased}
+    command("export", cluster, "--graph", "story", "--out", tmp_path / "before")
+    rows = pyarrow.parquet.read_table(next((tmp_path / "before/nodes").glob("account*")))
+    rows = [it["x"] for it in rows.select(["id", "x"]).to_pylist() if it["id"] in names]
+    marks = [np.array(it[:2], np.float32).tobytes() for it in rows[::-1] if any(it)][:20]
+    assert holders(cluster.folder, *marks)
+
+    # The erasure waits for the slower feed, so the story must go on meanwhile.
+    with ThreadPoolExecutor() as pool:
+        erasing = pool.submit(graph.erase, ("account", names), timeout=2 * PATIENCE)
+        take(range(middle, length))
+        end = max(tale.reached.values())
+        for it in cluster, elsewhere:
+            command("clock", it, "--graph", "story", "--move-to", end + 1, "--force")
+        assert erasing.result().away == []
+    assert holders(cluster.folder, *marks) == []
+
+    command("backup", cluster, "--graph", "story", "--to", tmp_path / "backup")
+    assert holders(tmp_path / "backup", *marks) == []
+    command("restore", cluster, "--graph", "copy", "--from", tmp_path / "backup")
+    copy, theirs = cluster.connect(graph="copy"), newest_payments(twin)
+    ours = newest_payments(graph)
+    assert ours == newest_payments(copy)
+    assert not ours & had
+    assert {it for it in ours if it[1] not in erased} == {it for it in theirs if it[1] not in erased}
+    for pin, was in before.items():
+        check_replays(graph.snapshot(pin), was, erased)
+        check_replays(copy.snapshot(pin), was, erased)
+    assert holders(cluster.folder, *marks) == []
