@@ -19,7 +19,16 @@ A base is due when the log is twice the unsealed files, so copying those again a
 | option | why, or why not |
 | --- | --- |
 | Each partition's replica | It scales with the cluster, and was the first plan. But every server needs credentials and a spool, a folder must be shared by all, and the catalog must choose uploaders and replace them. |
-| **One process outside** | It borrows files and fetches parts as a repairing peer does, so servers gain four small calls and cannot be held up. Its link limits the first backup and a restore, which is **the design's weak point** for tens of terabytes. |
+| One process outside | It borrows files and fetches parts as a repairing peer does, so servers gain four small calls and cannot be held up. At the first version's rates, 240 TB would take five days to back up and twelve to restore. |
+| **One process that decides, and a worker on each server that carries** | The catalog knows nothing of uploaders. Each task concerns some partitions, writes only objects that are named by their contents, and can be done again by anyone. So the command can always do it itself, and does if no server will. |
+
+The workers are started, relayed and watched by the import's code. They do not use its sessions: a server has one worker for imports, and a backup that follows never ends. Nor do they use its messages,
+which run one request at a time, while the log must not wait for a base. Running the tasks inside the server would have needed no process, but would have put a replica that is being rebuilt outside its budget.
+
+A server carries nothing unless `--backup-to` names the place, since an operator's token could otherwise write anywhere with the server's rights. A folder of the same name may not be the same folder, so
+a worker must first read an object that the command has written, and the command checks that each object is there before it names it. The log's tasks are repeated by the command after three seconds, so a paused worker does not cost the ten.
+
+The speed of many servers has **not been measured.** The tests show only that the bytes no longer pass through the command.
 
 A share for each server, through the import's workers, is built but not adopted, since it has had no independent test and no measurement. `git diff f45a7461 3580a4a1` is that change.
 

@@ -3,7 +3,8 @@
 import re
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 import shoal
@@ -44,3 +45,13 @@ def following(*words: Any, **options: Any) -> Iterator[subprocess.Popen[bytes]]:
 
 def wait_for_backup(cluster: Cluster, epoch: int) -> None:
     eventually(lambda: (cluster.status()["backup"] or {"epoch": 0})["epoch"] >= epoch)
+
+
+def workers_of(cluster: Cluster) -> list[int]:
+    """The ids of the processes that its servers have started."""
+    found = []
+    for server in cluster.servers:
+        for children in Path(f"/proc/{server['pid']}").glob("task/*/children"):
+            with suppress(OSError):
+                found += map(int, children.read_text().split())
+    return found

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pyarrow.fs
+import pytest
 
 from cluster import BIN, eventually, free_ports
 
@@ -24,6 +25,8 @@ class S3Server:
         self.env = {name: value for name, value in os.environ.items() if "AWS_" not in name}
         self.env |= KEYS | {"AWS_ENDPOINT_URL": url, "AWS_ALLOW_HTTP": "true"}
         self.env["AWS_REGION"] = "us-east-1"
+        # A client that lacks the keys must not look for others beyond loopback.
+        self.env |= {"AWS_EC2_METADATA_DISABLED": "true", "AWS_METADATA_ENDPOINT": url}
         os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
         self.files = pyarrow.fs.S3FileSystem(
             access_key="tester",
@@ -33,6 +36,13 @@ class S3Server:
             allow_bucket_creation=True,
             request_timeout=30,
         )
+
+    def become_default(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        """Has all processes that a test starts from now on use this server."""
+        for name in [it for it in os.environ if "AWS_" in it]:
+            monkeypatch.delenv(name)
+        for name in [it for it in self.env if "AWS_" in it]:
+            monkeypatch.setenv(name, self.env[name])
 
     def start(self) -> None:
         parts = ("s3", "master", "volume", "filer")

@@ -49,14 +49,17 @@ class Story:
         is_large: bool = False,
         is_copy: bool = False,
         drops_idle: bool = True,
+        removes: bool = False,
     ) -> None:
         """A graph that `is_large` begins with enough edges to have sealed some.
 
         One that `is_copy` is imported from an export of the first steps, in which much still waits.
+        In one that `removes`, many writes also remove edges, which may be old, waiting or yet to come.
         """
         self.first = 7 if is_copy else 0
         self.seed, self.is_large, self.drops_idle = seed, is_large, drops_idle
         self.random, self.numbers = random.Random(seed), np.random.default_rng(seed)
+        self.remover = random.Random(seed) if removes else None
         self.dim = 1024 if is_large else 2
         self.reached = dict.fromkeys(FEEDS, START)
         self.active = {f"a{it}": START - 5 for it in range(6)}
@@ -159,6 +162,9 @@ class Story:
             "edges": edges,
             "bookmark": (feed, self.last_step[feed], str(at)),
         }
+        if self.remover and self.remover.random() < 0.4:
+            gone = self.remover.sample([*near, "nobody", "old1"], 3)
+            options["remove"] = {PAYS: {"src": gone, "dst": SHOPS, "known_at": [end] * 3}}
         self.last_step[feed] = str(at)
         return lambda graph, *_: graph.write(**options, create_missing=True, key=f"step {at}")
 

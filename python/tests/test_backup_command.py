@@ -1,6 +1,7 @@
 """`shoal backup` and `shoal restore --from`: docs/backups.md. See also `test_backup_stories`."""
 
 import json
+import os
 import re
 import signal
 import subprocess
@@ -15,7 +16,10 @@ import pytest
 import shoal
 from backups import back_up, following, restore, verify, wait_for_backup
 from cluster import BIN, eventually, run
+from old_folders.running import serving, unpacked
+from old_folders.stories import STORIES, settle
 from story import newest, observe
+from test_old_stories import check_epochs
 
 FROZEN = Path(__file__).with_name("old_backups")
 
@@ -234,3 +238,21 @@ def test_a_backup_of_an_earlier_release(archive: Path, start_cluster: Any, tmp_p
     assert {name: graph.bookmark(name).decode() for name in expected["feeds"]} == expected["feeds"]
     for epoch, seen in expected["seen"].items():
         assert observe(graph.snapshot(int(epoch))) == seen, epoch
+
+
+@pytest.mark.parametrize("version", os.environ.get("SHOAL_BACKUP_FORMATS", "11").split())
+def test_files_of_an_earlier_format_are_backed_up(version: str, tmp_path: Path) -> None:
+    with (
+        unpacked(int(version), tmp_path) as answers,
+        serving(tmp_path, answers["first_port"]) as at,
+    ):
+        words = BIN / "shoal", "backup", "--cluster", at, "--to"
+        assert "shoal upgrade" in failure(run, *words, tmp_path / "early")
+        run(BIN / "shoal", "upgrade", "--cluster", at)
+        for story in STORIES:
+            answered, store = answers["graphs"][story.name], tmp_path / f"backup of {story.name}"
+            run(*words, store, "--graph", story.name)
+            run(BIN / "shoal", "drop", story.name, "--cluster", at, "--force")
+            run(BIN / "shoal", "restore", "--cluster", at, "--from", store, "--graph", story.name)
+            check_epochs(at, story, answered, answered["digests"])
+            assert settle(story, at, BIN / "shoal") == answered["settled"], story.name

@@ -20,7 +20,7 @@ from typing import Any
 import pytest
 
 import shoal
-from backups import follow, restore, verify
+from backups import follow, restore, verify, workers_of
 from cluster import BIN, Cluster, eventually
 from s3_server import S3Server, running_s3
 from story import FEEDS, Counter, Story, exported, newest, observe
@@ -83,6 +83,9 @@ class Life:
             self.kill_uploader()
             time.sleep(pause)
             self.start_uploader()
+        elif victim == "worker":
+            with suppress(ProcessLookupError):
+                os.kill(self.random.choice(eventually(lambda: workers_of(self.cluster))), 9)
         elif victim == "store" and self.s3:
             self.s3.kill()
             time.sleep(pause)
@@ -226,17 +229,50 @@ def test_a_destroyed_cluster_is_restored_and_goes_on(
         life = Life(story, old, "s3://bucket/one graph#1" if s3 else tmp_path / "backup", s3)
         life.forgets_soon = forgets_soon
         died = life.live(pool, ["uploader", "leader", "store"] if has_faults else ["nobody"])
-        epoch = restore(new, life.url, "default", env=life.env).snapshot().epoch
-        lost = [at for it in life.counters for own, at in dict(it.acks).values() if own > epoch]
-        print(f"the last {died - min(lost, default=died):.1f} s are missing")
-        stretches = verify(life.url, env=life.env)
-        assert stretches[-1][1] == epoch
-        earlier = chance.randint(*chance.choice(stretches))
-        restore(new, life.url, "earlier", "--epoch", earlier, env=life.env)
+        restore_twice(life, new, died, chance)
+    compare(life, new, twin.result(), seed, tmp_path)
 
-    seen = twin.result()
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_same_with_removals_while_the_servers_carry_their_shares(
+    seed: int,
+    start_cluster: Any,
+    pool: ThreadPoolExecutor,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    chance = random.Random(f"{seed} shares")
+    options = {"is_large": seed % 4 == 0, "is_copy": seed % 3 == 0, "drops_idle": seed % 5 != 2}
+    story = Story(1001 + seed, STEPS, removes=True, **options)
+    sizes, forgets_soon = chance.choice([(3, 1), (3, 4), (4, 2)]), chance.random() < 0.5
+    with running_s3(tmp_path / "s3") as s3:
+        assert s3
+        s3.become_default(monkeypatch)
+        monkeypatch.setenv("SHOAL_BACKUP_TO", "s3://bucket")
+        old = start_cluster(sizes[0], "--retention", "3s" if forgets_soon else "10m")
+        new = start_cluster(sizes[1])
+        twin = pool.submit(live_twin, story, new)
+        life = Life(story, old, "s3://bucket/shared", s3)
+        life.forgets_soon = forgets_soon
+        died = life.live(pool, ["uploader", "leader", "store", "worker"])
+        restore_twice(life, new, died, chance)
+    compare(life, new, twin.result(), seed, tmp_path)
+
+
+def restore_twice(life: Life, new: Cluster, died: float, chance: random.Random) -> None:
+    """Restores the last epoch as `default`, and some other as `earlier`."""
+    epoch = restore(new, life.url, "default", env=life.env).snapshot().epoch
+    lost = [at for it in life.counters for own, at in dict(it.acks).values() if own > epoch]
+    print(f"the last {died - min(lost, default=died):.1f} s are missing")
+    stretches = verify(life.url, env=life.env)
+    assert stretches[-1][1] == epoch
+    earlier = chance.randint(*chance.choice(stretches))
+    restore(new, life.url, "earlier", "--epoch", earlier, env=life.env)
+
+
+def compare(life: Life, new: Cluster, seen: list[Any], seed: int, tmp_path: Path) -> None:
     go_on(life, new, "earlier", seen, 10)
     go_on(life, new, "default", seen, STEPS)
-    pin = list(story.pins)[seed % len(story.pins)]
+    pin = list(life.story.pins)[seed % len(life.story.pins)]
     own, twins = (exports(new, name, pin, tmp_path) for name in ("default", "twin"))
     assert own == twins

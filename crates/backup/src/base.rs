@@ -1,12 +1,14 @@
 //! Takes a base: the catalog's state, the keys of recent writes, and a checkpoint of each partition.
 
 use anyhow::Result;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_catalog::backups::Page;
 use shoal_catalog::{Command, Outcome};
 use shoal_graph::{Epoch, PartitionId, Position};
 use shoal_protocol::history::Mark;
 
+use crate::crew::Task;
 use crate::objects::{BASES, Base, BaseGraph, Checkpoint, Folder, KEYS, Stretch, whole_note};
 use crate::session::Session;
 
@@ -15,7 +17,7 @@ const CHECKS_AT_ONCE: usize = 16;
 impl Session<'_> {
     /// Takes a base that begins with the whole newest epoch of each graph.
     pub async fn take_base(&self, pages: Vec<Page>) -> Result<Base> {
-        self.stored.send_modify(|it| it.bytes = 0);
+        let earlier_log = self.stored.borrow().bytes;
         let (mut stretch, mut graphs) =
             (Stretch { revision: pages[0].revision, epochs: Vec::new() }, Vec::new());
         for (graph, page) in pages.into_iter().enumerate() {
@@ -34,7 +36,7 @@ impl Session<'_> {
         let checks = stream::iter(base.checkpoints()).map(|(at, it)| self.store.require(at, it));
         checks.buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
         self.store.put_message(&name, base).await?;
-        self.stored.send_modify(|it| it.has_base = true);
+        self.stored.send_modify(|it| (it.has_base, it.bytes) = (true, it.bytes - earlier_log));
         self.store.get_message(&name).await
     }
 
@@ -61,12 +63,23 @@ impl Session<'_> {
         page: &Page,
     ) -> Result<(Vec<Checkpoint>, Vec<Mark>)> {
         let copy = async |partition| {
-            let place =
-                ((self.graphs[graph], partition), Folder { graph: graph as u32, partition });
-            anyhow::Ok((partition, self.copier.copy_checkpoint(place, page.through).await?))
+            let (place, through) = ((self.graphs[graph], partition), page.through);
+            let folder = Folder { graph: graph as u32, partition };
+            let servers = self.copier.cluster.replicas(place);
+            let task = Task::Checkpoint {
+                graph: place.0,
+                source: (partition, servers.clone()),
+                folder,
+                through,
+            };
+            if let Some(copied) = self.crew.run(&servers, &task).await {
+                return Ok((partition, copied));
+            }
+            let _turn = self.own_jobs.acquire().await?;
+            anyhow::Ok((partition, self.copier.copy_checkpoint((place, folder), through).await?))
         };
-        let partitions = stream::iter(0..whole_note(page)?.1.partitions).map(PartitionId);
-        let copies = partitions.map(copy).buffer_unordered(self.options.jobs);
+        let partitions = (0..whole_note(page)?.1.partitions).map(PartitionId);
+        let copies = FuturesUnordered::from_iter(partitions.map(copy));
         Ok(copies.try_collect::<std::collections::BTreeMap<_, _>>().await?.into_values().unzip())
     }
 }

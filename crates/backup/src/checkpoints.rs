@@ -13,10 +13,12 @@ use tokio::task::JoinSet;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::cluster::{Cluster, Place};
-use crate::objects::{Checkpoint, Folder};
+use crate::objects::{Checkpoint, Folder, PIECE_BYTES};
 use crate::store::{Store, unreadable};
 
 const PIECES_AT_ONCE: usize = 4;
+/// Copying one checkpoint holds that many pieces that are being read, and as many that are being stored.
+pub const COPY_MEMORY_BYTES: u64 = (2 * PIECES_AT_ONCE as u64 + 2) * PIECE_BYTES;
 /// A checkpoint's files may go if its server restarts, or if the store keeps it waiting. This many are tried.
 const CHECKPOINTS: usize = 5;
 

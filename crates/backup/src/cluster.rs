@@ -4,29 +4,21 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shoal_catalog::{Command, Outcome, WriteId};
 use shoal_graph::{FileEntry, GraphId, Pages, PartitionId, Span};
-use shoal_protocol::hedging::Hedged;
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::MAX_PARTS_MESSAGE_BYTES;
 use shoal_protocol::proto::backup_client::BackupClient;
 use shoal_protocol::proto::{AskBackupRequest, LendRequest, ReadPartsRequest, ReadSpanRequest};
 use shoal_protocol::{Channel, ClusterMap, Dialer};
 use shoal_wire::{decode, encode};
-use tonic::{Code, Status};
+use tonic::Status;
 use xxhash_rust::xxh3::xxh3_64;
 
-const HEDGE: Duration = Duration::from_secs(1);
-const CALL_TIMEOUT: Duration = Duration::from_secs(15);
-const RETRY: Duration = Duration::from_millis(200);
-
-/// An answer that would be the same next time.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Refused(pub String);
+use crate::persist::{CALL_TIMEOUT, HEDGE, Refused, ask_any};
 
 /// A partition of a graph.
 pub type Place = (GraphId, PartitionId);
@@ -36,6 +28,8 @@ pub struct Cluster {
     dialer: Dialer,
     patience: Duration,
     maps: Mutex<HashMap<GraphId, Arc<ClusterMap>>>,
+    /// A worker has no maps, and is told the servers of each partition.
+    sources: Mutex<HashMap<Place, Vec<String>>>,
     channels: Mutex<HashMap<String, Channel>>,
     /// When each server last left a call to another. It is asked last for a while.
     passed_over: Mutex<HashMap<String, Instant>>,
@@ -44,8 +38,8 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(addresses: &str, dialer: Dialer, patience: Duration) -> Self {
         let given = addresses.split(',').map(|it| it.trim().to_owned()).collect();
-        let (maps, channels, passed_over) = Default::default();
-        Self { given, dialer, patience, maps, channels, passed_over }
+        let (maps, sources, channels, passed_over) = Default::default();
+        Self { given, dialer, patience, maps, sources, channels, passed_over }
     }
 
     /// Gives a command to the catalog of the graph with this id, or else with this name.
@@ -66,7 +60,7 @@ impl Cluster {
         let call = |mut client: BackupClient<_>| async move {
             Ok(client.ask(request.clone()).await?.into_inner())
         };
-        let reply = self.call_any(|| servers.clone(), self.patience, call).await?;
+        let reply = self.call_any(servers, self.patience, call).await?;
         let map: ClusterMap = decode(&reply.map)?;
         if let Some(graph) = map.schema.as_ref().map(|it| it.graph) {
             self.maps.lock().insert(graph, map.into());
@@ -82,7 +76,7 @@ impl Cluster {
             Ok(client.lend(request.clone()).await?.into_inner())
         };
         let reply =
-            self.call_any(|| self.replicas(place), self.patience.max(CALL_TIMEOUT), call).await?;
+            self.call_any(self.replicas(place), self.patience.max(CALL_TIMEOUT), call).await?;
         Ok((reply.manifest, reply.mark.parse()?))
     }
 
@@ -99,7 +93,7 @@ impl Cluster {
                 Status::unavailable(format!("its file {} is gone or damaged", file.name))
             })
         };
-        self.call_any(|| self.replicas(place), HEDGE, call).await
+        self.call_any(self.replicas(place), HEDGE, call).await
     }
 
     /// A partition's parts of these writes.
@@ -115,12 +109,31 @@ impl Cluster {
                     .then_some(reply.parts)
                     .ok_or_else(|| Status::unavailable("a write is damaged"))
             };
-            parts.extend(self.call_any(|| self.replicas(place), CALL_TIMEOUT, call).await?);
+            parts.extend(self.call_any(self.replicas(place), CALL_TIMEOUT, call).await?);
         }
         Ok(parts)
     }
 
-    fn replicas(&self, (graph, partition): Place) -> Vec<String> {
+    /// Has a partition read from these servers from now on, in this order.
+    pub fn read_from(&self, place: Place, servers: Vec<String>) {
+        self.sources.lock().insert(place, servers);
+    }
+
+    /// The servers of the cluster that has this graph.
+    pub fn servers(&self, graph: GraphId) -> Vec<String> {
+        self.maps
+            .lock()
+            .get(&graph)
+            .into_iter()
+            .flat_map(|it| it.servers.values().cloned())
+            .collect()
+    }
+
+    /// The servers that hold a partition. Each comes first for about as many.
+    pub fn replicas(&self, (graph, partition): Place) -> Vec<String> {
+        if let Some(servers) = self.sources.lock().get(&(graph, partition)) {
+            return servers.clone();
+        }
         let map = self.maps.lock().get(&graph).cloned().unwrap_or_default();
         let mut all = Vec::from_iter(
             map.replicas(partition).iter().filter_map(|it| map.servers.get(it).cloned()),
@@ -132,61 +145,19 @@ impl Cluster {
 
     async fn call_any<T, F: Future<Output = Result<T, Status>>>(
         &self,
-        servers: impl Fn() -> Vec<String>,
+        mut servers: Vec<String>,
         patience: Duration,
         call: impl Fn(BackupClient<Channel>) -> F,
     ) -> Result<T> {
-        let began = Instant::now();
-        loop {
-            let (mut servers, mut calls, mut problem) =
-                (servers(), Vec::new(), anyhow!("no server answers"));
-            let lately = |address: &String| {
-                self.passed_over
-                    .lock()
-                    .get(address)
-                    .copied()
-                    .filter(|at| at.elapsed() < CALL_TIMEOUT)
-            };
-            servers.sort_by_cached_key(lately);
-            for (at, address) in servers.iter().enumerate() {
-                let call = call(self.client(address)?);
-                calls.push(async move { (at, tokio::time::timeout(CALL_TIMEOUT, call).await) });
-            }
-            let (mut answers, mut denials) = (Hedged::new(calls, HEDGE, CALL_TIMEOUT), 0);
-            while let Some((at, answer)) = answers.next().await {
-                let status = match answer.unwrap_or_else(|_| Err(Status::unavailable("no answer")))
-                {
-                    Ok(answer) => {
-                        self.passed_over
-                            .lock()
-                            .extend(servers.drain(..at).map(|it| (it, Instant::now())));
-                        return Ok(answer);
-                    }
-                    Err(status) => status,
-                };
-                // One server's list of tokens may be out of date.
-                denials += usize::from(matches!(
-                    status.code(),
-                    Code::Unauthenticated | Code::PermissionDenied
-                ));
-                match status.code() {
-                    Code::Unimplemented => {
-                        Err(Refused("backups need a later release on the servers".into()))?
-                    }
-                    code if code == Code::InvalidArgument || denials > servers.len() / 2 => {
-                        Err(Refused(status.message().into()))?
-                    }
-                    _ => problem = anyhow!("{}: {}", servers[at], status.message()),
-                }
-            }
-            if began.elapsed() >= patience {
-                return Err(problem);
-            }
-            tokio::time::sleep(RETRY).await;
-        }
+        servers.sort_by_cached_key(|address| {
+            self.passed_over.lock().get(address).copied().filter(|at| at.elapsed() < CALL_TIMEOUT)
+        });
+        let (answer, silent) = ask_any(&servers, patience, |it| Ok(call(self.client(it)?))).await?;
+        self.passed_over.lock().extend(silent.into_iter().map(|it| (it, Instant::now())));
+        Ok(answer)
     }
 
-    fn client(&self, address: &str) -> Result<BackupClient<Channel>> {
+    pub fn client(&self, address: &str) -> Result<BackupClient<Channel>> {
         let mut channels = self.channels.lock();
         if !channels.contains_key(address) {
             let channel =

@@ -1,21 +1,29 @@
 //! Copies the log of committed writes to the store, a piece every few seconds.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use shoal_catalog::EpochRecord;
 use shoal_catalog::backups::Page;
-use shoal_graph::PartitionId;
+use shoal_graph::{GraphId, PartitionId};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::cluster::Refused;
-use crate::objects::{BASES, LOG, LogPiece, Section, Stretch};
+use crate::crew::{Source, Task};
+use crate::objects::{BASES, Bundle, LOG, LogPiece, Section, Stretch};
+use crate::parts::narrowed;
+use crate::persist::Refused;
 use crate::session::Session;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// The parts of this many pieces may be on their way to the store at once.
 const PIECES_AT_ONCE: usize = 3;
+/// If a worker has not stored its parts of a piece by now, the command copies them too.
+const HEDGE: Duration = Duration::from_secs(2);
 
 /// The pages of one piece, each with its graph's place in the base.
 type Pages = Vec<(usize, Page)>;
@@ -55,19 +63,56 @@ impl Session<'_> {
     }
 
     async fn copy_parts(&self, pages: Pages) -> Result<Vec<Section>> {
-        let (revision, mut sections) = (pages[pages.len() - 1].1.revision, Vec::new());
-        for (graph, mut page) in pages {
+        let revision = pages[pages.len() - 1].1.revision;
+        let copy = async |(graph, mut page): (usize, Page)| {
             let records = std::mem::take(&mut page.records);
-            let partitions = Vec::from_iter((0..self.partitions[graph]).map(PartitionId));
-            let of = (self.graphs[graph], &partitions[..]);
-            let bundles = self.copier.copy_parts(of, &records, revision).await?;
-            sections.push(Section { graph: graph as u32, page, bundles });
+            // Each partition goes to one of its own servers, if that has a worker.
+            let (id, mut shares) = (self.graphs[graph], BTreeMap::<_, Vec<Source>>::new());
+            let all = (0..self.partitions[graph]).map(PartitionId);
+            for partition in all.filter(|&it| records.iter().any(|own| own.changes(it))) {
+                let servers = self.copier.cluster.replicas((id, partition));
+                let server = servers.iter().find(|it| self.crew.has(it)).cloned();
+                shares.entry(server).or_default().push((partition, servers));
+            }
+            let shares = shares.into_iter().map(|it| self.copy_share(id, it, &records, revision));
+            let bundles = try_join_all(shares).await?.into_iter().flatten().collect();
+            Ok(Section { graph: graph as u32, page, bundles })
+        };
+        try_join_all(pages.into_iter().map(copy)).await
+    }
+
+    /// Has the worker on a server copy the parts of some partitions. If there is none, or it is slow, this process does.
+    async fn copy_share(
+        &self,
+        graph: GraphId,
+        (server, sources): (Option<String>, Vec<Source>),
+        records: &[Arc<EpochRecord>],
+        revision: u64,
+    ) -> Result<Vec<Bundle>> {
+        let partitions = Vec::from_iter(sources.iter().map(|&(partition, _)| partition));
+        let here = self.copier.copy_parts((graph, &partitions), records, revision);
+        let Some(server) = server else { return here.await };
+        let there = async {
+            let records =
+                records.iter().filter_map(|it| narrowed(it, &partitions)).map(Arc::new).collect();
+            let task = Task::Parts { graph, sources, records, revision };
+            let bundles: Vec<Bundle> = self.crew.run(&[server], &task).await?;
+            // A shared folder may no longer be mounted on that server.
+            let checks = bundles.iter().map(|it| self.store.may_have(&it.name));
+            join_all(checks).await.into_iter().all(|it| it).then_some(bundles)
+        };
+        let mut there = std::pin::pin!(there);
+        match timeout(HEDGE, &mut there).await {
+            Ok(Some(bundles)) => Ok(bundles),
+            Ok(None) => here.await,
+            Err(_) => {
+                tokio::select! { Some(bundles) = there => Ok(bundles), bundles = here => bundles }
+            }
         }
-        Ok(sections)
     }
 
     async fn store_pieces(&self, mut pieces: mpsc::Receiver<Vec<Section>>) -> Result<()> {
-        let mut stored_serials = Vec::new();
+        let (store, mut stored_serials) = (self.store.for_log(), Vec::new());
         while let Some(sections) = pieces.recv().await {
             let (before, mut marks) =
                 (self.stored.borrow().epochs(), self.stored.borrow().marks.clone());
@@ -81,13 +126,17 @@ impl Session<'_> {
             let serials = Vec::from_iter(notes.map(|it| it.serial));
             // A graph in which nothing changes adds nothing to its backup.
             if serials != stored_serials {
-                let piece = LogPiece { sections, has_base: self.stored.borrow().has_base };
-                bytes += self.store.put_message(&stretch.name_in(LOG), piece).await?;
+                let (has_base, earlier) = {
+                    let stored = self.stored.borrow();
+                    (stored.has_base, stored.bytes)
+                };
+                let piece = LogPiece { sections, has_base, bytes_since_base: earlier + bytes };
+                bytes += store.put_message(&stretch.name_in(LOG), piece).await?;
             }
             stored_serials = serials;
             // The folder may have been moved away or unmounted. A log by itself is no backup.
             let has_base = self.stored.borrow().has_base;
-            if has_base && self.store.list(BASES, "").await?.is_empty() {
+            if has_base && store.list(BASES, "").await?.is_empty() {
                 bail!("the backup's bases are gone, so it begins anew");
             }
             self.stored.send_modify(|it| {

@@ -9,11 +9,14 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | `store` | reads and writes objects, each with a checksum |
+//! | `precedence` | keeps a base from crowding out the log |
 //! | `objects` | what the objects hold, and what they are called |
 //! | `chain` | finds the epochs that a store can restore |
 //! | `cluster` | the calls to the servers |
+//! | `persist` | repeats calls to those and to the store |
 //! | `session`, `base`, `follow` | make a backup: its bases, and its log |
 //! | `checkpoints`, `parts` | copy a partition's files, and its parts of the writes |
+//! | `crew` | has the servers' workers do that, and rebuild partitions |
 //! | `upkeep` | verifies a backup, and deletes what has expired |
 //! | `restore`, `plan`, `replay` | make a graph of one: what to read, and how to rebuild each partition |
 
@@ -21,16 +24,20 @@ mod base;
 mod chain;
 mod checkpoints;
 mod cluster;
+mod crew;
 mod follow;
 mod objects;
 mod parts;
+mod persist;
 mod plan;
+mod precedence;
 mod replay;
 mod restore;
 mod session;
 mod store;
 mod upkeep;
 
+pub use crew::{Room, work};
 pub use restore::{RestoreOptions, restore};
 pub use session::{BackupOptions, Event, back_up};
 pub use store::Store;

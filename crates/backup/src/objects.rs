@@ -39,7 +39,7 @@ const MAGIC: &[u8] = b"SHbk";
 const FORMAT: u8 = 1;
 
 /// A file is stored in pieces of this size, which are sent and fetched side by side.
-const PIECE_BYTES: u64 = 16 << 20;
+pub const PIECE_BYTES: u64 = 16 << 20;
 const _: () = assert!(PIECE_BYTES.is_multiple_of(Span::BYTES));
 
 /// What the name of a base or of a piece of the log says.
@@ -120,6 +120,8 @@ pub struct LogPiece {
     pub sections: Vec<Section>,
     /// Whether a base led up to it when it was written.
     pub has_base: bool,
+    /// About how large the log since that base is. It only decides when the next is due.
+    pub bytes_since_base: u64,
 }
 
 pub struct Section {
@@ -157,7 +159,7 @@ shoal_wire::message! {
     Base { 1: graphs }
     BaseGraph { 1: page, 2: checkpoints, 3: keys }
     Checkpoint { 1: digest, 2: epoch, 3: horizon, 4: pins, 5: bytes, 6: unsealed_bytes }
-    LogPiece { 1: sections, 2: has_base }
+    LogPiece { 1: sections, 2: has_base, 3: bytes_since_base }
     Section { 1: graph, 2: page, 3: bundles }
     Bundle { 1: name, 2: extents }
     Extent { 1: partition, 2: range, 3: checksum }

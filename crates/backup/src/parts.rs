@@ -18,7 +18,7 @@ const PARTITIONS_AT_ONCE: usize = 32;
 const BUNDLE_BYTES: usize = 8 << 20;
 
 impl Copier {
-    /// Stores bundles for the piece of the log that has this `revision`.
+    /// Stores bundles for the piece of the log that has this `revision`. Whoever does it again stores the same.
     pub async fn copy_parts(
         &self,
         (graph, partitions): (GraphId, &[PartitionId]),
@@ -31,7 +31,7 @@ impl Copier {
             anyhow::Ok((partition, spawn_blocking(move || pack(&steps)).await??))
         };
         let mut left = changed.clone().count();
-        let mut reads = stream::iter(changed).map(read).buffer_unordered(PARTITIONS_AT_ONCE);
+        let mut reads = stream::iter(changed).map(read).buffered(PARTITIONS_AT_ONCE);
         let (mut puts, mut bytes, mut extents) = (JoinSet::new(), Vec::new(), Vec::new());
         while let Some((partition, packed)) = reads.try_next().await? {
             let range = bytes.len() as u64..(bytes.len() + packed.len()) as u64;
@@ -42,7 +42,7 @@ impl Copier {
                 let name =
                     format!("{PARTS}/{}_{:016x}", Stretch::prefix(revision), xxh3_64(&bytes));
                 let bundle = Bundle { name, extents: std::mem::take(&mut extents) };
-                let (store, bytes) = (self.store.clone(), std::mem::take(&mut bytes));
+                let (store, bytes) = (self.store.for_log(), std::mem::take(&mut bytes));
                 puts.spawn(
                     async move { store.put(&bundle.name, bytes.into()).await.map(|()| bundle) },
                 );
@@ -55,12 +55,18 @@ impl Copier {
         let partition = place.1;
         let writes = Vec::from_iter(records.iter().flat_map(|it| it.writes_to(partition)));
         let mut parts = self.cluster.read_parts(place, &writes).await?.into_iter();
-        let step = |record: &Arc<EpochRecord>| {
-            let own = record.writes.iter().filter(|it| it.partitions.contains(partition));
-            let writes = Vec::from_iter(own.cloned());
-            let parts = parts.by_ref().take(writes.len()).collect();
-            Step { record: EpochRecord { writes, ..**record }, parts }
+        let step = |record: EpochRecord| Step {
+            parts: parts.by_ref().take(record.writes.len()).collect(),
+            record,
         };
-        Ok(records.iter().filter(|it| it.changes(partition)).map(step).collect())
+        Ok(records.iter().filter_map(|it| narrowed(it, &[partition])).map(step).collect())
     }
+}
+
+/// An epoch with only its writes to some partitions, if it changes any of those.
+pub fn narrowed(record: &EpochRecord, partitions: &[PartitionId]) -> Option<EpochRecord> {
+    let own =
+        record.writes.iter().filter(|it| partitions.iter().any(|&own| it.partitions.contains(own)));
+    let narrow = EpochRecord { writes: own.cloned().collect(), ..*record };
+    partitions.iter().any(|&it| narrow.changes(it)).then_some(narrow)
 }

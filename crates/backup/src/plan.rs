@@ -26,8 +26,9 @@ pub struct Plan {
     pub recipes: Vec<Recipe>,
 }
 
-/// The plan of the graph, at this epoch or else at the last, and that of its string ids if it has any.
-pub async fn read(store: &Store, epoch: Option<Epoch>) -> Result<Vec<Plan>> {
+/// The plan of the graph, at this epoch or else at the last, and that of its string ids if it has any. Also returns
+/// the name of their base.
+pub async fn read(store: &Store, epoch: Option<Epoch>) -> Result<(Vec<Plan>, String)> {
     let (chain, epoch) = choose(store, epoch).await?;
     let (base, (log, mut ends)): (Base, _) =
         (store.get_message(&chain.base.object.name).await?, chain.until(epoch));
@@ -53,7 +54,7 @@ pub async fn read(store: &Store, epoch: Option<Epoch>) -> Result<Vec<Plan>> {
         let horizon = checkpoints().map(|it| it.horizon).max().unwrap_or_default();
         plan.note.fit_to_files(horizon, |pin| checkpoints().all(|it| it.keeps(pin)));
     }
-    Ok(plans)
+    Ok((plans, chain.base.object.name.clone()))
 }
 
 async fn choose(store: &Store, epoch: Option<Epoch>) -> Result<(Chain, Epoch)> {

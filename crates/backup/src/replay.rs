@@ -11,7 +11,7 @@ use shoal_graph::{Epoch, Manifest, Order, Replica, RowPolicy, SaveMark, Schema, 
 use shoal_server::replicas::apply_epoch;
 use tokio::runtime::Handle;
 
-use crate::objects::{Checkpoint, Extent, Folder, Step, unpack};
+use crate::objects::{Checkpoint, Extent, Folder, PIECE_BYTES, Step, unpack};
 use crate::store::{Store, unreadable};
 
 const PIECES_AT_ONCE: usize = 4;
@@ -41,7 +41,29 @@ pub struct Goal {
     pub archives_names: bool,
 }
 
+shoal_wire::message! {
+    Recipe { 1: folder, 2: checkpoint, 3: extents }
+    Goal { 1: schema, 2: epoch, 3: horizon, 4: pins, 5: archives_names }
+}
+
 impl Recipe {
+    /// About how much memory [`Self::rebuild`] takes. Without writes to apply, it only holds pieces of files.
+    pub fn memory_bytes(&self) -> u64 {
+        let downloads = self.checkpoint.bytes.min(2 * PIECES_AT_ONCE as u64 * PIECE_BYTES);
+        let applied = self.checkpoint.unsealed_bytes + self.log_bytes().min(2 * UNSAVED_BYTES);
+        downloads.max(if self.extents.is_empty() { 0 } else { applied })
+    }
+
+    /// About how much disk it takes. The server that lends it needs as much again for its replica.
+    pub fn disk_bytes(&self) -> u64 {
+        2 * (self.checkpoint.bytes + self.log_bytes())
+    }
+
+    /// The log is compressed to about half.
+    fn log_bytes(&self) -> u64 {
+        self.extents.iter().map(|(_, it)| 2 * (it.range.end - it.range.start)).sum()
+    }
+
     /// Puts the partition's files in the empty folder `dir`, and returns their manifest. Blocks.
     pub fn rebuild(
         &self,

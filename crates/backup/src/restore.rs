@@ -1,9 +1,13 @@
 //! Makes a new graph of a backup. To the cluster this is an import, whose files happen to be at a later epoch.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use shoal_catalog::Command;
 use shoal_catalog::backups::Resume;
@@ -14,9 +18,11 @@ use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::version::{Level, Versions};
 use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
+use crate::crew::{Crew, Task};
 use crate::plan::{self, Plan};
 use crate::replay::Goal;
 use crate::store::Store;
@@ -58,14 +64,11 @@ pub fn restore(
     );
     let scratch = tempfile::Builder::new().prefix("shoal-restore-").tempdir_in(&options.scratch);
     let scratch = scratch.with_context(|| format!("cannot use {}", options.scratch.display()))?;
-    let tools = Tools {
-        store,
-        cluster: Cluster::new(addresses, options.dialer.clone(), options.patience),
-        runtime: Runtime::new()?,
-        pool: rayon::ThreadPoolBuilder::new().num_threads(options.jobs).build()?,
-        scratch: scratch.path(),
-    };
-    let mut plans = tools.runtime.block_on(plan::read(store, options.epoch))?;
+    let cluster = Arc::new(Cluster::new(addresses, options.dialer.clone(), options.patience));
+    let warn = |error| progress.note(&format!("warning: {error:#}"));
+    let runtime = Runtime::new()?;
+    let crew = Crew::new(cluster.clone(), store.clone(), options.jobs, &warn);
+    let (mut plans, base) = runtime.block_on(plan::read(store, options.epoch))?;
     let format = plans.iter().map(|it| it.note.format()).max().unwrap_or_default();
     ensure!(
         Versions::own().newest >= format && survey.format >= format.into(),
@@ -79,10 +82,13 @@ pub fn restore(
     for plan in &mut plans {
         plan.keys.make_contiguous();
     }
+    runtime.block_on(crew.hire(survey.workers, Some(&base)))?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.jobs).build()?;
+    let tools = Tools { store, cluster, crew, runtime, pool, scratch: scratch.path() };
     // The string ids must be there before the graph appears.
     for (at, plan) in plans.iter().enumerate().rev() {
         let archives_names = at > 0 && plans[0].schema().drops_idle();
-        let graph = Graph { tools: &tools, plan, archives_names };
+        let graph = Graph { tools: &tools, plan, archives_names, targets: Mutex::default() };
         shoal_import::install(addresses, &graph, &import(at), progress)?;
     }
     Ok(plans[0].note.epoch)
@@ -90,7 +96,8 @@ pub fn restore(
 
 struct Tools<'a> {
     store: &'a Store,
-    cluster: Cluster,
+    cluster: Arc<Cluster>,
+    crew: Crew<'a>,
     runtime: Runtime,
     pool: rayon::ThreadPool,
     scratch: &'a Path,
@@ -101,9 +108,32 @@ struct Graph<'a> {
     tools: &'a Tools<'a>,
     plan: &'a Plan,
     archives_names: bool,
+    /// The servers of each partition.
+    targets: Mutex<Vec<Vec<String>>>,
 }
 
 impl Graph<'_> {
+    /// Has the servers' workers rebuild partitions, each on a server that is to hold it. Those that no worker does are
+    /// sent to `left`.
+    async fn share_out(
+        &self,
+        partitions: &[PartitionId],
+        goal: &Goal,
+        done: impl Fn(PartitionId),
+        left: mpsc::Sender<PartitionId>,
+    ) {
+        let rebuild = async |partition: PartitionId| {
+            let recipe = self.plan.recipes[partition.index()].clone();
+            let near = self.targets.lock()[partition.index()].clone();
+            let task = Task::Rebuild { recipe, goal: goal.clone().into(), targets: near.clone() };
+            match self.tools.crew.run(&near, &task).await {
+                Some(()) => done(partition),
+                None => drop(left.send(partition)),
+            }
+        };
+        FuturesUnordered::from_iter(partitions.iter().copied().map(rebuild)).count().await;
+    }
+
     fn tell(&self, graph: GraphId, steps: impl Iterator<Item = Resume>) -> Result<(), Error> {
         let Tools { runtime, cluster, .. } = self.tools;
         for step in steps {
@@ -135,6 +165,10 @@ impl Partitions for Graph<'_> {
         self.plan.recipes[partition.index()].checkpoint.bytes
     }
 
+    fn place(&self, targets: Vec<Vec<String>>) {
+        *self.targets.lock() = targets;
+    }
+
     fn build(
         &self,
         graph: GraphId,
@@ -154,18 +188,29 @@ impl Partitions for Graph<'_> {
             pins: note.pinned(),
             archives_names: self.archives_names,
         };
-        let send = |&partition: &PartitionId| {
+        let done = |partition| progress.advance(self.bytes(partition));
+        let rebuild_here = |partition: PartitionId| {
             let dir = tempfile::tempdir_in(tools.scratch).context("cannot write to --scratch")?;
             let (recipe, runtime) = (&recipes[partition.index()], tools.runtime.handle());
             let manifest = recipe.rebuild(&goal, tools.store, dir.path(), runtime)?;
             deliver(Built { dir: dir.path(), manifest: &manifest })?;
-            progress.advance(self.bytes(partition));
+            done(partition);
             Ok(())
         };
-        tools
-            .pool
-            .install(|| partitions.par_iter().with_max_len(1).try_for_each(send))
-            .map_err(failure)?;
+        let ((sender, left), (stop, stopped)) = (mpsc::channel(), oneshot::channel::<()>());
+        std::thread::scope(|scope| {
+            let sharing = self.share_out(partitions, &goal, done, sender);
+            scope.spawn(|| {
+                tools.runtime.block_on(async {
+                    tokio::select! { () = sharing => {}, _ = stopped => {} }
+                })
+            });
+            // The first failure here ends the sharing too, for which other threads may be waiting.
+            let stop = Mutex::new(Some(stop));
+            let rebuild = |it| rebuild_here(it).inspect_err(|_| drop(stop.lock().take()));
+            tools.pool.install(|| left.into_iter().par_bridge().try_for_each(rebuild))
+        })
+        .map_err(failure)?;
         self.tell(graph, steps())
     }
 }

@@ -11,12 +11,14 @@ use shoal_protocol::Dialer;
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::version::{Level, Versions};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::chain::Chain;
 use crate::checkpoints::Copier;
-use crate::cluster::{Cluster, Refused};
-use crate::objects::{Base, LOG, LogPiece, PARTS, Stretch, whole_note};
+use crate::cluster::Cluster;
+use crate::crew::Crew;
+use crate::objects::{Base, LOG, LogPiece, whole_note};
+use crate::persist::Refused;
 use crate::store::{Broken, Store};
 use crate::upkeep;
 
@@ -26,6 +28,8 @@ const LOG_PER_BASE: u64 = 2;
 const LEAST_LOG_BYTES: u64 = 64 << 20;
 /// A backup that does not follow gives up after this many gaps.
 const MOST_GAPS: usize = 3;
+/// This often, the servers that have no worker are asked for one.
+const HIRING_AGAIN: Duration = Duration::from_secs(30);
 
 /// How to back up.
 pub struct BackupOptions {
@@ -53,6 +57,8 @@ pub enum Event {
     Deleted(usize),
     /// The backup tries again after this failure.
     Retrying(anyhow::Error),
+    /// A server does not do its share, which another process does instead.
+    Warning(anyhow::Error),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +82,9 @@ pub(crate) struct Stored {
 
 pub(crate) struct Session<'a> {
     pub copier: Copier,
+    pub crew: Crew<'a>,
+    /// The turns of the partitions that this process copies itself.
+    pub own_jobs: Semaphore,
     pub store: &'a Store,
     pub options: &'a BackupOptions,
     report: &'a dyn Fn(Event),
@@ -92,13 +101,18 @@ pub fn back_up(
     addresses: &str,
     store: &Store,
     options: &BackupOptions,
-    report: &dyn Fn(Event),
+    report: &(dyn Fn(Event) + Sync),
 ) -> Result<()> {
     let cluster = Cluster::new(addresses, options.dialer.clone(), options.patience).into();
     let copier = Copier { cluster, store: store.clone() };
+    let warn = |error| report(Event::Warning(error));
+    let crew = Crew::new(copier.cluster.clone(), store.clone(), options.jobs, &warn);
+    let own_jobs = Semaphore::new(options.jobs);
     let (graphs, partitions, stored) = Default::default();
     let mut session = Session {
         copier,
+        crew,
+        own_jobs,
         store,
         options,
         report,
@@ -121,6 +135,7 @@ pub fn back_up(
 
 impl Session<'_> {
     async fn run(&mut self) -> Result<()> {
+        self.crew.dismiss();
         let earlier = self.earlier().await?;
         self.stored.send_replace(earlier.as_ref().map(|it| it.0.clone()).unwrap_or_default());
         let pages = self.whole_pages().await?;
@@ -148,41 +163,51 @@ impl Session<'_> {
                 }
             }
         });
-        tokio::select! {
-            outcome = self.follow() => outcome,
-            outcome = self.take_bases(pages, last) => outcome,
-        }
+        let hire = || self.crew.hire(self.copier.cluster.servers(self.graphs[0]), None);
+        let hire_again = async {
+            loop {
+                tokio::time::sleep(HIRING_AGAIN).await;
+                // If the store is down, the rest of the session reports that.
+                hire().await.ok();
+            }
+        };
+        // The log does not wait for the workers, since a silent server would hold it up.
+        let bases = async {
+            hire().await?;
+            tokio::select! { never = hire_again => never, outcome = self.take_bases(pages, last) => outcome }
+        };
+        tokio::select! { outcome = self.follow() => outcome, outcome = bases => outcome }
     }
 
     /// Where the store's newest chain ends, and its base and that one's age unless the chain is broken.
     async fn earlier(&self) -> Result<Option<(Stored, Option<(Base, Duration)>)>> {
-        let Some(chain) = Chain::newest(self.store).await? else {
+        let store = &self.store.for_log();
+        let Some(chain) = Chain::newest(store).await? else {
             // A first backup that was never finished has left some of its log.
-            let Some(last) = self.store.list(LOG, "").await?.pop() else { return Ok(None) };
-            let mut sections = self.store.get_message::<LogPiece>(&last.name).await?.sections;
+            let Some(last) = store.list(LOG, "").await?.pop() else { return Ok(None) };
+            let mut sections = store.get_message::<LogPiece>(&last.name).await?.sections;
             sections.dedup_by_key(|it| it.graph);
             let marks = sections.iter().map(|it| it.page.through).collect();
             let revision = sections[0].page.revision;
             return Ok(Some((Stored { marks, revision, ..Stored::default() }, None)));
         };
-        let base: Base = match self.store.get_message(&chain.base.object.name).await {
+        let base: Base = match store.get_message(&chain.base.object.name).await {
             Err(error) if error.is::<Broken>() => {
                 bail!(Refused(format!("{error}: delete it, and run this again")))
             }
             base => base?,
         };
         let marks = base.graphs.iter().map(|it| it.page.through).collect();
-        let bundles = self.store.list(PARTS, &Stretch::prefix(chain.base.stretch.revision)).await?;
-        let log = chain.log.iter().map(|it| &it.object).chain(&bundles);
-        let mut stored = Stored { marks, bytes: log.map(|it| it.bytes).sum(), ..Stored::default() };
+        let mut stored = Stored { marks, ..Stored::default() };
         stored.revision = chain.log.last().unwrap_or(&chain.base).stretch.revision;
         // With two writers, the last piece may end before the one before it.
         for piece in chain.log.iter().rev().take(4) {
-            let sections = match self.store.get_message::<LogPiece>(&piece.object.name).await {
+            let piece = match store.get_message::<LogPiece>(&piece.object.name).await {
                 Err(error) if error.is::<Broken>() => return Ok(Some((stored, None))),
-                piece => piece?.sections,
+                piece => piece?,
             };
-            for section in sections {
+            stored.bytes = stored.bytes.max(piece.bytes_since_base);
+            for section in piece.sections {
                 let mark = &mut stored.marks[section.graph as usize];
                 *mark = std::cmp::max_by_key(*mark, section.page.through, |it| it.epoch);
             }

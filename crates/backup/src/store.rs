@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -19,12 +19,15 @@ use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::objects::{pack, unpack};
+use crate::persist::insist;
+use crate::precedence::Precedence;
 
 /// In a folder, objects are written here first.
 const UNFINISHED: &str = "unfinished";
 /// What has lain there for this long was left by a process that was killed.
 const ABANDONED: Duration = Duration::from_secs(3600);
-const RETRY: Duration = Duration::from_millis(500);
+/// A call for the log is due after a second, and after the time that its bytes take at this rate.
+const LOG_BYTES_PER_S: f64 = 4e6;
 
 /// An object that is missing or damaged.
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +41,14 @@ pub struct Store {
     /// Set for a folder, whose files the library would not sync.
     folder: Option<PathBuf>,
     patience: Duration,
+    /// Whether its calls are those that `--follow` waits for.
+    is_for_log: bool,
+    precedence: Arc<Precedence>,
+    /// The URL, or the folder's absolute path.
+    location: Arc<str>,
     moved_bytes: Arc<AtomicU64>,
+    /// What the servers' workers have moved for it.
+    moved_elsewhere: Arc<AtomicU64>,
 }
 
 /// One object of a listing.
@@ -67,15 +77,56 @@ impl Store {
         };
         Ok(Self {
             objects: Arc::new(PrefixStore::new(objects, path)),
+            location: folder.as_ref().map_or(location.into(), |it| it.to_string_lossy()).into(),
             folder,
             patience,
+            is_for_log: false,
+            precedence: Arc::default(),
             moved_bytes: Arc::default(),
+            moved_elsewhere: Arc::default(),
         })
     }
 
-    /// How much has been read and written.
+    /// How much this process has read and written.
     pub fn moved_bytes(&self) -> u64 {
         self.moved_bytes.load(Relaxed)
+    }
+
+    /// The same for the servers.
+    pub fn moved_elsewhere(&self) -> u64 {
+        self.moved_elsewhere.load(Relaxed)
+    }
+
+    pub(crate) fn count_elsewhere(&self, bytes: u64) {
+        self.moved_elsewhere.fetch_add(bytes, Relaxed);
+    }
+
+    /// The same store, with a count of its own.
+    pub(crate) fn counting_anew(&self) -> Self {
+        Self { moved_bytes: Arc::default(), ..self.clone() }
+    }
+
+    /// The same store, for the calls that `--follow` waits for. They go before others, and are repeated if they are late.
+    pub(crate) fn for_log(&self) -> Self {
+        Self { is_for_log: true, ..self.clone() }
+    }
+
+    /// The same store, for calls that are to fail at once.
+    pub(crate) fn impatient(&self) -> Self {
+        Self { patience: Duration::ZERO, ..self.clone() }
+    }
+
+    pub(crate) fn location(&self) -> &str {
+        &self.location
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    /// Whether an object that another machine has written is here. Only a folder can fail that.
+    pub(crate) async fn may_have(&self, name: &str) -> bool {
+        self.folder.is_none() || self.objects.head(&name.into()).await.is_ok()
     }
 
     /// Writes an object durably. It appears whole or not at all.
@@ -91,9 +142,13 @@ impl Store {
             }
             Ok(())
         };
-        self.insist(put)
-            .await
-            .with_context(|| format!("cannot write the backup's object {name}"))?;
+        let put = self.insist(contents.len(), put);
+        let done = if self.is_for_log {
+            self.precedence.log(put).await
+        } else {
+            self.precedence.base(put).await
+        };
+        done.with_context(|| format!("cannot write the backup's object {name}"))?;
         self.moved_bytes.fetch_add(contents.len() as u64, Relaxed);
         Ok(())
     }
@@ -139,7 +194,7 @@ impl Store {
     where
         F: Future<Output = Result<Option<Bytes>>>,
     {
-        let found = self.insist(get).await.with_context(|| unreadable(name))?;
+        let found = self.insist(0, get).await.with_context(|| unreadable(name))?;
         let bytes = found.ok_or_else(|| Broken(name.into(), "missing"))?;
         self.moved_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(bytes)
@@ -171,7 +226,7 @@ impl Store {
             };
             Ok(listing.try_collect::<Vec<_>>().await?)
         };
-        let found = self.insist(list).await.context("cannot list the backup's objects")?;
+        let found = self.insist(0, list).await.context("cannot list the backup's objects")?;
         let mut all = Vec::from_iter(found.into_iter().map(|it| Listed {
             name: it.location.into(),
             bytes: it.size.saturating_sub(size_of::<u64>() as u64),
@@ -188,19 +243,19 @@ impl Store {
                 deleted => Ok(deleted?),
             }
         };
-        self.insist(delete)
+        self.insist(0, delete)
             .await
             .with_context(|| format!("cannot delete the backup's object {name}"))
     }
 
-    async fn insist<T, F: Future<Output = Result<T>>>(&self, call: impl Fn() -> F) -> Result<T> {
-        let began = Instant::now();
-        loop {
-            match call().await {
-                Err(_) if began.elapsed() < self.patience => tokio::time::sleep(RETRY).await,
-                outcome => return outcome,
-            }
-        }
+    async fn insist<T, F: Future<Output = Result<T>>>(
+        &self,
+        bytes: usize,
+        call: impl Fn() -> F,
+    ) -> Result<T> {
+        // A call to a folder cannot be called off, so each further one would keep a thread.
+        let due = Duration::from_secs_f64(1.0 + bytes as f64 / LOG_BYTES_PER_S);
+        insist(self.patience, (self.is_for_log && self.folder.is_none()).then_some(due), call).await
     }
 }
 

@@ -38,7 +38,7 @@ pub struct Args {
     /// With --follow, copy the changed files at least this often. A restore applies the writes since.
     #[arg(long, value_name = "TIME", default_value = "24h", requires = "follow")]
     base_every: humantime::Duration,
-    /// How many partitions to copy at once.
+    /// How many partitions to copy at once, here or on each server.
     #[arg(long, value_name = "N", default_value = "4")]
     jobs: NonZeroUsize,
     /// How long to wait for a cluster or a store that does not answer. With --follow it then warns, and tries again.
@@ -57,7 +57,7 @@ pub struct RestoreArgs {
     /// An epoch that the backup covers [default: its last].
     #[arg(long, value_name = "N", requires = "from")]
     epoch: Option<u64>,
-    /// How many partitions to work on at once.
+    /// How many partitions to work on at once, here or on each server that has room for them.
     #[arg(long, value_name = "N", default_value = "8", requires = "from")]
     jobs: NonZeroUsize,
     /// A folder with room for those [default: TMPDIR].
@@ -86,11 +86,20 @@ pub fn run(args: Args) -> Result<()> {
     shoal_backup::back_up(&args.cluster.unwrap_or_default(), &store, &options, &|event| match event
     {
         Event::Saved(epoch) => {
-            println!("Backed up epoch {epoch}, after copying {}.", ByteSize(store.moved_bytes()))
+            println!("Backed up epoch {epoch}, after copying {}.", copied(&store))
         }
         Event::Deleted(count) => println!("Deleted {count} expired objects."),
+        Event::Warning(error) => eprintln!("warning: {error:#}"),
         Event::Retrying(error) => eprintln!("warning: {error:#}. Trying again"),
     })
+}
+
+/// How much has gone to or from a store, and through whom.
+fn copied(store: &Store) -> String {
+    match [store.moved_bytes(), store.moved_elsewhere()].map(ByteSize) {
+        [here, ByteSize(0)] => here.to_string(),
+        [here, there] => format!("{here} here and {there} on the servers"),
+    }
 }
 
 fn verify(store: &Store) -> Result<()> {
@@ -122,6 +131,7 @@ pub fn restore(cluster: &Cluster, from: &str, args: &RestoreArgs) -> Result<()> 
     bars.finish();
     let epoch = restored?;
     settle::wait(&cluster.addresses, &options.graph)?;
+    println!("Read {}.", copied(&store));
     println!("Restored at epoch {epoch}: graph {:?}. Send later writes again.", options.graph);
     Ok(())
 }

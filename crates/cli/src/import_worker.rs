@@ -29,6 +29,14 @@ struct Import {
     logging: logging::Args,
 }
 
+/// `shoal backup-worker`, which is lent the same. Its server watches what it takes.
+pub fn run_for_backup(
+    Args { folder, memory_bytes, disk_bytes, keys, inputs }: Args,
+) -> anyhow::Result<()> {
+    let room = shoal_backup::Room { memory: memory_bytes, disk: disk_bytes };
+    shoal_backup::work(&folder, room, &inputs, shoal_server::become_import_worker(keys.as_deref())?)
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     work(args).inspect_err(|error| Session::decline(format!("{error:#}")))
 }

@@ -67,6 +67,9 @@ enum Command {
     /// Run some of an import's tasks. Only a server starts this.
     #[command(hide = true)]
     ImportWorker(import_worker::Args),
+    /// Carry a share of a backup or a restore. Only a server starts this.
+    #[command(hide = true)]
+    BackupWorker(import_worker::Args),
     /// Give a live graph a new group of features, with its past.
     ImportFeatures(import_features::Args),
     /// Stream files or standard input into a live graph, each record exactly once.
@@ -115,6 +118,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Import(args) => import::run(args),
+            Self::BackupWorker(args) => import_worker::run_for_backup(args),
             Self::ImportWorker(args) => import_worker::run(args),
             Self::ImportFeatures(args) => import_features::run(args),
             Self::Ingest(args) => ingest::run(args),

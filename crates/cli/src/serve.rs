@@ -61,6 +61,13 @@ pub struct Args {
     /// separated by commas.
     #[arg(long, value_name = "PLACES", env = "SHOAL_IMPORT_FROM", value_delimiter = ',')]
     import_from: Vec<String>,
+    // This takes a backup's bytes off the machine that runs the command. Its gain in speed has not been measured. It is
+    // off because the server then needs the store's credentials, and an operator could write there with its rights.
+    // Turn it on for a graph that one machine would take too long to carry. See journal/backups.md.
+    /// The shared folders, or URLs such as s3://bucket/backups, below which this server carries its share of backups
+    /// and restores, separated by commas.
+    #[arg(long, value_name = "PLACES", env = "SHOAL_BACKUP_TO", value_delimiter = ',')]
+    backup_to: Vec<String>,
     // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 70
     // batches a second with TLS, and 92 over plain sockets. They are off because they must first be
     // made and handed out. Use them on any server that listens beyond loopback. See
@@ -89,6 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         replace_after,
         no_readers,
         import_from,
+        backup_to,
         keys,
         insecure,
     } = args;
@@ -108,6 +116,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         replace_after,
         takes_readers: !no_readers,
         import_from,
+        backup_to,
         keys,
         insecure,
     };

@@ -140,6 +140,19 @@ pub fn install(
     send(&cluster, graph, cluster.begin(graph)?, None).map(drop)
 }
 
+/// Sends one partition of an import that another process has begun to the servers that it was [placed](Partitions::place)
+/// on. Blocks.
+pub fn deliver(
+    built: shoal_partition::Built<'_>,
+    addresses: Vec<String>,
+    options: &Options,
+) -> Result<(), Error> {
+    let targets = shoal_protocol::proto::ImportTargets { addresses, ..Default::default() };
+    let partitions = vec![targets; built.manifest.partition.index() + 1];
+    let placement = Placement { graph: built.manifest.schema.graph, committed: false, partitions };
+    Uploader::new(&Cluster::new("", options, &Silent)?, &placement).send(built)
+}
+
 /// Imports the table of a graph's string ids, which must be there before the graph appears.
 fn import_names(
     addresses: &str,
@@ -205,6 +218,7 @@ fn send(
     for _ in 0..MAX_ROUNDS {
         if !placement.committed {
             servers.iter().for_each(|it| it.deliver_to(&placement));
+            plan.place(placement.partitions.iter().map(|it| it.addresses.clone()).collect());
             let uploader = Uploader::new(cluster, &placement);
             match plan.build(placement.graph, &wanted, progress, &|built| uploader.send(built)) {
                 // Another importer may have committed the graph, or a replica may have moved, so ask

@@ -13,6 +13,8 @@ pub trait Partitions {
     fn fingerprint(&self) -> u64;
     /// About how large a partition's files are.
     fn bytes(&self, partition: PartitionId) -> u64;
+    /// Is told before each round which servers are to get each partition.
+    fn place(&self, _targets: Vec<Vec<String>>) {}
     /// Builds some partitions for the graph of this id, and delivers each.
     fn build(
         &self,

@@ -31,6 +31,8 @@ pub struct Config {
     pub takes_readers: bool,
     /// The folders and URLs below which an import's worker may read its input.
     pub import_from: Vec<String>,
+    /// The folders and URLs below which a backup's worker may write and read.
+    pub backup_to: Vec<String>,
     /// The folder of certificates and tokens. Without it, whoever can connect can do anything.
     pub keys: Option<PathBuf>,
     /// Whether it may listen beyond loopback without keys.

@@ -65,11 +65,7 @@ struct Session {
 
 impl ImportWorker {
     pub fn new(data: &Path, config: &Config) -> Self {
-        // A worker changes to its importer's working folder.
-        let absolute = |path: &Path| std::path::absolute(path).unwrap_or_else(|_| path.into());
-        let keys = config.keys.iter().flat_map(|it| ["--keys".into(), absolute(it).into()]);
-        let inputs = config.import_from.iter().filter(|it| !it.is_empty());
-        let options = keys.chain(inputs.flat_map(|it| ["--input".into(), it.into()])).collect();
+        let options = options_of(config, &config.import_from);
         let folder = absolute(&data.join(FOLDER));
         let watcher = AbortOnDropHandle::new(tokio::spawn(linger(folder.clone(), || 0)));
         let last = Mutex::new(Session { job: 0, working: Weak::new(), watcher });
@@ -99,7 +95,9 @@ impl ImportWorker {
             tokio::fs::remove_dir_all(&self.folder).await.ok();
         }
         let failed = |cause| Error::unavailable(format!("cannot start a worker: {cause}"));
-        let (child, lent_bytes) = self.spawn(job, reserve()).map_err(failed)?;
+        let (child, lent_bytes) =
+            spawn("import-worker", &self.folder_of(job), reserve(), &self.options)
+                .map_err(failed)?;
         let worker = child.id().map(|id| (id, lent_bytes));
         let ((sender, replies), folder, working) = (channel(), self.folder.clone(), Arc::new(()));
         let session = Arc::downgrade(&working);
@@ -118,25 +116,6 @@ impl ImportWorker {
         *last =
             Session { job, working: session, watcher: AbortOnDropHandle::new(tokio::spawn(watch)) };
         Ok(replies)
-    }
-
-    /// Returns the worker, and the memory that it may take.
-    fn spawn(&self, job: u64, reserve: u64) -> io::Result<(Child, u64)> {
-        let (folder, memory) = (self.folder_of(job), Memory::now());
-        // The files hold the user's ids and features.
-        std::fs::DirBuilder::new().mode(0o700).recursive(true).create(&folder)?;
-        // The other half is left for the graph that is being imported.
-        let spare =
-            memory.available_bytes.unwrap_or(0).saturating_sub(memory.row_reserve_bytes()) / 2;
-        let disk = Space::of(&folder)?.free.saturating_sub(2 * reserve);
-        // This is the server's own program, even if an upgrade has since replaced the file.
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("shoal").arg("import-worker").arg(folder);
-        command.args([spare, disk].map(|bytes| bytes.to_string())).args(&self.options);
-        Ok((
-            command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?,
-            spare,
-        ))
     }
 
     /// Sends one bucket of some of the worker's files.
@@ -178,6 +157,38 @@ impl ImportWorker {
     }
 }
 
+/// A worker may change its working folder.
+fn absolute(path: &Path) -> PathBuf {
+    std::path::absolute(path).unwrap_or_else(|_| path.into())
+}
+
+/// The options of a worker that may use these folders and URLs.
+pub(crate) fn options_of(config: &Config, places: &[String]) -> Vec<OsString> {
+    let keys = config.keys.iter().flat_map(|it| ["--keys".into(), absolute(it).into()]);
+    let places = places.iter().filter(|it| !it.is_empty());
+    keys.chain(places.flat_map(|it| ["--input".into(), it.into()])).collect()
+}
+
+/// Starts this program's `subcommand` as a worker. Returns it, and the memory that it may take.
+pub(crate) fn spawn(
+    subcommand: &str,
+    folder: &Path,
+    reserve: u64,
+    options: &[OsString],
+) -> io::Result<(Child, u64)> {
+    let memory = Memory::now();
+    // The files hold the user's ids and features.
+    std::fs::DirBuilder::new().mode(0o700).recursive(true).create(folder)?;
+    // The other half is left for the graph that is being imported.
+    let spare = memory.available_bytes.unwrap_or(0).saturating_sub(memory.row_reserve_bytes()) / 2;
+    let disk = Space::of(folder)?.free.saturating_sub(2 * reserve);
+    // This is the server's own program, even if an upgrade has since replaced the file.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("shoal").arg(subcommand).arg(folder);
+    command.args([spare, disk].map(|bytes| bytes.to_string())).args(options);
+    Ok((command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?, spare))
+}
+
 /// Makes this process a worker, which gives way to all others. Returns how it reaches the servers, given the keys of
 /// its own.
 pub fn become_import_worker(keys: Option<&Path>) -> Result<Dialer, StartError> {
@@ -188,13 +199,13 @@ pub fn become_import_worker(keys: Option<&Path>) -> Result<Dialer, StartError> {
     Ok(keys.map(Keys::load).transpose()?.unwrap_or_default().dialer())
 }
 
-fn channel<T: Send + 'static>() -> (mpsc::Sender<Result<T, Status>>, Replies<T>) {
+pub(crate) fn channel<T: Send + 'static>() -> (mpsc::Sender<Result<T, Status>>, Replies<T>) {
     let (sender, mut receiver) = mpsc::channel(2);
     (sender, Box::pin(futures::stream::poll_fn(move |context| receiver.poll_recv(context))))
 }
 
 /// Passes bytes between the importer and the worker until either ends. The worker is then killed.
-async fn relay(
+pub(crate) async fn relay(
     mut child: Child,
     first: WorkerInput,
     mut inputs: Streaming<WorkerInput>,
@@ -229,7 +240,7 @@ async fn linger(folder: PathBuf, reserve: impl Fn() -> u64) {
 
 /// Returns when the server would soon refuse writes for lack of disk. If there is a `worker`, which is a process id and
 /// the memory that it was lent, this watches the memory too.
-async fn shortage(
+pub(crate) async fn shortage(
     folder: &Path,
     reserve: &impl Fn() -> u64,
     worker: Option<(u32, u64)>,

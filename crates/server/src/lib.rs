@@ -22,6 +22,7 @@
 
 mod admin;
 mod allocator;
+mod backup_workers;
 mod ballast;
 pub mod budget;
 mod caller;

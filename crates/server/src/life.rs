@@ -11,6 +11,7 @@ use shoal_graph::Memory;
 use shoal_replication::Folder;
 use tokio::task::JoinSet;
 
+use crate::backup_workers::BackupWorkers;
 use crate::catalog::steward::Steward;
 use crate::catalog::{Feeder, Hold, Member, Mirror, Peers, Proposer};
 use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
@@ -211,6 +212,7 @@ impl Server {
             address,
             zone: config.zone.clone(),
             takes_readers: config.takes_readers,
+            backup_workers: BackupWorkers::new(folder.path(), config),
             import_worker: ImportWorker::new(folder.path(), config),
             folder,
             peers,

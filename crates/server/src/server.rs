@@ -8,6 +8,7 @@ use shoal_catalog::histories::{Comparison, Side};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::backup_workers::BackupWorkers;
 use crate::catalog::{Member, Mirror, Peers, Proposer};
 use crate::folder::DataFolder;
 use crate::import_worker::ImportWorker;
@@ -26,6 +27,7 @@ pub(crate) struct Server {
     pub takes_readers: bool,
     pub folder: DataFolder,
     pub import_worker: ImportWorker,
+    pub backup_workers: BackupWorkers,
     pub peers: Peers,
     pub member: Member,
     pub mirror: Mirror,

@@ -30,7 +30,7 @@ pub(super) fn is_confined() -> bool {
 }
 
 /// Whether this process may read at a path or URL.
-pub(super) fn allows(location: impl AsRef<Path>) -> bool {
+pub fn allows(location: impl AsRef<Path>) -> bool {
     ALLOWED.get().is_none_or(|allowed| allowed.has(location.as_ref()))
 }
 

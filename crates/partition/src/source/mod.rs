@@ -21,7 +21,7 @@ use shoal_types::{ColumnSet, Dtype, Group, Time, TimeUnit};
 
 use crate::Result;
 
-pub use confinement::confine_to;
+pub use confinement::{allows, confine_to};
 pub use input::{Input, NodeInput, RelationInput, RelationOptions};
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;

@@ -10,13 +10,14 @@ use shoal_protocol::history::Mark;
 use shoal_protocol::proto::backup_server::Backup;
 use shoal_protocol::proto::{
     AskBackupReply, AskBackupRequest, LendReply, LendRequest, ReadPartsReply, ReadPartsRequest,
-    ReadSpanReply, ReadSpanRequest,
+    ReadSpanReply, ReadSpanRequest, WorkerInput, WorkerOutput,
 };
 use shoal_types::{Epoch, GraphId, PartitionId};
 use shoal_wire::Wire;
-use tonic::{Request, Response, Status, async_trait};
+use tonic::{Request, Response, Status, Streaming, async_trait};
 
 use super::deadline;
+use crate::import_worker::Replies;
 use crate::peers::messages::{self, Fetch, FoundPages, Lend, Question, ReadPages, encode};
 use crate::replicas::Replicas;
 use crate::server::Server;
@@ -53,6 +54,18 @@ impl Backup for Server {
             self.proposer.for_graph(graph).propose(command, deadline).await.map_err(Error::from)?;
         let map = self.mirror.graph(graph).map_or(Bytes::new(), |it| encode(&*it.map()));
         Ok(Response::new(AskBackupReply { outcome: encode(&outcome), map }))
+    }
+
+    type WorkStream = Replies<WorkerOutput>;
+
+    async fn work(
+        &self,
+        request: Request<Streaming<WorkerInput>>,
+    ) -> Result<Response<Self::WorkStream>, Status> {
+        let mut inputs = request.into_inner();
+        let first = inputs.message().await?;
+        let first = first.ok_or_else(|| Error::InvalidArgument("the call is empty".into()))?;
+        Ok(Response::new(self.backup_workers.start(first, inputs, self.disk_reserve()?)?))
     }
 
     async fn lend(&self, request: Request<LendRequest>) -> Result<Response<LendReply>, Status> {

@@ -156,14 +156,11 @@ impl Import for Server {
         &self,
         request: Request<Streaming<WorkerInput>>,
     ) -> Result<Response<Self::WorkStream>, Status> {
-        let (graphs, mut inputs) = (Arc::downgrade(&self.started()?.graphs), request.into_inner());
+        let (reserve, mut inputs) = (self.disk_reserve()?, request.into_inner());
         let first = inputs
             .message()
             .await?
             .ok_or_else(|| Error::InvalidArgument("no job was named".into()))?;
-        let reserve = move || {
-            graphs.upgrade().and_then(|it| Some(it.headroom()?.disk_reserve())).unwrap_or(0)
-        };
         Ok(Response::new(self.import_worker.start(first, inputs, reserve).await?))
     }
 
@@ -178,6 +175,12 @@ impl Import for Server {
 }
 
 impl Server {
+    /// Tells a worker's watcher how much disk the server keeps free.
+    pub(super) fn disk_reserve(&self) -> Result<impl Fn() -> u64 + Send + Sync + use<>, Error> {
+        let graphs = Arc::downgrade(&self.started()?.graphs);
+        Ok(move || graphs.upgrade().and_then(|it| Some(it.headroom()?.disk_reserve())).unwrap_or(0))
+    }
+
     /// The memory of the smallest server, or zero if servers take no readers.
     fn memory_for_readers(&self, layout: &Layout) -> u64 {
         layout.least_memory_bytes().filter(|_| self.takes_readers).unwrap_or(0)

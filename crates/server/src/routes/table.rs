@@ -85,6 +85,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Import/Work", Admin, Bulk),
     route("/shoal.v1.Import/Fetch", Admin, Bulk),
     route("/shoal.v1.Backup/Ask", Admin, Bulk),
+    route("/shoal.v1.Backup/Work", Admin, Bulk),
     route("/shoal.v1.Backup/Lend", Admin, Bulk),
     route("/shoal.v1.Backup/ReadSpan", Admin, Bulk),
     route("/shoal.v1.Backup/ReadParts", Admin, Bulk),

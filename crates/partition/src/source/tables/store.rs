@@ -16,6 +16,15 @@ use crate::{Error, Result};
 
 type Cause = Box<dyn StdError + Send + Sync>;
 
+/// The settings, after `AWS_`, that each say where S3's credentials come from.
+const CREDENTIALS: [&str; 5] = [
+    "ACCESS_KEY_ID",
+    "WEB_IDENTITY_TOKEN_FILE",
+    "CONTAINER_CREDENTIALS_RELATIVE_URI",
+    "CONTAINER_CREDENTIALS_FULL_URI",
+    "SKIP_SIGNATURE",
+];
+
 /// The store that a location such as `s3://bucket/run#2` names, and the key within it. The environment has the
 /// store's settings.
 ///
@@ -30,6 +39,17 @@ pub fn object_store_at(location: &str) -> Result<(Box<dyn ObjectStore>, Key), Ca
     let url = Url::parse(location)?;
     if matches!(url.scheme(), "http" | "https" | "file") {
         return Ok(object_store::parse_url_opts(&url, settings)?);
+    }
+    let is_set = |name| std::env::var_os(format!("AWS_{name}")).is_some();
+    // The library would go on to ask the machine's metadata service, though Amazon's own tools obey this setting.
+    if url.scheme().starts_with("s3")
+        && std::env::var("AWS_EC2_METADATA_DISABLED")
+            .is_ok_and(|it| it.eq_ignore_ascii_case("true"))
+        && !CREDENTIALS.into_iter().any(is_set)
+    {
+        return Err(
+            "there are no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".into()
+        );
     }
     let key = location.splitn(4, '/').nth(3).unwrap_or_default();
     let bucket = Url::parse(&location[..location.len() - key.len()])?;

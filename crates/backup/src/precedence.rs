@@ -1,0 +1,69 @@
+//! Keeps a base from taking the bandwidth that the log needs.
+//!
+//! A link is shared evenly among connections. A base has sixteen uploads under way and the log a few, so on a slow link
+//! the log would fall behind for as long as the base takes. Once the log's uploads are slow, a process therefore sends
+//! the base's objects one at a time. It never stops them, since the log is of no use without a first base.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+/// An upload of the log is slow if it takes longer than this.
+const SLOW: Duration = Duration::from_millis(1500);
+/// The base gives way for this long after one.
+const GIVING_WAY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Precedence {
+    last_slow: Mutex<Option<Instant>>,
+    single_file: tokio::sync::Mutex<()>,
+}
+
+impl Precedence {
+    /// Runs an upload of the log.
+    pub async fn log<T>(&self, upload: impl Future<Output = T>) -> T {
+        let mut upload = pin!(upload);
+        loop {
+            match timeout(SLOW, &mut upload).await {
+                Ok(outcome) => return outcome,
+                Err(_) => *self.last_slow.lock() = Some(Instant::now()),
+            }
+        }
+    }
+
+    /// Runs an upload of a base.
+    pub async fn base<T>(&self, upload: impl Future<Output = T>) -> T {
+        let gives_way = self.last_slow.lock().is_some_and(|at| at.elapsed() < GIVING_WAY);
+        let _turn = if gives_way { Some(self.single_file.lock().await) } else { None };
+        upload.await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_base_goes_in_single_file_only_while_the_log_is_slow() {
+        let precedence = Precedence::default();
+        let seconds_for_four = async || {
+            let began = Instant::now();
+            join_all(
+                (0..4).map(|_| precedence.base(async { sleep(Duration::from_secs(1)).await })),
+            )
+            .await;
+            began.elapsed().as_secs()
+        };
+        precedence.log(sleep(SLOW / 2)).await;
+        assert_eq!(seconds_for_four().await, 1);
+        precedence.log(sleep(SLOW * 2)).await;
+        assert_eq!(seconds_for_four().await, 4);
+        sleep(GIVING_WAY).await;
+        assert_eq!(seconds_for_four().await, 1);
+    }
+}

@@ -1,0 +1,71 @@
+"""`--follow` goes on as soon as its store can take objects. benchmarks/backups times that."""
+
+import socket
+import socketserver
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import shoal
+from backups import following, restore, wait_for_backup
+from cluster import eventually
+from s3_server import running_s3
+
+
+class Relay(socketserver.ThreadingTCPServer):
+    """Passes connections on. One that uploads while `is_dead` is never answered again."""
+
+    daemon_threads = True
+
+    def __init__(self, port: int) -> None:
+        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+        self.port, self.is_dead, self.swallowed_puts = port, False, 0
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        with suppress(OSError), socket.create_connection(("127.0.0.1", self.port)) as store:
+
+            def answer() -> None:
+                with suppress(OSError):
+                    while data := store.recv(1 << 16):
+                        request.sendall(data)
+
+            threading.Thread(target=answer, daemon=True).start()
+            is_lost = False
+            while data := request.recv(1 << 16):
+                is_lost |= self.is_dead and data.startswith(b"PUT ")
+                self.swallowed_puts += is_lost and data.startswith(b"PUT ")
+                if not is_lost:
+                    store.sendall(data)
+
+
+@contextmanager
+def relaying(port: int) -> Iterator[Relay]:
+    with Relay(port) as relay:
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        try:
+            yield relay
+        finally:
+            relay.shutdown()
+
+
+def test_uploads_that_are_never_answered_do_not_hold_up_the_log(
+    start_cluster: Any, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1)
+    graph = shoal.import_graph(cluster.address, edges={"src": [0], "dst": [1]})
+    with running_s3(tmp_path / "s3") as s3:
+        assert s3
+        with relaying(s3.port) as relay:
+            # Without a timeout, only a second upload beside the first can help.
+            url = f"http://127.0.0.1:{relay.server_address[1]}"
+            env = s3.env | {"AWS_ENDPOINT_URL": url, "AWS_TIMEOUT": "1h"}
+            with following(cluster, "s3://bucket", env=env):
+                wait_for_backup(cluster, 1)
+                relay.is_dead = True
+                ack = graph.write(src=[0], dst=[2], create_missing=True)
+                eventually(lambda: relay.swallowed_puts)
+                relay.is_dead = False
+                wait_for_backup(cluster, ack.epoch)
+        assert restore(cluster, "s3://bucket", "copy", env=s3.env).degree([0]).item() == 2
