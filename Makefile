@@ -94,13 +94,14 @@ simulate: ## Put the catalog's Raft group through 10,000 simulated storms, or SE
 
 # A cluster under this load wants about four cores to keep its time limits.
 JOBS ?= $(shell echo $$((($(CORES) + 3) / 4)))
-faults: build ## Inflict 960 faults on 72 real clusters, JOBS at a time, and check every promise
+faults: build .venv/.test ## Inflict 960 faults on 72 real clusters, JOBS at a time, and check every promise
 	$(BIN)/shoal check --seeds 50 --faults 14 --servers 5,3,5,7 \
 		--jobs $(JOBS) --json benchmarks/faults/one-machine.json
 	$(BIN)/shoal check --time --seeds 12 --faults 14 --servers 5,3,5,7 --jobs $(JOBS)
 	$(BIN)/shoal check --only feed-lags,feed-stops --seeds 4 --faults 2 --servers 5,3 --jobs $(JOBS)
 	$(BIN)/shoal check --long-history --seeds 6 --faults 14 --servers 5,3 --jobs $(JOBS)
 	cargo test --test cli -- rebuilds:: --ignored
+	$(BIN)/python benchmarks/backups/loss.py $(BIN)/shoal
 
 faults-quick: build ## Inflict eight faults with no slack. It needs eight idle cores
 	$(BIN)/shoal check --seed 1 --faults 8 --only kill,stop,pause,cut,cut-inbound,power-loss,wipe,full-disk

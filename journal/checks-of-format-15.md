@@ -28,7 +28,6 @@ Nobody but their authors has tried those fixes, or backups on S3.
 Two reviews read every edit of an existing test. These points are not repaired:
 
 - The simulation's general checks accept an absent `superseded` even with all servers up. The combinations, `shoal check` and the audit do not.
-- No test asserts that a backup is at most ten seconds behind. One run lost 24 s, when its cluster was destroyed just after the store had restarted.
 - CI no longer upgrades running clusters of formats 8 to 10, and compares the exports of formats 11 and 12 with what 239b0ff6 makes of them.
 - Seeds of the simulation's combinations and of the audit's feeds play other writes than before, since feeds must now give every record a time.
 

@@ -56,6 +56,14 @@ def eventually(condition):
     return result
 
 
+def has_ended(pid: int) -> bool:
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
 def assert_no_panic(log: str) -> None:
     """A server may go on after one of its tasks has panicked, so only its log tells."""
     _, found, rest = log.partition("panicked at")
@@ -64,7 +72,7 @@ def assert_no_panic(log: str) -> None:
 
 class Cluster:
     def __init__(self, folder, servers, *options):
-        self.folder = folder
+        self.folder, self._killed = folder, []
         self._up("--servers", servers, "--port", free_ports(servers), *options)
 
     def __enter__(self):
@@ -95,9 +103,14 @@ class Cluster:
     def signal(self, number, *servers):
         for server in servers:
             os.kill(self.servers[server]["pid"], number)
+            if number == signal.SIGKILL:
+                self._killed.append(self.servers[server]["pid"])
 
     def kill(self, *servers):
         self.signal(signal.SIGKILL, *servers)
 
     def restart_the_dead(self):
+        # A process that is dying may still seem to run, or hold its port.
+        eventually(lambda: all(map(has_ended, self._killed)))
+        self._killed.clear()
         self._up()

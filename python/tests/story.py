@@ -54,7 +54,7 @@ class Story:
         """A graph that `is_large` begins with enough edges to have sealed some.
 
         One that `is_copy` is imported from an export of the first steps, in which much still waits.
-        In one that `removes`, many writes also remove edges, which may be old, waiting or yet to come.
+        In one that `removes`, many writes also remove edges, which may be old or yet to come.
         """
         self.first = 7 if is_copy else 0
         self.seed, self.is_large, self.drops_idle = seed, is_large, drops_idle

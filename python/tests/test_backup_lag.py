@@ -1,15 +1,17 @@
 """`--follow` goes on as soon as its store can take objects. benchmarks/backups times that."""
 
+import re
 import socket
 import socketserver
 import threading
+import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import shoal
-from backups import following, restore, wait_for_backup
+from backups import back_up, following, restore, wait_for_backup
 from cluster import eventually
 from s3_server import running_s3
 
@@ -48,6 +50,25 @@ def relaying(port: int) -> Iterator[Relay]:
             yield relay
         finally:
             relay.shutdown()
+
+
+def test_the_status_and_the_metrics_give_the_age(start_cluster: Any, tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    shoal.import_graph(cluster.address, edges={"src": [0], "dst": [1]})
+
+    def ages(follow: str) -> list[float]:
+        with urllib.request.urlopen(f"http://{cluster.address}/metrics") as page:
+            line = rf'^shoal_backup_age_seconds{{graph="default",follow="{follow}"}} (\S+)'
+            return [float(it) for it in re.findall(line, page.read().decode(), re.MULTILINE)]
+
+    assert (cluster.status()["backup"], ages(".*")) == (None, [])
+    back_up(cluster, tmp_path)
+    first = eventually(lambda: ages("false"))[0]
+    eventually(
+        lambda: ages("false")[0] > first + 1 and cluster.status()["backup"]["age"] > first + 1
+    )
+    with following(cluster, tmp_path):
+        eventually(lambda: ages("true") and cluster.status()["backup"]["follows"])
 
 
 def test_uploads_that_are_never_answered_do_not_hold_up_the_log(

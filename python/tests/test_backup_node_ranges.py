@@ -1,5 +1,7 @@
 """A partition with so many nodes that they are saved by range is backed up between two steps."""
 
+import os
+import re
 from pathlib import Path
 from typing import Any
 
@@ -31,13 +33,17 @@ def test_nodes_that_are_saved_by_range(start_cluster: Any, tmp_path: Path) -> No
     edges = {"src": ids, "dst": ids + 1, "t": ids % 100}
     options = {"time": "t", "window": 100, "drop_idle": True, "partitions": 1}
     shoal.import_graph(cluster.address, edges=edges, **options)
-    graph, steps = cluster.connect(), iter(range(1000))
+    graph, steps = cluster.connect(), iter(range(60))
     newest(graph).pin("import")
     for _ in range(20):
         write(graph, next(steps))
-    eventually(lambda: len({it.name for it in cluster.folder.rglob("slots.*")}) > 9)
-    back_up(cluster, tmp_path)
-    print(sorted(it.name for it in tmp_path.glob("partitions/*/*")))
+
+    def has_ranges(folder: Path) -> bool:
+        names = " ".join(name for *_, names in os.walk(folder) for name in names)
+        return len(set(re.findall(r"(?<!\.)slots\.\d+\.\d+", names))) > 1
+
+    eventually(lambda: has_ranges(cluster.folder))
+    eventually(lambda: back_up(cluster, tmp_path) and has_ranges(tmp_path))
     with following(cluster, tmp_path):
         eventually(lambda: cluster.status()["backup"]["follows"])
         wait_for_backup(cluster, max(write(graph, next(steps)) for _ in range(5)))

@@ -61,8 +61,8 @@ pub struct Args {
     /// separated by commas.
     #[arg(long, value_name = "PLACES", env = "SHOAL_IMPORT_FROM", value_delimiter = ',')]
     import_from: Vec<String>,
-    // This takes a backup's bytes off the machine that runs the command. Its gain in speed has not been measured. It is
-    // off because the server then needs the store's credentials, and an operator could write there with its rights.
+    // This takes a backup's bytes off the machine that runs the command, so that its speed grows with the servers. It
+    // is off because the server then needs the store's credentials, and an operator could write there with its rights.
     // Turn it on for a graph that one machine would take too long to carry. See journal/backups.md.
     /// The shared folders, or URLs such as s3://bucket/backups, below which this server carries its share of backups
     /// and restores, separated by commas.
