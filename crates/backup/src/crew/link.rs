@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tonic::Streaming;
 
-use super::tasks::{Reply, Task, frame, unframe};
+use super::tasks::{Done, Reply, Task, frame, unframe};
 use crate::cluster::Cluster;
 
 /// A worker that has been silent for this long is given up. It speaks every second.
@@ -24,7 +24,7 @@ const MESSAGE_BYTES: usize = 1 << 20;
 struct Call {
     inputs: mpsc::UnboundedSender<WorkerInput>,
     /// Who waits for the reply to each task.
-    waiting: HashMap<u64, oneshot::Sender<Result<(Bytes, u64), String>>>,
+    waiting: HashMap<u64, oneshot::Sender<Done>>,
 }
 
 /// The worker ends when this is dropped.

@@ -70,8 +70,10 @@ impl Task {
 
 /// A task with its number, which is never zero.
 pub type Request = (u64, Task);
-/// A task's number, and its encoded result with the bytes that it moved. The number zero says that the worker lives.
-pub type Reply = (u64, Result<(Bytes, u64), String>);
+/// A task's encoded result, with the bytes that it moved.
+pub type Done = Result<(Bytes, u64), String>;
+/// The same after the task's number. The number zero says that the worker lives.
+pub type Reply = (u64, Done);
 
 /// A message, after its length.
 pub fn frame(message: &impl Wire) -> Vec<u8> {
