@@ -26,9 +26,34 @@ The workers are started, relayed and watched by the import's code. They do not u
 which run one request at a time, while the log must not wait for a base. Running the tasks inside the server would have needed no process, but would have put a replica that is being rebuilt outside its budget.
 
 A server carries nothing unless `--backup-to` names the place, since an operator's token could otherwise write anywhere with the server's rights. A folder of the same name may not be the same folder, so
-a worker must first read an object that the command has written, and the command checks that each object is there before it names it. The log's tasks are repeated by the command after three seconds, so a paused worker does not cost the ten.
+a worker must first read an object that the command has written, and the command checks that each object is there before it names it. The log's tasks are repeated by the command after two seconds, so a paused worker does not cost the ten.
 
-The speed of many servers has **not been measured.** The tests show only that the bytes no longer pass through the command.
+A task waits for room on each of its partition's servers at once, and goes to the first that has some. So its bytes cross the network once less, and a fast server does more. At first a restore's task went to
+the least busy worker anywhere, and a worker took a fixed number. That would have killed the worker of a small server for its memory, at 160 MiB a task. Now a worker says what it was lent, and each task what it needs.
+
+| credentials | why, or why not |
+| --- | --- |
+| The command sends its own to the workers | It needs no setting. But a key that can delete every backup would then reach every server without its operator's consent. |
+| Signed URLs for each object | Servers would hold no key, but could be made to call any address. A folder has none. |
+| **Each server's own, below `--backup-to`** | It is what an import does. A server without them says so, and the command does its share. |
+
+## Ten seconds
+
+One run of the test lost 24 s, just after its store had been restarted. We suspected the client library's pauses between retries, which grow to 15 s. But a plain client showed that SeaweedFS itself takes
+no object for 13.6, 19.1, 24.1 and 24.2 s after a restart, because it holds an election. Nothing can be stored in that time, so that loss was the store's. What we answer for is the time after its return.
+
+Reading the code for that found five ways to lose more than ten seconds beside a working store. None had been seen in a run, so each gain is that of a constant or of a test.
+
+| how | it could take | now |
+| --- | --- | --- |
+| An upload waited in the library's pause, or on a connection that would never answer. | 15 s, or 30 | A second runs beside it, begun afresh after a second plus a second for each 4 MB. |
+| One server was paused, and the others failed once during the election. Nobody was asked again until the first call timed out. | 15 s | A server that has failed is asked again whatever the others do. |
+| A restarted command listed every bundle since the base, to learn the log's size. With shares, 64 servers store 2.8 million a day. | minutes, and so a new base | Each piece of the log has the sum. |
+| A restarted command waited for its workers, and so for any paused server. | 10 s | Only a base waits for them. |
+| A base has sixteen uploads under way, which left the log a small share of a slow link. | the whole base | While the log's uploads are slow, a base sends one object at a time. |
+
+Turning the library's retries off would have mended only half of the first, and a short timeout would fail a store that is merely slow. A restart still lists the log's own pieces, which is 44 requests after a day.
+A worker whose shared folder hangs still holds up a base, since it goes on saying that it lives.
 
 A share for each server, through the import's workers, is built but not adopted, since it has had no independent test and no measurement. `git diff f45a7461 3580a4a1` is that change.
 

@@ -15,12 +15,12 @@ BYTES_AN_EDGE = 32 + (16 + 1024) / 10
 
 
 def kinds(store: Path) -> Counter[str]:
-    """The bytes of the log, and of each kind of file."""
+    """The bytes of the log of writes, and of each kind of file."""
     sizes: Counter[str] = Counter()
     for path in (it for it in store.rglob("*") if it.is_file()):
         top = path.relative_to(store).parts[0]
         kind = path.name.split("_")[1].split(".")[0] if "." in path.name else "catalog"
-        sizes["log" if top in ("log", "parts") else kind] += path.stat().st_size
+        sizes["writes" if top in ("log", "parts") else kind] += path.stat().st_size
     return sizes
 
 
