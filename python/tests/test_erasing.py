@@ -79,7 +79,7 @@ def test_an_erased_hub_is_in_no_file_no_epoch_and_no_cache(start_cluster, option
     pin = graph.snapshot().pin("before")
     old = other.snapshot("before")
     before = {node: drawn(old, node) for node in range(1, NODES)}
-    past = {"input_time": 700} if "time" in options else {}
+    past = {"input_time": 700, "time_window": 400} if "time" in options else {}
     for _ in range(5):
         assert HUB in other.sample(np.arange(1, NODES), [-1, 2], **past).n_id
     seeds = {"input_nodes": np.arange(1, NODES), "prefetch": 8}
@@ -189,7 +189,7 @@ def test_a_string_goes_with_its_last_node(start_cluster, options):
     # Neither a write that is refused nor one that comes again stores a string.
     with pytest.raises(shoal.UnknownNode):
         graph.write(edges={PAYS: edge})
-    with pytest.raises(AssertionError, match=later):
+    with pytest.raises(AssertionError, match="the graph has no"):
         line = f'{{"src": "{later}", "dst": "shop", "time": 5}}\n'
         command("ingest", cluster, "--name", "feed", "--edge-type", ",".join(PAYS), input=line)
     graph.write(edges={PAYS: edge}, create_missing=True, key="once")
@@ -251,6 +251,7 @@ def test_a_story_goes_on_as_its_twin_does_without_the_nodes(start_cluster, tmp_p
     """It has feeds, idle nodes, strings, groups, pins and removals, and odd seeds seal history."""
     cluster, elsewhere, length = start_cluster(3), start_cluster(1), 60
     tale = story.Story(seed, length, is_large=seed % 2 == 1, drops_idle=seed % 3 < 2, removes=True)
+    tale.seed += 1000  # Otherwise the rows that it imports have the same bytes as those it writes.
     graph, twin = (tale.load(it.address, "story") for it in (cluster, elsewhere))
 
     def take(steps):

@@ -134,12 +134,23 @@ impl State {
 
     /// How many nodes of each type exist at the epoch `applied`.
     pub fn existing_nodes(&self) -> impl Iterator<Item = u64> {
-        self.nodes.iter().zip(&self.times).map(|(nodes, times)| {
-            let (erased, when) = (times.erased.own(), nodes.when(self.applied, &self.schema));
-            let exists = |&&node: &&Handle| nodes.find(&[node], &when, &mut Vec::new()).is_ok();
-            let erased =
-                if nodes.drops_idle { erased.iter().filter(exists).count() } else { erased.len() };
-            nodes.count + self.archive.nodes - erased as u64
+        let both = self.nodes.iter().zip(self.erased_nodes(self.applied));
+        both.map(|(nodes, erased)| nodes.count + self.archive.nodes - erased)
+    }
+
+    /// For each type, how many of the nodes that it counts had been erased by a recent epoch.
+    pub fn erased_nodes(&self, epoch: Epoch) -> impl Iterator<Item = u64> {
+        self.nodes.iter().zip(&self.times).map(move |(nodes, times)| {
+            let (erased, when, mut slots) =
+                (&times.erased, nodes.when(self.applied, &self.schema), Vec::new());
+            let counts = |&&node: &&Handle| {
+                erased.had(node, epoch)
+                    && (!nodes.drops_idle || nodes.find(&[node], &when, &mut slots).is_ok())
+            };
+            match nodes.drops_idle || epoch < erased.last {
+                true => erased.own().iter().filter(counts).count() as u64,
+                false => erased.own().len() as u64,
+            }
         })
     }
 

@@ -501,6 +501,8 @@ ROUTES = {
     "Graph/AbandonFeatures": ("write", SMALL),
     "Graph/DropFeatures": ("admin", SMALL),
     "Graph/ChangeRules": ("admin", 80 << 10),
+    "Graph/Erase": ("admin", 80 << 10),
+    "Graph/AwaitErasure": ("admin", SMALL),
     "Graph/Write": ("write", 256 * MIB),
     **dict.fromkeys(["Graph/MoveClock", "Admin/Change", "Admin/Upgrade"], ("admin", SMALL)),
     **dict.fromkeys(["Admin/DropGraph", "Admin/SwapGraphs"], ("admin", SMALL)),

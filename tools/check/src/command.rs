@@ -31,6 +31,12 @@ pub struct Args {
     /// As --typed, and let the writes remove edges too.
     #[arg(long)]
     removals: bool,
+    // This also checks erasing, and has no measured gain. It is off so that a seed keeps playing the same load and faults.
+    // Turn it on after a change to the files of a replica. See journal/erasing.md.
+    /// Also erase nodes all the time, in a second graph, and in the end search every file for their rows. The faults
+    /// that need a restore are left out.
+    #[arg(long, conflicts_with = "cluster")]
+    erasures: bool,
     // This also checks what is sealed and read from disk, and has no measured gain. It is off so that a seed keeps
     // playing the same graph. Turn it on after a change to storage. See journal/rule-changes.md.
     /// As --time, but change the window and the row step under load. Without --typed, the history is also larger
@@ -120,6 +126,7 @@ impl Args {
             feeds,
             typed: self.typed || self.removals,
             removals: self.removals,
+            erasures: self.erasures,
             long: self.long_history,
             many_groups: self.local.many_groups,
         }
@@ -167,11 +174,16 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
     // A failed run keeps its folder, and its process's number may be used again.
     let temporary =
         || std::env::temp_dir().join(format!("shoal-check-{:08x}", rand::random::<u32>()));
+    ensure!(
+        !args.erasures || !local.only.iter().any(|it| it.needs_restore()),
+        "--erasures cannot check a restore"
+    );
     let zones = local.zones || local.only.contains(&Fault::ZoneDown);
     let all = Fault::ALL
         .iter()
         .copied()
-        .filter(|&it| (zones || it != Fault::ZoneDown) && !it.needs_feeds());
+        .filter(|&it| (zones || it != Fault::ZoneDown) && !it.needs_feeds())
+        .filter(|it| !args.erasures || !it.needs_restore());
     let campaign = Campaign {
         program,
         dir: local.dir.clone().unwrap_or_else(temporary),

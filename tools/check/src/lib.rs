@@ -12,6 +12,7 @@
 
 mod campaign;
 pub mod command;
+mod erasures;
 mod faults;
 mod judge;
 mod load;

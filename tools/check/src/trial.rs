@@ -18,6 +18,7 @@ use shoal_types::PartitionId;
 use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
+use crate::erasures::Eraser;
 use crate::faults::{self, PendingRestore, PlannedFault, Rig};
 use crate::load::{self, Earlier, Recorder};
 use crate::record::{Contents, Failure, Import, Kind, Service};
@@ -46,6 +47,8 @@ pub struct Variant {
     pub typed: bool,
     /// Writes that remove edges. It needs `typed`.
     pub removals: bool,
+    /// Erasures, in a second graph.
+    pub erasures: bool,
     /// Rules for times that change, and without types more old rows than the servers' memory holds.
     pub long: bool,
     /// Feeds, whichever the seed.
@@ -102,13 +105,24 @@ impl Trial<'_> {
         let address = rig.address().to_owned();
         let least_partitions = if self.readers { self.servers / 4 + 1 } else { self.servers };
         let import = import(&address, self.seed, least_partitions, self.variant)?;
+        let eraser = self
+            .variant
+            .erasures
+            .then(|| Eraser::import(&address, self.seed, self.variant.timed, &recorder))
+            .transpose()?;
         rig.prepare()?;
         let (mut planned_faults, mut records, mut earlier) =
             (planned_faults.into_iter(), Vec::new(), Earlier::default());
         loop {
             let mut pending = None;
             earlier = load::run(&address, &import, &recorder, earlier, || {
-                match inflict_until_restore(&mut rig, &mut planned_faults) {
+                let folders = rig.folders();
+                let mut inflict = || inflict_until_restore(&mut rig, &mut planned_faults);
+                let inflicted = match &eraser {
+                    Some(it) => it.beside(inflict, &folders),
+                    None => inflict(),
+                };
+                match inflicted {
                     Ok(restore) => pending = restore,
                     Err(error) => give_up(&recorder, &error),
                 }

@@ -44,7 +44,9 @@ fn documented_right(method: &str) -> Right {
         ("Graph", "Resolve" | "Describe" | "Sample" | "Features") | ("Admin", "Status") => {
             Right::Read
         }
-        ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules") => Right::Admin,
+        ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules" | "Erase" | "AwaitErasure") => {
+            Right::Admin
+        }
         ("Graph", _) => Right::Write,
         ("Admin" | "Backup" | "Import", _) => Right::Admin,
         _ => Right::Server,

@@ -74,10 +74,14 @@ impl Replica {
             }
         };
         let types = state.schema.node_types.iter().map(|it| it.table);
+        let erased = Vec::from_iter(state.erased_nodes(epoch));
+        let living =
+            then.nodes.iter().zip(&erased).map(|(all, erased)| all.saturating_sub(*erased));
         let mut size = Size {
-            nodes: then.nodes.iter().sum::<u64>() + then.archived,
+            nodes: (then.nodes.iter().sum::<u64>() + then.archived)
+                .saturating_sub(erased.iter().sum()),
             edge_ends: 0,
-            by_table: types.zip(then.nodes).collect(),
+            by_table: types.zip(living).collect(),
         };
         for (lists, (mut count, edition, removed)) in state.lists.iter().zip(then.lists) {
             if edition != lists.shelves.edition() {

@@ -188,6 +188,7 @@ impl Survey {
                 && self.histories.is_none()
                 && replicas_well
                 && all_take_writes
+                && state.layout.unpurged(state.layout.finished_erasure()).next().is_none()
                 && self.short_of_replicas() == 0
                 && !self.lacks_members()
                 && seats.values().all(|&well| well),

@@ -188,7 +188,7 @@ mod tests {
 
     fn write_of(rows: u64) -> Order {
         Order::for_cluster(Command::Commit(Commit {
-            erased: Epoch(0),
+            erased: Default::default(),
             erases: None,
             write: WriteId { begun: Time(0), nonce: 0 },
             key: Digest::of(b"key"),

@@ -339,7 +339,7 @@ mod tests {
     fn an_id_that_one_look_up_missed_is_missing_at_all_its_places() {
         let ids = [7, 8, 9, 7, 8, 9].map(|id| Node { table: TableId(0), id: NodeId(id) });
         let found = Ok(Found { handle: Handle(1), active: 0, exact_at: None });
-        let missing = Err(Missing { epoch: Epoch(3), clock: 0 });
+        let missing = Err(Missing { epoch: Epoch(3), clock: 0, was_erased: false });
         let mut answers = [found, missing, found, missing, found, found];
         agree(&ids, &mut answers);
         let missed_at = answers.map(|it| it.err().map(|it| it.epoch.0));

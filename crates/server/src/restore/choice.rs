@@ -213,6 +213,8 @@ fn undo_commits(
                         | Command::ChangeRules { .. }
                         | Command::Stalled { .. }
                         | Command::Retry { .. }
+                        | Command::Purged { .. }
+                        | Command::Unnamed(_)
                         | Pin { .. }
                         | Unpin { .. }
                 );

@@ -132,6 +132,11 @@ pub struct PlannedFault {
 }
 
 impl Fault {
+    /// Whether the cluster goes back to an earlier epoch after it.
+    pub fn needs_restore(self) -> bool {
+        matches!(self, Self::FoldersPutBack | Self::ImagesPutBack | Self::Restore)
+    }
+
     /// Every kind.
     pub const ALL: &[Self] = Self::VARIANTS;
 

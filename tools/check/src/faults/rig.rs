@@ -52,6 +52,11 @@ impl<'a> Rig<'a> {
         self.cluster.address()
     }
 
+    /// The folder of each server.
+    pub fn folders(&self) -> Vec<std::path::PathBuf> {
+        self.cluster.servers().iter().map(|it| it.data.clone()).collect()
+    }
+
     /// Waits until the cluster is healthy, and copies each disk, so that a later rollback can go a long
     /// way back.
     pub fn prepare(&mut self) -> anyhow::Result<()> {
