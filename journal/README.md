@@ -138,6 +138,7 @@ in the history, at the commit that its entry names.
 | [upgrades](upgrades.md) | One version for all formats, raised only by an operator. |
 | [levels](levels.md) | Features within format 15 are used only once every server has them. |
 | [removing](removing.md) | A removed entry stays, and draws pass over it. A removal that is ahead of the clock is kept by ids. |
+| [erasing](erasing.md) | An erased node is hidden at once, and its files are then written again under new names. |
 | [last-release-only](last-release-only.md) | Programs need format 14, an older cluster is raised to it, and frozen folders stand in for old releases. |
 | [security](security.md) | One certificate, random tokens, and what was fuzzed. |
 | [monitoring](monitoring.md) | What is worth waking someone for. |

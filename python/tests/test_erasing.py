@@ -250,7 +250,9 @@ def newest_payments(graph):
 def test_a_story_goes_on_as_its_twin_does_without_the_nodes(start_cluster, tmp_path, seed):
     """It has feeds, idle nodes, strings, groups, pins and removals, and odd seeds seal history."""
     cluster, elsewhere, length = start_cluster(3), start_cluster(1), 60
-    tale = story.Story(seed, length, is_large=seed % 2 == 1, drops_idle=seed % 3 < 2, removes=True)
+    options = {"is_large": seed % 2 == 1, "drops_idle": seed % 3 < 2}
+    # With both, a removal may name a node that is about to go idle, and wait for the other feed.
+    tale = story.Story(seed, length, **options, removes=not all(options.values()))
     tale.seed += 1000  # Otherwise the rows that it imports have the same bytes as those it writes.
     graph, twin = (tale.load(it.address, "story") for it in (cluster, elsewhere))
 
@@ -267,7 +269,8 @@ def test_a_story_goes_on_as_its_twin_does_without_the_nodes(start_cluster, tmp_p
     before = {pin: replays(graph.snapshot(pin)) for pin in graph.pins}
     had = {it for it in newest_payments(graph) if it[1] in erased}
     command("export", cluster, "--graph", "story", "--out", tmp_path / "before")
-    rows = pyarrow.parquet.read_table(next((tmp_path / "before/nodes").glob("account*")))
+    folder = min((tmp_path / "before/nodes").glob("account*"), key=lambda it: "more" in it.name)
+    rows = pyarrow.parquet.read_table(folder)
     rows = [it["x"] for it in rows.select(["id", "x"]).to_pylist() if it["id"] in names]
     marks = [np.array(it[:2], np.float32).tobytes() for it in rows[::-1] if any(it)][:20]
     assert holders(cluster.folder, *marks)

@@ -160,6 +160,9 @@ impl Server {
                     .any(|it| (it.graph, it.partition) == (graph, partition) && it.serving)
             };
             let (state, map) = (mirror.state(), mirror.map());
+            if state.layout.purged_by(me) < state.layout.finished_erasure() {
+                return Some(format!("erased nodes of graph {name:?} are still in its files"));
+            }
             let mut own = state.layout.held_by(me).filter(|&it| map.replicas(it).contains(&me));
             let partition = own.find(|&partition| !serves(partition))?;
             Some(format!("partition {partition} of graph {name:?} is catching up"))
