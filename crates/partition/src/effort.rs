@@ -7,7 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::task::{FrameSink, Peers};
+use crate::task::{FrameSink, Held, Peers};
 
 /// What tasks have spent. The times are in seconds, summed over the tasks and their threads.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub struct StageTime {
     pub finished: [f64; 3],
     /// Which worker was last.
     pub last_worker: usize,
+    /// How many tasks were done by another worker than the one that had their files.
+    pub moved: usize,
     /// What all tasks spent.
     #[serde(flatten)]
     pub effort: Effort,
@@ -60,12 +62,13 @@ pub(crate) struct StageClock {
 
 impl StageClock {
     pub fn start(stage: &'static str, tasks: usize) -> Self {
-        let (finished, last_worker, effort) = Default::default();
-        let time = StageTime { stage, tasks, finished, last_worker, effort };
+        let (finished, last_worker, moved, effort) = Default::default();
+        let time = StageTime { stage, tasks, finished, last_worker, moved, effort };
         Self { start: Instant::now(), ends: Vec::new(), time }
     }
 
-    pub fn add(&mut self, worker: usize, effort: Effort) {
+    pub fn add(&mut self, worker: usize, has_moved: bool, effort: Effort) {
+        self.time.moved += usize::from(has_moved);
         self.ends.resize(self.ends.len().max(worker + 1), None);
         (self.ends[worker], self.time.last_worker) = (Some(self.start.elapsed()), worker);
         self.time.effort += effort;
@@ -120,15 +123,15 @@ impl<'a> Metered<'a> {
 }
 
 impl Peers for Metered<'_> {
-    fn is_here(&self, task: u32) -> bool {
-        self.peers.is_here(task)
+    fn check(&self) -> Result<()> {
+        self.peers.check()
     }
 
-    fn fetch(&self, set: &str, tasks: &[u32], bucket: u32, each: FrameSink<'_>) -> Result<()> {
+    fn fetch(&self, files: &[Held], buckets: &[u32], each: FrameSink<'_>) -> Result<()> {
         let (mut since, mut waited, mut bytes) = (Instant::now(), Duration::ZERO, 0);
-        let fetched = self.peers.fetch(set, tasks, bucket, &mut |task, frame| {
+        let fetched = self.peers.fetch(files, buckets, &mut |task, bucket, frame| {
             (waited, bytes) = (waited + since.elapsed(), bytes + frame.len());
-            each(task, frame).map(|()| since = Instant::now())
+            each(task, bucket, frame).map(|()| since = Instant::now())
         });
         self.nanos.fetch_add((waited + since.elapsed()).as_nanos() as u64, Relaxed);
         self.bytes.fetch_add(bytes as u64, Relaxed);

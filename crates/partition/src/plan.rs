@@ -191,10 +191,11 @@ impl<'a> Plan<'a> {
     /// If the plan was made by a crew, or its files are damaged.
     pub fn members(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
         let (Site { job, scratch }, number) = (&*self.site, partition.0);
+        let (folder, written) = (scratch.path(), &Default::default());
         let task =
-            Task { job, number, folder: scratch.path(), peers: None, buffer_bytes: 0, buffers: 1 };
-        let of_type = move |at| Members::load(&task, at).expect("this process has the files").ids;
-        (0..job.types()).flat_map(of_type).map(NodeId)
+            Task { job, number, folder, elsewhere: None, written, buffer_bytes: 0, buffers: 1 };
+        let of_type = |at| Members::load(&task, at).expect("this process has the files").ids;
+        Vec::from_iter((0..job.types()).flat_map(of_type).map(NodeId)).into_iter()
     }
 
     /// Builds these partitions, several at once, and hands each to `deliver` as soon as it is whole. A crew
@@ -220,6 +221,7 @@ impl<'a> Plan<'a> {
                 .collect(),
         };
         let need = self.found.needs.building(most_nodes(&self.report), bucket_bytes(job));
+        runner.sizes = self.bytes.iter().map(|it| it[0]).collect();
         let waves = self.waves(partitions, runner.room_bytes()?, runner.cores());
         for (number, &length) in (1..).zip(&waves) {
             let now;
@@ -228,7 +230,6 @@ impl<'a> Plan<'a> {
             runner.spent.extend([Set::Lists, Set::Handles]);
             runner.spent.extend((0..job.row_tables.len()).map(Set::Rows));
             runner.spent.extend((0..self.schema.relations.len()).map(Set::Entries));
-            runner.delete_spent()?;
             self.scatter(runner, now, &blueprint.have_times)?;
             runner.begin(Step::Build, length);
             let tasks = Vec::from_iter(now.iter().map(|it| it.0));

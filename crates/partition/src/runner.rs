@@ -15,25 +15,38 @@ use crate::budget::Need;
 use crate::build::segment::Built;
 use crate::effort::StageClock;
 use crate::job::Job;
+use crate::sets::Holdings;
 use crate::source::Names;
 use crate::task::{Set, decode, encode};
 use crate::worker::{Order, Stage, Worker};
 use crate::{Error, Progress, Result, Scratch, Site, Step};
 
-/// Workers in other processes. Task `n` of every stage must run on the same one, unless the order
-/// [builds](Order::builds) partitions.
+/// The name of the checkpoint that has the [`Holdings`] after the last stage.
+const HOLDINGS: &str = "holdings";
+
+/// A task that a [`Crew`] is to have done.
+#[derive(Clone, Copy, Debug)]
+pub struct Chore {
+    /// The task's number.
+    pub number: u32,
+    /// About how long it takes, if the usual task of its stage takes 1.
+    pub cost: f64,
+    /// The worker that has most of its input, if one does.
+    pub home: Option<usize>,
+}
+
+/// Takes the number of a worker, that of a task which it has done, and the task's [outcome](crate::Shift::run).
+pub type Done<'a> = &'a (dyn Fn(usize, u32, Vec<u8>) + Sync);
+
+/// Workers in other processes.
 pub trait Crew: Sync {
-    /// As [`Worker::run`], on all workers at once. They deliver the partitions that they build by themselves.
-    fn run(&self, order: &Order, tasks: &[u32], done: &(dyn Fn(u32, Vec<u8>) + Sync))
-    -> Result<()>;
+    /// Has each chore done by any [`Worker`], or by several, and calls `done` once for it. The workers deliver the
+    /// partitions that they build by themselves. If the input is bad, the error is that of the first task that says so.
+    fn run(&self, order: &Order, chores: &[Chore], done: Done<'_>) -> Result<()>;
     /// The disk that all of them together may fill with records that wait to be sorted or sent.
     fn room_bytes(&self) -> u64;
     /// How many cores they have together.
     fn cores(&self) -> usize;
-    /// Which of them runs a task of this order, for the report.
-    fn worker_of(&self, _order: &Order, _task: u32) -> usize {
-        0
-    }
 }
 
 pub(crate) struct Runner<'a> {
@@ -46,6 +59,9 @@ pub(crate) struct Runner<'a> {
     step: Option<(Step, usize)>,
     /// The sets to delete before that stage.
     pub spent: Vec<Set>,
+    holdings: Holdings,
+    /// The sizes of the tasks with each number, in any unit. They are empty if the next stage's tasks are alike.
+    pub sizes: Vec<u64>,
     /// How many checkpoints it has passed, and a digest of them. One that was saved after other checkpoints is of no use.
     checkpoints: usize,
     digest: u64,
@@ -53,9 +69,10 @@ pub(crate) struct Runner<'a> {
 
 impl<'a> Runner<'a> {
     pub fn new(site: &'a Site<'a>, crew: Option<&'a dyn Crew>, progress: &'a dyn Progress) -> Self {
-        let (Site { job, scratch }, (step, spent, checkpoints, digest)) =
+        let (Site { job, scratch }, (step, spent, sizes, checkpoints, digest)) =
             (site, Default::default());
-        Self { job, scratch, crew, progress, step, spent, checkpoints, digest }
+        let holdings = scratch.load(HOLDINGS).and_then(|it| decode(&it).ok()).unwrap_or_default();
+        Self { job, scratch, crew, progress, step, spent, holdings, sizes, checkpoints, digest }
     }
 
     /// The disk for records that wait to be sorted or sent.
@@ -110,8 +127,7 @@ impl<'a> Runner<'a> {
         decode(&self.run(stage, tasks, need)?)
     }
 
-    /// Has the spent sets deleted now, because the next stage writes some of them anew. A worker that is restarted
-    /// in a stage is given the whole order again, and would delete those new files.
+    /// Has the spent sets deleted now, and not before the next stage.
     pub fn delete_spent(&mut self) -> Result<()> {
         self.run(Stage::CountNodes, 0..0, Need::default()).map(drop)
     }
@@ -170,20 +186,44 @@ impl<'a> Runner<'a> {
         }
         let displaced = job.outline.input.names().and_then(Names::displaced);
         let displaced = displaced.map(|it| it.clone().into_iter().collect());
-        let order = Order { spent: std::mem::take(&mut self.spent), stage, need, displaced };
+        self.spent.drain(..).for_each(|set| self.holdings.forget(set));
+        let order = Order { holdings: self.holdings.clone(), stage, need, displaced };
         let clock = Mutex::new(StageClock::start(order.stage.name(), tasks.len()));
-        let done = |task, outcome: Vec<u8>| {
-            let (effort, result) = postcard::take_from_bytes(&outcome).unwrap_or_default();
-            clock.lock().add(crew.map_or(0, |it| it.worker_of(&order, task)), effort);
+        let holdings = Mutex::new(order.holdings.clone());
+        let home = |task| order.holdings.holder(order.stage.own_set()?, task);
+        let done = |worker, task, outcome: Vec<u8>| {
+            let ((effort, written), result): ((_, Vec<Set>), _) =
+                postcard::take_from_bytes(&outcome).unwrap_or_default();
+            written.into_iter().for_each(|set| holdings.lock().record(set, task, worker));
+            clock.lock().add(worker, home(task).is_some_and(|it| it != worker), effort);
             done(task, result.to_vec());
             self.progress.advance(1);
         };
         match crew {
-            Some(crew) => crew.run(&order, tasks, &done)?,
-            None => Worker { job, folder: scratch.path(), peers: None }
-                .run(&order, tasks, deliver, &done)?,
+            Some(crew) => {
+                let costs = self.costs(&order, tasks);
+                let chore = |(&number, cost)| Chore { number, cost, home: home(number) };
+                crew.run(&order, &Vec::from_iter(tasks.iter().zip(costs).map(chore)), &done)?;
+            }
+            None => Worker { job, folder: scratch.path(), number: None }.run(
+                &order,
+                tasks,
+                deliver,
+                &|task, outcome| done(0, task, outcome),
+            )?,
         }
         clock.into_inner().stop().into_iter().for_each(|it| self.progress.stage_ended(it));
-        Ok(())
+        // The next order has the former copies of moved files deleted, so this must be saved first.
+        self.holdings = holdings.into_inner();
+        Ok(scratch.save(HOLDINGS, &encode(&self.holdings))?)
+    }
+
+    /// See [`Chore::cost`].
+    fn costs(&self, order: &Order, tasks: &[u32]) -> Vec<f64> {
+        let is_sized = order.builds() || order.stage.own_set().is_some();
+        let size = |&task: &u32| self.sizes.get(task as usize).filter(|_| is_sized).copied();
+        let sizes = Vec::from_iter(tasks.iter().map(|it| size(it).unwrap_or(0) as f64 + 1.0));
+        let mean = sizes.iter().sum::<f64>() / sizes.len() as f64;
+        sizes.into_iter().map(|it| it / mean).collect()
     }
 }

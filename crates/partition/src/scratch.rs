@@ -103,10 +103,10 @@ impl Scratch {
 
     /// Saves a checkpoint.
     pub fn save(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        let path = self.dir.join(name);
-        let mut file = Writer::create(&path, 1, 0);
+        let (path, draft) = (self.dir.join(name), self.dir.join("draft"));
+        let mut file = Writer::create(&draft, 1, 0);
         file.put(0, bytes);
-        file.finish().map_err(Error::scratch(&path))
+        file.finish().and_then(|()| fs::rename(draft, &path)).map_err(Error::scratch(&path))
     }
 
     /// What was saved under this name, if it is there and whole.

@@ -1,11 +1,10 @@
-//! One task of a stage, and the temporary files that it reads and writes.
-//!
-//! The files that the tasks of a stage write for one purpose are a *set*. Each file stays on the worker that
-//! wrote it. Tasks with the same number run on the same worker, so a shard finds its own earlier files there.
+//! One task of a stage, and how it reads and writes [temporary files](crate::sets).
 
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_spill::{Reader, Writer};
@@ -13,81 +12,55 @@ use zerocopy::FromBytes;
 
 use crate::job::Job;
 use crate::packed::{Inbox, Width};
+use crate::sets::Holdings;
+pub(crate) use crate::sets::Set;
 use crate::{Error, Result};
 
-/// The sets of files, in the order in which they are written. A *place* is a node's position in its shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Set {
-    /// From each slice of a [roll](crate::ids::mentions::Roll) to each shard of a range that begins at this one: its ids.
-    Ids(usize, u32),
-    /// Each shard's names.
-    Names,
-    /// Each shard's implied nodes, by type.
-    Implied,
-    /// From each slice of a table of rows to each shard: the rows' keys.
-    Keys(usize),
-    /// Each shard's ids.
-    Nodes,
-    /// For each shard and slice of a table of rows, the place of each row's node.
-    RowPlaces(usize),
-    /// From each slice of a relation to each shard of a range that begins at this one: the edges' ends.
-    Ends(usize, u32),
-    /// For each shard and slice of a relation, the place of each end.
-    EndPlaces(usize),
-    /// Each shard's neighbor lists.
-    Lists,
-    /// From each shard to each other, the nodes' labels after this many passes.
-    Labels(u32),
-    /// From each shard to each other, what it knows of the small clusters that the other chooses for in this pass.
-    Bids(u32),
-    /// The answers to those.
-    Choices(u32),
-    /// For each shard's nodes, a number that is close for nodes that are close in the graph.
-    Closeness,
-    /// From each slice of the user's assignment to each shard.
-    Assigned,
-    /// The partition of each of a shard's nodes.
-    Homes,
-    /// From each shard to each partition, its nodes.
-    Applicants,
-    /// Each partition's nodes, in order of row number.
-    Members,
-    /// From each partition to each shard, the row numbers of its nodes.
-    RowNumbers,
-    /// From each shard to each other, the nodes' handles.
-    Handles,
-    /// From each shard to each slice of a table of rows, the handle of each row's node.
-    RowHandles(usize),
-    /// From each shard to each slice of a relation, the handle of each end.
-    EndHandles(usize),
-    /// From each shard to each partition, the entries of its directory.
-    Directory,
-    /// From each shard to each range of a partition's rows, their lists.
-    PlainLists,
-    /// From each slice of a table of rows to each range of a partition's rows.
-    Rows(usize),
-    /// From each slice of edges to each range of a partition's rows, the entries of one of the schema's relations.
-    Entries(usize),
-    /// From each shard to each range of ids in a partition of the table of names.
-    NameRows,
+/// Receives frames, each with the number of the task that wrote it and that of its bucket.
+pub type FrameSink<'a> = &'a mut dyn FnMut(u32, u32, &[u8]) -> Result<()>;
+
+/// The files that some tasks wrote for one set, and that one worker holds.
+pub struct Held {
+    /// The worker's number.
+    pub worker: usize,
+    /// The name of the set.
+    pub set: String,
+    /// The numbers of the tasks.
+    pub tasks: Vec<u32>,
 }
 
-impl Set {
-    /// The name of its folder, such as `Ends-0-64`.
-    pub fn name(self) -> String {
-        format!("{self:?}").replace(['(', ','], "-").replace([')', ' '], "")
+/// How a task reaches the files of the other workers.
+pub trait Peers: Sync {
+    /// Hands over some buckets of each of these files. The frames of one file come in order, bucket after bucket.
+    fn fetch(&self, files: &[Held], buckets: &[u32], each: FrameSink<'_>) -> Result<()>;
+    /// Fails if the task should stop, because another worker has done it.
+    fn check(&self) -> Result<()> {
+        Ok(())
     }
 }
 
-/// Receives frames, each with the number of the task that wrote it.
-pub type FrameSink<'a> = &'a mut dyn FnMut(u32, &[u8]) -> Result<()>;
+/// Tasks that run on one worker at the same time, and so can ask each peer once for what all of them were sent.
+pub struct Batch {
+    tasks: Vec<u32>,
+    /// What the first of them has received for the others.
+    inboxes: Mutex<Option<BTreeMap<u32, Inbox>>>,
+}
 
-/// How a worker reaches the files of the others.
-pub trait Peers: Sync {
-    /// Whether the tasks with this number run on this worker.
-    fn is_here(&self, task: u32) -> bool;
-    /// Hands over one bucket of the files that these tasks wrote for a set. One task's frames come in order.
-    fn fetch(&self, set: &str, tasks: &[u32], bucket: u32, each: FrameSink<'_>) -> Result<()>;
+impl Batch {
+    /// Each of the `tasks` needs a thread of its own.
+    pub fn new(tasks: &[u32]) -> Self {
+        Self { tasks: tasks.to_vec(), inboxes: Mutex::default() }
+    }
+}
+
+/// Where a task finds the files that are not on its own worker.
+#[derive(Clone, Copy)]
+pub(crate) struct Elsewhere<'a> {
+    pub peers: &'a dyn Peers,
+    pub holdings: &'a Holdings,
+    /// The number of its own worker.
+    pub own: usize,
+    pub batch: Option<&'a Batch>,
 }
 
 /// One task. Its number is that of its slice, shard or partition.
@@ -97,7 +70,10 @@ pub(crate) struct Task<'a> {
     pub number: u32,
     /// The worker's folder.
     pub folder: &'a Path,
-    pub peers: Option<&'a dyn Peers>,
+    /// It is `None` if there is only one worker.
+    pub elsewhere: Option<Elsewhere<'a>>,
+    /// The sets for which it has written a file.
+    pub written: &'a Mutex<Vec<Set>>,
     /// What it may fill with the records that it sorts or writes.
     pub buffer_bytes: usize,
     /// Into how many parts it may divide that, each with a thread to fill it.
@@ -121,6 +97,7 @@ impl<'a> Task<'a> {
 
     /// Starts this task's file of a set.
     pub fn create(&self, set: Set, buckets: usize) -> Output {
+        self.written.lock().push(set);
         let path = shoal_spill::path(self.folder, &set.name(), self.number);
         Output { writer: Writer::create(&path, buckets, self.buffer_bytes / 2), path }
     }
@@ -149,37 +126,71 @@ impl<'a> Task<'a> {
         extend: impl Fn(&mut Vec<T>, &[u8]),
     ) -> Result<Vec<T>> {
         let mut all = Vec::new();
-        let mut add = |frame: &[u8], bytes_left: u64| {
+        let add = |_, _, frame: &[u8], bytes_left: u64| {
             all.reserve((frame.len() + bytes_left as usize) / size_of::<T>());
             extend(&mut all, frame);
             Ok(())
         };
-        let (set, bucket) = (set.name(), bucket as u32);
-        match self.peers.filter(|it| !it.is_here(self.number)) {
-            Some(peers) => {
-                peers.fetch(&set, &[self.number], bucket, &mut |_, frame| add(frame, 0))?
-            }
-            None => self.read_here(&set, (self.number, bucket), &mut Vec::new(), add)?,
-        }
-        Ok(all)
+        self.read(&[(set, self.number..self.number + 1)], &[bucket as u32], add).map(|()| all)
     }
 
-    /// Hands over each frame of a task's bucket that is on this worker, with the size of those that follow.
-    fn read_here(
+    /// Brings the file that an earlier task with this number wrote to this worker, if it is on another.
+    pub fn adopt(&self, set: Set, buckets: usize) -> Result<()> {
+        let Some((worker, Elsewhere { peers, .. })) =
+            self.other_holder(set, self.number)?.zip(self.elsewhere)
+        else {
+            return Ok(());
+        };
+        let mut file = self.create(set, buckets);
+        let held = [Held { worker, set: set.name(), tasks: vec![self.number] }];
+        peers.fetch(&held, &Vec::from_iter(0..buckets as u32), &mut |_, bucket, frame| {
+            file.put_whole(bucket as usize, frame);
+            Ok(())
+        })?;
+        file.finish()
+    }
+
+    /// The worker that has a task's file, unless this one does.
+    fn other_holder(&self, set: Set, task: u32) -> Result<Option<usize>> {
+        let is_written = task == self.number && self.written.lock().contains(&set);
+        let Some(elsewhere) = self.elsewhere.filter(|_| !is_written) else { return Ok(None) };
+        let holder = elsewhere.holdings.holder(set, task);
+        let holder = holder.ok_or_else(|| Error::Lost(format!("{}/{task}", set.name())))?;
+        Ok(Some(holder).filter(|&it| it != elsewhere.own))
+    }
+
+    /// Hands over each frame of some buckets of some files, with its task, its bucket, and the size of the frames that
+    /// are known to follow in that.
+    fn read(
         &self,
-        set: &str,
-        (task, bucket): (u32, u32),
-        frame: &mut Vec<u8>,
-        mut each: impl FnMut(&[u8], u64) -> Result<()>,
+        files: &[(Set, Range<u32>)],
+        buckets: &[u32],
+        mut each: impl FnMut(u32, u32, &[u8], u64) -> Result<()>,
     ) -> Result<()> {
-        let path = shoal_spill::path(self.folder, set, task);
-        let mut reader = Reader::open(&path, bucket).map_err(Error::lost(&path))?;
-        let mut left = reader.bytes();
-        while reader.next(frame).map_err(Error::lost(&path))? {
-            left -= frame.len() as u64;
-            each(frame, left)?;
+        let (mut others, mut frame) = (BTreeMap::<_, Vec<u32>>::new(), Vec::new());
+        for (set, task) in files.iter().flat_map(|(set, all)| all.clone().map(move |it| (*set, it)))
+        {
+            if let Some(worker) = self.other_holder(set, task)? {
+                others.entry((worker, set)).or_default().push(task);
+                continue;
+            }
+            self.elsewhere.map_or(Ok(()), |it| it.peers.check())?;
+            let path = shoal_spill::path(self.folder, &set.name(), task);
+            for &bucket in buckets {
+                let mut reader = Reader::open(&path, bucket).map_err(Error::lost(&path))?;
+                let mut left = reader.bytes();
+                while reader.next(&mut frame).map_err(Error::lost(&path))? {
+                    left -= frame.len() as u64;
+                    each(task, bucket, &frame, left)?;
+                }
+            }
         }
-        Ok(())
+        let Some(Elsewhere { peers, .. }) = self.elsewhere.filter(|_| !others.is_empty()) else {
+            return Ok(());
+        };
+        let held = |((worker, set), tasks)| Held { worker, set: Set::name(set), tasks };
+        let held = Vec::from_iter(others.into_iter().map(held));
+        peers.fetch(&held, buckets, &mut |task, bucket, frame| each(task, bucket, frame, 0))
     }
 
     /// Reads one bucket of each of these tasks' files. The files come in no particular order, and the frames of
@@ -191,27 +202,31 @@ impl<'a> Task<'a> {
         bucket: usize,
         mut each: impl FnMut(u32, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let (set, bucket, mut frame) = (set.name(), bucket as u32, Vec::new());
-        let (here, elsewhere): (Vec<_>, Vec<_>) =
-            tasks.partition(|&task| self.peers.is_none_or(|peers| peers.is_here(task)));
-        for task in here {
-            self.read_here(&set, (task, bucket), &mut frame, |frame, _| each(task, frame))?;
-        }
-        let peers = self.peers.filter(|_| !elsewhere.is_empty());
-        peers.map_or(Ok(()), |peers| peers.fetch(&set, &elsewhere, bucket, &mut each))
+        self.read(&[(set, tasks)], &[bucket as u32], |task, _, frame, _| each(task, frame))
     }
 
-    /// The numbers that tasks have sent to this one.
+    /// The numbers that tasks have sent to this one. All tasks of a stage must make the same call, and only one, unless
+    /// they are [alone](Task::alone).
     pub fn receive(&self, width: Width, from: &[(Set, Range<u32>)]) -> Result<Inbox> {
-        let mut inbox =
-            Inbox::new(width, from.iter().map(|it| it.1.end as usize).max().unwrap_or(0));
-        for (set, tasks) in from {
-            self.gather(*set, tasks.clone(), self.number as usize, |sender, frame| {
-                inbox.add(sender, frame);
+        let alone = Batch::new(&[self.number]);
+        let batch = self.elsewhere.and_then(|it| it.batch).unwrap_or(&alone);
+        let mut received = batch.inboxes.lock();
+        if received.is_none() {
+            let senders = from.iter().map(|it| it.1.end as usize).max().unwrap_or(0);
+            let mut inboxes =
+                BTreeMap::from_iter(batch.tasks.iter().map(|&it| (it, Inbox::new(width, senders))));
+            self.read(from, &batch.tasks, |sender, task, frame, _| {
+                inboxes.get_mut(&task).into_iter().for_each(|it| it.add(sender, frame));
                 Ok(())
             })?;
+            *received = Some(inboxes);
         }
-        Ok(inbox)
+        Ok(received.as_mut().and_then(|it| it.remove(&self.number)).expect("a task receives once"))
+    }
+
+    /// This task, if it receives from other senders than the rest of its [`Batch`].
+    pub fn alone(&self) -> Self {
+        Self { elsewhere: self.elsewhere.map(|it| Elsewhere { batch: None, ..it }), ..*self }
     }
 }
 

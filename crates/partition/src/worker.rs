@@ -1,12 +1,11 @@
 //! A worker, which runs its share of each stage's tasks.
 
 use std::cell::Cell;
-use std::fs;
 use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
 
-use rayon::prelude::*;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::assign::{Weights, cluster, coarse, given, merge, refine};
@@ -21,8 +20,9 @@ use crate::layout::buckets::Layout;
 use crate::layout::enlist::{self, Homes};
 use crate::layout::{handles, number};
 use crate::packed::Width;
+use crate::sets::Holdings;
 use crate::sort::{edges, nodes};
-use crate::task::{Peers, Set, Task, encode};
+use crate::task::{Batch, Elsewhere, Peers, Set, Task, encode};
 use crate::{Error, threads};
 
 /// The stages of an import, in order, each with what its tasks are told.
@@ -59,8 +59,8 @@ pub(crate) enum Stage {
 /// What the workers are to do next.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Order {
-    /// The files that no stage will read again.
-    pub(crate) spent: Vec<Set>,
+    /// Where the files of earlier stages are.
+    pub(crate) holdings: Holdings,
     pub(crate) stage: Stage,
     pub(crate) need: Need,
     /// The names that do not get the integer that they claim, once those are known.
@@ -68,7 +68,7 @@ pub struct Order {
 }
 
 impl Order {
-    /// Whether its tasks build partitions. They leave no files, and so may run on any worker.
+    /// Whether its tasks build partitions, and deliver them.
     pub fn builds(&self) -> bool {
         matches!(self.stage, Stage::Build(_) | Stage::BuildNames(_))
     }
@@ -81,75 +81,124 @@ pub struct Worker<'a> {
     pub job: &'a Job<'a>,
     /// The folder for its files.
     pub folder: &'a Path,
-    /// The other workers, if there are any.
-    pub peers: Option<&'a dyn Peers>,
+    /// Its number in its [`Crew`](crate::Crew), unless it is the only worker.
+    pub number: Option<usize>,
 }
 
-impl Worker<'_> {
-    /// Runs some tasks of a stage, several at once, and gives `done` each one's number and result. A partition that
-    /// has been built is handed to `deliver`. If tasks fail, the error is that of the first.
-    pub fn run<E: From<Error> + Send>(
-        self,
-        order: &Order,
-        tasks: &[u32],
-        deliver: &(dyn Fn(Built<'_>) -> Result<(), E> + Sync),
-        done: &(dyn Fn(u32, Vec<u8>) + Sync),
-    ) -> Result<(), E> {
-        let Self { job, folder, peers } = self;
-        self.delete(&order.spent);
+/// A worker that is ready for the tasks of one stage.
+pub struct Shift<'a> {
+    worker: Worker<'a>,
+    order: &'a Order,
+    share: Share,
+    cpu: CpuClock,
+}
+
+impl<'a> Worker<'a> {
+    /// Deletes the files that no stage from this `order` on will read here. That includes any which the order's own
+    /// tasks have written.
+    pub fn tidy(self, order: &Order) {
+        order.holdings.tidy(self.folder, self.number.unwrap_or(0));
+    }
+
+    /// Divides the memory among at most so many `tasks` of a stage.
+    pub fn begin(self, order: &'a Order, tasks: usize) -> Result<Shift<'a>, Error> {
+        let (job, has_peers) = (self.job, self.number.is_some());
         if let Some((names, displaced)) = job.outline.input.names().zip(order.displaced.as_ref()) {
             names.set_displaced(displaced.iter().cloned());
         }
         // An importer has checked its own limit. A server may lend less.
         let needed_bytes = FIXED_BYTES + order.need.least_bytes() + order.need.hub_bytes;
-        if peers.is_some() && job.options.memory_bytes < needed_bytes {
-            return Err(Error::Memory { nodes: job.outline.input.size()[0], needed_bytes }.into());
+        if has_peers && job.options.memory_bytes < needed_bytes {
+            return Err(Error::Memory { nodes: job.outline.input.size()[0], needed_bytes });
         }
-        let (share, cpu) = (
-            order.need.divide(job.options.memory_bytes, tasks.len(), peers.is_some()),
-            CpuClock::start(),
-        );
-        let run = |(): &mut (), at: usize| {
-            let (start, metered, delivering) =
-                (Instant::now(), peers.map(Metered::new), Cell::new(0.0));
-            let (peers, Share { buffer_bytes, buffers, .. }) =
-                (metered.as_ref().map(|it| it as &dyn Peers), share);
-            let task = Task { job, number: tasks[at], folder, peers, buffer_bytes, buffers };
-            let deliver = |built: Built<'_>| {
-                let start = Instant::now();
-                deliver(built).map(|()| delivering.set(start.elapsed().as_secs_f64()))
-            };
-            let result = match &order.stage {
-                Stage::Build(it) => {
-                    build(&task, |dir| it.write(&task, dir), deliver).map(|()| Vec::new())?
-                }
-                Stage::BuildNames(it) => {
-                    build(&task, |dir| it.write(&task, dir), deliver).map(|()| Vec::new())?
-                }
-                stage => stage.run(&task)?,
-            };
-            let effort = Effort {
-                cpu: cpu.lap(),
-                running: start.elapsed().as_secs_f64(),
-                delivering: delivering.get(),
-                ..metered.map(Metered::effort).unwrap_or_default()
-            };
-            done(tasks[at], [encode(&effort), result].concat());
-            Ok(())
-        };
-        threads::run(share.tasks, tasks.len(), || (), run).map(drop)
+        let share = order.need.divide(job.options.memory_bytes, tasks, has_peers);
+        Ok(Shift { worker: self, order, share, cpu: CpuClock::start() })
     }
 
-    /// Freeing a large file's pages takes a while, so this uses all cores. A file that cannot be deleted now goes
-    /// with the whole folder.
-    fn delete(self, sets: &[Set]) {
-        let folders = sets.iter().flat_map(|set| fs::read_dir(self.folder.join(set.name())));
-        let files = Vec::from_iter(folders.flatten().flatten().map(|it| it.path()));
-        files.into_par_iter().for_each(|file| drop(fs::remove_file(file)));
+    /// As the only worker, runs a stage's tasks, several at once, and gives `done` each one's number and outcome. If tasks
+    /// fail, the error is that of the first.
+    pub(crate) fn run<E: From<Error> + Send>(
+        self,
+        order: &'a Order,
+        tasks: &[u32],
+        deliver: &(dyn Fn(Built<'_>) -> Result<(), E> + Sync),
+        done: &(dyn Fn(u32, Vec<u8>) + Sync),
+    ) -> Result<(), E> {
+        self.tidy(order);
+        let shift = self.begin(order, tasks.len())?;
+        let run = |(): &mut (), at: usize| {
+            shift.run(tasks[at], None, deliver).map(|outcome| done(tasks[at], outcome))
+        };
+        threads::run(shift.slots(), tasks.len(), || (), run).map(drop)
+    }
+}
+
+impl Shift<'_> {
+    /// How many tasks may run at once.
+    pub fn slots(&self) -> usize {
+        self.share.tasks
+    }
+
+    /// Runs one task, and returns its outcome for the importer. A worker of a crew must give the task's `company`. A
+    /// partition that has been built is handed to `deliver`.
+    pub fn run<E: From<Error>>(
+        &self,
+        number: u32,
+        company: Option<(&dyn Peers, &Batch)>,
+        deliver: &dyn Fn(Built<'_>) -> Result<(), E>,
+    ) -> Result<Vec<u8>, E> {
+        let (Worker { job, folder, number: own }, Order { holdings, stage, .. }) =
+            (self.worker, self.order);
+        let (start, written, delivering) = (Instant::now(), Mutex::default(), Cell::new(0.0));
+        let (metered, batch) = company.map(|(peers, batch)| (Metered::new(peers), batch)).unzip();
+        let elsewhere =
+            metered.as_ref().zip(own).map(|(peers, own)| Elsewhere { peers, holdings, own, batch });
+        let Share { buffer_bytes, buffers, .. } = self.share;
+        let task =
+            Task { job, number, folder, elsewhere, written: &written, buffer_bytes, buffers };
+        let deliver = |built: Built<'_>| {
+            let start = Instant::now();
+            deliver(built).map(|()| delivering.set(start.elapsed().as_secs_f64()))
+        };
+        let result = match stage {
+            Stage::Build(it) => {
+                build(&task, |dir| it.write(&task, dir), deliver).map(|()| Vec::new())?
+            }
+            Stage::BuildNames(it) => {
+                build(&task, |dir| it.write(&task, dir), deliver).map(|()| Vec::new())?
+            }
+            stage => stage.run(&task)?,
+        };
+        let effort = Effort {
+            cpu: self.cpu.lap(),
+            running: start.elapsed().as_secs_f64(),
+            delivering: delivering.get(),
+            ..metered.map(Metered::effort).unwrap_or_default()
+        };
+        Ok([encode(&(effort, written.into_inner())), result].concat())
     }
 }
 
 impl Stage {
+    /// The set of which each task reads the whole file with its own number, if there is one.
+    pub fn own_set(&self) -> Option<Set> {
+        match self {
+            Self::FindNames(_) | Self::ScatterNames(_) => Some(Set::Names),
+            Self::SortEdges { .. } => Some(Set::Nodes),
+            Self::Seed(_)
+            | Self::Cluster(_)
+            | Self::Bid(_)
+            | Self::Follow(_)
+            | Self::Sample { .. }
+            | Self::Place { .. }
+            | Self::Refine(_)
+            | Self::Enlist(..)
+            | Self::SpreadHandles(_)
+            | Self::ScatterLists(_) => Some(Set::Lists),
+            _ => None,
+        }
+    }
+
     pub fn name(&self) -> &'static str {
         match self {
             Self::ReadIds { .. } => "read_ids",

@@ -13,8 +13,8 @@ use shoal_generated::{GeneratedWithTimes, GeneratedWithTypes};
 use shoal_graph::Manifest;
 use shoal_partition::source::{Columns, Input, Span, Tables};
 use shoal_partition::{
-    Built, Crew, Error, FrameSink, Job, Options, Order, Peers, Plan, Result, Silent, Site,
-    TimeOptions, Worker,
+    Batch, Built, Chore, Crew, Done, Error, FrameSink, Held, Job, Options, Order, Peers, Plan,
+    Result, Silent, Site, TimeOptions, Worker,
 };
 use shoal_types::{Dtype, GraphId, PartitionId, Repeats};
 use shoal_workload::Shape::{Hub, Payments};
@@ -23,7 +23,8 @@ use tempfile::TempDir;
 
 const PARTITIONS: u32 = 5;
 
-/// Workers that each have a folder, and run one after another.
+/// Workers that each have a folder, and run one after another. A third of the tasks are done away from their files, and
+/// some of those are done at home too, in vain.
 struct Folders<'a> {
     job: &'a Job<'a>,
     folders: Vec<TempDir>,
@@ -31,44 +32,74 @@ struct Folders<'a> {
     victim: Option<usize>,
     room_bytes: u64,
     built: Mutex<BTreeMap<PartitionId, Manifest>>,
+    /// The last of a sequence of random numbers.
+    dice: Mutex<u64>,
 }
 
-struct Others<'a>(&'a [TempDir], usize);
+struct Others<'a>(&'a [TempDir]);
 
 impl Peers for Others<'_> {
-    fn is_here(&self, task: u32) -> bool {
-        task as usize % self.0.len() == self.1
-    }
-
     /// The files come in the opposite order to a single worker's.
-    fn fetch(&self, set: &str, tasks: &[u32], bucket: u32, each: FrameSink<'_>) -> Result<()> {
+    fn fetch(&self, files: &[Held], buckets: &[u32], each: FrameSink<'_>) -> Result<()> {
         let mut frame = Vec::new();
-        for &task in tasks.iter().rev() {
-            let path = shoal_spill::path(self.0[task as usize % self.0.len()].path(), set, task);
-            let mut file = shoal_spill::Reader::open(&path, bucket).unwrap();
-            while file.next(&mut frame).unwrap() {
-                each(task, &frame)?;
+        for Held { worker, set, tasks } in files.iter().rev() {
+            for (&task, &bucket) in
+                tasks.iter().rev().flat_map(|task| buckets.iter().map(move |it| (task, it)))
+            {
+                let path = shoal_spill::path(self.0[*worker].path(), set, task);
+                let mut file = shoal_spill::Reader::open(&path, bucket).unwrap();
+                while file.next(&mut frame).unwrap() {
+                    each(task, bucket, &frame)?;
+                }
             }
         }
         Ok(())
     }
 }
 
-impl Crew for Folders<'_> {
-    fn run(
+impl Folders<'_> {
+    fn roll(&self, sides: usize) -> usize {
+        let mut dice = self.dice.lock();
+        *dice = shoal_types::mix(dice.wrapping_add(1));
+        *dice as usize % sides
+    }
+
+    /// Runs tasks on a worker, as one batch.
+    fn work(
         &self,
         order: &Order,
+        own: usize,
         tasks: &[u32],
-        done: &(dyn Fn(u32, Vec<u8>) + Sync),
-    ) -> Result<()> {
+        deliver: &(dyn Fn(Built<'_>) -> Result<()> + Sync),
+    ) -> Vec<(u32, usize, Result<Vec<u8>>)> {
+        let worker = Worker { job: self.job, folder: self.folders[own].path(), number: Some(own) };
+        let (shift, batch) = (worker.begin(order, tasks.len()).unwrap(), Batch::new(tasks));
+        let run = |&task| shift.run(task, Some((&Others(&self.folders), &batch)), deliver);
+        tasks.iter().map(|task| (*task, own, run(task))).collect()
+    }
+}
+
+impl Crew for Folders<'_> {
+    fn run(&self, order: &Order, chores: &[Chore], done: Done<'_>) -> Result<()> {
         let deliver = |built: Built<'_>| {
             self.built.lock().insert(built.manifest.partition, built.manifest.clone());
-            Ok::<_, Error>(())
+            Ok(())
         };
+        let workers = self.folders.len();
+        let (mut hands, mut outcomes) = (vec![[vec![], vec![]]; workers], Vec::new());
+        for &Chore { number, home, .. } in chores {
+            let home = home.unwrap_or(number as usize % workers);
+            let worker = if self.roll(3) == 0 { self.roll(workers) } else { home };
+            hands[worker][0].push(number);
+            if worker != home && self.roll(2) == 0 {
+                hands[home][1].push(number);
+            }
+        }
         for (own, folder) in self.folders.iter().enumerate() {
-            let peers = Others(&self.folders, own);
-            let worker = Worker { job: self.job, folder: folder.path(), peers: Some(&peers) };
-            let tasks = Vec::from_iter(tasks.iter().copied().filter(|&it| peers.is_here(it)));
+            Worker { job: self.job, folder: folder.path(), number: Some(own) }.tidy(order);
+        }
+        for (own, (folder, [tasks, in_vain])) in self.folders.iter().zip(hands).enumerate() {
+            self.work(order, own, &in_vain, &|_| Ok(()));
             if self.victim == Some(own) {
                 let files = || {
                     Vec::from_iter(
@@ -79,15 +110,16 @@ impl Crew for Folders<'_> {
                     )
                 };
                 let before = files();
-                worker.run(order, &tasks, &|_| Ok::<_, Error>(()), &|_, _| {})?;
+                self.work(order, own, &tasks, &|_| Ok(()));
                 for file in files().into_iter().filter(|it| !before.contains(it)) {
                     let file = fs::File::options().write(true).open(file).unwrap();
                     file.set_len(file.metadata().unwrap().len() / 2).unwrap();
                 }
             }
-            worker.run(order, &tasks, &deliver, done)?;
+            outcomes.extend(self.work(order, own, &tasks, &deliver));
         }
-        Ok(())
+        outcomes.sort_by_key(|it| it.0);
+        outcomes.into_iter().try_for_each(|(task, own, it)| it.map(|it| done(own, task, it)))
     }
 
     fn room_bytes(&self) -> u64 {
@@ -107,7 +139,8 @@ fn import(
 ) -> Result<(u64, Vec<Manifest>)> {
     let site = Arc::new(Site::open(input.clone(), PARTITIONS, options)?);
     let folders = (0..workers).map(|_| tempfile::tempdir().unwrap()).collect();
-    let crew = Folders { job: &site.job, folders, victim, room_bytes, built: Mutex::default() };
+    let (built, dice) = Default::default();
+    let crew = Folders { job: &site.job, folders, victim, room_bytes, built, dice };
     let plan = Plan::at(Arc::clone(&site), Some(&crew), &Silent)?;
     let all = Vec::from_iter((0..PARTITIONS).map(PartitionId));
     plan.build::<Error>(GraphId(1), &all, &Silent, |_| panic!("a crew delivers by itself"))?;

@@ -20,7 +20,9 @@ use bytes::BytesMut;
 use futures::stream::BoxStream;
 use shoal_graph::Memory;
 
-use shoal_protocol::proto::{FetchFrame, FetchReply, FetchRequest, WorkerInput, WorkerOutput};
+use shoal_protocol::proto::{
+    FetchFiles, FetchFrame, FetchReply, FetchRequest, WorkerInput, WorkerOutput,
+};
 use shoal_protocol::{Dialer, Error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
@@ -139,10 +141,11 @@ impl ImportWorker {
         ))
     }
 
-    /// Sends one bucket of some of the worker's files.
+    /// Sends some buckets of some of the worker's files.
     pub async fn fetch(&self, request: FetchRequest) -> Result<Replies<FetchReply>, Error> {
-        let FetchRequest { job, set, tasks, bucket, mut skip } = request;
-        if !set.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-') {
+        let FetchRequest { job, files, buckets, mut skip } = request;
+        let mut names = files.iter().flat_map(|it| it.set.bytes());
+        if buckets.is_empty() || !names.all(|it| it.is_ascii_alphanumeric() || it == b'-') {
             return Err(Error::InvalidArgument("a worker has no such files".into()));
         }
         let (folder, (sender, replies)) = (self.folder_of(job), channel());
@@ -150,29 +153,37 @@ impl ImportWorker {
         tokio::task::spawn_blocking(move || {
             let _turn = turn;
             let (mut frames, mut bytes, mut data) = (Vec::new(), 0, Vec::new());
-            let read = tasks.into_iter().try_for_each(|task| {
-                let mut file =
-                    shoal_spill::Reader::open(&shoal_spill::path(&folder, &set, task), bucket)?;
-                while file.next(&mut data)? {
-                    if skip > 0 {
-                        skip -= 1;
-                        continue;
+            let mut send = |set: &str, task| {
+                let path = shoal_spill::path(&folder, set, task);
+                let mut file = shoal_spill::Reader::open(&path, buckets[0])?;
+                for (at, &bucket) in buckets.iter().enumerate() {
+                    if at > 0 {
+                        file.turn_to(bucket)?;
                     }
-                    bytes += data.len();
-                    frames.push(FetchFrame { task, data: std::mem::take(&mut data).into() });
-                    if bytes >= MESSAGE_BYTES {
-                        let reply =
-                            FetchReply { frames: std::mem::take(&mut frames), is_last: false };
-                        sender.blocking_send(Ok(reply)).map_err(io::Error::other)?;
-                        bytes = 0;
+                    while file.next(&mut data)? {
+                        if skip > 0 {
+                            skip -= 1;
+                            continue;
+                        }
+                        bytes += data.len();
+                        let data = std::mem::take(&mut data).into();
+                        frames.push(FetchFrame { task, bucket, data });
+                        if bytes >= MESSAGE_BYTES {
+                            let reply =
+                                FetchReply { frames: std::mem::take(&mut frames), is_last: false };
+                            sender.blocking_send(Ok(reply)).map_err(io::Error::other)?;
+                            bytes = 0;
+                        }
                     }
                 }
                 Ok(())
+            };
+            let read = files.iter().try_for_each(|FetchFiles { set, tasks }| {
+                let lost = |cause: io::Error| Error::InvalidArgument(format!("{set}: {cause}"));
+                tasks.iter().try_for_each(|&task| send(set, task)).map_err(lost)
             });
-            let lost = |cause: io::Error| Error::InvalidArgument(format!("{set}: {cause}")).into();
-            sender
-                .blocking_send(read.map(|()| FetchReply { frames, is_last: true }).map_err(lost))
-                .ok();
+            let last = read.map(|()| FetchReply { frames, is_last: true });
+            sender.blocking_send(last.map_err(Status::from)).ok();
         });
         Ok(replies)
     }

@@ -140,12 +140,21 @@ pub struct Reader {
 impl Reader {
     /// Opens a file at the first frame of a bucket.
     pub fn open(path: &Path, bucket: u32) -> io::Result<Self> {
-        let (file, mut head, mut list) = (File::open(path)?, Extent::new_zeroed(), Vec::new());
-        let file_bytes = file.metadata()?.len();
-        file.read_exact_at(head.as_mut_bytes(), u64::from(bucket) * size_of::<Extent>() as u64)?;
-        head.read(&file, file_bytes, &mut list)?;
+        let file = File::open(path)?;
+        let mut reader =
+            Self { file_bytes: file.metadata()?.len(), file, frames: Vec::new().into_iter() };
+        reader.turn_to(bucket).map(|()| reader)
+    }
+
+    /// Goes to the first frame of another bucket.
+    pub fn turn_to(&mut self, bucket: u32) -> io::Result<()> {
+        let (mut head, mut list) = (Extent::new_zeroed(), Vec::new());
+        let at = u64::from(bucket) * size_of::<Extent>() as u64;
+        self.file.read_exact_at(head.as_mut_bytes(), at)?;
+        head.read(&self.file, self.file_bytes, &mut list)?;
         let frames = list.chunks_exact(size_of::<Extent>()).flat_map(Extent::read_from_bytes);
-        Ok(Self { file, file_bytes, frames: Vec::from_iter(frames).into_iter() })
+        self.frames = Vec::from_iter(frames).into_iter();
+        Ok(())
     }
 
     /// The size of the frames that are left.

@@ -7,14 +7,13 @@ use std::time::Instant;
 
 use bytesize::ByteSize;
 use futures::future::join_all;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_partition::Site;
 use shoal_partition::source::Input;
 use shoal_protocol::proto::{SurveyReply, WorkerInput};
 
 use super::link::Link;
-use super::messages::{Hire, Offer, Request, encode};
+use super::messages::{Hire, Offer, encode};
 use super::servers::Servers;
 use crate::cluster::{Cluster, RETRY_PAUSE};
 use crate::upload::GRACE;
@@ -102,7 +101,6 @@ impl<'a> Hiring<'a> {
         let terms = terms.unwrap_or_default();
         if saved.is_none_or(|saved| saved.addresses != terms.addresses) {
             self.site.scratch.clear()?;
-            servers.iter().for_each(|it| it.tell_all(&Request::Clear));
             self.site.scratch.save(TERMS, &postcard::to_stdvec(&terms).unwrap_or_default())?;
         }
         Ok(servers)
@@ -171,20 +169,8 @@ impl<'a> Hiring<'a> {
         refusal.iter().for_each(|it| cluster.progress.note(it));
 
         let addresses = Vec::from_iter(links.iter().map(|it| it.address.clone()));
-        let (cores, (targets, builders, unfit)) =
-            (offers.iter().map(|it| it.cores).sum(), Default::default());
-        let mut servers = Servers {
-            cluster,
-            job,
-            addresses: addresses.clone(),
-            links: Mutex::new(links),
-            cores,
-            room_bytes: 0,
-            targets,
-            builders,
-            paces: Mutex::new(vec![0.0; addresses.len()]),
-            unfit,
-        };
+        let cores = offers.iter().map(|it| it.cores).sum();
+        let mut servers = Servers::new(cluster, job, links, &offers);
         // The disks of workers that are taken up again hold some of the import already.
         let resumed = saved.filter(|it| it.addresses == addresses).map(|it| Ok(it.room_bytes));
         match resumed.unwrap_or_else(|| self.judge(&offers, cores)) {

@@ -3,11 +3,13 @@
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use shoal_protocol::proto::{WorkerInput, WorkerOutput};
 use tokio::sync::mpsc;
 use tonic::Streaming;
 
-use super::messages::{Answer, Failure, LENGTH_BYTES, Offer, Request, encode};
+use super::messages::{Answer, LENGTH_BYTES, News, Offer, Request, encode};
 use crate::Error;
 use crate::cluster::{Cluster, RETRY_PAUSE, answer};
 
@@ -23,17 +25,42 @@ pub(super) struct Link {
     /// What starts a worker there.
     hire: WorkerInput,
     worker: Option<Connection>,
+    /// How many workers have been started since one last finished a task.
+    restarts: usize,
 }
 
 struct Connection {
-    inputs: mpsc::UnboundedSender<WorkerInput>,
+    inputs: Inputs,
     outputs: Streaming<WorkerOutput>,
     received: BytesMut,
 }
 
+/// Takes requests for one worker. If that has ended, its link says so.
+#[derive(Clone)]
+pub(super) struct Inputs(mpsc::UnboundedSender<WorkerInput>);
+
+/// What happens to a link.
+pub(super) enum Event {
+    /// A worker has been started, and knows of no stage yet.
+    Joined(Inputs),
+    News(u64, News),
+    /// The worker has ended, for this reason. Another will be started, and will find its files.
+    Left(String),
+    /// No worker can be had there any more. This is the last event.
+    Failed(String),
+}
+
+impl Inputs {
+    pub fn send(&self, request: &Request) {
+        for data in encode(request).chunks(MESSAGE_BYTES) {
+            self.0.send(WorkerInput { data: data.to_vec().into(), ..Default::default() }).ok();
+        }
+    }
+}
+
 impl Link {
     pub fn new(address: String, hire: WorkerInput) -> Self {
-        Self { address, hire, worker: None }
+        Self { address, hire, worker: None, restarts: 0 }
     }
 
     /// Has a worker started, and waits until it has opened the input.
@@ -43,7 +70,7 @@ impl Link {
         let requests = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
         let outputs =
             answer(&self.address, SILENCE, cluster.client(&self.address)?.work(requests)).await?;
-        let mut worker = Connection { inputs, outputs, received: BytesMut::new() };
+        let mut worker = Connection { inputs: Inputs(inputs), outputs, received: BytesMut::new() };
         loop {
             if let Answer::Hired(offer) = worker.next(&self.address).await? {
                 return offer.map_err(Error::Refused).inspect(|_| self.worker = Some(worker));
@@ -51,70 +78,48 @@ impl Link {
         }
     }
 
-    /// Has the worker carry out a request. `request` makes that for the `tasks` that are not done yet, and `done` gets
-    /// the result of each. If the worker or its server is killed, the next one does the remaining tasks.
-    pub async fn insist(
-        &mut self,
-        cluster: &Cluster<'_>,
-        tasks: &mut Vec<u32>,
-        request: impl Fn(&[u32]) -> Request,
-        done: &dyn Fn(u32, Vec<u8>),
-    ) -> Result<(), Failure> {
-        let (mut restarts, mut absent_since) = (0, None);
-        loop {
-            let left = tasks.len();
-            let attempt = async {
-                if self.worker.is_none() {
-                    self.hire(cluster).await?;
-                    (restarts, absent_since) = (restarts + 1, None);
-                }
-                let request = request(tasks);
-                self.ask(cluster, &request, |task, result| {
-                    tasks.retain(|&it| it != task);
-                    done(task, result);
-                })
-                .await
-            };
-            let why = match attempt.await {
-                Ok(outcome) => return outcome,
-                Err(Error::Unavailable(why)) => why,
-                Err(error) => return Err(Failure::Unfit(error.to_string())),
-            };
-            restarts = if tasks.len() < left { 0 } else { restarts };
-            let since = absent_since.get_or_insert_with(|| {
-                cluster.progress.note(&format!("starting a worker again ({why})"));
-                Instant::now()
-            });
-            if since.elapsed() >= cluster.options.patience || restarts >= MAX_RESTARTS {
-                return Err(Failure::Unfit(why));
-            }
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
+    /// Follows the worker that has been hired, and starts another whenever it or its server is killed.
+    pub fn events<'a>(self, cluster: &'a Cluster<'a>) -> BoxStream<'a, Event> {
+        let joined = self.worker.as_ref().map(|it| Event::Joined(it.inputs.clone()));
+        let later = stream::unfold(Some(self), move |link| async move {
+            let mut link = link?;
+            let event = link.next(cluster).await;
+            let link = Some(link).filter(|_| !matches!(event, Event::Failed(_)));
+            Some((event, link))
+        });
+        stream::iter(joined).chain(later).boxed()
     }
 
-    /// Sends a request to the worker that is there now, and waits for its end.
-    pub async fn ask(
-        &mut self,
-        cluster: &Cluster<'_>,
-        request: &Request,
-        mut done: impl FnMut(u32, Vec<u8>),
-    ) -> Result<Result<(), Failure>, Error> {
-        let mut worker = self.worker.take().ok_or_else(|| gone(&self.address))?;
-        for data in encode(request).chunks(MESSAGE_BYTES) {
-            worker
-                .inputs
-                .send(WorkerInput { data: data.to_vec().into(), ..Default::default() })
-                .ok();
-        }
+    async fn next(&mut self, cluster: &Cluster<'_>) -> Event {
+        let mut absent_since = None;
         loop {
-            match worker.next(&self.address).await? {
-                Answer::Done(task, result) => done(task, result),
-                Answer::Note(text) => cluster.progress.note(&text),
-                Answer::Ended(outcome) => {
-                    self.worker = Some(worker);
-                    return Ok(outcome);
+            let Some(worker) = &mut self.worker else {
+                tokio::time::sleep(RETRY_PAUSE).await;
+                let since = *absent_since.get_or_insert_with(Instant::now);
+                match self.hire(cluster).await.map(|_| self.worker.as_ref()) {
+                    Ok(Some(worker)) => return Event::Joined(worker.inputs.clone()),
+                    Err(Error::Unavailable(why)) if since.elapsed() >= cluster.options.patience => {
+                        return Event::Failed(why);
+                    }
+                    Ok(None) | Err(Error::Unavailable(_)) => continue,
+                    Err(error) => return Event::Failed(error.to_string()),
                 }
-                Answer::Hired(_) | Answer::Heartbeat => {}
+            };
+            match worker.next(&self.address).await {
+                Ok(Answer::News(serial, news)) => {
+                    if matches!(news, News::Ended(_, Ok(_))) {
+                        self.restarts = 0;
+                    }
+                    return Event::News(serial, news);
+                }
+                Ok(Answer::Note(text)) => cluster.progress.note(&text),
+                Ok(Answer::Hired(_) | Answer::Heartbeat) => {}
+                Err(Error::Unavailable(why)) if self.restarts < MAX_RESTARTS => {
+                    (self.worker, self.restarts) = (None, self.restarts + 1);
+                    return Event::Left(why);
+                }
+                Err(Error::Unavailable(why)) => return Event::Failed(why),
+                Err(error) => return Event::Failed(error.to_string()),
             }
         }
     }

@@ -26,18 +26,27 @@ pub(super) struct Hire {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    Run(Box<Run>),
-    /// Delete all files.
-    Clear,
-    /// Do so, and end. There is no answer: when the connection closes, the server is free for another import.
+    /// Call off all tasks, and get ready for those of another stage.
+    Begin(Box<Stage>),
+    /// Run these tasks of it, all at once.
+    Start(Vec<u32>),
+    CallOff(u32),
+    /// The answer to [`News::Built`], unless the task is called off.
+    Deliver(u32),
+    /// Delete all files, and end. There is no answer: when the connection closes, the server is free for another import.
     Leave,
 }
 
-/// A worker's tasks of one stage.
+/// What a worker must know of a stage.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Run {
+pub(super) struct Stage {
+    /// Counts the stages. A slow worker may still be reporting on an earlier one.
+    pub serial: u64,
     pub order: Order,
-    pub tasks: Vec<u32>,
+    /// The most tasks for which the worker should set memory aside.
+    pub most_tasks: usize,
+    /// Whether the worker replaces one that has done some of the stage's tasks, whose files it must keep.
+    pub is_resumed: bool,
     /// The name of the workers' folders.
     pub job: u64,
     /// The server of each worker, and which of them this one is.
@@ -51,12 +60,20 @@ pub(super) struct Run {
 pub(super) enum Answer {
     /// The answer to [`Hire`], which may say why not.
     Hired(Result<Offer, String>),
-    /// A task's number and result.
-    Done(u32, Vec<u8>),
-    /// The end of a request.
-    Ended(Result<(), Failure>),
+    /// About the stage with this [serial number](Stage::serial).
+    News(u64, News),
     Note(String),
     Heartbeat,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum News {
+    /// The worker can run this many tasks at once, or says why it cannot run any.
+    Ready(Result<usize, String>),
+    /// This task waits for leave to deliver its partition. Two uploads of one would hinder each other.
+    Built(u32),
+    /// A task's number and outcome.
+    Ended(u32, Result<Vec<u8>, Failure>),
 }
 
 /// What a worker has to give.
@@ -69,7 +86,7 @@ pub(super) struct Offer {
 /// Why a task failed.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Failure {
-    /// The fault is this worker's, so the import can start over without it.
+    /// The fault is this worker's, so another can do the task.
     Unfit(String),
     /// The others are the errors of the same names.
     Lost(String),

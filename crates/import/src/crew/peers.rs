@@ -3,12 +3,13 @@
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_partition::{FrameSink, Peers};
-use shoal_protocol::proto::{FetchReply, FetchRequest};
+use shoal_partition::{FrameSink, Held, Peers};
+use shoal_protocol::proto::{FetchFiles, FetchReply, FetchRequest};
 use shoal_types::Schema;
+use tokio_util::sync::CancellationToken;
 use tonic::{Response, Streaming};
 
-use super::messages::Run;
+use super::messages::Stage;
 use crate::Error;
 use crate::cluster::{CALL_TIMEOUT, Cluster, RETRY_PAUSE, answer};
 
@@ -17,7 +18,8 @@ const AT_ONCE: usize = 16;
 
 pub(super) struct Fetcher<'a> {
     pub cluster: &'a Cluster<'a>,
-    pub run: &'a Run,
+    pub stage: &'a Stage,
+    pub called_off: CancellationToken,
 }
 
 /// A fetch from one server.
@@ -29,30 +31,29 @@ struct Fetch<'a> {
 }
 
 impl Peers for Fetcher<'_> {
-    fn is_here(&self, task: u32) -> bool {
-        task as usize % self.run.crew.len() == self.run.own
+    fn check(&self) -> shoal_partition::Result<()> {
+        if self.called_off.is_cancelled() { Err(called_off()) } else { Ok(()) }
     }
 
     fn fetch(
         &self,
-        set: &str,
-        tasks: &[u32],
-        bucket: u32,
+        files: &[Held],
+        buckets: &[u32],
         each: FrameSink<'_>,
     ) -> shoal_partition::Result<()> {
-        let Run { job, crew, own, .. } = self.run;
-        let request =
-            FetchRequest { job: *job, set: set.into(), tasks: Vec::new(), bucket, skip: 0 };
-        let mut fetches = Vec::from_iter(crew.iter().map(|address| Fetch {
-            address,
-            request: request.clone(),
-            replies: None,
-        }));
-        tasks.iter().for_each(|&task| fetches[task as usize % crew.len()].request.tasks.push(task));
+        let Stage { job, crew, own, .. } = self.stage;
+        let mut of_each = vec![Vec::new(); crew.len()];
+        for Held { worker, set, tasks } in files {
+            of_each[*worker].push(FetchFiles { set: set.clone(), tasks: tasks.clone() });
+        }
+        let mut fetches = Vec::from_iter(crew.iter().zip(of_each));
         // Each worker begins with another server, so that they do not all wait for the same one.
         fetches.rotate_left(*own);
-        fetches.retain(|it| !it.request.tasks.is_empty());
-        let replies = fetches.into_iter().map(|fetch| {
+        let fetches = fetches.into_iter().filter(|it| !it.1.is_empty()).map(|(address, files)| {
+            let request = FetchRequest { job: *job, files, buckets: buckets.to_vec(), skip: 0 };
+            Fetch { address, request, replies: None }
+        });
+        let replies = fetches.map(|fetch| {
             Box::pin(stream::try_unfold(Some(fetch), async |fetch| {
                 let Some(mut fetch) = fetch else { return Ok(None) };
                 let reply = fetch.insist(self.cluster).await?;
@@ -61,11 +62,19 @@ impl Peers for Fetcher<'_> {
             }))
         });
         let mut replies = stream::iter(replies).flatten_unordered(AT_ONCE.max(crew.len() / 4));
-        while let Some(frames) = self.cluster.runtime.block_on(replies.try_next())? {
-            frames.iter().try_for_each(|frame| each(frame.task, &frame.data))?;
+        loop {
+            let next = self.called_off.run_until_cancelled(replies.try_next());
+            let Some(frames) = self.cluster.runtime.block_on(next).ok_or_else(called_off)?? else {
+                return Ok(());
+            };
+            frames.iter().try_for_each(|frame| each(frame.task, frame.bucket, &frame.data))?;
         }
-        Ok(())
     }
+}
+
+/// The importer ignores how such a task ends.
+pub(super) fn called_off() -> shoal_partition::Error {
+    shoal_partition::Error::Lost("the task was called off".into())
 }
 
 impl Fetch<'_> {

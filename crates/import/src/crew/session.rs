@@ -1,20 +1,23 @@
 //! A worker's process. It reads the importer's requests from standard input, and answers on standard output.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, thread};
 
 use bytesize::ByteSize;
 use shoal_partition::source::{Input, confine_to};
-use shoal_partition::{Job, Progress, Step, Worker};
+use shoal_partition::{Batch, Built, Job, Progress, Step, Worker};
 use shoal_protocol::proto::ImportTargets;
 use shoal_types::GraphId;
+use tokio_util::sync::CancellationToken;
 
-use super::messages::{Answer, Failure, Hire, LENGTH_BYTES, Offer, Request, Run, encode};
-use super::peers::Fetcher;
+use super::messages::{Answer, Failure, Hire, LENGTH_BYTES, News, Offer, Request, Stage, encode};
+use super::peers::{Fetcher, called_off};
 use crate::cluster::{Cluster, Placement};
 use crate::upload::Uploader;
 use crate::{Error, Options};
@@ -91,17 +94,12 @@ impl Session {
             ));
         }
         let cluster = Cluster::new("", &options, &Notes)?;
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        say(&Answer::Hired(Ok(Offer { cores, disk_bytes })));
-        for request in messages.iter().map_while(|it| postcard::from_bytes(&it).ok()) {
-            let unfit = |cause: io::Error| Failure::Unfit(format!("{}: {cause}", folder.display()));
-            say(&Answer::Ended(match request {
-                Request::Run(run) => work(&cluster, &job, &folder, &run).map_err(Failure::from),
-                Request::Clear => fs::remove_dir_all(&folder)
-                    .and_then(|()| fs::create_dir(&folder))
-                    .map_err(unfit),
-                Request::Leave => break,
-            }));
+        say(&Answer::Hired(Ok(Offer { cores: cores(), disk_bytes })));
+        let mut requests = messages.iter().map_while(|it| postcard::from_bytes(&it).ok());
+        let mut next = requests.next();
+        while let Some(Request::Begin(stage)) = next {
+            let worker = Worker { job: &job, folder: &folder, number: Some(stage.own) };
+            next = work(&cluster, worker, &stage, &mut requests);
         }
         // If this fails, the server deletes the files later.
         fs::remove_dir_all(&folder).ok();
@@ -109,22 +107,66 @@ impl Session {
     }
 }
 
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Runs the tasks of one stage as the importer asks for them. Returns the request that has ended the stage, once no task
+/// runs any more.
 fn work(
     cluster: &Cluster<'_>,
-    job: &Job<'_>,
-    folder: &std::path::Path,
-    run: &Run,
-) -> Result<(), Error> {
+    worker: Worker<'_>,
+    stage: &Stage,
+    requests: &mut impl Iterator<Item = Request>,
+) -> Option<Request> {
+    let tell = |news| say(&Answer::News(stage.serial, news));
+    if !stage.is_resumed {
+        worker.tidy(&stage.order);
+    }
+    let shift = worker.begin(&stage.order, stage.most_tasks);
+    tell(News::Ready(shift.as_ref().map(|it| it.slots()).map_err(ToString::to_string)));
+    let Ok(shift) = shift else { return requests.next() };
+
     let targets = |addresses: &Vec<String>| ImportTargets {
         addresses: addresses.clone(),
         ..Default::default()
     };
-    let (graph, partitions) = (GraphId(run.targets.0), run.targets.1.iter().map(targets).collect());
-    let placement = Placement { graph, committed: false, partitions };
-    let (uploader, peers) = (Uploader::new(cluster, &placement), Fetcher { cluster, run });
-    let worker = Worker { job, folder, peers: Some(&peers) };
-    worker.run(&run.order, &run.tasks, &|built| uploader.send(built), &|task, result| {
-        say(&Answer::Done(task, result))
+    let partitions = stage.targets.1.iter().map(targets).collect();
+    let placement = Placement { graph: GraphId(stage.targets.0), committed: false, partitions };
+    let uploader = Uploader::new(cluster, &placement);
+    let run = |task, batch: &Batch, token, leave: mpsc::Receiver<()>| {
+        let deliver = |built: Built<'_>| {
+            tell(News::Built(task));
+            leave.recv().map_err(|_| called_off())?;
+            uploader.send(built)
+        };
+        let peers = Fetcher { cluster, stage, called_off: token };
+        let run = AssertUnwindSafe(|| shift.run(task, Some((&peers, batch)), &deliver));
+        // The importer would wait for the task for ever. This way it starts another worker.
+        let outcome = catch_unwind(run).unwrap_or_else(|_| std::process::exit(101));
+        tell(News::Ended(task, outcome.map_err(Failure::from)));
+    };
+    thread::scope(|scope| {
+        // To drop a task's entry is to call it off.
+        let (mut running, run) = (HashMap::new(), &run);
+        for request in requests {
+            match request {
+                // With two tasks for each core, one batch can compute while the other fetches.
+                Request::Start(tasks) => tasks.chunks(cores()).for_each(|tasks| {
+                    let batch = Arc::new(Batch::new(tasks));
+                    for &task in tasks {
+                        let (token, (permit, leave)) = (CancellationToken::new(), mpsc::channel());
+                        running.insert(task, (token.clone().drop_guard(), permit));
+                        let batch = Arc::clone(&batch);
+                        scope.spawn(move || run(task, &batch, token, leave));
+                    }
+                }),
+                Request::CallOff(task) => drop(running.remove(&task)),
+                Request::Deliver(task) => drop(running.get(&task).map(|it| it.1.send(()))),
+                Request::Begin(_) | Request::Leave => return Some(request),
+            }
+        }
+        None
     })
 }
 

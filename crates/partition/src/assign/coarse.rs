@@ -74,7 +74,7 @@ pub(crate) fn sample(task: &Task<'_>, passes: u32, weights: &Weights) -> Result<
     let first = ((task.number as usize / asked + 1) * asked % count).min(count - asked);
     let stride = (stride * asked).div_ceil(count);
     let asked = first as u32..(first + asked) as u32;
-    let mut sweep = Sweep::among(task, &lists, (passes, asked.clone()), CLUSTERS)?;
+    let mut sweep = Sweep::among(&task.alone(), &lists, (passes, asked.clone()), CLUSTERS)?;
     let (mut pieces, mut pairs) = (HashMap::<u32, (u64, Load)>::default(), Vec::new());
     let mut skip = task.number as usize % stride;
     for (place, (degree, shards)) in lists.nodes().enumerate() {

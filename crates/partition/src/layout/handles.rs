@@ -49,6 +49,7 @@ pub(crate) fn spread(task: &Task<'_>, width: Width) -> Result<u64> {
     directory.finish()?;
 
     let translate = |(from, places): (Set, Width), to, slices: Slices| {
+        task.adopt(from, slices.all().len())?;
         let mut file = task.create(to, slices.all().len());
         for slice in 0..slices.all().len() {
             let own = task.load(from, slice)?;

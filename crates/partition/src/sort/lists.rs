@@ -42,6 +42,8 @@ pub(crate) struct Lists {
 }
 
 impl Lists {
+    const BUCKETS: usize = 5;
+
     /// Saves a shard's lists. `listed` has the packed places for each shard.
     pub(super) fn save(
         task: &Task<'_>,
@@ -49,7 +51,7 @@ impl Lists {
         listed: &[Vec<u8>],
         lives: &[Life],
     ) -> Result<()> {
-        let (mut file, mut bounds) = (task.create(Set::Lists, 5), vec![0]);
+        let (mut file, mut bounds) = (task.create(Set::Lists, Self::BUCKETS), vec![0]);
         file.put(0, &encode(&degrees));
         file.put(1, shards.as_bytes());
         for (shard, places) in listed.iter().enumerate() {
@@ -61,7 +63,9 @@ impl Lists {
         file.finish()
     }
 
+    /// If the lists are on another worker, they move to this one, where the next pass will find them.
     pub fn load(task: &Task<'_>) -> Result<Self> {
+        task.adopt(Set::Lists, Self::BUCKETS)?;
         Ok(Self {
             degrees: Self::load_degrees(task)?,
             shards: task.load_numbers(Set::Lists, 1)?,

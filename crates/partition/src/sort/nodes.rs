@@ -261,7 +261,7 @@ impl Keys<'_> {
             return kept.iter().try_for_each(|(slice, frame)| decode(*slice, frame));
         }
         let (slices, mut bytes) = (task.job.row_slices(table).all(), 0);
-        self.kept = task.peers.map(|_| Vec::new());
+        self.kept = task.elsewhere.map(|_| Vec::new());
         task.gather(Set::Keys(table), slices, task.number as usize, |slice, frame| {
             bytes += frame.len();
             self.kept.take_if(|_| bytes > task.buffer_bytes / 4);

@@ -39,6 +39,7 @@ impl Findings {
         found.read_edges(runner)?;
         found.needs.neighbors = found.sum(|it| it.neighbors);
         found.needs.longest = found.sorted.iter().map(|it| it.longest.0).max().unwrap_or(0);
+        runner.sizes = found.sorted.iter().map(|it| it.neighbors).collect();
         Ok(found)
     }
 
