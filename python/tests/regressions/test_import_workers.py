@@ -1,10 +1,12 @@
 """An import on the servers' machines gives the graph that one machine gives, whatever is killed."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
-from collections.abc import Callable, Iterator
+import threading
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -45,7 +47,7 @@ def assert_is_as_if_imported_here(cluster: Servers, name: str, options: list[Any
     assert tables == exported(cluster, f"{name}-here")
 
 
-def assert_left_nothing(cluster: Servers, servers: range) -> None:
+def assert_left_nothing(cluster: Servers, servers: Sequence[int]) -> None:
     eventually(lambda: not any(workers(cluster, it) for it in servers))
     assert not [it for server in servers for it in cluster.data(server).glob("import-scratch/*/*")]
 
@@ -336,16 +338,52 @@ def test_a_killed_worker_server_or_importer_costs_only_its_stage(
     assert_is_as_if_imported_here(cluster, "default", GENERATED)
 
 
+def test_the_others_do_the_tasks_of_a_worker_that_stands_still(shared: Servers) -> None:
+    is_over = threading.Event()
+
+    def tell(order: signal.Signals) -> None:
+        for worker in workers(shared, 1):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(worker, order)
+
+    def stop_any_successor() -> None:
+        while not is_over.wait(0.1):
+            tell(signal.SIGSTOP)
+        tell(signal.SIGCONT)
+
+    def stop(_: Any) -> None:
+        tell(signal.SIGSTOP)
+        threading.Thread(target=stop_any_successor).start()
+
+    faults = {"reading nodes": stop, "partitioning": lambda _: is_over.set()}
+    try:
+        code, said = import_while(shared, faults, "--graph", "helped")
+    finally:
+        is_over.set()
+    assert code == 0, said
+    assert "starting over" not in said
+    assert_is_as_if_imported_here(shared, "helped", GENERATED)
+
+
 def test_lost_files_and_a_lost_machine_make_the_import_start_over(servers: Any) -> None:
     cluster = servers(4).up()
 
-    def damage(_: Any) -> None:
-        for file in cluster.data(1).glob("import-scratch/*/PlainLists/*"):
-            file.write_bytes(bytes(file.stat().st_size))
+    left = list(cluster.all)
 
-    faults = {"sorting edges": lambda _: cluster.kill(3), "partitioning": damage}
+    def lose_a_machine(_: Any) -> None:
+        # A worker that has been slow may have no files, and would not be missed.
+        victim = max(left, key=lambda it: len([*cluster.data(it).glob("import-scratch/*/*/*")]))
+        left.remove(victim)
+        cluster.kill(victim)
+
+    def damage(_: Any) -> None:
+        for server in left:
+            for file in cluster.data(server).glob("import-scratch/*/PlainLists/*"):
+                file.write_bytes(bytes(file.stat().st_size))
+
+    faults = {"sorting edges": lose_a_machine, "partitioning": damage}
     code, said = import_while(cluster, faults, "--patience", "10s", "--disk", "1B")
     assert code == 0, said
     assert said.count("starting over") == 2
-    assert_left_nothing(cluster, range(3))
+    assert_left_nothing(cluster, left)
     assert_is_as_if_imported_here(cluster, "default", GENERATED)
