@@ -91,6 +91,7 @@ class Relation(NamedTuple):
     merges_repeats: bool
     is_reverse: bool
     widths: list[int]
+    weight: str | None
 
     def attributes(self) -> Group:
         """Its attributes, as if they were a group of features."""
@@ -178,6 +179,26 @@ class Schema:
         if len({relation.table for relation, _ in given}) < len(given):
             raise InvalidArgument(f"the fanouts name an edge type twice: {list(value)}")
         return [(relation.table, fanouts) for relation, fanouts in given]
+
+    def check_weight(self, sampling: Mapping[str, Any]) -> None:
+        """Raises unless every relation that is sampled has the `weight_attr`, if there is one."""
+        if sampling["weight_attr"] is None:
+            return
+        name = _checks.text("weight_attr", sampling["weight_attr"])
+        if sampling["last"]:
+            raise InvalidArgument(
+                'temporal_strategy="last" takes the latest edges, so it cannot go with weight_attr'
+            )
+        sampled = {table for table, hops in sampling["fanouts"] if any(hops)}
+        for key, it in self.relations.items():
+            if it.weight == name or (key[1] and it.table not in sampled):
+                continue
+            edges = f"the edges {key}" if key[1] else "the edges"
+            problem = f"the weight of {edges} is {it.weight!r}"
+            if it.weight is None:
+                problem = f"{edges} have no weight: import them with weight={name!r}"
+                problem += ", or leave them out of the fanouts" if key[1] else ""
+            raise InvalidArgument(f"weight_attr is {name!r}, but {problem}")
 
     def default_time_window(
         self, fanouts: list[tuple[int, list[int]]], windows: list[int | None]

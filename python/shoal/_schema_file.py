@@ -21,6 +21,7 @@ OF_EDGES = (
     "window",
     "directed",
     "repeats",
+    "weight",
     "round",
     "fill_nulls",
 )

@@ -86,7 +86,7 @@ def import_graph(
             timestamps. In a graph with times, such a table is otherwise refused.
         token, tls_ca: As for `connect`.
         **options: Any other option of `shoal import`, such as `dtype="bfloat16"`,
-            `repeats="merge"` or `partitions=8`.
+            `repeats="merge"`, `weight="amount"` or `partitions=8`.
     """
     if edges is None:
         raise InvalidArgument("edges is required: pass a table with the columns src and dst")

@@ -42,6 +42,7 @@ class Loader:
         time_window, temporal_strategy, disjoint, induced, features: As for `Graph.sample`. On a
             graph with types, `time_window` defaults to half the shortest window among the
             relations that are sampled.
+        weight_attr: As for `Graph.sample`.
         skip_unknown: Leaves out of a batch the seeds that the graph does not have, or did not have
             yet at their time. `skipped` counts them, on each batch and on the loader.
         labels: One label for each entry of `input_nodes`.
@@ -78,6 +79,7 @@ class Loader:
         input_time: Any = None,
         time_window: Any = None,
         temporal_strategy: str = "uniform",
+        weight_attr: str | None = None,
         # This keeps the seeds' neighborhoods apart. The gain was not measured. It is off, as in
         # PyG, because seeds that share nodes make a smaller batch. Turn it on for a model that
         # needs one subgraph for each seed. See journal/time.md.
@@ -145,6 +147,7 @@ class Loader:
         sampling = {
             "fanouts": by_relation,
             "timeout": timeout,
+            "weight_attr": weight_attr,
             **_times.sampling(
                 input_time is not None,
                 time_window,
@@ -154,6 +157,7 @@ class Loader:
                 graph.time_unit,
             ),
         }
+        graph._schema.check_weight(sampling)
         if input_time is not None and time_window is None:
             sampling["time_window"] = _default_time_window(graph, by_relation, timeout)
         kind: type[Nodes] = Pairs if isinstance(input_nodes, Links) else Nodes

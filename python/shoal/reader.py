@@ -32,6 +32,7 @@ INT64 = np.dtype(np.int64)
 
 SAMPLER = "floyd-mix-1"
 DISJOINT_SAMPLER = "floyd-mix-timed-1"
+WEIGHTED_SAMPLER = "weighted-mix-1"
 
 
 class Reader:
@@ -142,6 +143,7 @@ class Reader:
         input_time: Any = None,
         time_window: Any = None,
         temporal_strategy: str = "uniform",
+        weight_attr: str | None = None,
         # This keeps the seeds' neighborhoods apart. The gain was not measured. It is off, as in
         # PyG, because seeds that share nodes make a smaller batch. Turn it on for a model that
         # needs one subgraph for each seed. See journal/time.md.
@@ -176,6 +178,8 @@ class Reader:
             time_window: Leaves out edges that are more than this much older than the seed's time.
                 With timestamps, give a `timedelta` or a text such as `"30d"`.
             temporal_strategy: `"uniform"`, or `"last"` to take each node's latest edges.
+            weight_attr: Draws neighbors in proportion to this attribute of their edges, which must
+                have been imported as their `weight`. An edge of weight 0 is never drawn.
             disjoint: Gives each seed a subgraph of its own even without times.
             induced: Gives every edge among the batch's nodes, in place of those that were drawn.
             features: The names of the groups to fetch, or a dict of them by node type. True means
@@ -199,6 +203,7 @@ class Reader:
         how = _times.sampling(
             has_times, time_window, temporal_strategy, disjoint, induced, self.time_unit
         )
+        how["weight_attr"] = weight_attr
         draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
 
         def read(ids: list[Ids]) -> tuple[dict[str, Any], list[bool]]:
@@ -219,6 +224,7 @@ class Reader:
         edge_type: Any = None,
         time_window: Any = None,
         temporal_strategy: str = "uniform",
+        weight_attr: str | None = None,
         disjoint: bool = False,
         induced: bool = False,
         features: Features = True,
@@ -248,7 +254,7 @@ class Reader:
         how = _times.sampling(
             time is not None, time_window, temporal_strategy, disjoint, induced, self.time_unit
         )
-        how["just_before"] = time is not None
+        how |= {"just_before": time is not None, "weight_attr": weight_attr}
         if time is not None and time_window is None:
             windows = self._client.rules(self._epoch)[1]
             sampled = self._schema.fanouts(fanouts)
@@ -382,7 +388,9 @@ class Reader:
     ) -> Callable[[list[tuple[str, Ids]], bytes | None], dict[str, Any]]:
         """Checks a batch's options. The result draws its fields, from seeds by type and times."""
         how = how | {"fanouts": self._schema.fanouts(fanouts)}
+        self._schema.check_weight(how)
         only = DISJOINT_SAMPLER if how["disjoint"] else SAMPLER
+        only = only if how["weight_attr"] is None else WEIGHTED_SAMPLER
         if sampler is not None and _checks.text("sampler", sampler) != only:
             raise InvalidArgument(f"there is no sampler {sampler!r} for this batch: only {only!r}")
         dtype, seed, has_zeros = _checks.dtype(dtype), _checks.seed(seed), _has_zeros(missing)

@@ -14,6 +14,7 @@ from_dictionary! {
         fanouts: Vec<(u32, Vec<i32>)>,
         groups: Vec<u32>,
         induced: bool,
+        weight_attr: Option<String>,
         disjoint: bool,
         time_window: Option<i64>,
         last: bool,
@@ -39,6 +40,7 @@ impl Sampling {
                 .collect(),
             groups: self.groups.iter().copied().map(TableId).collect(),
             induced: self.induced,
+            weight_attr: self.weight_attr.clone(),
             disjoint: self.disjoint,
             time_rules: TimeRules {
                 window: self.time_window,

@@ -24,6 +24,7 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
             it.repeats == Repeats::Merge,
             it.reverse_of.is_some(),
             widths(&it.attributes),
+            it.weight.as_ref().map(|it| &it.name),
         )
     });
     let (fields, timed) = (PyDict::new(py), schema.timed);

@@ -224,15 +224,19 @@ pub fn write_file(
 /// The options that give an import of the files the same rules as this graph has.
 pub fn import_flags(schema: &Schema) -> String {
     let number = |flag: &str, value: Option<i64>| value.map(|value| format!("{flag} {value}"));
-    let flags = [
-        schema.directed().then(|| "directed".to_owned()),
-        (schema.repeats() == Repeats::Merge).then(|| "repeats merge".to_owned()),
-        (schema.dtype() == Dtype::Float8 || schema.dtype().is_integer())
-            .then(|| format!("dtype {}", schema.dtype())),
-        schema.names().map(|table| format!("name-bytes {}", table.width)),
-        (schema.attr_dim() > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
-        schema.edge_ids().then(|| format!("edge-id {}", EDGE_ID)),
-    ];
+    let flags =
+        [
+            schema.directed().then(|| "directed".to_owned()),
+            (schema.repeats() == Repeats::Merge).then(|| "repeats merge".to_owned()),
+            (schema.dtype() == Dtype::Float8 || schema.dtype().is_integer())
+                .then(|| format!("dtype {}", schema.dtype())),
+            schema.names().map(|table| format!("name-bytes {}", table.width)),
+            (schema.attr_dim() > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
+            schema.edge_ids().then(|| format!("edge-id {}", EDGE_ID)),
+            schema.relation().weight.as_ref().map(|it| {
+                format!("weight {}", shlex::try_quote(&it.to_string()).unwrap_or_default())
+            }),
+        ];
     let time_flags = schema.timed.into_iter().flat_map(|timed| {
         [
             Some(format!("time {}", TIME)),

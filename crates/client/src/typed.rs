@@ -28,6 +28,8 @@ pub struct TypedSample<'a> {
     /// Whether the batch has every edge among its nodes, in place of those that were sampled. The seeds must
     /// share one subgraph.
     pub induced: bool,
+    /// The name of the weight that every sampled relation has, if neighbors are to be drawn in proportion to that.
+    pub weight_attr: Option<&'a str>,
     /// Whether a seed that is unknown, or does not exist yet at its time, has zeros and no neighbors. It is off
     /// because a mistyped id would go unnoticed. Turn it on for scoring. See journal/scoring.md.
     pub zeros_for_missing: bool,

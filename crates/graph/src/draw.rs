@@ -13,7 +13,7 @@ use wide::u32x16;
 /// The name by which users ask for this draw.
 pub const NAME: &str = "floyd-mix-1";
 
-const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+pub(crate) const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Up to this many positions, looking through them all is quicker than keeping a set.
 const SCAN_LIMIT: usize = 64;

@@ -93,6 +93,11 @@ pub fn import_with_progress<'a>(
     if has_removed && Level::from_proto(survey.level) < Level::REMOVALS {
         return Err(Error::Refused(Level::REMOVALS.refuse("importing removed edges")));
     }
+    let mut weights =
+        input.relations.iter().flat_map(|it| &it.options.weight).chain(&options.build.weight);
+    if weights.any(|it| !it.is_empty()) && Level::from_proto(survey.level) < Level::WEIGHTS {
+        return Err(Error::Refused(Level::WEIGHTS.refuse("a graph with weights")));
+    }
     if survey.committed {
         progress.note(
             "the cluster holds a graph of this name already: checking whether it is this one",

@@ -35,6 +35,9 @@ impl Contents {
             let options =
                 (it.directed, it.repeats, columns(&it.attributes), it.edge_ids, it.is_untimed);
             all.add(format!("the options of {}", title(schema, it)), (options, it.window));
+            if let Some(weight) = &it.weight {
+                all.add(format!("the weight of {}", title(schema, it)), weight.to_string());
+            }
         }
         if let Some((Timed { window, drop_idle, .. }, clock)) = schema.timed.zip(clock) {
             all.add("the clock".into(), clock);

@@ -38,6 +38,8 @@ pub struct Options {
     pub may_be_mirrored: bool,
     /// What becomes of repeated edges.
     pub repeats: Repeats,
+    /// The attribute by which edges can be drawn, in the form that [`Weight::among`](shoal_types::Weight::among) takes.
+    pub weight: Option<String>,
     /// How times are treated, if the edges have any.
     pub time: TimeOptions,
     /// Whether the input may have no nodes, which is otherwise taken for a mistake.
@@ -73,6 +75,7 @@ impl Default for Options {
             directed: false,
             may_be_mirrored: false,
             repeats: Repeats::Keep,
+            weight: None,
             time: TimeOptions::default(),
             may_be_empty: false,
             format: u32::MAX,

@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use shoal_types::names::NameTable;
-use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, Group, Relation, Repeats, Schema, Timed};
+use shoal_types::{
+    ColumnSet, Dtype, Epoch, GraphId, Group, Relation, Repeats, Schema, Timed, Weight,
+};
 
 use crate::source::{EdgeColumns, Features, Input, Names, RelationInput, Source};
 use crate::{Error, Options, Result};
@@ -88,6 +90,7 @@ impl<'a> Outline<'a> {
                 directed: is_directed || is_typed,
                 repeats,
                 attributes: relation.edges.attributes(),
+                weight: weight_of(relation, options)?,
                 edge_ids: columns.ids,
                 window: window.flatten().filter(|&own| Some(own) != longest),
                 is_untimed: schema.timed.is_some() && !columns.time,
@@ -102,6 +105,14 @@ impl<'a> Outline<'a> {
             let refuses_mirroring =
                 source == target && !is_directed && repeats == Repeats::Keep && !is_chosen;
             routes.push(Route { ends, forward, backward, refuses_mirroring });
+        }
+        if let Some(name) = &options.weight
+            && input
+                .relations
+                .iter()
+                .all(|it| Weight::among(&it.edges.attributes(), name).is_none())
+        {
+            return Err(no_weight(name));
         }
         if options.format >= 15 {
             input.name_times(&mut schema);
@@ -122,6 +133,21 @@ impl<'a> Outline<'a> {
     pub fn target_of(&self, lists: usize) -> usize {
         self.schema.type_index(self.schema.relations[lists].target).expect("the schema was checked")
     }
+}
+
+/// A weight that was chosen for all relations is for those that have it.
+fn weight_of(relation: &RelationInput<'_>, options: &Options) -> Result<Option<Weight>> {
+    let find = |name: &String| Weight::among(&relation.edges.attributes(), name);
+    match &relation.options.weight {
+        Some(own) if own.is_empty() => Ok(None),
+        Some(own) => find(own).map(Some).ok_or_else(|| relation.blame(no_weight(own))),
+        None => Ok(options.weight.as_ref().and_then(find)),
+    }
+}
+
+fn no_weight(name: &str) -> Error {
+    let problem = format!("the edges have no attribute {name:?} of one number");
+    Error::input("--weight", problem, "Name its column in --edge-attr too")
 }
 
 fn repeats_of(relation: &RelationInput<'_>, options: &Options) -> Result<Repeats> {

@@ -129,6 +129,8 @@ pub struct PerNode {
     pub window: Option<i64>,
     /// A draw takes the latest entries, and not a uniform sample.
     pub last: bool,
+    /// A draw is in proportion to the weights of the entries.
+    pub by_weight: bool,
     /// A node that was created after its time has a row of zeros, and not its first row.
     pub zeros_before_creation: bool,
     /// The number of subgraphs in the table that begins the body, or 0. It is only for a server that [takes one](Report::takes_tables).
@@ -141,7 +143,7 @@ pub struct PerNode {
 shoal_wire::message! {
     PerNode {
         1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 320: wide_blocks, 360: ends,
-        1360: subgraphs
+        1290: by_weight, 1360: subgraphs
     }
 }
 

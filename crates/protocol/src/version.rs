@@ -69,6 +69,8 @@ shoal_wire::newtype! { Level(u8) }
 impl Level {
     /// Edges can be removed.
     pub const REMOVALS: Self = Self(1);
+    /// A relation can have a weight.
+    pub const WEIGHTS: Self = Self(1);
     /// Nodes are saved by range.
     pub const NODE_RANGES: Self = Self(1);
     /// Handles may have 40 bits.

@@ -19,6 +19,7 @@ mod schema_tables;
 pub mod sizing;
 mod tables;
 mod time;
+mod weights;
 
 pub use casts::{Casts, Given, Unfit, integer_in};
 pub use column_names::{ColumnMatch, is_same_name};
@@ -31,6 +32,7 @@ pub use rule_changes::{FormerRules, PastRules, RowSteps, RuleChange};
 pub use schema::Schema;
 pub use tables::{Column, ColumnSet, Group, Node, NodeType, Relation, Repeats, TableId};
 pub use time::{TimeUnit, Timed, format_span, format_time};
+pub use weights::Weight;
 
 /// The most neighbors that one hop samples for each node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -217,6 +217,16 @@ impl Schema {
         self.relation().attr_bytes()
     }
 
+    /// Checks the weights among the attributes of some edges, if the relation has any.
+    pub fn check_weights(&self, attributes: &[u8]) -> Result<(), String> {
+        let flaw = self
+            .relation()
+            .weight
+            .as_ref()
+            .and_then(|it| it.first_flaw(attributes, self.attr_bytes()));
+        flaw.map_or(Ok(()), |it| Err(it.1))
+    }
+
     /// Whether edges have any of times, attributes and ids.
     #[inline]
     pub fn has_edge_data(&self) -> bool {

@@ -21,6 +21,8 @@ impl Schema {
         let features = self.groups().map(|(_, group)| &group.columns);
         let mut sets = features.chain(self.relations.iter().map(|relation| &relation.attributes));
         require(sets.all(ColumnSet::is_sound), "the widths of the columns do not add up")?;
+        let fits = |it: &Relation| it.weight.iter().all(|own| own.index < it.attributes.dim());
+        require(self.relations.iter().all(fits), "a weight is not among the attributes")?;
         require(self.are_former_rules_sound(), "the changes to its rules make no sense")?;
         self.check_times()
     }

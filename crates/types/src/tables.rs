@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shoal_wire::{Malformed, Wire};
 
 use crate::names::NameTable;
-use crate::{Dtype, Epoch, NodeId};
+use crate::{Dtype, Epoch, NodeId, Weight};
 
 /// A table's number in its graph's schema. Tables of all kinds share one sequence, and no number is
 /// used twice. Parts, log records and manifests tag their sections with it.
@@ -219,6 +219,9 @@ pub struct Relation {
     /// Whether it was imported with edges that had been removed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub began_with_removals: bool,
+    /// The attribute by which its edges can be drawn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weight: Option<Weight>,
 }
 
 impl Relation {
@@ -240,6 +243,7 @@ impl Relation {
             reverse_of: None,
             is_untimed: false,
             began_with_removals: false,
+            weight: None,
             time_column: None,
         }
     }
@@ -323,7 +327,7 @@ shoal_wire::message! {
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
         9: window, 10: reverse_of, 11: is_untimed, 210: time_column,
-        270: began_with_removals,
+        270: began_with_removals, 1290: weight,
     }
     Column { 1: name, 2: width }
     ColumnSet { 1: dim, 2: named }

@@ -34,7 +34,6 @@ UNSUPPORTED: dict[str, tuple[Any, str]] = {
     "neighbor_sampler": (None, "the servers do the sampling"),
     "replace": (False, "neighbors are drawn without replacement"),
     "transform_sampler_output": (None, "use transform= instead"),
-    "weight_attr": (None, "neighbors are drawn uniformly"),
 }
 
 

@@ -272,6 +272,7 @@ class BaseLoader:
     def _finish(self, batch: Loaded) -> Any:
         data = _batches.to_data(batch, self._local, self._subgraph_type == "induced")
         if self._local is not None:
+            _batches.leave_out_weights(data, self._local, self.graph._schema)
             _batches.check_edge_ids(data, self._local, live_graph(self.graph).directed)
         if self._repeated_edges is not None:
             self._repeated_edges.check(data)

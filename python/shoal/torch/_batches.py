@@ -9,7 +9,7 @@ from torch_geometric.data import Data, HeteroData
 from torch_geometric.utils import coalesce
 
 from .._scattered import Scattered
-from .._schema import PLAIN_EDGES, EdgeType
+from .._schema import Schema, PLAIN_EDGES, EdgeType
 from .._seeds import EDGE_FIELDS
 from ..errors import InvalidArgument, warn
 from ..results import Loaded
@@ -113,6 +113,20 @@ def _reverse_of(key: EdgeType, keys: list[EdgeType]) -> EdgeType | None:
     named = [it for it in back if f"rev_{name}" == it[1] or f"rev_{it[1]}" == name]
     choices = named or ([key] if src == dst else back)
     return choices[0] if len(choices) == 1 else None
+
+
+def leave_out_weights(data: Local, local: Local, schema: Schema) -> None:
+    """Takes the column off `edge_attr` that `import_data` made of another attribute of `local`."""
+    for key, theirs in edge_stores(local).items():
+        relation = schema.relations.get(key)
+        if relation is None or relation.weight in (None, "edge_attr"):
+            continue
+        if relation.weight in theirs and relation.columns[:-1] in ([], ["edge_attr"]):
+            ours = store(data, key)
+            if relation.dim > 1:
+                ours.edge_attr = ours.edge_attr[:, :-1].contiguous()
+            else:
+                del ours["edge_attr"]
 
 
 def check_edge_ids(data: Local, local: Local, is_directed: bool) -> None:

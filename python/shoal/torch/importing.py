@@ -35,7 +35,8 @@ def import_data(
         data: The graph. It may also be a `FeatureStore` and a `GraphStore` that fit in memory.
         time_attr: The attribute that holds a time for each edge, or for each node. In the second
             case a node exists from its time on, and an edge from when both of its ends do.
-        **options: As for `shoal.import_graph`, such as `partitions` or `round`.
+        **options: As for `shoal.import_graph`, such as `partitions` or `round`. An attribute that
+            `weight` names becomes the last column of the graph's `edge_attr`.
     """
     data = gathered(data)
     if not isinstance(data, Data | HeteroData):
@@ -51,7 +52,14 @@ def import_data(
     if time_attr is not None and "time" not in options:
         raise InvalidArgument(f"time_attr is {time_attr!r}, but data has no such attribute")
 
-    columns = {name for table in tables.values() for name in table} & {"x", "edge_attr"}
+    weight = options.get("weight")
+    weight = weight if isinstance(weight, str) and weight != "edge_attr" else ""
+    if weighted := [key for key, own in of_edges.items() if weight in own]:
+        for key in weighted:
+            edges[key][weight] = _checks.array(f"{title(key)}.{weight}", of_edges[key][weight])
+        options["edge_attr"] = ["edge_attr", weight] if "edge_attr" in options else weight
+
+    columns = {name for table in tables.values() for name in table} & {"x", "edge_attr", weight}
     if left_out := sorted(set(data.keys()) - {"edge_index", "num_nodes", time_attr, *columns}):
         log.warning("these attributes stay in data, and are not imported: %s", ", ".join(left_out))
     if {own["x"].dtype for name, own in of_nodes.items() if "x" in nodes[name]} == {FLOAT8}:

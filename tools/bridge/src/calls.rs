@@ -7,6 +7,9 @@ use shoal_client::{
 use shoal_oracle::typed::{self, Digests, Edges, Nodes, Request};
 use shoal_types::{Schema, TableId};
 
+/// The name of the weight, in a graph that has one.
+pub const WEIGHT: &str = "weight";
+
 /// Asks for the batch of a request. `groups` are the tables of the request's own.
 pub fn sample(
     source: &Source,
@@ -24,6 +27,7 @@ pub fn sample(
     let all_ids = Vec::from_iter(request.seeds.iter().map(|it| it.1));
     let mut ids = &all_ids[..];
     let mut sample = TypedSample { seed, groups, subgraphs, induced, ..TypedSample::default() };
+    sample.weight_attr = request.weight.map(|_| WEIGHT);
     for run in request.seeds.chunk_by(|a, b| a.0 == b.0) {
         let nodes = schema.type_named(run[0].0).map_err(Error::InvalidArgument)?;
         sample.seeds.extend(ids.split_off(..run.len()).map(|ids| (nodes.table, ids)));

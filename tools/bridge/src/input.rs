@@ -52,6 +52,7 @@ impl Tables {
             let options = RelationOptions {
                 directed: Some(relation.directed),
                 repeats: relation.merge.then_some(Repeats::Merge),
+                weight: None,
                 window: relation.window.map(Span::Ticks),
             };
             RelationInput { key: relation.key, edges, options }

@@ -6,5 +6,5 @@
 mod calls;
 mod input;
 
-pub use calls::{digests, sample, with_write};
+pub use calls::{WEIGHT, digests, sample, with_write};
 pub use input::Tables;

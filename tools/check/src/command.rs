@@ -31,6 +31,11 @@ pub struct Args {
     /// As --typed, and let the writes remove edges too.
     #[arg(long)]
     removals: bool,
+    // This also checks draws by weight, and has no measured gain. It is off so that a seed keeps playing the same
+    // reads. Turn it on after a change to the lists. See journal/weights.md.
+    /// As --typed, and let half of the batches draw by weight.
+    #[arg(long)]
+    weights: bool,
     // This also checks what is sealed and read from disk, and has no measured gain. It is off so that a seed keeps
     // playing the same graph. Turn it on after a change to storage. See journal/rule-changes.md.
     /// As --time, but change the window and the row step under load. Without --typed, the history is also larger
@@ -118,8 +123,9 @@ impl Args {
         Variant {
             timed: self.time || self.long_history || feeds,
             feeds,
-            typed: self.typed || self.removals,
+            typed: self.typed || self.removals || self.weights,
             removals: self.removals,
+            weights: self.weights,
             long: self.long_history,
             many_groups: self.local.many_groups,
         }

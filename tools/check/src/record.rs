@@ -93,6 +93,9 @@ pub struct Import {
     /// Whether its writes remove edges, which needs types.
     #[serde(default)]
     pub removals: bool,
+    /// Whether the edges that have attributes have a weight too, which needs types.
+    #[serde(default)]
+    pub weights: bool,
     /// How many partitions it has.
     pub partitions: u32,
     /// The partition of each imported node and, once the load has ended, of each written one.

@@ -46,6 +46,8 @@ pub struct Variant {
     pub typed: bool,
     /// Writes that remove edges. It needs `typed`.
     pub removals: bool,
+    /// Draws by weight. It needs `typed`.
+    pub weights: bool,
     /// Rules for times that change, and without types more old rows than the servers' memory holds.
     pub long: bool,
     /// Feeds, whichever the seed.
@@ -230,7 +232,7 @@ fn import(
     address: &str,
     seed: u64,
     least_partitions: usize,
-    Variant { timed, typed, removals, long, feeds, .. }: Variant,
+    Variant { timed, typed, removals, weights, long, feeds, .. }: Variant,
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let (nodes, edges, dim) = if long && !typed { LONG } else { (3000, 20_000, dim) };
@@ -241,6 +243,7 @@ fn import(
         time: timed.then(|| TimeRules::of(seed, long, feeds)),
         typed,
         removals,
+        weights,
         partitions: least_partitions as u32 + (seed % 3) as u32,
         owners: Default::default(),
     };
@@ -260,6 +263,8 @@ fn import(
         // The load's time goes on while its writes fail.
         options.build.time.max_jump = Some(Span::Ticks(i64::MAX));
     }
+    options.build.weight =
+        weights.then(|| format!("{}={}", shoal_bridge::WEIGHT, typed::WEIGHT_PLACE));
     if !typed {
         options.build.directed = import.directed;
         options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };

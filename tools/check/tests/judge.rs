@@ -46,6 +46,7 @@ fn honest() -> Record {
         time: None,
         typed: false,
         removals: false,
+        weights: false,
         partitions: 1,
         owners: [].into(),
     };

@@ -1,4 +1,4 @@
-//! The draw `floyd-mix-1`, as `docs/draw.md` states it.
+//! The draws `floyd-mix-1` and `weighted-mix-1`, as `docs/draw.md` states them.
 
 use std::num::Wrapping;
 
@@ -22,6 +22,39 @@ pub fn positions(seed: u64, node: i64, degree: u64, fanout: i32, drawn: &mut Vec
         let pick = ((u128::from(mix(state).0) * (u128::from(last) + 1)) >> 64) as u64;
         drawn.push(if drawn.contains(&pick) { last } else { pick });
     }
+}
+
+/// The positions that a draw by weight takes from a list, of those that `exist`.
+pub fn weighted_positions(
+    seed: u64,
+    node: i64,
+    weights: impl Iterator<Item = f32>,
+    fanout: i32,
+    exist: impl Fn(u64) -> bool,
+) -> Vec<u64> {
+    let mut units =
+        Vec::from_iter(weights.map(|it| (f64::from(it) * 2_f64.powi(48)).ceil() as u128));
+    let Ok(fanout) = usize::try_from(fanout) else {
+        return (0..units.len() as u64).filter(|&at| units[at as usize] > 0 && exist(at)).collect();
+    };
+    let mut state = mix(mix(Wrapping(seed) + GOLDEN) ^ Wrapping(node as u64));
+    let picks = std::iter::from_fn(|| {
+        state += GOLDEN;
+        let (bits, left, mut sum) = (u128::from(mix(state).0), units.iter().sum::<u128>(), 0);
+        let point = bits * (left >> 64) + ((bits * (left % (1 << 64))) >> 64);
+        let pick = units.iter().position(|own| {
+            sum += own;
+            sum > point
+        })?;
+        units[pick] = 0;
+        Some(pick as u64)
+    });
+    picks.filter(|&at| exist(at)).take(fanout).collect()
+}
+
+/// The float32 at a place among an edge's attributes.
+pub(crate) fn weight(attr: &[u8], place: usize) -> f32 {
+    f32::from_le_bytes(attr.as_chunks().0[place])
 }
 
 /// The seed of the draws in one seed node's own subgraph, as of `time` if there is one.

@@ -21,7 +21,7 @@ mod streaming;
 pub mod timed;
 pub mod typed;
 
-pub use draw::{positions, salt, subgraph_seed};
+pub use draw::{positions, salt, subgraph_seed, weighted_positions};
 pub use history::{History, Rules, UnknownNode, Write};
 pub use rounding::rounded;
 pub use rule_changes::NewRules;

@@ -1,5 +1,6 @@
 //! Adds and drops groups of features. Each change is an epoch, which the schema records.
 
+use shoal_protocol::version::Level;
 use shoal_types::{Dtype, Epoch, Group, Schema, TableId, Time};
 
 use super::{Catalog, invalid};
@@ -22,6 +23,11 @@ impl Catalog {
         if schema.groups().any(|(_, it)| it.dtype == Dtype::Float8) && !self.state.layout.uses(12) {
             let problem = "storing rows in 8 bits needs format version 12: run `shoal upgrade`";
             return Err(Refusal::Invalid(problem.into()));
+        }
+        if schema.relations.iter().any(|it| it.weight.is_some())
+            && !self.state.layout.has(Level::WEIGHTS)
+        {
+            return Err(Refusal::Invalid(Level::WEIGHTS.refuse("a graph with weights")));
         }
         Ok(())
     }

@@ -367,6 +367,10 @@ fn write(
         );
         about["nameless_prefix"] = prefix.into();
     }
+    if schema.relations.iter().any(|it| it.weight.is_some()) {
+        about["weight"] = serde_json::json!(schema.relation().weight);
+        bar_earlier_releases(&mut about);
+    }
     let removals = scans.iter().filter_map(|it| Some((&it.part.path, it.removals.as_ref()?)));
     let removals = BTreeMap::from_iter(removals);
     if !removals.is_empty() {

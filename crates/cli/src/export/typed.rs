@@ -150,6 +150,9 @@ pub fn schema_file(schema: &Schema, parts: &[Part<'_>]) -> String {
                 );
                 lines.extend(relation.edge_ids.then(|| line("edge_id", EDGE_ID.into())));
                 lines.extend(
+                    relation.weight.as_ref().map(|it| line("weight", it.to_string().into())),
+                );
+                lines.extend(
                     (relation.repeats == Repeats::Merge).then(|| line("repeats", "merge".into())),
                 );
                 "[[edges]]".into()

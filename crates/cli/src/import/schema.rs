@@ -58,6 +58,7 @@ struct Edges {
     window: Option<Value>,
     directed: Option<bool>,
     repeats: Option<Repeats>,
+    weight: Option<String>,
     round: Option<bool>,
     fill_nulls: Option<f64>,
 }
@@ -169,7 +170,12 @@ impl SchemaFile {
         let edges = self.contents.edges.iter().map(|own| {
             let window = own.window.as_ref().map(|it| text(it).parse()).transpose();
             let window = window.map_err(|it| anyhow!("the window of {}: {it}", own.r#type[1]))?;
-            let options = RelationOptions { directed: own.directed, repeats: own.repeats, window };
+            let options = RelationOptions {
+                directed: own.directed,
+                repeats: own.repeats,
+                weight: own.weight.clone(),
+                window,
+            };
             let is_timeless = own.timeless || timeless.iter().any(|it| own.is_called(it));
             ensure!(
                 !is_timeless || own.time.as_ref().is_none_or(String::is_empty),

@@ -165,6 +165,7 @@ pub fn read_piece(
             Ok(())
         }),
         Table::Edges => source.read_edges(chunk, &mut |run| {
+            run.check_weights(schema.relation())?;
             for (at, (&src, &dst)) in run.src.iter().zip(run.dst).enumerate() {
                 let attr = run.data.attrs[at * schema.attr_bytes()..][..schema.attr_bytes()].into();
                 let [time, known_at, e_id] = [&run.data.times, &run.data.known_at, &run.data.ids]

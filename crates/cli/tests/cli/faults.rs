@@ -83,6 +83,11 @@ fn servers_fail_while_edges_are_removed_and_a_feed_lags() {
 }
 
 #[test]
+fn servers_fail_while_batches_are_drawn_by_weight() {
+    check_with(&["--weights", "--removals", "--servers", "3"], "1", &["kill", "feed-lags"]);
+}
+
+#[test]
 fn servers_fail_while_a_feed_lags_or_stops() {
     check_with(&["--typed", "--servers", "3"], "1", &["feed-lags", "feed-stops"]);
 }

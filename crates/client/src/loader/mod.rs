@@ -67,6 +67,8 @@ pub struct TypedRecipe {
     pub groups: Vec<TableId>,
     /// As in a [`TypedSample`].
     pub induced: bool,
+    /// As in a [`TypedSample`].
+    pub weight_attr: Option<String>,
     /// As in a [`Recipe`].
     pub disjoint: bool,
     /// As in a [`Recipe`].
@@ -90,6 +92,7 @@ impl TypedRecipe {
             groups: self.groups.clone(),
             subgraphs: subgraphs(times, self.time_rules, self.disjoint),
             induced: self.induced,
+            weight_attr: self.weight_attr.as_deref(),
             ..TypedSample::default()
         }
     }
@@ -153,6 +156,7 @@ impl Loader {
     pub fn new(source: &Source, recipe: Recipe) -> Self {
         let Recipe { disjoint, time_rules, timeout, .. } = recipe;
         let typed = source.client().typed(&recipe.sample(&[], None, 0)).map(|sample| TypedRecipe {
+            weight_attr: None,
             fanouts: sample
                 .fanouts
                 .iter()

@@ -59,6 +59,7 @@ impl Client {
                     groups,
                     subgraphs,
                     induced: request.induced,
+                    weight_attr: Some(&*request.weight_attr).filter(|it| !it.is_empty()),
                     zeros_for_missing,
                 };
                 let batch = source.sample_typed(&sample, call)?;

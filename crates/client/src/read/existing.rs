@@ -3,7 +3,7 @@
 //! Such an edge is in a read if it was known by then, and both its ends exist. The servers see to the first. A list does not know when its neighbors were created,
 //! so the client asks, and leaves out those that are too new. If too few are left, it draws again with a wider
 //! fanout, and keeps a random choice of those that exist. Either way, every set of existing neighbors is equally
-//! likely. `docs/draw.md` states the rule.
+//! likely. A wider draw by weight begins with the picks of a narrower one, so it keeps the first that exist. `docs/draw.md` states the rule.
 
 use std::ops::Range;
 
@@ -171,6 +171,7 @@ impl Search<'_> {
         let (askers, fanout, mut pieces) = (self.askers, self.fanout.0 as usize, Pieces::default());
         let nodes = slice.iter().map(|&at| (at as u32, askers[at].0));
         pieces.deal(session.schema.partitions, nodes, &session.deadline)?;
+        let number = if self.relation.by_weight { 0 } else { number };
         let attempt = Attempt::draw(session, (self.relation, width), (askers, &pieces), number)?;
         self.neighbors
             .learn(session, attempt.draws.0.iter().flat_map(|it| &it.neighbors).copied())?;
@@ -188,6 +189,9 @@ impl Search<'_> {
                     enough => done.push((at, enough)),
                 }
             }
+        }
+        if self.relation.by_weight {
+            done.iter_mut().for_each(|it| it.1.truncate(fanout));
         }
         let in_excess = Vec::from_iter(done.iter_mut().filter(|it| it.1.len() > fanout));
         if !in_excess.is_empty() {
@@ -243,7 +247,13 @@ impl Attempt {
         let numbers = pieces.places.iter().map(|places| places.iter().map(&mut enter).collect());
         let numbers = &Vec::from_iter(numbers);
         let subgraphs = Table { seeds: Some(&seeds), times: Some(&times) };
-        let task = Task { sections, numbers, subgraphs, ..Task::new(work, &pieces.nodes) };
+        let task = Task {
+            sections,
+            numbers,
+            subgraphs,
+            by_weight: relation.by_weight,
+            ..Task::new(work, &pieces.nodes)
+        };
         draws::fetch(session, task, 0, &mut [(&mut attempt.draws, &mut attempt.values)])?;
         Ok(attempt)
     }

@@ -17,9 +17,13 @@ use super::task::{Chunk, Section, Sink, Task};
 /// The neighbors in a page, if edges have no data. A server takes this much memory for any call.
 const PAGE_ENTRIES: usize = 1 << 16;
 
+/// The place of the attributes among the columns of edges.
+const ATTRS: usize = 1;
+
 /// Whether a task is certain to want all of a node's neighbors, however many they are.
 fn takes_whole_lists(task: &Task) -> bool {
-    let is_whole = |it: &Section| matches!(it.work, Work::Draw { fanout, .. } if fanout.0 as usize >= MAX_BATCH_EDGES);
+    let least = if task.by_weight { Fanout::ALL.0 } else { MAX_BATCH_EDGES as u32 };
+    let is_whole = |it: &Section| matches!(it.work, Work::Draw { fanout, .. } if fanout.0 >= least);
     task.sections.iter().filter(|it| it.nodes.iter().any(|nodes| !nodes.is_empty())).all(is_whole)
 }
 
@@ -29,7 +33,10 @@ pub fn run_or_page(session: &mut Session, task: &Task, sink: &mut Sink) -> Resul
     let run = |session: &mut Session, sink: &mut Sink| {
         session.one_round(task, takes_whole_lists(task), sink)
     };
-    if task.pieces.iter().any(|piece| piece.len() > 1) {
+    // Any other draw by weight is not in the list's order.
+    if task.pieces.iter().any(|piece| piece.len() > 1)
+        || (task.by_weight && !takes_whole_lists(task))
+    {
         return run(session, sink);
     }
     let mut is_missing = Vec::from_iter(task.pieces.iter().map(|piece| !piece.is_empty()));
@@ -85,6 +92,7 @@ fn whole_list(
     let knows_removals = session.has_level(Level::REMOVALS);
     // An edge that has been removed since is still there as of an earlier time.
     let with_removed = knows_removals && range.is_some();
+    let weight = session.schema.relation().weight.clone().filter(|_| task.by_weight);
     for from in (0..).step_by(page) {
         let work = Work::Lists { from, limit: page as u32, with_removed, knows_removals };
         let Entries { neighbors, columns, known_at, removed_at, .. } =
@@ -92,6 +100,9 @@ fn whole_list(
         for (at, &neighbor) in neighbors.iter().enumerate() {
             if range.as_ref().is_none_or(|range| range.contains(&known_at[at]))
                 && removed_at.get(at).is_none_or(|&it| it == Time::MAX || Some(it) > time)
+                && weight
+                    .as_ref()
+                    .is_none_or(|it| it.of(&columns[ATTRS][at * widths[ATTRS]..]) > 0.0)
             {
                 all.neighbors.push(neighbor);
                 for ((kept, column), width) in all.columns.iter_mut().zip(&columns).zip(widths) {

@@ -31,6 +31,7 @@ pub struct Sampled {
     pub salt: u64,
     /// One for each hop.
     pub fanouts: Vec<Fanout>,
+    pub by_weight: bool,
 }
 
 impl Sampled {
@@ -54,6 +55,7 @@ impl Plan {
                 place,
                 source,
                 target,
+                by_weight: sample.weight_attr.is_some(),
                 salt: schema.salt(relation),
                 fanouts: fanouts.map_err(Error::InvalidArgument)?,
             });
@@ -61,6 +63,9 @@ impl Plan {
         relations.sort_by_key(|it| schema.triple(&schema.relations[it.place]));
         let is_sampled = |it: &&Sampled| !schema.is_typed() || it.fanouts.iter().any(|it| it.0 > 0);
         let reach = Vec::from_iter(relations.iter().filter(is_sampled).map(Sampled::table));
+        if let Some(name) = sample.weight_attr {
+            check_weight(name, sample, &reach, schema).map_err(Error::InvalidArgument)?;
+        }
         match sample.subgraphs {
             Subgraphs::Shared => check_distinct(sample, schema)?,
             _ if sample.induced => {
@@ -98,6 +103,31 @@ fn check_tables(sample: &TypedSample, schema: &Schema) -> Result<(), String> {
     let wrong = seeds.chain(fanouts).chain(groups).find(|it| !it.1);
     wrong.map_or(Ok(()), |(table, _, kind)| {
         Err(format!("table {table} of this graph is not a {kind}"))
+    })
+}
+
+fn check_weight(
+    name: &str,
+    sample: &TypedSample,
+    sampled: &[TableId],
+    schema: &Schema,
+) -> Result<(), String> {
+    if matches!(sample.subgraphs, Subgraphs::AsOf(_, rules) if rules.last) {
+        return Err(
+            "temporal_strategy=\"last\" takes the latest edges, so it cannot go with weight_attr"
+                .into(),
+        );
+    }
+    sampled.iter().filter_map(|&it| schema.relation_of(it)).try_for_each(|relation| {
+        let (edges, or) = match schema.is_typed() {
+            true => (format!("the edges {:?}", schema.triple(relation)), ", or leave them out of the fanouts"),
+            false => ("the edges".into(), ""),
+        };
+        match relation.weight.as_ref().map(|it| &it.name) {
+            Some(own) if own == name => Ok(()),
+            Some(own) => Err(format!("weight_attr is {name:?}, but the weight of {edges} is {own:?}")),
+            None => Err(format!("weight_attr is {name:?}, but {edges} have no weight: import them with weight={name:?}{or}")),
+        }
     })
 }
 

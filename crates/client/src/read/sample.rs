@@ -246,6 +246,7 @@ impl Steps<'_> {
             .transpose()?;
         let mut task =
             Task { invalidations, sections: &sections, ..Task::new(first.work, &pieces.nodes) };
+        task.by_weight = hop.plan.relations.iter().any(|it| it.by_weight);
         let seeds;
         if let Some(disjoint) = hop.disjoint {
             // Each section's seed puts back the batch's, and adds its relation's salt.

@@ -60,6 +60,7 @@ struct Shape {
     groups: Vec<TableId>,
     rules: Option<TimeRules>,
     are_disjoint: bool,
+    by_weight: bool,
     dtype: Option<Dtype>,
 }
 
@@ -224,6 +225,7 @@ impl Reader<'_> {
             groups,
             subgraphs,
             induced: _,
+            weight_attr,
             zeros_for_missing,
         } = sample;
         let shape = Shape {
@@ -231,6 +233,7 @@ impl Reader<'_> {
             groups: groups.clone(),
             rules: if let Subgraphs::AsOf(_, rules) = subgraphs { Some(*rules) } else { None },
             are_disjoint: !matches!(subgraphs, Subgraphs::Shared),
+            by_weight: weight_attr.is_some(),
             dtype: self.focus.dtype,
         };
         let (process, own) = (self.process.clone(), [(sample.seed_count(), *seed)]);

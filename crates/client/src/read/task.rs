@@ -39,6 +39,8 @@ pub struct Task<'a> {
     pub numbers: &'a [Vec<u32>],
     pub subgraphs: Table<'a>,
     pub time_rules: TimeRules,
+    /// Whether its draws are by weight.
+    pub by_weight: bool,
 }
 
 /// The share of a task that is about one table. In each piece, its nodes follow those of the section before.
@@ -117,6 +119,7 @@ impl<'a> Task<'a> {
             numbers,
             subgraphs,
             time_rules,
+            by_weight: false,
         }
     }
 
@@ -130,6 +133,7 @@ impl<'a> Task<'a> {
             times,
             window,
             last,
+            by_weight: self.by_weight,
             zeros_before_creation,
             subgraphs: 0,
             ends,

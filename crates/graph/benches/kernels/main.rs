@@ -1,6 +1,6 @@
 //! What a replica's operations cost on one thread, beside plain arrays that hold the same graph with no
 //! epochs, checksums or checks:
-//! `cargo bench -p shoal-graph --bench kernels [-- merge | soak | timed | sealed | removed | empty]`.
+//! `cargo bench -p shoal-graph --bench kernels [-- merge | soak | timed | sealed | removed | weighted | empty]`.
 //!
 //! Four partitions of the size of M's are built in the temporary folder (2 GB). Two nodes in a hundred
 //! hold 40% of the entries, one of them far more than the rest. Reads and writes name nodes in
@@ -213,7 +213,10 @@ fn main() {
         return sealed::read(random);
     }
     if std::env::args().any(|it| it == "removed") {
-        return removed::run();
+        return removed::run(false);
+    }
+    if std::env::args().any(|it| it == "weighted") {
+        return removed::run(true);
     }
     if std::env::args().any(|it| it == "timed") {
         return timed::read(random);

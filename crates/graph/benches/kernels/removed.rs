@@ -1,4 +1,4 @@
-//! What removed entries add to a draw, and what it takes to remove them.
+//! What removed entries and weights add to a draw, and what it takes to remove them.
 
 use std::path::Path;
 
@@ -23,13 +23,22 @@ fn node(random: &mut Random) -> u64 {
 }
 
 /// Also returns the removals of one entry in a hundred.
-fn import(dir: &Path, is_timed: bool, is_sealed: bool) -> (Replica, Vec<Removal>) {
+fn import(
+    dir: &Path,
+    is_timed: bool,
+    is_sealed: bool,
+    has_weights: bool,
+) -> (Replica, Vec<Removal>) {
     let timed =
         Timed { window: Some(2 * SPAN), row_step: 1, first_clock: SPAN, ..Timed::default() };
     let schema = Schema {
         timed: is_timed.then_some(timed),
         ..Schema::plain(GraphId(1), 1, 1, Dtype::Float32)
     };
+    let weight = has_weights.then(|| shoal_types::Weight { name: "amount".into(), index: 0 });
+    let schema = schema.with_relation(|it| {
+        (it.attributes, it.weight) = (ColumnSet::unnamed(has_weights.into()), weight)
+    });
     let mut writer = SegmentWriter::create(dir, &schema, PartitionId(0)).unwrap();
     if is_sealed {
         writer.seal_lists();
@@ -57,7 +66,13 @@ fn import(dir: &Path, is_timed: bool, is_sealed: bool) -> (Replica, Vec<Removal>
         }
         times.retain(|_| is_timed);
         writer.push_node(NodeId(own as i64), &[0; 4]).unwrap();
-        writer.push_list_with(&list, &EdgeData { times, ..EdgeData::default() }).unwrap();
+        // Amounts lie between 1 and 20,000, and most are small.
+        let amounts = list
+            .iter()
+            .filter(|_| has_weights)
+            .map(|it| (((it.0 >> 8) % 1000) as f32 / 100.0).exp());
+        let attrs = amounts.flat_map(f32::to_le_bytes).collect();
+        writer.push_list_with(&list, &EdgeData { times, attrs, ..EdgeData::default() }).unwrap();
     }
     writer.finish().unwrap().install(dir).unwrap();
     let replica = Replica::open(dir).unwrap();
@@ -66,7 +81,11 @@ fn import(dir: &Path, is_timed: bool, is_sealed: bool) -> (Replica, Vec<Removal>
 }
 
 /// The time for each node of a draw of 10, which is as of a random time if it `is_past`.
-fn draw(view: &View, is_past: bool, mut node: impl FnMut(&mut Random) -> u64) -> f64 {
+fn draw(
+    view: &View,
+    (is_past, by_weight): (bool, bool),
+    mut node: impl FnMut(&mut Random) -> u64,
+) -> f64 {
     let (random, (mut counts, mut neighbors, mut edges)) =
         (&mut Random(1 << 40), Default::default());
     let times = (0..30).map(|_| {
@@ -77,7 +96,8 @@ fn draw(view: &View, is_past: bool, mut node: impl FnMut(&mut Random) -> u64) ->
         let subgraphs = Some(Subgraphs { seeds, until, window, last: false });
         let draw = Draw { seed: 0, fanout: Fanout(10), limit: usize::MAX, subgraphs };
         let took = nanoseconds(|| {
-            view.draw_with(&nodes, draw, &mut counts, &mut neighbors, Some(&mut edges)).unwrap()
+            let draw_with = if by_weight { View::draw_by_weight } else { View::draw_with };
+            draw_with(view, &nodes, draw, &mut counts, &mut neighbors, Some(&mut edges)).unwrap()
         });
         counts.clear();
         neighbors.clear();
@@ -87,22 +107,26 @@ fn draw(view: &View, is_past: bool, mut node: impl FnMut(&mut Random) -> u64) ->
     quantile(times.collect(), 0.25)
 }
 
-pub fn run() {
+pub fn run(has_weights: bool) {
     for (label, is_timed, is_sealed) in
         [("no times", false, false), ("times", true, false), ("sealed", true, true)]
     {
         let dir = tempfile::tempdir().unwrap();
-        let (replica, removals) = import(dir.path(), is_timed, is_sealed);
+        let (replica, removals) = import(dir.path(), is_timed, is_sealed, has_weights);
         let (count, clock) = (removals.len(), if is_timed { SPAN + SPAN / 100 } else { Time::MIN });
         let measure = |state: &str| {
             let view = replica.view(replica.applied()).unwrap();
-            for is_past in [false, true].into_iter().filter(|&it| is_timed || !it) {
-                let mixed = draw(&view, is_past, node);
-                let small = draw(&view, is_past, |random| NODES / 50 + random.next() % (NODES / 8));
+            let kinds = [(false, false), (false, true), (true, false), (true, true)].into_iter();
+            for kind @ (is_past, by_weight) in
+                kinds.filter(|it| (is_timed || !it.0) && (has_weights || !it.1))
+            {
+                let how = if by_weight { "by weight" } else { "uniformly" };
+                let mixed = draw(&view, kind, node);
+                let small = draw(&view, kind, |random| NODES / 50 + random.next() % (NODES / 8));
                 let (hub, when) =
-                    (draw(&view, is_past, |_| 0), if is_past { "as of a time" } else { "newest" });
+                    (draw(&view, kind, |_| 0), if is_past { "as of a time" } else { "newest" });
                 println!(
-                    "{label:8} {state:10} {when:12} ns a node: {mixed:6.1} by degree, {small:6.1} if small, {hub:6.1} for the hub"
+                    "{label:8} {state:10} {when:12} {how} ns a node: {mixed:6.1} by degree, {small:6.1} if small, {hub:6.1} for the hub"
                 );
             }
         };

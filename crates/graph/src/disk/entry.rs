@@ -48,6 +48,7 @@ pub(crate) enum Kind {
     PastDegrees,
     Segment,
     Tally,
+    Sums,
     Runs,
     Log,
     Waited,
@@ -55,7 +56,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 38] = [
+const KINDS: [(Kind, &str); 39] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -89,6 +90,7 @@ const KINDS: [(Kind, &str); 38] = [
     (Kind::PastDegrees, "past-degrees"),
     (Kind::Segment, "segment"),
     (Kind::Tally, "tally"),
+    (Kind::Sums, "sums"),
     (Kind::Runs, "runs"),
     (Kind::Log, "log"),
     (Kind::Waited, "waited"),
@@ -117,7 +119,7 @@ impl Kind {
             Self::Rows | Self::Versions | Self::RowTimes => Some(TableId::ROWS),
             Self::Sealed | Self::SealedSlots | Self::SealedSteps => Some(TableId::ROWS),
             Self::SealedFirsts | Self::SealedEnds => Some(TableId::ROWS),
-            Self::Segment | Self::Tally | Self::Runs => Some(TableId::LISTS),
+            Self::Segment | Self::Tally | Self::Sums | Self::Runs => Some(TableId::LISTS),
             kind if kind == Self::Ahead || Self::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
             _ => Some(TableId::NODES),
         }
@@ -197,7 +199,10 @@ shoal_wire::message! { FileEntry { 1: name, 2: bytes, 3: checksum, 4: salt } }
 impl FileEntry {
     /// Whether it holds history, which is never rewritten and is checked piece by piece as it is read.
     pub fn is_sealed(&self) -> bool {
-        matches!(Kind::of(&self.name), Some(Kind::Sealed | Kind::Segment | Kind::Tally))
+        matches!(
+            Kind::of(&self.name),
+            Some(Kind::Sealed | Kind::Segment | Kind::Tally | Kind::Sums)
+        )
     }
 
     /// Reads the file in `dir` to see that it is whole.

@@ -9,6 +9,7 @@ use std::path::Path;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::folder::{FileEntry, drop_from_cache};
+use crate::lists::weights::{Column, Sum, sums_bytes};
 use crate::machine::{Mapping, prefetch};
 use crate::{Damage, StoreError};
 
@@ -21,6 +22,8 @@ const PIECE_BYTES: usize = 256 << 10;
 pub(crate) struct Loaded {
     memory: Mapping,
     checksum: u64,
+    /// If it has entries with weights, the [sums](crate::lists::weights) of those.
+    sums: Option<Box<Self>>,
 }
 
 impl Loaded {
@@ -53,14 +56,14 @@ impl Loaded {
         }
         // The kernel's copy of the file would only double the memory.
         drop_from_cache(&file);
-        Ok(Self { memory, checksum: entry.checksum })
+        Ok(Self { memory, checksum: entry.checksum, sums: None })
     }
 
     /// Makes this many bytes that no file holds. `fill` is given them as zeros, with the padding after them.
     pub fn filled(bytes: usize, fill: impl FnOnce(&mut [u8])) -> io::Result<Self> {
         let mut memory = Mapping::new(bytes + PADDING)?;
         fill(&mut memory);
-        Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory })
+        Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory, sums: None })
     }
 
     /// Makes a part of the file at `path`, of about the `likely` size. `fill` is given the `most` that it can be, as
@@ -74,12 +77,31 @@ impl Loaded {
             Mapping::with_huge_pages(most + PADDING, likely).map_err(StoreError::at(path))?;
         let bytes = fill(&mut memory[..most])?;
         memory.truncate(bytes + PADDING);
-        Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory })
+        Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory, sums: None })
+    }
+
+    /// Adds the sums of the weights that its `entries` have, in the `column` of its bytes.
+    pub fn with_sums(self, entries: u64, column: impl FnOnce(&[u8]) -> Column) -> io::Result<Self> {
+        let bytes = sums_bytes(entries) as usize;
+        let fill = |sums: &mut [u8]| {
+            column(self.padded()).add_up(entries, sums[..bytes].as_chunks_mut().0)
+        };
+        Ok(Self { sums: Some(Self::filled(bytes, fill)?.into()), ..self })
+    }
+
+    #[inline(always)]
+    pub fn sums(&self) -> &[Sum] {
+        self.sums.as_ref().map_or(&[], |it| it.numbers())
+    }
+
+    /// The memory that it takes, with its sums.
+    pub fn memory_bytes(&self) -> u64 {
+        (self.bytes().len() + size_of_val(self.sums())) as u64
     }
 
     /// Whether the bytes are still those that were read or made.
     pub fn is_intact(&self) -> bool {
-        xxh3_64(self.bytes()) == self.checksum
+        xxh3_64(self.bytes()) == self.checksum && self.sums.as_ref().is_none_or(|it| it.is_intact())
     }
 
     #[inline(always)]

@@ -22,6 +22,7 @@
 //! | `late` | the own times of a stripe's late entries |
 //! | `starts`, `cuts` | where each list and its tail are, and where the window was last found to begin in it |
 //! | `tails` | the entries written since a stripe was made |
+//! | `weights` | the weights of entries, and their running sums |
 //! | `price` | what the lists take |
 //! | `search` | finding a time in many lists at once |
 
@@ -41,6 +42,7 @@ pub(crate) mod search;
 mod starts;
 pub(crate) mod stripe;
 pub(crate) mod tails;
+pub(crate) mod weights;
 pub(crate) mod writer;
 
 use std::ops::Range;

@@ -5,6 +5,7 @@ use super::sealed::rule::Rule;
 use super::sealed::shelf::Start;
 use super::stripe::{NARROW_BYTES, data_bytes, entry_bytes};
 use super::tails::Tails;
+use super::weights;
 use crate::price::{Cost, Counts, Owed};
 use crate::{Repeats, Schema, SegmentWriter, Time};
 
@@ -19,7 +20,7 @@ pub(crate) fn resting_bytes(schema: &Schema, counts: Counts) -> u64 {
     let listed = if counts.entries > counts.nodes() / 2 { counts.nodes() } else { counts.entries };
     listed * list_bytes(schema)
         + (counts.nodes() - listed)
-        + counts.entries * entry_bytes(schema, NARROW_BYTES)
+        + counts.entries * (entry_bytes(schema, NARROW_BYTES) + weights::entry_bytes(schema))
 }
 
 /// The memory of stripes whose files take `file_bytes`.
@@ -43,7 +44,7 @@ pub(crate) fn cost(schema: &Schema, nodes: u64, entries: u64) -> Cost {
     // A list that gets an entry may begin a tail, whose first block has room for four.
     let tail = Tails::RECORD_BYTES + 2 * Tails::entry_bytes(schema) + list_bytes(schema);
     let lines = entries.min(nodes.div_ceil(8));
-    (entry + Cost::logged(logged)) * entries
+    (entry + Cost::new(weights::entry_bytes(schema), 0, 0) + Cost::logged(logged)) * entries
         + Cost::new(tail, 0, 8) * entries.min(nodes)
         + Cost::new(Tails::LINE_BYTES, 0, 0) * lines
 }
@@ -104,6 +105,7 @@ impl ListHistory {
         Rule {
             stripe_bytes: SegmentWriter::STRIPE_BYTES,
             data_bytes: self.data_bytes,
+            weight: None,
             window: None,
         }
     }

@@ -24,7 +24,12 @@ use crate::{EdgeData, Epoch, Schema, StoreError, Time};
 
 /// The rule for a relation, unless it has no times.
 pub(crate) fn rule(schema: &Schema, stripe_bytes: u64) -> Option<Rule> {
-    Some(Rule { stripe_bytes, data_bytes: data_bytes(schema), window: schema.timed?.window })
+    Some(Rule {
+        stripe_bytes,
+        data_bytes: data_bytes(schema),
+        weight: super::weights::offset(schema),
+        window: schema.timed?.window,
+    })
 }
 
 /// What the readable epochs need of the shelves.
@@ -195,7 +200,7 @@ impl<'a> Sealing<'a> {
     ) -> Result<Sealed, StoreError> {
         let (set, through) = (merger.next_files(), new.map_or(self.through(), |it| it.last + 1));
         let mut writer =
-            ShelfWriter::new(&set, kept, new.map(|it| (it, set.clone())), self.rule.data_bytes)?;
+            ShelfWriter::new(&set, kept, new.map(|it| (it, set.clone())), self.rule.data())?;
         let mut scans =
             Vec::from_iter(absorbed.iter().map(|&(shelf, at)| Scan::new(&shelf.segments[at])));
         let (mut moved, mut times, mut scratch) = <(EntryCount, [Vec<_>; 2], _)>::default();

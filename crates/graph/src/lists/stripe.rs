@@ -12,6 +12,7 @@ use super::entries::Entries;
 use super::late::Late;
 use super::past::Past;
 use super::starts::{Bounds, MOST_START, Starts};
+use super::weights::{self, Column, Sum};
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
 use crate::machine::prefetch;
@@ -85,7 +86,9 @@ pub(crate) const LOADING_NODE_BYTES: u64 = 4 * 8;
 
 /// The same for an entry. If it has a time, it is copied from its columns into `stride` further bytes.
 pub(crate) fn loading_bytes(schema: &Schema, width: u8, stride: usize) -> u64 {
-    entry_bytes(schema, width) + if schema.timed.is_some() { stride as u64 } else { 0 }
+    entry_bytes(schema, width)
+        + weights::entry_bytes(schema)
+        + if schema.timed.is_some() { stride as u64 } else { 0 }
 }
 
 fn total_bytes<const N: usize>(columns: [&Loaded; N]) -> u64 {
@@ -134,6 +137,14 @@ impl Stripe {
         let bytes = total_bytes([&starts, &neighbors, &times, &data, &members])
             + past.bytes()
             + late.bytes();
+        let data = match weights::offset(schema) {
+            Some(offset) => data
+                .with_sums(count, |it| {
+                    Column::plain(it.get(offset..).unwrap_or_default(), data_bytes)
+                })
+                .map_err(StoreError::at(dir))?,
+            None => data,
+        };
         let entries =
             Entries::new(neighbors, width, times.numbers()).map_err(StoreError::at(dir))?;
         let (window, latest) =
@@ -182,7 +193,8 @@ impl Stripe {
 
     /// The memory that it takes.
     pub fn memory_bytes(&self) -> u64 {
-        total_bytes([&self.data, &self.members])
+        self.data.memory_bytes()
+            + self.members.memory_bytes()
             + self.entries.bytes()
             + self.late.bytes()
             + self.past.bytes()
@@ -213,6 +225,13 @@ impl Stripe {
     #[inline(always)]
     pub fn values_from(&self, position: u64) -> &[u8] {
         &self.data.padded()[position as usize * self.data_bytes..]
+    }
+
+    /// The weights that its entries have at this `offset` among their ids and attributes, and the sums of those.
+    #[inline(always)]
+    pub fn weights(&self, offset: usize) -> (Column<'_>, &[Sum]) {
+        let bytes = self.data.bytes().get(offset..).unwrap_or_default();
+        (Column::plain(bytes, self.data_bytes), self.data.sums())
     }
 
     pub(super) fn data(&self, positions: Range<u64>) -> &[u8] {

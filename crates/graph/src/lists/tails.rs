@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use super::sealed::layout::{NARROW_SHELVES, shelf_of, slots_of};
 use super::starts::Bounds;
 use super::stripe::data_bytes;
+use super::weights::{self, Units, units};
 use crate::machine::{Words, prefetch_far};
 use crate::{EdgeData, Epoch, Handle, Schema, Time, mix};
 
@@ -66,7 +67,8 @@ pub(crate) struct Tails {
     /// For each eight nodes, 32 bits with the number of their line of `links`, from one on.
     lines: Words,
     links: Words,
-    /// The blocks. An entry is its first word, then its time, its id and its attributes, if it has any.
+    /// The blocks. An entry is its first word, then its time, its id and its attributes, if it has any. With
+    /// weights, it ends with the sum of those in its tail up to itself.
     entries: Words,
     spines: Words,
     /// For each place in the blocks, how much earlier the entry's own time is than its time. Only late
@@ -161,7 +163,8 @@ impl Tails {
 
     /// The room that one entry takes in a block.
     pub fn entry_bytes(schema: &Schema) -> u64 {
-        8 * (1 + u64::from(schema.timed.is_some()) + data_bytes(schema).div_ceil(8) as u64)
+        let values = data_bytes(schema) + weights::offset(schema).map_or(0, |_| size_of::<Units>());
+        8 * (1 + u64::from(schema.timed.is_some()) + values.div_ceil(8) as u64)
     }
 
     /// The memory that the tails take.
@@ -313,6 +316,12 @@ impl Tails {
             let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &it| word << 8 | u64::from(it));
             let words = numbers.map(|&number| number as u64).chain(attrs.map(word));
             (address + 1..).zip(words).for_each(|(at, word)| set(at, word));
+            if let Some(weight) = &schema.relation().weight {
+                let own = units(weight.of(&edges.attrs[index * schema.attr_bytes()..]));
+                let sum = tail.sum_before(tail.count()) + own;
+                set(address + self.entry_words - 2, sum as u64);
+                set(address + self.entry_words - 1, (sum >> 64) as u64);
+            }
         }
         let head = stamp << STAMP_SHIFT | (tail.count() + 1);
         self.records.set(number * RECORD_WORDS as u64, head);
@@ -441,6 +450,20 @@ impl<'a> Tail<'a> {
     pub fn address_in_order(&self, position: u64) -> u64 {
         self.entry_word(position + AHEAD).inspect(|&later| prefetch_far(later));
         self.address(position)
+    }
+
+    /// In a relation with weights, the sum of those before a position.
+    #[inline(always)]
+    pub fn sum_before(&self, position: u64) -> Units {
+        let Some(last) = position.checked_sub(1) else { return 0 };
+        let (end, words) = (self.address(last) + self.tails.entry_words, &self.tails.entries);
+        Units::from(words.get(end - 1)) << 64 | Units::from(words.get(end - 2))
+    }
+
+    /// The last word of the sum that includes the entry at a position. This does not read it.
+    #[inline(always)]
+    pub fn sum_word(&self, position: u64) -> Option<&'a AtomicU64> {
+        self.tails.entries.word(self.address(position) + self.tails.entry_words - 1)
     }
 
     /// Whether it is long enough to have a spine.

@@ -14,14 +14,16 @@ const COMPARED: usize = 12;
 /// This many searches take their steps in turn, so that none waits for memory alone.
 const TOGETHER: usize = 16;
 
+#[derive(Clone, Copy)]
 pub(crate) struct Hidden<'a> {
     pub holes: &'a Holes,
     epoch: Epoch,
     until: Time,
-    which: Which<'a>,
+    pub(super) which: Which<'a>,
 }
 
-enum Which<'a> {
+#[derive(Clone, Copy)]
+pub(super) enum Which<'a> {
     All,
     SomeOfFew,
     /// So many, in the tree's order.

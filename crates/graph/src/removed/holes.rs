@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use super::Place;
 use super::table::Stored;
 use super::tree::{LEAF, Tree, levels};
+use super::weighed::Kept;
 use crate::{Epoch, Handle, Time};
 
 /// The words before a list's columns: its last epoch, its last time, and its number of holes.
@@ -43,8 +44,8 @@ shoal_wire::message! { Hole { 1: position, 2: removed, 3: removed_at, 4: place, 
 #[derive(Clone)]
 pub(crate) struct Holes {
     words: Arc<[u64]>,
-    /// Only if they are many. It is made by the first read that needs it.
-    tree: Option<Arc<OnceLock<Tree>>>,
+    /// Only if they are many. Each is made by the first read that needs it.
+    derived: Option<Arc<(OnceLock<Tree>, Kept)>>,
 }
 
 impl Holes {
@@ -61,7 +62,7 @@ impl Holes {
         } else {
             words.extend(holes.iter().map(|it| it.neighbor.0));
         }
-        Some(Self { words: words.into(), tree: (holes.len() > 2 * LEAF).then(Arc::default) })
+        Some(Self { words: words.into(), derived: (holes.len() > 2 * LEAF).then(Arc::default) })
     }
 
     #[inline(always)]
@@ -164,12 +165,19 @@ impl Holes {
     /// It is `None` if they are few.
     #[inline(always)]
     pub(super) fn tree(&self) -> Option<&Tree> {
-        Some(self.tree.as_ref()?.get_or_init(|| Tree::new(self)))
+        Some(self.derived.as_ref()?.0.get_or_init(|| Tree::new(self)))
+    }
+
+    /// What reads have found out about their weights. It is `None` if they are few.
+    #[inline(always)]
+    pub fn weights(&self) -> Option<&Kept> {
+        self.derived.as_ref().map(|it| &it.1)
     }
 
     /// No checksum covers the tree, so this works it out anew.
     pub(super) fn has_right_tree(&self) -> bool {
-        self.tree.as_ref().and_then(|it| it.get()).is_none_or(|it| *it == Tree::new(self))
+        self.weights().inspect(|it| it.forget_if_damaged());
+        self.derived.as_ref().and_then(|it| it.0.get()).is_none_or(|it| *it == Tree::new(self))
     }
 }
 
@@ -181,7 +189,7 @@ impl Hash for Holes {
 
 impl Stored for Holes {
     fn bytes(&self) -> u64 {
-        let tree = self.tree.as_ref().map_or(0, |_| 16 + 4 * levels(self.len()) as usize);
+        let tree = self.derived.as_ref().map_or(0, |_| 16 + 4 * levels(self.len()) as usize);
         (size_of::<Self>() + 24 + size_of_val(&*self.words) + tree * self.len()) as u64
     }
 }

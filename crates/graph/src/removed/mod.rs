@@ -17,6 +17,7 @@
 //! | `holes` | the holes of one list |
 //! | `hidden` | which of those hide their entries from one read |
 //! | `tree` | the same, without looking at each of many holes |
+//! | `weighed` | the same for a draw by weight |
 //! | `marks` | the marks of one list |
 //! | `table` | either, for all lists |
 //! | `changes` | what one epoch adds, in the log and in files |
@@ -30,9 +31,13 @@ pub(crate) mod marks;
 pub(crate) mod sieve;
 mod table;
 mod tree;
+pub(crate) mod weighed;
 pub(crate) mod writer;
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::quality::FixedState;
 use imbl::{OrdMap, OrdSet};
@@ -68,6 +73,8 @@ pub(crate) struct Removed {
     pub next_position: u64,
     /// The digests of `pending`, combined by XOR.
     checksum: u64,
+    /// The memory that reads have taken for the weights of holes. Its clones share this.
+    pub weighed_bytes: Arc<AtomicU64>,
 }
 
 impl Removed {
@@ -218,7 +225,11 @@ impl Removed {
         let of_sets = self.due.len() * (size_of::<(Time, u32)>() + Self::ITEM_OVERHEAD)
             + self.pending.len() * (size_of::<Pending>() + Self::ITEM_OVERHEAD)
             + self.counts.len() * (size_of::<(Time, EntryCount)>() + Self::ITEM_OVERHEAD);
-        self.by_time.bytes + self.by_commit.bytes + self.marks.bytes + of_sets as u64
+        self.by_time.bytes
+            + self.by_commit.bytes
+            + self.marks.bytes
+            + of_sets as u64
+            + self.weighed_bytes.load(Relaxed)
     }
 }
 

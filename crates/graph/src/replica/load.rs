@@ -98,7 +98,14 @@ fn shelves(
     let layouts = &manifest.layout.lists[schema.relation().table].shelves;
     let bytes = layouts.iter().map(|it| 4 * u64::from(it.nodes) * it.segments.len() as u64).sum();
     let opened = parallel::map(layouts, bytes, |it| {
-        Shelf::open(dir, it.clone(), data_bytes(schema), &files, None).map(Arc::new)
+        Shelf::open(
+            dir,
+            it.clone(),
+            (data_bytes(schema), crate::lists::weights::offset(schema)),
+            &files,
+            None,
+        )
+        .map(Arc::new)
     });
     Ok(Shelves::new(opened.into_iter().collect::<Result<Vec<_>, _>>()?, cache.clone()))
 }

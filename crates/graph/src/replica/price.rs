@@ -133,7 +133,7 @@ impl Manifest {
         of_nodes.chain(of_lists).sum::<u64>()
             + self.interleaving_bytes()
             + 3 * self.bytes_of(&[Kind::Ahead])
-            + self.bytes_of(&[Kind::Former, Kind::RowTimes, Kind::Runs, Kind::Waiting])
+            + self.bytes_of(&[Kind::Former, Kind::RowTimes, Kind::Runs, Kind::Sums, Kind::Waiting])
             + 2 * self.bytes_of(&[Kind::Dates])
             + archive
             + log

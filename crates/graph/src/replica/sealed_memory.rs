@@ -92,7 +92,7 @@ impl Plan {
     }
 
     fn has_room_for(&self, bytes: u64, cached: u64) -> bool {
-        let loading: u64 = self.loading.iter().map(|it| it.entry.bytes).sum();
+        let loading: u64 = self.loading.iter().map(|it| it.memory_bytes()).sum();
         let taken = self.memory.used_bytes
             + self.excerpt_bytes
             + self.leaving_bytes()
@@ -201,7 +201,7 @@ impl Replica {
         for whole in claims.iter().flat_map(|it| &it.segment.memory) {
             in_excerpts.remove(&Arc::as_ptr(whole));
         }
-        plan.excerpt_bytes = in_excerpts.values().map(|it| it.bytes().len() as u64).sum();
+        plan.excerpt_bytes = in_excerpts.values().map(|it| it.memory_bytes()).sum();
         self.sealed.cache.is_short.store(limit < all_bytes, Relaxed);
         let for_excerpts =
             if limit < all_bytes { plan.excerpt_room.max(plan.excerpt_bytes) } else { 0 };
@@ -239,7 +239,7 @@ impl Replica {
         let plan = self.sealed.plan.lock();
         let cached = self.sealed.cache.bytes();
         plan.next_job(cached).is_some()
-            || plan.cold.last().is_some_and(|it| plan.has_room_for(it.entry.bytes, cached))
+            || plan.cold.last().is_some_and(|it| plan.has_room_for(it.memory_bytes(), cached))
     }
 
     /// Loads segments until none is cold, or it has read about `bytes`.
@@ -312,7 +312,7 @@ impl Replica {
     ) -> Option<Loading<'_>> {
         let mut plan = self.sealed.plan.lock();
         let chosen = choose(&plan)
-            .filter(|it| plan.has_room_for(it.entry.bytes, self.sealed.cache.bytes()))?;
+            .filter(|it| plan.has_room_for(it.memory_bytes(), self.sealed.cache.bytes()))?;
         plan.cold.retain(|it| it.id != chosen.id);
         plan.loading.push(chosen.clone());
         Some(Loading(&self.sealed.plan, chosen))
@@ -349,9 +349,7 @@ impl Replica {
                     let old = lists.shelves.get(new.layout.number).into_iter();
                     let mut gone = distinct(old.flat_map(|it| it.in_memory()));
                     new.in_memory().for_each(|it| _ = gone.remove(&Arc::as_ptr(it)));
-                    evicted.extend(
-                        gone.values().map(|it| (Arc::downgrade(it), it.bytes().len() as u64)),
-                    );
+                    evicted.extend(gone.values().map(|it| (Arc::downgrade(it), it.memory_bytes())));
                 }
                 self.replace_shelves(lists, new);
             }

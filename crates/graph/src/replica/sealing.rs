@@ -128,8 +128,7 @@ impl Replica {
             .filter(|it| gone.contains(&it.stored.entry.name));
         retired.for_each(|it| self.folder.keep_while_used(&it.stored.entry, &it.stored));
         let by_name = HashMap::from_iter(files.iter().map(|it| (&*it.name, it)));
-        let mut shelf =
-            Shelf::open(&self.folder.dir, layout.clone(), rule.data_bytes, &by_name, old)?;
+        let mut shelf = Shelf::open(&self.folder.dir, layout.clone(), rule.data(), &by_name, old)?;
         let _loading = self.load_if_wanted(at, &mut shelf)?;
         manifest.files.retain(|file| !gone.contains(&file.name));
         manifest.files.extend(files);

@@ -247,6 +247,9 @@ impl SegmentWriter {
             edges
         };
         require(edges.fits(neighbors.len(), schema), "a list's edge data do not fit the schema")?;
+        schema
+            .check_weights(&edges.attrs)
+            .map_err(|why| io::Error::new(io::ErrorKind::InvalidInput, why))?;
         let self_loops = neighbors.iter().filter(|&&neighbor| neighbor == own).count() as u64;
         lists.entries += EntryCount { entries: neighbors.len() as u64, self_loops };
         let due = lists.ahead.take_later(clock, (slot, neighbors, edges), schema);

@@ -223,7 +223,7 @@ pub(crate) type FoundAhead = HashMap<u32, Rc<[Entry]>>;
 pub(crate) struct Known<'a> {
     dates: &'a Dates,
     slot: u32,
-    undated: u64,
+    pub undated: u64,
     dated: u64,
     /// How many of those that are `ahead` it has.
     waiting: u64,

@@ -16,7 +16,7 @@ use crate::time::ahead::{Ahead, NewEntries};
 use crate::time::level::{FEW_POINTERS, Level, Pointer, key_of};
 
 /// The entries of long lists are numbered from here on, and the others from 0.
-const FIRST_LONG: u32 = 1 << 31;
+pub(super) const FIRST_LONG: u32 = 1 << 31;
 
 /// The entries that wait at one epoch, as one read finds them.
 pub(super) struct WaitingEntries<'a> {

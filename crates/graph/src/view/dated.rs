@@ -16,6 +16,11 @@ pub(super) struct DatedList<'a> {
 }
 
 impl DatedList<'_> {
+    /// How many of its first entries have their positions as their numbers.
+    pub fn undated(&self) -> u64 {
+        self.known.as_ref().map_or(self.len, |it| it.undated)
+    }
+
     /// The position of the entry with this number, and its date or else [`Time::MIN`].
     pub fn entry(&self, number: u64) -> (u64, Time) {
         self.known.as_ref().map_or((number, Time::MIN), |it| it.entry(number))

@@ -23,13 +23,13 @@ use crate::state::ListsState;
 use crate::{Damage, EdgeData, Handle, ReadError, Time};
 
 /// The holes within the range of one list that a read may see.
-struct Gap<'a> {
-    hidden: Hidden<'a>,
-    holes: Range<usize>,
+pub(super) struct Gap<'a> {
+    pub hidden: Hidden<'a>,
+    pub holes: Range<usize>,
     /// How many entries are hidden before the range.
     before: u64,
     /// The position at which the range begins, as the holes count.
-    first: u64,
+    pub first: u64,
 }
 
 /// A marked entry within such a range.
@@ -230,6 +230,12 @@ impl<'a> Gaps<'a> {
         self.lacks.iter().map(|it| it.entries)
     }
 
+    /// What hides entries of a list of the block: its holes, and the numbers of those that are marked.
+    pub fn of(&self, list: usize) -> (Option<&Gap<'a>>, impl Iterator<Item = u64>) {
+        let Lack { gap, ref marked, .. } = self.lacks[list];
+        (gap.map(|at| &self.gaps[at]), self.marked[marked.clone()].iter().map(|it| it.number))
+    }
+
     /// Gives the numbers of some entries of a list, in place of their ranks among those that are not hidden.
     #[inline(always)]
     pub fn locate(&self, list: usize, entries: &mut [u64]) {
@@ -352,7 +358,7 @@ impl Gap<'_> {
     }
 
     /// The number of each entry that it hides, from one on, and the time from which it does.
-    fn hidden_from(&self, number: u64) -> impl Iterator<Item = (u64, Time)> {
+    pub fn hidden_from(&self, number: u64) -> impl Iterator<Item = (u64, Time)> {
         let all = self.hidden.holes;
         let rest = all.count_below(self.first.saturating_add(number)).max(self.holes.start);
         let hiding = (rest..self.holes.end).filter(|&at| self.hidden.hides(at));

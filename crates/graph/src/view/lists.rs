@@ -269,7 +269,7 @@ impl View {
     }
 
     /// The entries that are ahead of this epoch's clock, unless a read with these bounds sees none.
-    fn waiting(&self, lists: &ListsState, until: &[Time]) -> Option<WaitingEntries<'_>> {
+    pub(super) fn waiting(&self, lists: &ListsState, until: &[Time]) -> Option<WaitingEntries<'_>> {
         let (ahead, clock) = (self.times().ahead.get(lists.table())?, self.when.clock);
         let is_past = || !until.is_empty() && until.iter().all(|&until| until <= clock);
         WaitingEntries::new(ahead, &self.when).filter(|_| !is_past())

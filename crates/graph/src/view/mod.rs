@@ -19,6 +19,7 @@ mod rows;
 mod runs;
 mod spans;
 mod waiting;
+mod weighted;
 mod wholes;
 
 use std::cell::Cell;

@@ -129,6 +129,18 @@ impl<'a> Runs<'a> {
         }
     }
 
+    /// The segments of a reach, each with the positions that it has there. Some of those may be empty.
+    #[inline(always)]
+    pub fn ranges(&self, at: usize) -> impl Iterator<Item = (&'a Segment, Range<u64>)> {
+        let Reach { segments, starts, ends, mut skipped, mut len, .. } = self.found[at];
+        segments.iter().zip(starts.iter().zip(ends)).map(move |(segment, (start, end))| {
+            let first = number(end).min(number(start) + skipped);
+            let count = len.min(number(end) - first);
+            (skipped, len) = (skipped - (first - number(start)), len - count);
+            (segment, first..first + count)
+        })
+    }
+
     #[inline(never)]
     fn find_segments(&mut self, slots: &[u32], times: impl Fn(usize) -> (Time, Time)) {
         let When { epoch, clock, .. } = *self.when;

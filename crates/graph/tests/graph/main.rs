@@ -25,4 +25,5 @@ mod sealed_lists;
 mod tables;
 mod upkeep;
 mod waited;
+mod weights;
 mod window;

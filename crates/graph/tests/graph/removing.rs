@@ -1,4 +1,4 @@
-//! Random histories with removals, against lists that are kept in the plainest way.
+//! Random histories with removals and weights, against lists that are kept in the plainest way.
 
 use std::path::Path;
 
@@ -9,6 +9,8 @@ use shoal_graph::{
     TableId, Time, Timed, View, Work, draw, mix,
 };
 
+use crate::weights::{self, some_weight, with_weight};
+
 const NODES: u64 = 12;
 const FIRST_CLOCK: Time = 40;
 const WINDOW: i64 = 100;
@@ -17,6 +19,7 @@ const WINDOW: i64 = 100;
 struct Entry {
     neighbor: Handle,
     id: i64,
+    weight: f32,
     time: Time,
     known_at: Time,
     added: u64,
@@ -67,6 +70,10 @@ impl Model {
         self.has_clock() && !self.schema.relation().is_untimed
     }
 
+    fn has_weights(&self) -> bool {
+        self.schema.relation().weight.is_some()
+    }
+
     fn merges(&self) -> bool {
         self.schema.repeats() == Repeats::Merge
     }
@@ -79,8 +86,16 @@ impl Model {
         let (neighbor, id, added) = (self.node(), self.below(8) as i64, self.epoch());
         edges.times.extend(self.is_timed().then_some(time));
         edges.ids.extend(self.schema.edge_ids().then_some(id));
+        let weight = some_weight(self.random);
+        edges.attrs.extend(
+            self.has_weights()
+                .then(|| [-1.0, weight].map(f32::to_le_bytes))
+                .iter()
+                .flatten()
+                .flatten(),
+        );
         let time = if self.has_clock() { time } else { Time::MIN };
-        Entry { neighbor, id, time, known_at: time.max(clock), added, removed: Vec::new() }
+        Entry { neighbor, id, weight, time, known_at: time.max(clock), added, removed: Vec::new() }
     }
 
     fn import(&mut self, dirs: &[&Path]) {
@@ -239,6 +254,10 @@ impl Model {
             });
             let (len, mut positions) = (list.len() as u64, Vec::new());
             match last {
+                _ if self.has_weights() => {
+                    let all = Vec::from_iter(list.iter().map(|it| it.weight));
+                    positions = weights::positions(seeds[0], node, &all, fanout);
+                }
                 true => positions.extend(len.saturating_sub(fanout.0.into())..len),
                 false => {
                     draw::positions(seeds[0], NodeId(node as i64), len, fanout, &mut positions)
@@ -249,7 +268,15 @@ impl Model {
         let subgraphs = Some(Subgraphs { seeds, until, window, last });
         let draw = Draw { seed: 0, fanout, limit: usize::MAX, subgraphs };
         let (mut neighbors, mut edges) = (Vec::new(), EdgeData::default());
-        view.draw_with(&nodes, draw, &mut vec![], &mut neighbors, Some(&mut edges)).unwrap();
+        let draw_with = if self.has_weights() { View::draw_by_weight } else { View::draw_with };
+        draw_with(view, &nodes, draw, &mut vec![], &mut neighbors, Some(&mut edges)).unwrap();
+        assert!(
+            edges
+                .attrs
+                .chunks(8)
+                .zip(&expected)
+                .all(|(attrs, it)| attrs[4..] == it.weight.to_le_bytes())
+        );
         let wanted = Vec::from_iter(expected.iter().map(|it| it.neighbor));
         assert_eq!(neighbors, wanted, "{draw:?} at {epoch}");
         assert!(edges.ids.iter().zip(&expected).all(|(&id, it)| id == it.id));
@@ -323,6 +350,11 @@ fn run(schema: &Schema, seed: u64) {
                 prompt = Replica::open(dirs[0].path()).unwrap();
             }
         }
+        if model.has_weights() {
+            // One replica has its sealed lists on disk, and the other in memory.
+            slow.warm(u64::MAX).unwrap();
+            slow.scrub_memory(&mut |_| ()).unwrap();
+        }
         for replica in [&prompt, &slow] {
             for readable in pins.iter().copied().chain((horizon.0..=epoch).map(Epoch)) {
                 let view = replica.view(readable).unwrap().of(TableId::LISTS).unwrap().unwrap();
@@ -373,15 +405,19 @@ fn a_merged_edge_can_come_back() {
     run_all(&merging(graph(None)), 1);
 }
 
-#[test]
-fn without_times_in_a_graph_that_has_them() {
+fn untimed() -> Schema {
     let mut schema = Schema { timed: timed(None).timed, ..Schema::empty(GraphId(1), 1) };
     let nodes = schema.add_node_type("account");
     schema.add_group(nodes, "x", ColumnSet::unnamed(2), Dtype::Float32);
     let owns = Relation::new(nodes, "owns", nodes);
     schema.add_relation(Relation { is_untimed: true, edge_ids: true, ..owns });
-    run_all(&schema, 2);
-    run_all(&merging(schema), 1);
+    schema
+}
+
+#[test]
+fn without_times_in_a_graph_that_has_them() {
+    run_all(&untimed(), 2);
+    run_all(&merging(untimed()), 1);
 }
 
 #[test]
@@ -392,4 +428,16 @@ fn with_times() {
 #[test]
 fn with_a_window() {
     run_all(&timed(Some(WINDOW)), 4);
+}
+
+#[test]
+fn by_weight_without_times() {
+    run_all(&with_weight(graph(None)), 1);
+    run_all(&with_weight(untimed()), 1);
+}
+
+#[test]
+fn by_weight_with_times() {
+    run_all(&with_weight(timed(None)), 1);
+    run_all(&with_weight(timed(Some(WINDOW))), 2);
 }

@@ -47,6 +47,7 @@ pub(crate) fn read(task: &Task<'_>, relation: usize, shards: &Range<u32>) -> Res
         if !job.has_plain_lists() {
             read.summary.add(&run, columns, route.forward as u64)?;
         }
+        run.check_weights(&job.outline.schema.relations[route.forward])?;
         if route.refuses_mirroring {
             read.mirroring.add(&run);
         }

@@ -42,12 +42,14 @@ pub struct RelationInput<'a> {
 }
 
 /// What a user may choose for one relation. Each replaces the [option](crate::Options) of its name.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RelationOptions {
     /// Whether it gets no reverse.
     pub directed: Option<bool>,
     /// What becomes of repeated edges.
     pub repeats: Option<Repeats>,
+    /// The attribute by which its edges can be drawn. An empty one means none.
+    pub weight: Option<String>,
     /// How far back from the clock its edges are kept.
     pub window: Option<Span>,
 }
@@ -122,7 +124,7 @@ impl<'a> Input<'a> {
     /// See [`Source::identity`].
     pub(crate) fn identity(&self) -> Option<u64> {
         let types = Vec::from_iter(self.node_types.iter().map(|it| it.name));
-        let relations = Vec::from_iter(self.relations.iter().map(|it| (it.key, it.options)));
+        let relations = Vec::from_iter(self.relations.iter().map(|it| (it.key, &it.options)));
         let names = xxh3_64(format!("{types:?} {relations:?}").as_bytes());
         self.sources().try_fold(names, |digest, source| Some(mix(digest) ^ source.identity()?))
     }

@@ -287,3 +287,16 @@ pub struct EdgeRun<'a> {
     /// When each was removed, or [`Time::MAX`]. Empty if the input does not say.
     pub removed_at: &'a [Time],
 }
+
+impl EdgeRun<'_> {
+    /// Fails if their relation has a weight, and any of theirs cannot be one.
+    pub fn check_weights(&self, relation: &shoal_types::Relation) -> Result<()> {
+        let flaw = relation
+            .weight
+            .as_ref()
+            .and_then(|it| it.first_flaw(&self.data.attrs, relation.attr_bytes()));
+        flaw.map_or(Ok(()), |(at, problem)| {
+            Err(Error::input(self.place.after(at), problem, "Correct it, or drop the edge"))
+        })
+    }
+}

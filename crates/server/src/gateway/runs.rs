@@ -341,6 +341,7 @@ fn check_edges(
     }
     let floats = (schema.attr_dim() > 0).then(|| src.saturating_mul(schema.attr_dim() as usize));
     check_column("edge_attr", "--edge-attr", data.attrs.len() / size_of::<f32>(), floats)?;
+    schema.check_weights(&data.attrs)?;
     if schema.timed.is_some() || data.known_at.is_empty() {
         check_known("known_at", &data.known_at, "time", &data.times)?;
     } else {

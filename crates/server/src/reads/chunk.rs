@@ -52,6 +52,8 @@ pub struct Chunk<'a, 'p> {
     /// The random seed of each node's subgraph, and the time as of which it is read. Either column is
     /// empty if the call does not have it.
     pub subgraphs: Subgraphs<'a>,
+    /// Whether a draw is by weight.
+    pub by_weight: bool,
     pub schema: &'a Schema,
     /// Whether its table is a group of features.
     pub is_of_group: bool,
@@ -108,6 +110,7 @@ impl Answer {
             packer,
             max_edges: room,
             subgraphs,
+            by_weight,
             schema,
             is_of_group,
             with_ends,
@@ -138,7 +141,9 @@ impl Answer {
                 let subgraphs = Some(subgraphs).filter(|it| !it.seeds.is_empty());
                 let (draw, edges) =
                     (Draw { seed, fanout, limit: max_edges, subgraphs }, Some(&mut *edges));
-                view.draw_with(
+                let draw_with = if by_weight { View::draw_by_weight } else { View::draw_with };
+                draw_with(
+                    view,
                     nodes,
                     draw,
                     counts,

@@ -284,6 +284,7 @@ impl Piece<'_> {
                     window: read.per_node.window,
                     last: read.per_node.last && schema.timed.is_some(),
                 },
+                by_weight: read.per_node.by_weight,
                 schema,
                 is_of_group: schema.group_of(section.table).is_some(),
                 with_ends: read.per_node.ends,

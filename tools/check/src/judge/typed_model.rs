@@ -14,6 +14,7 @@ use crate::typed::{self, TYPES};
 pub struct Model {
     oracle: Oracle,
     lives: Vec<Life>,
+    import: crate::record::Import,
 }
 
 pub fn build(case: &mut Case) -> anyhow::Result<Model> {
@@ -49,14 +50,15 @@ pub fn build(case: &mut Case) -> anyhow::Result<Model> {
         .rules
         .iter()
         .for_each(|rules| history.change_rules(rules.for_oracle(names.clone())));
-    Ok(Model { oracle: Oracle::new(history), lives: lives.clone() })
+    Ok(Model { oracle: Oracle::new(history), lives: lives.clone(), import: import.clone() })
 }
 
 impl Model {
     /// The digests of the batch that a read should get. They come with its nodes of all types and its rows, as a
     /// batch without hops.
     pub fn sample(&self, question: &Question, epoch: u64) -> Result<(Batch, Digests), Refused> {
-        let (mut request, groups) = (typed::request(question), self.oracle.rules().groups.len());
+        let (mut request, groups) =
+            (typed::request(&self.import, question), self.oracle.rules().groups.len());
         request.groups.extend(question.added.map(|table| {
             let later_lives = self.lives.iter().skip_while(|life| life.table != table);
             groups - later_lives.count()

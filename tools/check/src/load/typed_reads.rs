@@ -30,7 +30,7 @@ fn table_of(import: &Import, schema: &Schema, group: usize) -> Result<TableId, E
 }
 
 pub fn sample(import: &Import, source: &Source, question: &Question) -> Result<TypedBatch, Error> {
-    let request = typed::request(question);
+    let request = typed::request(import, question);
     let groups = request.groups.iter().map(|&it| table_of(import, source.client().schema(), it));
     let groups = groups.chain(question.added.map(Ok)).collect::<Result<_, _>>()?;
     shoal_bridge::sample(source, &request, groups, &Call::default())

@@ -4,7 +4,7 @@ use shoal_oracle::typed::{Group, Write, WriteEdges, WriteNodes, WriteRemovals};
 use shoal_workload::random::derive;
 use shoal_workload::{Graph, Version, fill_row};
 
-use super::graph::{MERGING, RELATIONS, added_group, added_to, imported_groups};
+use super::graph::{MERGING, RELATIONS, added_group, added_to, has_attributes, imported_groups};
 use crate::record::{Contents, Import};
 use crate::timed::{Columns, TIMELINE};
 use crate::typed_ids::{TYPES, id_of, renumbered, type_of};
@@ -106,6 +106,17 @@ fn edge(contents: &Contents, at: usize) -> (usize, [i64; 2]) {
     fitting[derive(contents.version, !(at as u64)) as usize % fitting.len()]
 }
 
+/// Turns random bytes into a weight. A fifth are zero, a few are of any size that is allowed, and the rest are amounts.
+fn make_weight(bytes: &mut [u8; 4]) {
+    let bits = u32::from_le_bytes(*bytes);
+    let weight = match bits % 100 {
+        0..20 => 0.0,
+        20..22 => f32::from_bits(bits % shoal_types::Weight::LIMIT.to_bits()),
+        _ => (bits % 99_991) as f32 / 100.0,
+    };
+    *bytes = weight.to_le_bytes();
+}
+
 /// The edges of relations without times get a `known_at` only if they `need_times`, as in a write to a graph with feeds.
 fn sorted(
     import: &Import,
@@ -125,8 +136,9 @@ fn sorted(
         own.time.extend((is_timed && has_times).then(|| columns.time[at]));
         own.known_at.extend((need_times && !has_times).then(|| columns.time[at]));
         own.e_id.extend(["pays", "sends"].contains(&key[1]).then(|| columns.e_id[at]));
-        if ["pays", "uses"].contains(&key[1]) {
+        if has_attributes(key) {
             own.attr.extend(&columns.attr[at * ATTR_BYTES..][..ATTR_BYTES]);
+            own.attr.last_chunk_mut().filter(|_| import.weights).into_iter().for_each(make_weight);
         }
     }
     edges.retain(|it| !it.src.is_empty());

@@ -25,6 +25,14 @@ pub(super) const RELATIONS: [(Key, bool, bool); 7] = [
 /// The name of the relation that merges its repeats.
 pub(super) const MERGING: &str = "near";
 
+/// With weights, that is the last attribute.
+pub const WEIGHT_PLACE: usize = crate::timed::TIMELINE.attr_dim as usize - 1;
+
+/// Whether a relation, or a reverse, has attributes.
+pub(super) fn has_attributes(key: Key) -> bool {
+    ["pays", "uses"].contains(&key[1].trim_start_matches("rev_"))
+}
+
 /// The type that gets the group [`ADDED`].
 pub fn added_to(import: &Import) -> &'static str {
     TYPES[(import.graph.seed % 3) as usize]

@@ -10,5 +10,5 @@ mod questions;
 
 pub use crate::typed_ids::{TYPES, id_of, newcomer, node, type_of};
 pub use contents::{imported, names_added_group, stored_at, written};
-pub use graph::{ADDED, ADDED_DIM, added_to, dtype_of, rules};
+pub use graph::{ADDED, ADDED_DIM, WEIGHT_PLACE, added_to, dtype_of, rules};
 pub use questions::{lone_group, request};

@@ -3,8 +3,8 @@
 use shoal_oracle::typed::{Key, Request};
 use shoal_workload::random::derive;
 
-use super::graph::RELATIONS;
-use crate::record::Question;
+use super::graph::{RELATIONS, WEIGHT_PLACE, has_attributes};
+use crate::record::{Import, Question};
 use crate::typed_ids::{TYPES, id_of, type_of};
 
 const REVERSES: [Key; 5] = [
@@ -26,7 +26,7 @@ pub fn lone_group(question: &Question) -> Option<usize> {
 }
 
 /// The request of a read. It has only the imported groups.
-pub fn request(question: &Question) -> Request<'_> {
+pub fn request<'a>(import: &Import, question: &'a Question) -> Request<'a> {
     let Question { seeds, fanouts, seed, features, past, .. } = question;
     let mut turn = 0;
     let mut chance = |eighths: u64| {
@@ -57,6 +57,10 @@ pub fn request(question: &Question) -> Request<'_> {
         None if fanouts.is_empty() || chance(6) => {}
         None if chance(4) => request.induced = true,
         None => request.disjoint = true,
+    }
+    if import.weights && *seed != 0 && !request.last && chance(4) {
+        request.weight = Some(WEIGHT_PLACE);
+        request.fanouts.retain(|it| has_attributes(it.0));
     }
     request
 }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::history::{EdgeTable, Extent};
 use super::{Digests, Edges, Group, History, Key, Nodes, Relation, Rules};
-use crate::draw::existing_positions;
+use crate::draw::{existing_positions, weight, weighted_positions};
 use crate::lists::{Entry, Lists};
 use crate::timed::Refused;
 use crate::{RowHash, positions, row_hashes, salt, subgraph_seed};
@@ -24,6 +24,8 @@ pub struct Request<'a> {
     pub groups: Vec<usize>,
     /// Whether the batch has every edge among its nodes, in place of those that were sampled.
     pub induced: bool,
+    /// If the draws are by weight, the place of that among the attributes of every sampled relation.
+    pub weight: Option<usize>,
     pub seed: u64,
     pub input_time: &'a [i64],
     pub just_before: bool,
@@ -209,7 +211,11 @@ impl Oracle {
                         <= time
                 })
             };
-            if created_by.is_some() {
+            if let Some(place) = request.weight {
+                let of_edge =
+                    |&edge: &_| weight(self.edges(direction).attr_of(edge as usize), place);
+                drawn = weighted_positions(seed, id, list.iter().map(of_edge), fanout, exists);
+            } else if created_by.is_some() {
                 existing_positions(seed, id, degree, fanout, exists, &mut drawn);
             } else if request.last {
                 drawn = (degree.saturating_sub(fanout as u64)..degree).collect();

@@ -111,7 +111,8 @@ fn part(
     };
     let sizes = [segment.bytes_within(wanted), segment.bytes_within(&segment.times())];
     let memory = Loaded::filled_up_to(sizes.map(|it| it as usize), &segment.stored.path(), copy)?;
-    Ok((segment.trimmed(wanted, Arc::new(memory)), starts))
+    let memory = segment.stored.with_sums(memory, starts[starts.len() - 1].into())?;
+    Ok((segment.trimmed(wanted, memory), starts))
 }
 
 /// How many of the numbers below `end` pass a test that only the first do.

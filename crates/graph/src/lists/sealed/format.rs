@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::layout::SegmentLayout;
 use crate::lists::entries::PackedTimes;
+use crate::lists::weights::Column;
 use crate::{EdgeData, Epoch, Handle, PAGE_BYTES, Schema, Time};
 
 const WORD_BYTES: usize = size_of::<u64>();
@@ -162,6 +163,14 @@ impl Format {
             shift,
             earliest: self.origin,
         }
+    }
+
+    /// The weights in some pages, if they are at this `offset` in an entry's data.
+    #[inline(always)]
+    pub fn weights<'a>(&self, pages: &'a [u8], offset: usize) -> Column<'a> {
+        let bytes = pages.get(usize::from(self.offsets[3]) + offset..).unwrap_or_default();
+        let gap = self.page_bytes - self.page_entries * self.stride;
+        Column { bytes, stride: self.stride, gap, reciprocal: self.reciprocal }
     }
 
     /// The entry with which `bytes` begin. They must go on to the end of its page.

@@ -76,8 +76,9 @@ impl ShelfLayout {
 
     /// The names of all the files that it may have.
     pub fn names(&self) -> impl Iterator<Item = String> {
-        let of_segment =
-            |it: &SegmentLayout| [Kind::Segment, Kind::Tally].map(|kind| it.files.of(kind));
+        let of_segment = |it: &SegmentLayout| {
+            [Kind::Segment, Kind::Tally, Kind::Sums].map(|kind| it.files.of(kind))
+        };
         self.segments.iter().flat_map(of_segment).chain([self.files.of(Kind::Runs)])
     }
 

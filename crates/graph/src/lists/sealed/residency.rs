@@ -38,7 +38,7 @@ pub(crate) struct Claim<'a> {
 
 impl Claim<'_> {
     pub fn bytes(&self) -> u64 {
-        self.segment.stored.entry.bytes
+        self.segment.stored.memory_bytes()
     }
 }
 

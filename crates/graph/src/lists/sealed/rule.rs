@@ -32,10 +32,17 @@ const SAMPLES: usize = 1 << 14;
 pub(crate) struct Rule {
     pub stripe_bytes: u64,
     pub data_bytes: usize,
+    /// Where the weight is in those, if there is one.
+    pub weight: Option<usize>,
     pub window: Option<i64>,
 }
 
 impl Rule {
+    /// What a segment needs to know of its entries' ids and attributes.
+    pub fn data(self) -> (usize, Option<usize>) {
+        (self.data_bytes, self.weight)
+    }
+
     /// About how many entries take as much as a stripe.
     fn stripe_entries(self) -> u64 {
         self.stripe_bytes / (8 + self.data_bytes as u64)

@@ -16,6 +16,7 @@ use crate::disk::loaded::Loaded;
 use crate::disk::scattered::{self, ScatteredFile};
 use crate::lists::count::EntryCount;
 use crate::lists::cuts::{Cut, Ticks};
+use crate::lists::weights::{Sum, sums_bytes};
 use crate::machine::SharedWords;
 use crate::{Damage, StoreError, Time};
 
@@ -48,6 +49,10 @@ pub(crate) struct Stored {
     dir: PathBuf,
     count: EntryCount,
     tally: Tally,
+    /// With weights, the sum of those before each page.
+    pub sums: Option<Arc<Loaded>>,
+    /// Its format, and where the weight is in an entry's data.
+    weight: Option<(Format, usize)>,
     /// Once the window has begun within it, a [cut](crate::lists::cuts) for each run.
     cuts: OnceLock<Option<SharedWords>>,
     /// For each kind of [`Reader`], about how many entries it has read since the heat was last worked out.
@@ -61,12 +66,16 @@ impl Segment {
     pub fn open<'a>(
         dir: &Path,
         layout: &SegmentLayout,
-        data_bytes: usize,
+        (data_bytes, weight): (usize, Option<usize>),
         find: impl Fn(&str) -> Option<&'a FileEntry>,
     ) -> Result<Self, StoreError> {
         static OPENED: AtomicU64 = AtomicU64::new(0);
         let (format, name) = (Format::new(layout, data_bytes), layout.files.of(Kind::Segment));
         let entry = find(&name).filter(|it| it.bytes == format.bytes(layout.count.entries));
+        let sums = find(&layout.files.of(Kind::Sums));
+        let pages = format.bytes(layout.count.entries) / format.page_bytes() as u64;
+        let entry = entry
+            .filter(|_| sums.map(|it| it.bytes) == weight.map(|_| pages * size_of::<Sum>() as u64));
         let Some((entry, tally)) = entry.zip(find(&layout.files.of(Kind::Tally))) else {
             return Err(Damage::new(&dir.join(name), "it does not agree with its manifest").into());
         };
@@ -78,6 +87,8 @@ impl Segment {
             dir: dir.to_owned(),
             count: layout.count,
             tally: Tally::new(tally.clone(), layout.count.entries),
+            sums: sums.map(|it| Loaded::read(dir, Some(it)).map(Arc::new)).transpose()?,
+            weight: weight.map(|offset| (format, offset)),
             cuts: OnceLock::new(),
             reads: Default::default(),
             heat: Mutex::default(),
@@ -101,8 +112,7 @@ impl Segment {
 
     /// About the size of its entries with some of its times, if they are spread evenly.
     pub fn bytes_within(&self, times: &Range<Time>) -> u64 {
-        let all =
-            self.memory.as_ref().map_or(self.stored.entry.bytes, |it| it.bytes().len() as u64);
+        let all = self.memory.as_ref().map_or(self.stored.memory_bytes(), |it| it.memory_bytes());
         let span = |times: &Range<Time>| u128::from(times.end.abs_diff(times.start));
         (u128::from(all) * span(times) / span(&self.times()).max(1)) as u64
     }
@@ -145,7 +155,24 @@ impl Segment {
 impl Stored {
     /// Reads and checks all of it.
     pub fn load(&self) -> Result<Arc<Loaded>, StoreError> {
-        Loaded::read(&self.dir, Some(&self.entry)).map(Arc::new)
+        Loaded::read(&self.dir, Some(&self.entry))
+            .and_then(|it| self.with_sums(it, self.count.entries))
+    }
+
+    /// Completes a copy in memory of so many of its `entries`.
+    pub(super) fn with_sums(
+        &self,
+        memory: Loaded,
+        entries: u64,
+    ) -> Result<Arc<Loaded>, StoreError> {
+        let Some((format, offset)) = &self.weight else { return Ok(memory.into()) };
+        let summed = memory.with_sums(entries, |it| format.weights(it, *offset));
+        summed.map(Arc::new).map_err(StoreError::at(&self.path()))
+    }
+
+    /// The memory that it takes once it is loaded.
+    pub fn memory_bytes(&self) -> u64 {
+        self.entry.bytes + self.weight.map_or(0, |_| sums_bytes(self.count.entries))
     }
 
     pub fn path(&self) -> PathBuf {

@@ -66,7 +66,7 @@ impl Shelf {
     pub fn open(
         dir: &Path,
         layout: ShelfLayout,
-        data_bytes: usize,
+        data: (usize, Option<usize>),
         files: &HashMap<&str, &FileEntry>,
         old: Option<&Self>,
     ) -> Result<Self, StoreError> {
@@ -75,7 +75,7 @@ impl Shelf {
             let mut old = old.iter().flat_map(|it| it.layout.segments.iter().zip(&it.segments));
             match old.find(|it| it.0 == segment) {
                 Some((_, open)) => Ok(open.clone()),
-                None => Segment::open(dir, segment, data_bytes, find),
+                None => Segment::open(dir, segment, data, find),
             }
         };
         let shelf = Self {
@@ -166,7 +166,13 @@ impl Shelf {
 
     /// All that it has in memory.
     pub fn in_memory(&self) -> impl Iterator<Item = &Arc<Loaded>> {
-        self.own_memory().chain(self.in_excerpts())
+        let whole = self.segments.iter().flat_map(|it| &it.memory);
+        self.resident().chain(whole).chain(self.in_excerpts())
+    }
+
+    /// The part of that which is always there.
+    fn resident(&self) -> impl Iterator<Item = &Arc<Loaded>> {
+        self.segments.iter().flat_map(|it| &it.stored.sums).chain([&self.index])
     }
 
     /// The part of that which its excerpts have. They may share some with each other, and with its segments.
@@ -205,7 +211,7 @@ impl Shelves {
             all[at] = Some(shelf);
         }
         let firsts = all.iter().flatten().filter_map(|it| it.firsts.first().copied());
-        let resident = all.iter().flatten().map(|it| &it.index);
+        let resident = all.iter().flatten().flat_map(|it| it.resident());
         let mut hasher = FixedState::default().build_hasher();
         all.iter().flatten().for_each(|it| {
             let entries = it.layout.segments.iter().map(|it| it.count.entries);

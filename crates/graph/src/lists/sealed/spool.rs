@@ -113,8 +113,7 @@ impl Spool {
         let through = new.last().map_or(Time::MIN, |it| it.last + 1);
         let new = Vec::from_iter(new.into_iter().map(|it| (it, import.next_files())));
         let set = new.first().map(|it| it.1.clone());
-        let writer =
-            set.as_ref().map(|set| ShelfWriter::new(set, Vec::new(), new, rule.data_bytes));
+        let writer = set.as_ref().map(|set| ShelfWriter::new(set, Vec::new(), new, rule.data()));
         let mut writer = writer.transpose()?;
 
         self.file.iter_mut().try_for_each(File::rewind)?;

@@ -6,6 +6,7 @@ use super::shelf::Shelf;
 use super::tally::TallyWriter;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind, drop_from_cache};
 use crate::lists::count::EntryCount;
+use crate::lists::weights::Units;
 use crate::{Handle, StoreError, Time};
 
 /// A segment that is being written.
@@ -17,6 +18,8 @@ struct Open {
     page: Vec<u8>,
     entries: u32,
     self_loops: Vec<(u32, Time)>,
+    /// With weights: where an entry has its own, the sum so far, and the file that has that sum for the start of each page.
+    weights: Option<(usize, Units, FileWriter)>,
 }
 
 impl Open {
@@ -50,6 +53,7 @@ impl Open {
             drop_from_cache(&entry.open(dir)?);
         }
         tally.finish(files)?;
+        self.weights.map_or(Ok(()), |(.., sums)| sums.finish(files))?;
         Ok(SegmentLayout { files: self.set.name(), count, ..self.layout })
     }
 }
@@ -71,12 +75,13 @@ impl<'a> ShelfWriter<'a> {
         set: &FileSet,
         kept: Vec<(&'a Shelf, usize)>,
         new: impl IntoIterator<Item = (SegmentLayout, FileSet)>,
-        data_bytes: usize,
+        (data_bytes, weight): (usize, Option<usize>),
     ) -> Result<Self, StoreError> {
         let open = Vec::from_iter(new.into_iter().map(|(layout, set)| {
             let (format, file) = (Format::new(&layout, data_bytes), set.create(Kind::Segment));
             let page = vec![0; format.page_bytes()];
-            Open { layout, format, set, file, page, entries: 0, self_loops: Vec::new() }
+            let weights = weight.map(|offset| (offset, 0, set.create(Kind::Sums)));
+            Open { layout, format, set, file, page, weights, entries: 0, self_loops: Vec::new() }
         }));
         let mut index = set.create(Kind::Runs);
         index.write(&vec![0; (kept.len() + open.len()) * size_of::<u32>()])?;
@@ -92,6 +97,12 @@ impl<'a> ShelfWriter<'a> {
         let open = &mut self.open[self.at];
         let index = open.format.place(open.entries).1;
         open.format.put(&mut open.page, index, edge);
+        if let Some((offset, sum, sums)) = &mut open.weights {
+            if index == 0 {
+                sums.write(&sum.to_le_bytes())?;
+            }
+            *sum += open.format.weights(&open.page, *offset).get(index.into());
+        }
         if edge.neighbor == own {
             open.self_loops.push((open.entries, edge.known_at));
         }

@@ -15,13 +15,15 @@ use crate::{Contents, Error, Result};
 /// The name of the file that describes an export.
 pub const DESCRIPTION: &str = "export.json";
 
-/// What follows the number in `edge_dim`, if an export has removed edges.
+/// What follows the number in `edge_dim`, if an export has removed edges or weights.
 const BAR: &str = ", with removed edges: import this with a later release of Shoal";
 
-/// Makes a description unreadable to the releases that would take removed edges for present ones. They check no
+/// Makes a description unreadable to the releases that would take removed edges for present ones, or drop the weights. They check no
 /// version, but they show a value that has the wrong type.
 pub fn bar_earlier_releases(description: &mut Value) {
-    description["edge_dim"] = format!("{}{BAR}", description["edge_dim"]).into();
+    if !description["edge_dim"].is_string() {
+        description["edge_dim"] = format!("{}{BAR}", description["edge_dim"]).into();
+    }
 }
 
 /// The part of an export's description that is needed to load its tables.
@@ -206,7 +208,7 @@ pub struct Origin {
     pub directed: Option<bool>,
     /// The rules for its times, if it had any.
     pub time: Option<Timed>,
-    /// The type of its features. Like the next four, this matters only if it has no `tables`.
+    /// The type of its features. Like the next five, this matters only if it has no `tables`.
     pub dtype: Option<Dtype>,
     /// What became of repeated edges.
     pub repeats: Option<Repeats>,
@@ -216,6 +218,8 @@ pub struct Origin {
     /// Whether each edge has an id.
     #[serde(default)]
     pub edge_ids: bool,
+    /// The attribute by which edges can be drawn.
+    pub weight: Option<shoal_types::Weight>,
     /// The most bytes of a string id.
     pub name_bytes: Option<u32>,
     /// Its steps and horizons.

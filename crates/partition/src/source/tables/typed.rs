@@ -49,7 +49,7 @@ impl TypedTables {
         let specs = nodes.iter().map(|it| &it.1).chain(edges.iter().map(|it| &it.1));
         let has_times = specs.into_iter().any(|it| it.columns.time.is_some());
         let node_types = Vec::from_iter(nodes.iter().map(|it| it.0.clone()));
-        let relations = Vec::from_iter(edges.iter().map(|it| (it.0.clone(), it.2)));
+        let relations = Vec::from_iter(edges.iter().map(|it| (it.0.clone(), it.2.clone())));
         let titles = Vec::from_iter(node_types.iter().map(|name| title_of_nodes(name)));
         let nodes = nodes.into_iter().map(|(name, spec)| (title_of_nodes(&name), spec, true));
         let edges =
@@ -100,7 +100,7 @@ impl TypedTables {
         }
         for (at, ((key, options), tables)) in self.relations.iter().zip(edges).enumerate() {
             input = input.with_edges(strs(key), tables);
-            input.relations[at].options = *options;
+            input.relations[at].options = options.clone();
         }
         input
     }
