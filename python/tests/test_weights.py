@@ -1,16 +1,23 @@
 """Drawing by weight, against the documented draw and against the odds."""
 
+import json
 import re
 import shlex
+import sys
 from collections import Counter
-from itertools import permutations
+from functools import partial
+from itertools import chain, permutations
 
+import grpc
 import numpy as np
 import pytest
 
 import shoal
+from backups import back_up, restore
 from cluster import BIN, ROOT, run
 from reference import code_blocks
+from story import PAYS as PAID_AT_SHOPS
+from story import SHOPS, Story, newest
 
 DRAW = {}
 exec("".join(code for _, code in code_blocks("docs/draw.md")), DRAW)
@@ -21,6 +28,10 @@ WEIGHTED = {"edge_attr": ["fee", "amount"], "weight": "amount"}
 def star(weights, first=1):
     ids, amount = first + np.arange(len(weights)), np.float32(weights)
     return {"src": ids, "dst": 0 * ids, "fee": -amount, "amount": amount}
+
+
+def test_the_page_runs():
+    run(sys.executable, "-c", code_blocks("docs/weights.md")[0][1])
 
 
 def test_the_documented_vectors_hold():
@@ -74,8 +85,11 @@ def test_each_pair_of_picks_is_as_likely_as_its_weights_say(start_cluster):
 
 def test_what_cannot_be_drawn_is_refused(start_cluster):
     cluster = start_cluster(1)
-    with pytest.raises(shoal.InvalidArgument, match="at least 0"):
-        shoal.import_graph(cluster.address, None, star([1, -1]), **WEIGHTED)
+    for wrong in (-1, np.nan):
+        with pytest.raises(shoal.InvalidArgument, match=r"row \d.*at least 0"):
+            shoal.import_graph(cluster.address, None, star([1, wrong]), **WEIGHTED)
+    with pytest.raises(shoal.InvalidArgument, match="no attribute"):
+        shoal.import_graph(cluster.address, None, star([1]), edge_attr="fee", weight="amount")
     edges = {PAYS: star([0, 2]), USES: {"src": [1], "dst": [1]}}
     graph = shoal.import_graph(cluster.address, None, edges, **WEIGHTED)
     for wrong in (-1, np.nan, np.inf, 2.0**48):
@@ -86,21 +100,115 @@ def test_what_cannot_be_drawn_is_refused(start_cluster):
     assert batch["account"].n_id.tolist() == [2]
     with pytest.raises(shoal.InvalidArgument, match="no weight"):
         graph.sample(("device", [1]), {USES: [5]}, weight_attr="amount")
-    with pytest.raises(shoal.InvalidArgument, match='not "fee"'):
+    with pytest.raises(shoal.InvalidArgument, match="is 'amount'"):
         graph.sample(("merchant", [0]), {PAYS: [5]}, weight_attr="fee")
 
 
-def test_pygs_own_example(start_cluster):
+def test_an_ingest_names_the_line_of_a_bad_weight(start_cluster, tmp_path):
+    address = start_cluster(1).address
+    graph = shoal.import_graph(address, None, star([1, 2]), **WEIGHTED)
+    (tmp_path / "new.csv").write_text("src,dst,fee,amount\n1,0,0,5\n2,0,0,-5\n")
+    with pytest.raises(AssertionError, match=r"new.csv.*line 3.*at least 0"):
+        run(BIN / "shoal", "ingest", "--cluster", address, "--edges", tmp_path / "new.csv")
+    assert graph.num_edges == 2
+
+
+def test_every_way_to_sample_gives_the_same_draw(start_cluster, call):
+    address, weights = start_cluster(1).address, np.arange(50) % 7
+    graph = shoal.import_graph(address, None, star(weights), **WEIGHTED)
+    wanted = [0, *(1 + np.array(DRAW["weighted_positions"](3, 0, weights.tolist(), 6)))]
+    options = {"weight_attr": "amount", "sampler": "weighted-mix-1"}
+    assert graph.sample([0], [6], 3, **options).n_id.tolist() == wanted
+    assert graph.sample_pairs([0], [0], [6], 3, **options).n_id.tolist() == wanted
+    (batch,) = shoal.Loader(graph, [6], [0], weight_attr="amount")
+    assert batch.n_id.tolist() == graph.sample([0], [6], batch.seed, **options).n_id.tolist()
+
+    ask = partial(call, address, "Sample", seeds=[{"ids": [0]}], fanouts=[6], seed=3)
+    assert list(ask(weight_attr="amount").nodes[0].n_id) == wanted
+    with pytest.raises(grpc.RpcError, match="the weight of the edges is"):
+        ask(weight_attr="fee")
+
+
+def test_a_read_of_a_pin_changes_no_other_batch(start_cluster):
+    txn, amount = np.arange(1000), np.random.default_rng(0).integers(1, 100, 1000).astype("f4")
+    edges = {"src": 1 + txn % 7, "dst": 0 * txn, "t": txn // 20, "txn": txn, "amount": amount}
+    options = {"time": "t", "edge_id": "txn", "edge_attr": "amount", "weight": "amount"}
+    graph = shoal.import_graph(start_cluster(1).address, None, edges, window=60, **options)
+    graph.write(remove={"src": 1 + txn[:100] % 7, "dst": [0] * 100, "e_id": txn[:100]})
+    pin, gone = graph.snapshot().pin("run"), txn[500:700:2]
+    for time in 60, 80:
+        graph.write(src=[1], dst=[2], time=time, e_id=[1000 + time], edge_attr=np.float32([[1]]))
+    graph.write(remove={"src": 1 + gone % 7, "dst": 0 * gone, "e_id": gone})
+    for seed in range(20):
+        for it, left in (pin, txn[100:]), (graph, np.setdiff1d(txn[400:], gone)):
+            wanted = left[DRAW["weighted_positions"](seed, 0, amount[left].tolist(), 5)]
+            assert it.sample([0], [5], seed, weight_attr="amount").e_id.tolist() == wanted.tolist()
+
+
+def checked_draws(snapshot):
+    """Draws at each shop, now and as of two times. The whole lists say what that must give."""
+    relation, seen, mix = PAID_AT_SHOPS, [], DRAW["mix"]
+    for shop in SHOPS:
+        for time in None, snapshot.clock - 4, snapshot.clock + 6:
+            past = {} if time is None else {"input_time": time, "time_window": 15}
+            draw = partial(snapshot.sample, ("shop", [shop]), seed=3, **past)
+            whole, seed = draw({relation: [-1]})[relation].edge_attr[:, 0], 3
+            if time is not None:
+                own = mix(mix((3 ^ DRAW["salt"]("shop")) + DRAW["GOLDEN"] & DRAW["MASK"]) ^ shop)
+                seed = mix((own + DRAW["GOLDEN"] & DRAW["MASK"]) ^ time)
+            seed ^= DRAW["salt"](*relation)
+            drawn = draw({relation: [4]}, weight_attr="sum")[relation].edge_attr[:, 0].tolist()
+            assert drawn == whole[DRAW["weighted_positions"](seed, shop, whole.tolist(), 4)].tolist()
+            seen.append(drawn)
+    return seen
+
+
+@pytest.mark.parametrize(("seed", "is_copy"), [(1, False), (2, True)])
+def test_weights_go_with_every_other_feature(start_cluster, monkeypatch, tmp_path, seed, is_copy):
+    monkeypatch.setattr(shoal, "import_graph", partial(shoal.import_graph, weight="sum"))
+    cluster, story, pinned = start_cluster(1), Story(seed, 60, is_copy=is_copy), {}
+    graph = story.load(cluster.address, "default")
+    for at in range(story.first, len(story.steps)):
+        story.take(at, graph, cluster.address, "default")
+        if at % 4 == 3:
+            payers = sorted(chain(*newest(graph).ids("account")))[:2]
+            remove = {"src": payers, "dst": SHOPS[:2], "known_at": graph.clock + at % 3}
+            graph.write(remove={PAID_AT_SHOPS: remove})
+        drawn = checked_draws(snapshot := newest(graph))
+        if at % 10 == 0:
+            pinned[f"weighed-{at}"] = drawn
+            snapshot.pin(f"weighed-{at}")
+    back_up(cluster, tmp_path)
+    for it in graph, restore(cluster, tmp_path, "restored"):
+        assert checked_draws(newest(it)) == drawn
+        assert {name: checked_draws(it.snapshot(name)) for name in pinned} == pinned
+
+
+def test_a_cluster_of_an_earlier_level_refuses_weights(start_cluster, monkeypatch):
+    monkeypatch.setenv("SHOAL_POSE_AS_LEVEL", "0")
+    address = start_cluster(1).address
+    monkeypatch.delenv("SHOAL_POSE_AS_LEVEL")
+    if json.loads(run(BIN / "shoal", "status", "--json", "--cluster", address))["format_level"]:
+        pytest.skip("only a debug build can pose")
+    with pytest.raises(shoal.InvalidArgument, match="shoal upgrade"):
+        shoal.import_graph(address, None, star([1]), **WEIGHTED)
+
+
+@pytest.mark.parametrize("has_attributes", [False, True])
+def test_pygs_loaders_take_the_weight_from_a_data(start_cluster, has_attributes):
     torch = pytest.importorskip("torch")
     from torch_geometric.data import Data
 
     from shoal.torch import LinkNeighborLoader, NeighborLoader, import_data
 
-    edge_index = torch.tensor([[1, 3, 0, 4], [2, 2, 1, 3]])
-    data = Data(num_nodes=5, edge_index=edge_index, edge_weight=torch.tensor([0.0, 1, 0, 1]))
-    graph = import_data(start_cluster(1).address, data, weight="edge_weight")
-    options = {"graph": graph, "weight_attr": "edge_weight"}
-    (batch,) = NeighborLoader(data, [1, 1], input_nodes=torch.tensor([2]), **options)
-    assert (batch.n_id.tolist(), batch.edge_weight.tolist()) == ([2, 3, 4], [1, 1])
-    (batch,) = LinkNeighborLoader(data, [2], edge_label_index=torch.tensor([[2], [3]]), **options)
-    assert batch.n_id.tolist() == [2, 3, 4]
+    edge_index, strength = torch.tensor([[1, 2, 3, 4], [0, 0, 2, 2]]), torch.tensor([0.0, 2, 3, 0])
+    data = Data(num_nodes=5, edge_index=edge_index, strength=strength)
+    data.edge_attr = torch.rand(4, 2) if has_attributes else None
+    graph = import_data(start_cluster(1).address, data, weight="strength")
+    options = {"graph": graph, "weight_attr": "strength"}
+    (batch,) = NeighborLoader(data, [2, 2], input_nodes=torch.tensor([0]), **options)
+    assert (batch.n_id.tolist(), batch.strength.tolist()) == ([0, 2, 3], [2, 3])
+    assert ("edge_attr" in batch) == has_attributes
+    assert not has_attributes or torch.equal(batch.edge_attr, data.edge_attr[1:3])
+    (batch,) = LinkNeighborLoader(data, [2], edge_label_index=torch.tensor([[0], [2]]), **options)
+    assert batch.n_id.tolist() == [0, 2, 3]

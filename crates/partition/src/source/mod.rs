@@ -296,7 +296,7 @@ impl EdgeRun<'_> {
             .as_ref()
             .and_then(|it| it.first_flaw(&self.data.attrs, relation.attr_bytes()));
         flaw.map_or(Ok(()), |(at, problem)| {
-            Err(Error::input(self.place.after(at), problem, "Correct it, or drop the edge"))
+            Err(crate::Error::input(self.place.after(at), problem, "Correct it, or drop the edge"))
         })
     }
 }
