@@ -74,7 +74,10 @@ def by_weight(address: str, nodes: dict[str, Any], edges: dict[str, Any], is_tim
     graph = shoal.import_graph(address, nodes, edges, name=f"weighted-{is_timed}", **options)
     for is_past in [False, True][: 1 + is_timed]:
         times = [
-            [seconds(graph, len(nodes["id"]), n, is_past, weight_attr=it) for it in (None, "amount")]
+            [
+                seconds(graph, len(nodes["id"]), n, is_past, weight_attr=it)
+                for it in (None, "amount")
+            ]
             for n in range(ROUNDS + 1)
         ]
         ratios = " ".join(f"{it:.3f}" for it in sorted(a / b for a, b in times[1:]))
@@ -86,7 +89,9 @@ def main() -> None:
     nodes, edges = tables(int(sys.argv[1]) if sys.argv[1:] else 20_000_000)
     with shoal.local(1) as cluster:
         for is_timed in False, True:
-            (by_weight if "--weights" in sys.argv else compare)(cluster.address, nodes, edges, is_timed)
+            (by_weight if "--weights" in sys.argv else compare)(
+                cluster.address, nodes, edges, is_timed
+            )
 
 
 main()

@@ -17,7 +17,7 @@ from backups import back_up, restore
 from cluster import BIN, ROOT, run
 from reference import code_blocks
 from story import PAYS as PAID_AT_SHOPS
-from story import SHOPS, Story, newest
+from story import SHOPS, START, Story, newest
 
 DRAW = {}
 exec("".join(code for _, code in code_blocks("docs/draw.md")), DRAW)
@@ -109,8 +109,16 @@ def test_an_ingest_names_the_line_of_a_bad_weight(start_cluster, tmp_path):
     graph = shoal.import_graph(address, None, star([1, 2]), **WEIGHTED)
     (tmp_path / "new.csv").write_text("src,dst,fee,amount\n1,0,0,5\n2,0,0,-5\n")
     with pytest.raises(AssertionError, match=r"new.csv.*line 3.*at least 0"):
-        run(BIN / "shoal", "ingest", "--cluster", address, "--edges", tmp_path / "new.csv")
-    assert graph.num_edges == 2
+        run(
+            BIN / "shoal",
+            "ingest",
+            "--cluster",
+            address,
+            "--name=new",
+            "--edges",
+            tmp_path / "new.csv",
+        )
+    assert graph.sample([0], [-1]).edge_attr[:, 1].min() > 0
 
 
 def test_every_way_to_sample_gives_the_same_draw(start_cluster, call):
@@ -141,7 +149,9 @@ def test_a_read_of_a_pin_changes_no_other_batch(start_cluster):
     graph.write(remove={"src": 1 + gone % 7, "dst": 0 * gone, "e_id": gone})
     for seed in range(20):
         for it, left in (pin, txn[100:]), (graph, np.setdiff1d(txn[400:], gone)):
-            wanted = left[DRAW["weighted_positions"](seed, 0, amount[left].tolist(), 5)]
+            listed = it.sample([0], [-1]).e_id
+            assert sorted(listed) == left.tolist()
+            wanted = listed[DRAW["weighted_positions"](seed, 0, amount[listed].tolist(), 5)]
             assert it.sample([0], [5], seed, weight_attr="amount").e_id.tolist() == wanted.tolist()
 
 
@@ -149,7 +159,7 @@ def checked_draws(snapshot):
     """Draws at each shop, now and as of two times. The whole lists say what that must give."""
     relation, seen, mix = PAID_AT_SHOPS, [], DRAW["mix"]
     for shop in SHOPS:
-        for time in None, snapshot.clock - 4, snapshot.clock + 6:
+        for time in None, max(START, snapshot.clock - 4), snapshot.clock + 6:
             past = {} if time is None else {"input_time": time, "time_window": 15}
             draw = partial(snapshot.sample, ("shop", [shop]), seed=3, **past)
             whole, seed = draw({relation: [-1]})[relation].edge_attr[:, 0], 3
@@ -158,7 +168,9 @@ def checked_draws(snapshot):
                 seed = mix((own + DRAW["GOLDEN"] & DRAW["MASK"]) ^ time)
             seed ^= DRAW["salt"](*relation)
             drawn = draw({relation: [4]}, weight_attr="sum")[relation].edge_attr[:, 0].tolist()
-            assert drawn == whole[DRAW["weighted_positions"](seed, shop, whole.tolist(), 4)].tolist()
+            assert (
+                drawn == whole[DRAW["weighted_positions"](seed, shop, whole.tolist(), 4)].tolist()
+            )
             seen.append(drawn)
     return seen
 

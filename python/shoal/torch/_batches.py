@@ -9,7 +9,7 @@ from torch_geometric.data import Data, HeteroData
 from torch_geometric.utils import coalesce
 
 from .._scattered import Scattered
-from .._schema import Schema, PLAIN_EDGES, EdgeType
+from .._schema import PLAIN_EDGES, EdgeType, Schema
 from .._seeds import EDGE_FIELDS
 from ..errors import InvalidArgument, warn
 from ..results import Loaded

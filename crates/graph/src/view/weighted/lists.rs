@@ -37,17 +37,18 @@ pub(super) struct Lists<'a> {
 }
 
 impl<'a> Lists<'a> {
-    /// The arguments are those of [`Wholes::new`]. The relation must have weights.
+    /// The arguments are those of [`Wholes::new`]. The relation must have weights. A list is `small` up to so many entries.
     pub fn new(
         view: &'a View,
         lists: &'a ListsState,
         waiting: Option<&'a WaitingEntries<'a>>,
         (until, window): (&'a [Time], Option<i64>),
+        small: u64,
     ) -> Result<Self, ReadError> {
         let wholes = Wholes::new(view, lists, waiting, until, window)?;
         let is_dated = !until.is_empty() && view.times().dates.get(lists.table()).is_some();
         let (pieces, (found, dated_sums)) =
-            (Pieces::new(lists, wholes.runs.reader), Default::default());
+            (Pieces::new(lists, wholes.runs.reader, small), Default::default());
         Ok(Self { view, until, wholes, dated: is_dated.then(Vec::new), found, pieces, dated_sums })
     }
 
@@ -110,7 +111,7 @@ impl<'a> Lists<'a> {
         let (view, lists) = (self.view, self.wholes.lists);
         // A relation without times has other holes as of a time.
         let until = if self.dated.is_some() { &[Time::MAX][..] } else { &[] };
-        let mut whole = Lists::new(view, lists, None, (until, None))?;
+        let mut whole = Lists::new(view, lists, None, (until, None), 0)?;
         let mut gaps = Gaps::new(view, lists, until, None).expect("it has holes");
         whole.find(0, &[slot])?;
         gaps.find(0, &[slot])?;

@@ -12,7 +12,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use self::lists::Lists;
-use self::points::Points;
+use self::points::{FEW, Points};
 use super::answer::Answer;
 use super::dated::DatedPicks;
 use super::gaps::Gaps;
@@ -26,6 +26,9 @@ use crate::{EdgeData, Fanout, Handle, ReadError};
 
 /// The weights of about this many entries take the memory that a request is given for each that it may return.
 const WEIGHTS_PER_ENTRY: u64 = 2;
+
+/// Reading this many entries of a list takes about as long as one search of it.
+const READ_PER_PICK: u64 = 16;
 
 /// The draw from one list.
 struct Drawing<'a> {
@@ -79,7 +82,8 @@ impl View {
         };
         let (until, window) = draw.subgraphs.map_or((&[][..], None), |it| (it.until, it.window));
         let waiting = self.waiting(state, until).map(|it| it.for_picks(nodes.len()));
-        let lists = Lists::new(self, state, waiting.as_ref(), (until, window))?;
+        let small = (READ_PER_PICK * u64::from(draw.fanout.0)).min(FEW as u64);
+        let lists = Lists::new(self, state, waiting.as_ref(), (until, window), small)?;
         let (gaps, (drawings, marks, entries)) =
             (Gaps::new(self, state, until, window), Default::default());
         let mut drawer = Drawer { view: self, draw, lists, gaps, drawings, marks, entries };
@@ -127,28 +131,28 @@ impl Drawer<'_> {
         self.gaps.iter_mut().try_for_each(|gaps| gaps.find(first, slots))?;
         self.drawings.clear();
         self.entries.clear();
-        let mut entries = 0;
+        let (mut entries, mut weights) = (0, Vec::new());
         for (at, (list, &slot)) in self.lists.pieces.lists.iter().zip(slots).enumerate() {
             let mut points =
                 Points::new(subgraphs.map_or(seed, |it| it.seeds[first + at]), table.id(slot));
             let count = list.len.min(fanout.0.into());
             let (start, mut end) = (entries, entries + count as usize);
             // Passing the marks takes time in the square of their number.
-            if fanout == Fanout::ALL || count * count > 64 * list.len {
-                if list.len / WEIGHTS_PER_ENTRY > limit as u64 {
+            if list.is_small || fanout == Fanout::ALL || count * count > 64 * list.len {
+                if !list.is_small && list.len / WEIGHTS_PER_ENTRY > limit as u64 {
                     return Err(ReadError::TooLarge);
                 }
-                let mut weights = self.lists.pieces.weights_of(at)?;
+                self.lists.pieces.weights_of(at, &mut weights)?;
                 if let Some((gap, marked)) = self.gaps.as_ref().map(|it| it.of(at)) {
                     let holes = gap.into_iter().flat_map(|it| it.hidden_from(0)).map(|it| it.0);
                     holes.chain(marked).for_each(|entry| weights[entry as usize] = 0);
                 }
                 self.entries.resize(start, 0);
                 match fanout {
-                    Fanout::ALL => {
-                        self.entries.extend((0..).zip(weights).filter(|it| it.1 > 0).map(|it| it.0))
-                    }
-                    _ => points.draw_among(weights, count, &mut self.entries),
+                    Fanout::ALL => self
+                        .entries
+                        .extend((0..).zip(&weights).filter(|it| *it.1 > 0).map(|it| it.0)),
+                    _ => points.draw_among(&mut weights, count, &mut self.entries),
                 }
                 (entries, end) = (self.entries.len(), self.entries.len());
             }

@@ -17,8 +17,10 @@ use crate::state::ListsState;
 
 /// A piece of up to this many entries is short.
 const SHORT: u64 = 32;
-/// A search corrects its guess once more in a piece that is longer than this.
-const LONG: u64 = 1 << 14;
+/// A step of a search looks at this many sums.
+const WINDOW: u64 = 8;
+/// After this many steps that guess, a search halves its range at each.
+const GUESSES: u32 = 5;
 
 #[derive(Clone, Copy)]
 pub(super) enum Source<'a> {
@@ -47,7 +49,10 @@ struct Piece<'a> {
 pub(super) struct List {
     pieces: Range<usize>,
     pub len: u64,
+    /// It is zero if the list is small.
     pub weight: Units,
+    pub is_small: bool,
+    is_on_disk: bool,
 }
 
 /// One of a list's entries: its number, the weight before it, and its own.
@@ -59,13 +64,17 @@ pub(super) struct Found {
 }
 
 /// The search for the entry of a piece in which the running sum passes a `point`, or else for the one at the position `last`.
+#[derive(Clone, Copy)]
 struct Probe {
     /// Its place among the results.
     at: usize,
     piece: usize,
     point: Units,
     last: u64,
+    /// The entry is in this block, or a later one up to `high`. The next step looks at the sums from `window` on.
     block: u64,
+    high: u64,
+    window: u64,
 }
 
 /// The pieces of some lists.
@@ -82,6 +91,10 @@ pub(super) struct Pieces<'a> {
     added: Vec<Units>,
     lasting: Vec<Units>,
     probes: Vec<Probe>,
+    /// Those that have yet to find their blocks.
+    searching: Vec<usize>,
+    /// A list in memory with up to this many entries is not searched, but read whole.
+    small: u64,
     /// The results of the searches, in the order in which they were begun. They are there once they are [settled](Self::settle).
     pub found: Vec<Found>,
 }
@@ -116,41 +129,35 @@ impl<'a> Source<'a> {
 }
 
 impl Piece<'_> {
-    /// The block in which the running sum probably passes a `point`, if it is `sum` at a `position`.
+    /// Aims a probe at the block in which the running sum probably passes its point, if that is `sum` at a `position`.
     #[inline(always)]
-    fn guess(&self, point: Units, (position, sum): (u64, Units)) -> u64 {
-        let distance = (roughly(point.wrapping_sub(sum) as i128) * self.slope) as i64;
-        let guess = position.saturating_add_signed(distance);
-        self.source.block_of(guess.max(self.positions.start).min(self.positions.end - 1))
+    fn aim(&self, probe: &mut Probe, (position, sum): (u64, Units), guesses: bool) {
+        let distance = (roughly(probe.point.wrapping_sub(sum) as i128) * self.slope) as i64;
+        let guess =
+            self.source.block_of(position.saturating_add_signed(distance).min(self.positions.end));
+        let middle = if guesses { guess } else { u64::midpoint(probe.block, probe.high) };
+        probe.window = middle.min(probe.high).saturating_sub(WINDOW / 2 - 1).max(probe.block);
+        let first = self.source.sums().0.as_ptr().wrapping_add(probe.window as usize);
+        [0, WINDOW / 2, WINDOW - 1]
+            .into_iter()
+            .for_each(|at| prefetch(first.wrapping_add(at as usize)));
     }
 
-    /// Corrects a probe's guess by the sum that it has found there.
+    /// Narrows a probe's range by the sums in its window, without a branch on any. Returns whether it needs another step.
     #[inline(always)]
-    fn guess_again(&self, probe: &mut Probe) {
-        let (sums, step) = self.source.sums();
-        let sum = Units::from_le_bytes(sums[probe.block as usize]);
-        probe.block = self.guess(probe.point, (probe.block * step, sum));
-        prefetch(&sums[probe.block as usize]);
-        prefetch(sums.as_ptr().wrapping_add(probe.block as usize + 1));
-    }
-
-    /// The block in which the running sum passes a `point`, searching outwards from a guess.
-    #[inline(always)]
-    fn search(&self, point: Units, guess: u64) -> u64 {
-        let sums = self.source.sums().0;
-        let [mut low, mut high] =
-            [self.positions.start, self.positions.end - 1].map(|it| self.source.block_of(it));
-        let (mut next, mut step) = (guess, 1);
-        while low < high {
-            let block = next.max(low + 1).min(high);
-            let is_after = Units::from_le_bytes(sums[block as usize]) <= point;
-            let later = (block + step).min(u64::midpoint(block, high + 1));
-            let earlier = block.saturating_sub(step).max(u64::midpoint(low, block));
-            low = select_unpredictable(is_after, block, low);
-            high = select_unpredictable(is_after, high, block - 1);
-            (next, step) = (select_unpredictable(is_after, later, earlier), 2 * step);
+    fn narrow(&self, probe: &mut Probe) -> bool {
+        let (sums, Probe { point, window, high, .. }) = (self.source.sums().0, *probe);
+        let is_before = |block: u64| Units::from_le_bytes(sums[block as usize]) <= point;
+        let (mut found, is_late) = (window, !is_before(window));
+        for step in [WINDOW / 2, WINDOW / 4, WINDOW / 8] {
+            let further = high.min(found + step);
+            found = select_unpredictable(is_before(further), further, found);
         }
-        low
+        probe.block = select_unpredictable(is_late, probe.block, found);
+        let high = select_unpredictable(found < window + WINDOW - 1, found, high);
+        probe.high = select_unpredictable(is_late, window.wrapping_sub(1), high);
+        probe.window = found;
+        probe.block < probe.high
     }
 
     /// Ends a probe within its block, given the weight at each position.
@@ -188,10 +195,27 @@ impl Piece<'_> {
 }
 
 impl<'a> Pieces<'a> {
-    pub fn new(ListsState { schema, shelves, .. }: &'a ListsState, reader: Reader) -> Self {
+    pub fn new(
+        ListsState { schema, shelves, .. }: &'a ListsState,
+        reader: Reader,
+        small: u64,
+    ) -> Self {
         let (cache, offset) = (&*shelves.cache, weights::offset(schema).unwrap_or(0));
-        let (lists, open, pieces, added, probes, found) = Default::default();
-        Self { cache, reader, offset, lists, open, pieces, added, lasting: vec![0], probes, found }
+        let (lists, open, pieces, added, probes, searching, found) = Default::default();
+        Self {
+            cache,
+            reader,
+            offset,
+            lists,
+            open,
+            pieces,
+            added,
+            lasting: vec![0],
+            probes,
+            searching,
+            small,
+            found,
+        }
     }
 
     /// Forgets its lists.
@@ -208,12 +232,13 @@ impl<'a> Pieces<'a> {
     pub fn add(&mut self, source: Source<'a>, positions: Range<u64>) {
         let Some(last) = positions.clone().next_back() else { return };
         match source {
-            Source::Memory(column, _) if last - positions.start < SHORT => {
+            Source::Memory(column, _) if last - positions.start < SHORT.max(self.small) => {
                 let step = (64 / column.stride as usize).max(1);
                 positions.clone().step_by(step).for_each(|at| column.prefetch(at));
                 column.prefetch(last);
             }
             Source::Tail(tail) => tail.sum_word(last).into_iter().for_each(|it| prefetch(it)),
+            Source::Disk(_) => self.open.is_on_disk = true,
             _ => {}
         }
         let first = self.open.len;
@@ -251,6 +276,7 @@ impl<'a> Pieces<'a> {
 
     #[inline(always)]
     pub fn end_list(&mut self) {
+        self.open.is_small = self.open.len <= self.small && !self.open.is_on_disk;
         let next = List { pieces: self.pieces.len()..self.pieces.len(), ..List::default() };
         self.lists.push(std::mem::replace(&mut self.open, next));
     }
@@ -259,7 +285,8 @@ impl<'a> Pieces<'a> {
     #[inline(never)]
     pub fn weigh(&mut self) -> Result<(), Damage> {
         let mut on_disk = Vec::new();
-        for at in 0..self.pieces.len() {
+        let searched = self.lists.iter().filter(|it| !it.is_small).flat_map(|it| it.pieces.clone());
+        for at in Vec::from_iter(searched) {
             let piece = &mut self.pieces[at];
             let Range { start, end } = piece.positions;
             match piece.source {
@@ -289,7 +316,7 @@ impl<'a> Pieces<'a> {
             self.added = added;
         }
         let mut found = self.found.as_chunks().0.iter();
-        for list in &mut self.lists {
+        for list in self.lists.iter_mut().filter(|it| !it.is_small) {
             for piece in &mut self.pieces[list.pieces.clone()] {
                 let Range { start, end } = piece.positions;
                 let [base, sum] = match piece.source {
@@ -337,12 +364,17 @@ impl<'a> Pieces<'a> {
             Source::Lasting => piece.bisect((point, last), |at| self.lasting[at as usize]),
             Source::Tail(tail) => piece.bisect((point, last), |at| tail.sum_before(at)),
             source => {
-                let block = match point {
-                    Units::MAX => source.block_of(last),
-                    _ => piece.guess(point, (piece.positions.start, piece.base)),
-                };
-                prefetch(&source.sums().0[block as usize]);
-                self.probes.push(Probe { at: self.found.len(), piece: at, point, last, block });
+                let [block, high] = [piece.positions.start, last].map(|it| source.block_of(it));
+                let mut probe =
+                    Probe { at: self.found.len(), piece: at, point, last, block, high, window: 0 };
+                if point == Units::MAX {
+                    probe.block = high;
+                    prefetch(&source.sums().0[high as usize]);
+                } else {
+                    piece.aim(&mut probe, (piece.positions.start, piece.base), true);
+                    self.searching.push(self.probes.len());
+                }
+                self.probes.push(probe);
                 Found::default()
             }
         });
@@ -351,21 +383,28 @@ impl<'a> Pieces<'a> {
     /// Ends the searches.
     #[inline(never)]
     pub fn settle(&mut self) -> Result<(), Damage> {
-        let Self { pieces, probes, found, offset, .. } = self;
-        for least in [0, LONG] {
-            for probe in probes.iter_mut() {
-                let piece @ Piece { positions, .. } = &pieces[probe.piece];
-                if (probe.point < Units::MAX) & (positions.end - positions.start > least) {
-                    piece.guess_again(probe);
-                }
+        let Self { pieces, probes, searching, found, offset, .. } = self;
+        for steps in 1.. {
+            let mut left = 0;
+            for at in 0..searching.len() {
+                let probe = &mut probes[searching[at]];
+                searching[left] = searching[at];
+                left += usize::from(pieces[probe.piece].narrow(probe));
+            }
+            searching.truncate(left);
+            if left == 0 {
+                break;
+            }
+            for &at in &*searching {
+                let probe @ &mut Probe { piece, window, .. } = &mut probes[at];
+                let (sums, step) = pieces[piece].source.sums();
+                let seen = (window * step, Units::from_le_bytes(sums[window as usize]));
+                pieces[piece].aim(probe, seen, steps < GUESSES);
             }
         }
         let mut wanted = Vec::new();
-        for (at, probe) in probes.iter_mut().enumerate() {
+        for (at, probe) in probes.iter().enumerate() {
             let piece = &pieces[probe.piece];
-            if probe.point < Units::MAX {
-                probe.block = piece.search(probe.point, probe.block);
-            }
             if let Source::Memory(column, _) = piece.source {
                 let first = probe.block * BLOCK_ENTRIES;
                 [0, BLOCK_ENTRIES / 2, BLOCK_ENTRIES - 1]
@@ -392,10 +431,12 @@ impl<'a> Pieces<'a> {
         Ok(())
     }
 
-    /// The weight of each of a list's entries.
-    pub fn weights_of(&self, list: usize) -> Result<Vec<Units>, Damage> {
-        let (mut all, mut on_disk) =
-            (Vec::with_capacity(self.lists[list].len as usize), Vec::new());
+    /// Makes `all` the weight of each of a list's entries.
+    #[inline]
+    pub fn weights_of(&self, list: usize, all: &mut Vec<Units>) -> Result<(), Damage> {
+        let mut on_disk = Vec::new();
+        all.clear();
+        all.reserve(self.lists[list].len as usize);
         for Piece { source, positions, .. } in &self.pieces[self.lists[list].pieces.clone()] {
             let own = positions.clone();
             let step = |sums: &[Units], at: u64| sums[at as usize + 1] - sums[at as usize];
@@ -412,7 +453,7 @@ impl<'a> Pieces<'a> {
                 }
             }
         }
-        self.read_runs(&on_disk, &mut all).map(|()| all)
+        if on_disk.is_empty() { Ok(()) } else { self.read_runs(&on_disk, all) }
     }
 
     /// Reads the weights at some positions of segments on disk. Each run comes with the place in `out` of its first.

@@ -4,6 +4,10 @@ use crate::draw::GOLDEN;
 use crate::lists::weights::Units;
 use crate::{NodeId, mix};
 
+/// The most entries that are drawn from without a search, and how many of those are compared at once.
+pub(super) const FEW: usize = 128;
+const LANES: usize = 8;
+
 pub(super) struct Points(u64);
 
 impl Points {
@@ -20,9 +24,69 @@ impl Points {
         random * (weight >> 64) + ((random * Units::from(weight as u64)) >> 64)
     }
 
-    /// Appends up to `count` positions of a list with these weights. It makes them a Fenwick tree.
-    pub fn draw_among(&mut self, mut weights: Vec<Units>, count: u64, out: &mut Vec<u64>) {
-        let (mut left, len): (Units, _) = (weights.iter().sum(), weights.len());
+    /// Appends up to `count` positions of a list with these weights, which it overwrites.
+    #[inline]
+    pub fn draw_among(&mut self, weights: &mut [Units], count: u64, out: &mut Vec<u64>) {
+        let (sum, bits) =
+            weights.iter().fold((0, 0), |(sum, bits): (Units, Units), it| (sum + it, bits | it));
+        let shift = bits.trailing_zeros().min(Units::BITS - 1);
+        match i64::try_from(sum >> shift) {
+            Ok(sum) if weights.len() <= FEW => {
+                self.draw_among_few((weights, shift), sum, count, out)
+            }
+            _ => self.draw_by_tree(weights, sum, count, out),
+        }
+    }
+
+    /// Every weight is a multiple of `1 << shift`. Leaving those bits out of them and of the points changes no pick, and
+    /// the running sums then fit in the lanes of vector registers.
+    #[inline(never)]
+    fn draw_among_few(
+        &mut self,
+        (weights, shift): (&[Units], u32),
+        mut left: i64,
+        count: u64,
+        out: &mut Vec<u64>,
+    ) {
+        let (mut all, mut sum) = ([0; FEW], 0);
+        for (end, weight) in all.iter_mut().zip(weights) {
+            sum += (weight >> shift) as i64;
+            *end = sum;
+        }
+        let ends = &mut all[..weights.len().next_multiple_of(LANES)];
+        ends[weights.len()..].fill(left);
+        for _ in 0..count {
+            if left == 0 {
+                return;
+            }
+            let point = self.below(Units::from(left as u64)) as i64;
+            let groups = ends.as_chunks_mut::<LANES>().0;
+            let mut passed = [0_i64; LANES];
+            for group in &*groups {
+                passed
+                    .iter_mut()
+                    .zip(group)
+                    .for_each(|(passed, &end)| *passed += i64::from(end <= point));
+            }
+            let position = passed.iter().sum::<i64>() as usize;
+            let weight = (weights[position] >> shift) as i64;
+            for group in groups {
+                *group = group.map(|end| end - if end > point { weight } else { 0 });
+            }
+            left -= weight;
+            out.push(position as u64);
+        }
+    }
+
+    /// It makes the weights a Fenwick tree.
+    fn draw_by_tree(
+        &mut self,
+        weights: &mut [Units],
+        mut left: Units,
+        count: u64,
+        out: &mut Vec<u64>,
+    ) {
+        let len = weights.len();
         for at in (0..len).filter(|at| at | (at + 1) < len) {
             weights[at | (at + 1)] += weights[at];
         }
