@@ -1,12 +1,14 @@
 //! The random numbers of the draw, and the draw from a list whose weights are all at hand.
 
+use wide::i64x4;
+
 use crate::draw::GOLDEN;
 use crate::lists::weights::Units;
 use crate::{NodeId, mix};
 
 /// The most entries that are drawn from without a search, and how many of those are compared at once.
 pub(super) const FEW: usize = 128;
-const LANES: usize = 8;
+const LANES: usize = 4;
 
 pub(super) struct Points(u64);
 
@@ -55,23 +57,19 @@ impl Points {
         }
         let ends = &mut all[..weights.len().next_multiple_of(LANES)];
         ends[weights.len()..].fill(left);
+        let groups = ends.as_chunks_mut::<LANES>().0;
         for _ in 0..count {
             if left == 0 {
                 return;
             }
-            let point = self.below(Units::from(left as u64)) as i64;
-            let groups = ends.as_chunks_mut::<LANES>().0;
-            let mut passed = [0_i64; LANES];
-            for group in &*groups {
-                passed
-                    .iter_mut()
-                    .zip(group)
-                    .for_each(|(passed, &end)| *passed += i64::from(end <= point));
-            }
-            let position = passed.iter().sum::<i64>() as usize;
+            let point = i64x4::splat(self.below(Units::from(left as u64)) as i64);
+            // A comparison gives -1 where it holds.
+            let later = groups.iter().fold(i64x4::splat(0), |sum, &it| sum + i64x4::new(it).simd_gt(point));
+            let position = (groups.len() * LANES).wrapping_add_signed(later.to_array().iter().sum::<i64>() as isize);
             let weight = (weights[position] >> shift) as i64;
-            for group in groups {
-                *group = group.map(|end| end - if end > point { weight } else { 0 });
+            for group in &mut *groups {
+                let ends = i64x4::new(*group);
+                *group = (ends - (ends.simd_gt(point) & i64x4::splat(weight))).to_array();
             }
             left -= weight;
             out.push(position as u64);
