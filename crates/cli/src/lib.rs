@@ -63,7 +63,7 @@ enum Command {
     /// Stop a cluster on this machine.
     Down(down::Args),
     /// Load a graph into a cluster.
-    Import(import::Args),
+    Import(Box<import::Args>),
     /// Run some of an import's tasks. Only a server starts this.
     #[command(hide = true)]
     ImportWorker(import_worker::Args),
@@ -114,7 +114,7 @@ impl Command {
         match self {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
-            Self::Import(args) => import::run(args),
+            Self::Import(args) => import::run(*args),
             Self::ImportWorker(args) => import_worker::run(args),
             Self::ImportFeatures(args) => import_features::run(args),
             Self::Ingest(args) => ingest::run(args),

@@ -64,8 +64,10 @@ impl Points {
             }
             let point = i64x4::splat(self.below(Units::from(left as u64)) as i64);
             // A comparison gives -1 where it holds.
-            let later = groups.iter().fold(i64x4::splat(0), |sum, &it| sum + i64x4::new(it).simd_gt(point));
-            let position = (groups.len() * LANES).wrapping_add_signed(later.to_array().iter().sum::<i64>() as isize);
+            let later =
+                groups.iter().fold(i64x4::splat(0), |sum, &it| sum + i64x4::new(it).simd_gt(point));
+            let position = (groups.len() * LANES)
+                .wrapping_add_signed(later.to_array().iter().sum::<i64>() as isize);
             let weight = (weights[position] >> shift) as i64;
             for group in &mut *groups {
                 let ends = i64x4::new(*group);
