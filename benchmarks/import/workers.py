@@ -2,8 +2,9 @@
 
     taskset -c CORES python3 workers.py SHOAL WORKERS CORES_EACH 'OPTIONS OF THE IMPORT' [SLOW]
 
-There are at least three servers. Those that are not to work may read no input and lack the memory
-for a worker, and share the cores that are left with the importer. It prints a line of JSON.
+There are at least three servers. Those that are not to work may read no files, so with fewer
+workers the input must be files. They share the cores that are left with the importer. It prints a
+line of JSON.
 
 Once the import has begun, SLOW of the servers and their workers get a quarter of their CPU time.
 That takes the right to make control groups, and so does a fraction as CORES_EACH.
@@ -130,8 +131,8 @@ def main(shoal: str, workers: int, cores_each: float, options: list[str], slow: 
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
         servers, limits = [], []
         for at, address in enumerate(addresses):
-            own = ",".join(map(str, cores[at * whole : (at + 1) * whole] or [cores[at % len(cores)]]))
-            argv = ["taskset", "-c", own] if at < workers else ["prlimit", "--rss=300000000"]
+            own = cores[at * whole : (at + 1) * whole] or [cores[at % len(cores)]]
+            argv = ["taskset", "-c", ",".join(map(str, own))] * (at < workers)
             is_slow = workers - slow <= at < workers
             if is_slow or not whole:
                 group = Group(str(at), stack)
