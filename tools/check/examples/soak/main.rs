@@ -4,7 +4,8 @@
 //!
 //! The graph is the benchmark's size M, of 100 million edges, and its window holds that many. A
 //! *turnover* is the time in which that many edges are written, so that all earlier ones expire. `shoal
-//! bench` makes the load and checks every batch. With `--history` it is H, on three servers.
+//! bench` makes the load and checks every batch. With `--history` it is H, on three servers, and a
+//! random sample of the batches is checked.
 //!
 //! `soak run` starts all eight servers on this machine. With `--servers` and `--here` it starts one,
 //! with an eighth of the trainers and writers, and the same command must be run on the other seven
@@ -78,6 +79,9 @@ struct Run {
     /// verdict calls it flawed.
     #[arg(long)]
     batches_per_second: Option<f64>,
+    /// Check this many batches, which are drawn at random after the run. Recomputing all of H's takes hours.
+    #[arg(long, default_value_if("history", "true", "300"))]
+    check_sample: Option<u64>,
     /// The eight servers' addresses, on separate machines.
     #[arg(long, value_delimiter = ',', requires_all = ["here", "conductor"])]
     servers: Vec<String>,
@@ -156,7 +160,9 @@ impl Run {
         if self.here.is_some() {
             return Ok(());
         }
-        let checked = self.bench("report").arg("--out").arg(&self.out).status()?;
+        let mut report = self.bench("report");
+        report.args(self.check_sample.map(|batches| format!("--check-sample={batches}")));
+        let checked = report.arg("--out").arg(&self.out).status()?;
         summary::summarize(&self.out, &self.timetable)?;
         ensure!(checked.success(), "the run is flawed: its logs are in {}", self.data.display());
         Ok(fs::remove_dir_all(&self.data)?)
