@@ -5,6 +5,7 @@ It needs root, and 19 GB of a real disk in FOLDER. Writes go on, and every batch
 
 import argparse
 import contextlib
+import csv
 import ctypes
 import json
 import mmap
@@ -17,6 +18,7 @@ import struct
 import subprocess
 import time
 import urllib.request
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -27,6 +29,8 @@ SHUFFLED = "--hops 2 --time-window 30"
 PACED = f"{SHUFFLED} --trainers 1 --edges-per-second 0 --phases waits --throughput 0.4"
 CURSORS = f"{SLICED} 7 --time-cursors 4"
 SLICES = {"sliced-7": f"{SLICED} 7", "sliced-30": f"{SLICED} 30", "cursors": CURSORS}
+# A fault comes this long after the warm-up.
+CALM_SECONDS = 4
 STEPS = [*SLICES, "shuffled", "newest", "restart", "wipe", "ample", "unread"]
 
 
@@ -145,6 +149,28 @@ class Cluster:
         figures[f"{label}: cores of servers, of all; MB/s read"] = rates
         load.wait()
 
+    def harm(self, label: str, words: str, server: int, wipes: bool) -> float:
+        """Kills a server during a benchmark. Returns how long it took to be ready again."""
+        load = self.bench(label, words)
+        time.sleep(self.options.warm_up + CALM_SECONDS)
+        self.kill(server)
+        if wipes:
+            shutil.rmtree(self.folder / str(server))
+        else:
+            time.sleep(self.options.down)
+        self.start(server)
+        seconds = self.wait_until_ready(server)
+        load.wait()
+        return seconds
+
+
+def batches_each_second(timeline: Path) -> list[int]:
+    with timeline.open() as lines:
+        batches = [it for it in csv.DictReader(lines) if it["what"] != "write"]
+    began = min(float(it["due_s"]) for it in batches)
+    done = Counter(int(float(it["done_s"]) - began) for it in batches if it["outcome"] == "ok")
+    return [done[second] for second in range(max(done, default=0))]
+
 
 def random_reads(files: list[int], depth: int = 128, seconds: float = 3) -> float:
     """Random direct reads of 4 KiB a second, with so many under way. The calls are x86-64's."""
@@ -210,7 +236,8 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
     steps = options.steps.split(",")
     sliced = {name: words for name, words in SLICES.items() if name in steps}
     for name, words in sliced.items():
-        cluster.measure(name, words, figures)
+        if not options.only_faults:
+            cluster.measure(name, words, figures)
     if "shuffled" in steps:
         figures["reads/s that the disk can do"] = disk_reads(files)
         load = cluster.bench("shuffled", SHUFFLED)
@@ -228,14 +255,10 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
         paced.wait()
     for server, fault in enumerate(["restart", "wipe"]):
         if fault in steps:
-            load = cluster.bench(fault, f"{SLICED} 7")
-            time.sleep(options.warm_up)
-            cluster.kill(server)
-            if fault == "wipe":
-                shutil.rmtree(cluster.folder / str(server))
-            cluster.start(server)
-            figures[f"seconds until ready after a {fault}"] = cluster.wait_until_ready(server)
-            load.wait()
+            for name, words in sliced.items():
+                figures[f"{fault}-{name}: seconds until ready"] = cluster.harm(
+                    f"{fault}-{name}", words, server, wipes=fault == "wipe"
+                )
     if "ample" in steps:
         cluster.limit(2 * data + (1 << 30))
         time.sleep(3 * options.warm_up)
@@ -263,6 +286,8 @@ def main() -> None:
     parser.add_argument("--divisor", type=int, default=1, help="of the nodes and edges")
     parser.add_argument("--seconds", type=int, default=30, help="for each figure")
     parser.add_argument("--warm-up", type=int, default=10, help="seconds before each")
+    parser.add_argument("--down", type=float, default=5, help="seconds before a restart")
+    parser.add_argument("--only-faults", action="store_true", help="skip the runs without one")
     parser.add_argument("--unread", type=float, default=4, help="times the memory, in new rows")
     parser.add_argument("--check-sample", type=int, help="batches of each run, in place of all")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
@@ -295,6 +320,8 @@ def main() -> None:
         counts = [report[it] for it in ("batches_checked", "batches_wrong", "read_errors")]
         speed = f"{phase['delivered_per_s']:.2f}, {(phase['wait_ms'] or {}).get('p99', 0):.0f}"
         print(f"{path.stem}: {speed};", batch, counts, *(it[:60] for it in report["flaws"]))
+        if path.stem.startswith(("restart", "wipe")):
+            print("  each second:", *batches_each_second(path.with_suffix(".csv")))
     print(figures)
     raise SystemExit(checked.returncode)
 

@@ -111,6 +111,10 @@ pub fn divide_memory(budget: u64, claimants: &[Claimant]) -> Vec<u64> {
         division.meet(tier, is_read);
     }
     division.meet(Tier::Warm, all);
+    // Clients may be turning to a replica that has had few reads so far.
+    division.meet(Tier::Slices, |it| !it.is_lists);
+    division.meet(Tier::Slices, all);
+    division.meet(Tier::Next, all);
     // Scattered reads of the past could use any amount, and gain little from it. So they leave the newest rows half.
     division.grant(Tier::Cold, division.left / 2, |_, lacking| lacking as f64);
     division.meet(Tier::Busy, is_read);

@@ -37,6 +37,8 @@ struct Entry {
     window: Option<i64>,
     /// The nodes that it has read, as that count fades.
     reads: f64,
+    /// The same, halved in each tick.
+    latest_reads: f64,
     idle_ticks: u32,
 }
 
@@ -48,21 +50,36 @@ impl Outlooks {
     pub fn renew(&self, table: TableId, outlook: &Outlook, window: Option<i64>, nodes: usize) {
         let (entries, key) = (&mut *self.0.lock(), (table, outlook.loader));
         if entries.len() < MOST_OUTLOOKS || entries.contains_key(&key) {
-            let new = || Entry { cursors: Vec::new(), window, reads: 0.0, idle_ticks: 0 };
+            let new = || Entry {
+                cursors: Vec::new(),
+                window,
+                reads: 0.0,
+                latest_reads: 0.0,
+                idle_ticks: 0,
+            };
             let entry = entries.entry(key).or_insert_with(new);
             let cursors = outlook.cursors.iter().take(Outlook::MAX_CURSORS);
             entry.cursors.clear();
             entry.cursors.extend(cursors.filter(|it| !it.now.is_empty()).cloned());
             (entry.window, entry.idle_ticks) = (window, 0);
             entry.reads += nodes as f64;
+            entry.latest_reads += nodes as f64;
         }
     }
 
     pub fn tick(&self) {
         self.0.lock().retain(|_, entry| {
             (entry.reads, entry.idle_ticks) = (FADING * entry.reads, entry.idle_ticks + 1);
+            entry.latest_reads /= 2.0;
             entry.idle_ticks < LAST_TICK
         });
+    }
+
+    /// How many nodes the loaders have read in about the last second, leaving out those that have paused or ended. It is
+    /// `None` if no loader has been here lately.
+    pub fn latest_reads(&self) -> Option<f64> {
+        let of = |it: &Entry| if it.idle_ticks > STALE_TICKS { 0.0 } else { it.latest_reads };
+        self.0.lock().values().map(of).reduce(|a, b| a + b)
     }
 
     /// A table's cursors, those with the best claim on memory first. Cursors that are about equally busy keep

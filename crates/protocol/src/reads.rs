@@ -390,6 +390,8 @@ pub struct Report {
     pub disk_reads: u64,
     /// Whether some of this graph's sealed rows do not fit in the server's memory.
     pub has_old_rows_on_disk: bool,
+    /// The partitions whose old data should still be read here, since their keepers have yet to load it.
+    pub stands_in: Vec<PartitionId>,
     /// Whether the server has lately opened a replica, and has yet to load some of its rows.
     pub is_loading_rows: bool,
     /// Whether batches have long been waiting for their [turns](crate::turns) here, so that every batch should take one.
@@ -402,7 +404,8 @@ shoal_wire::message! {
         1: server, 2: held, 3: lag, 4: newest, 5: newest_lag, 6: start_epoch, 7: busy,
         12: witnesses,
         8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass, 20: disk_reads,
-        21: has_old_rows_on_disk, 90: is_loading_rows, 330: has_queue, 360: takes_tables
+        21: has_old_rows_on_disk, 410: stands_in,
+        90: is_loading_rows, 330: has_queue, 360: takes_tables
     }
 }
 

@@ -39,7 +39,7 @@
 //! | 250, 260 | backups, and the catalog's notes for them | 330 | priorities, and reads through gRPC |
 //! | 270 | removals, and the holes that they leave | 340 | the slices that loaders will read next |
 //! | 350 | replicas whose origin is in doubt | 360 | tables of subgraphs, and the ends of versions |
-//! | 390 | levels | | |
+//! | 390 | levels | 410 | stand-ins for a keeper |
 
 use std::fmt;
 use std::sync::LazyLock;
@@ -77,6 +77,8 @@ impl Level {
     pub const ROOM_FOR_SCORING: Self = Self(1);
     /// A node that is ahead of the clock begins with its oldest imported features, as others do.
     pub const FIRST_ROWS_AHEAD: Self = Self(1);
+    /// A keeper may ask its peers for the reads that they answer in its place.
+    pub const REHEARSALS: Self = Self(1);
     /// The level of this release.
     const SUPPORTED: Self = Self(1);
 

@@ -16,6 +16,7 @@ use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::PartitionId;
 
 use crate::hosts::Hosts;
+use crate::keepers::Duties;
 use crate::window::Window;
 
 /// A server that fails is avoided for this long. The time doubles with each further failure in a
@@ -102,6 +103,7 @@ pub struct Health {
     calls_from_memory: u32,
     /// About the longest silence of the recent calls that waited for a disk.
     pub(crate) disk_silence: Duration,
+    pub(crate) duties: Duties,
     pub(crate) hosts: Hosts,
     pub(crate) window: Window,
     /// Decides which of many replicas this client keeps to. It is the seed of its first read.
@@ -164,6 +166,7 @@ impl Default for Health {
             usual_byte_s: None,
             calls_from_memory: 0,
             disk_silence: Duration::ZERO,
+            duties: Duties::default(),
             hosts,
             window,
             taste: None,

@@ -4,34 +4,41 @@
 //! one replica, the partition's *keeper*, and a server gives its memory to the replicas that are being read. The
 //! cluster then holds three times as many different rows. Any other replica answers if the keeper does not.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shoal_protocol::{ClusterMap, ServerId};
+use shoal_protocol::ServerId;
+use shoal_types::PartitionId;
 
-use crate::health::Health;
-use crate::plan::{Candidate, Piece};
+/// What a client knows of who should be asked for each partition's old data.
+#[derive(Default)]
+pub(crate) struct Duties {
+    /// The placement for which the keepers and the deputies were worked out.
+    placement: Vec<Vec<ServerId>>,
+    keepers: Vec<Option<ServerId>>,
+    deputies: Vec<Option<ServerId>>,
+    /// The replicas that have said that they stand in for a keeper which has yet to load the data.
+    stand_ins: BTreeSet<(PartitionId, ServerId)>,
+}
 
-/// Leaves one candidate for each piece whose partition has old rows on disk: its keeper, or else its *deputy*. So one
-/// replica takes over from a keeper that is down, and not both.
-pub fn narrow_to_keepers(pieces: &mut [Piece], map: &ClusterMap, health: &Health) {
-    let (mut all_keepers, mut all_deputies) = (None, None);
-    for Piece { partition, candidates, .. } in pieces {
-        let replicas = map.replicas(*partition);
-        if !replicas.iter().any(|&server| health.has_old_rows_on_disk(server)) {
-            continue;
+impl Duties {
+    pub fn follow(&mut self, placement: &[Vec<ServerId>]) {
+        if self.placement != placement {
+            (self.placement, self.keepers) = (placement.into(), keepers(placement));
+            self.deputies = deputies(placement, &self.keepers);
         }
-        let keepers = all_keepers.get_or_insert_with(|| keepers(&map.placement));
-        let deputy = std::iter::once_with(|| {
-            all_deputies.get_or_insert_with(|| deputies(&map.placement, keepers))[partition.index()]
-        });
-        let in_turn = [keepers[partition.index()]].into_iter().chain(deputy).flatten();
-        let is_usable = |it: &&Candidate| !it.opinion.avoided;
-        let mut usable = in_turn
-            .chain(replicas.iter().copied())
-            .filter_map(|it| candidates.iter().filter(is_usable).find(|one| one.server == it));
-        if let Some(&chosen) = usable.next() {
-            *candidates = vec![chosen];
-        }
+    }
+
+    /// Records for which partitions a server now stands in.
+    pub fn note(&mut self, server: ServerId, stands_in: &[PartitionId]) {
+        self.stand_ins.retain(|it| it.1 != server);
+        self.stand_ins.extend(stands_in.iter().map(|&it| (it, server)));
+    }
+
+    pub fn in_turn(&self, at: PartitionId) -> impl Iterator<Item = ServerId> {
+        let (keeper, deputy) = (self.keepers[at.index()], self.deputies[at.index()]);
+        // Two replicas may say so, if clients have turned to the third for a moment.
+        let all = deputy.into_iter().chain(self.placement[at.index()].iter().copied());
+        all.filter(move |&it| self.stand_ins.contains(&(at, it))).chain(keeper).chain(deputy)
     }
 }
 
@@ -55,7 +62,7 @@ fn deputies(placement: &[Vec<ServerId>], keepers: &[Option<ServerId>]) -> Vec<Op
 
 /// The keeper of each partition that has replicas. It depends only on the placement, and no server keeps more
 /// partitions than it must.
-fn keepers(placement: &[Vec<ServerId>]) -> Vec<Option<ServerId>> {
+pub fn keepers(placement: &[Vec<ServerId>]) -> Vec<Option<ServerId>> {
     let (mut keepers, mut kept) = (vec![None; placement.len()], BTreeMap::<_, Vec<usize>>::new());
     for (partition, replicas) in placement.iter().enumerate() {
         // For each server that could take one more, the partition that it would take. That may be the new one, or
@@ -93,28 +100,6 @@ fn keepers(placement: &[Vec<ServerId>]) -> Vec<Option<ServerId>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_piece_goes_to_its_keeper_only_if_old_rows_are_on_disk_and_the_keeper_can_take_it() {
-        let servers = [0, 1, 2].map(ServerId);
-        let map = ClusterMap { placement: vec![servers.into(); 3], ..Default::default() };
-        let mut health = Health::default();
-        let chosen = |health: &Health, among: &[ServerId]| {
-            let opinion = |server| health.opinion(server, std::time::Instant::now());
-            let candidate = |&server| Candidate { server, opinion: opinion(server), heard: false };
-            let mut pieces = [0, 1, 2].map(shoal_types::PartitionId).map(|partition| Piece {
-                partition,
-                cost: 1,
-                candidates: among.iter().map(candidate).collect(),
-            });
-            narrow_to_keepers(&mut pieces, &map, health);
-            pieces.map(|piece| Vec::from_iter(piece.candidates.iter().map(|it| it.server.0)))
-        };
-        assert_eq!(chosen(&health, &servers), [[0, 1, 2]; 3]);
-        health.note_old_rows(servers[2], true);
-        assert_eq!(chosen(&health, &servers), [[0], [1], [2]]);
-        assert_eq!(chosen(&health, &servers[1..]), [[1], [1], [2]]);
-    }
 
     #[test]
     fn a_lost_keepers_partitions_are_divided_among_its_peers() {

@@ -205,6 +205,14 @@ impl FileEntry {
         self.read(dir, &mut |_| Ok(()))
     }
 
+    /// Verifies the file, gives it the companions that it lacks, and syncs it.
+    pub fn settle(&self, dir: &Path) -> Result<(), StoreError> {
+        if !self.renew_companions(dir, &mut |_| true)? {
+            self.verify(dir)?;
+        }
+        self.open(dir)?.sync_all().map_err(StoreError::at(&dir.join(&self.name)))
+    }
+
     /// Like [`FileEntry::verify`], but reads the disk itself and not the kernel's cache of it. `goes_on`
     /// is told each amount read, and may sleep. If it returns false, this fails as interrupted.
     pub fn verify_on_disk(

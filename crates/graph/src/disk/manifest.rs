@@ -117,11 +117,7 @@ impl Manifest {
         // The draft comes first, so that parity cannot take the last room on the disk from it.
         self.draft(dir)?;
         for entry in self.files.iter().filter(|entry| !trusted.contains(entry)) {
-            if !entry.renew_companions(dir, &mut |_| true)? {
-                entry.verify(dir)?;
-            }
-            let file = entry.open(dir)?;
-            file.sync_all().map_err(StoreError::at(&dir.join(&entry.name)))?;
+            entry.settle(dir)?;
         }
         Self::commit(dir)
     }

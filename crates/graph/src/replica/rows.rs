@@ -60,6 +60,11 @@ impl Replica {
         self.stores().map(|store| store.past_demand()).sum()
     }
 
+    /// How many nodes loaders have read in about the last second, or `None` if none has announced its slices lately.
+    pub fn latest_announced_reads(&self) -> Option<f64> {
+        self.sealed.outlooks.latest_reads()
+    }
+
     /// Sets how much memory the feature rows may take. Rows that do not fit are read from disk. Until
     /// this is called there is no limit. A lower limit takes effect through [`Replica::evict`].
     ///

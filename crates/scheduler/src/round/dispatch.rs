@@ -9,11 +9,11 @@ use std::time::Duration;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::PartitionId;
 
+use super::narrowing::narrow_to_keepers;
 use super::{Action, Cause, Context, Goal, RETRY_AFTER, Round};
 use crate::call::{Ask, Call};
 use crate::evidence::Witnesses;
 use crate::health::{FAVORITES, Location};
-use crate::keepers::narrow_to_keepers;
 use crate::plan::{Candidate, Piece, Plan, Planned, SMALL_COST};
 use crate::window::WINDOW_BYTES;
 
@@ -93,7 +93,7 @@ impl Round {
     }
 
     /// Gives each unassigned piece to a replica, if it has one that can be asked now.
-    fn plan_pieces(&mut self, cx: &Context) {
+    fn plan_pieces(&mut self, cx: &mut Context) {
         let mut unassigned = std::mem::take(&mut self.unassigned);
         unassigned.retain(|&partition| !self.left(partition).is_empty());
         let mut pieces = Vec::new();

@@ -17,6 +17,7 @@
 //! round that ran out of time.
 
 mod dispatch;
+mod narrowing;
 mod replies;
 mod roll_call;
 mod timeout;

@@ -169,6 +169,7 @@ impl Round {
         self.overhear(call.sent, report, cx);
         cx.health.heard_from(server);
         cx.health.note_old_rows(server, report.has_old_rows_on_disk);
+        cx.health.duties.note(server, &report.stands_in);
         if self.is_for_old_rows && call.asks.iter().any(|ask| !ask.nodes.is_empty()) {
             cx.health.note_disk_reads(report.disk_reads);
         }

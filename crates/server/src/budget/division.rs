@@ -7,6 +7,9 @@ use shoal_graph::{Claimant, Wishes, divide_memory};
 
 /// A replica is being read if it has one in this many of the reads that the busiest has.
 const READ_SHARE: f64 = 5.0;
+/// Or if it has had one in this many of the announced reads that the busiest has had in the last second. When clients
+/// turn to a replica, its disk slows all their reads, so the longer count would take half a minute to show that.
+const LATEST_SHARE: f64 = 2.0;
 
 /// What one replica's rows, or its sealed lists, could use.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,6 +17,8 @@ pub(super) struct Wish {
     pub wishes: Wishes,
     /// How much of its history has been read lately.
     pub demand: f64,
+    /// See [`Replica::latest_announced_reads`](shoal_graph::Replica::latest_announced_reads).
+    pub latest: Option<f64>,
 }
 
 /// The limits for the rows and for the lists of each replica. Any surplus goes equally to the rows and the lists
@@ -21,9 +26,15 @@ pub(super) struct Wish {
 pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
     let demand = |[rows, lists]: &[Wish; 2]| rows.demand + lists.demand;
     let most = replicas.iter().map(demand).fold(0.0, f64::max);
+    let most_lately = replicas.iter().filter_map(|it| it[0].latest).fold(0.0, f64::max);
     let claimants = Vec::from_iter(replicas.iter().flat_map(|replica| {
-        let is_stray = READ_SHARE * demand(replica) < most;
-        replica.iter().zip([false, true]).map(move |(&Wish { wishes, demand }, is_lists)| {
+        let is_stray = match replica[0].latest.filter(|_| most_lately > 0.0) {
+            Some(latest) if LATEST_SHARE * latest >= most_lately => false,
+            // Its loaders have gone to another replica.
+            Some(0.0) => true,
+            _ => READ_SHARE * demand(replica) < most,
+        };
+        replica.iter().zip([false, true]).map(move |(&Wish { wishes, demand, .. }, is_lists)| {
             Claimant { wishes, is_lists, is_stray, demand }
         })
     }));
@@ -43,7 +54,7 @@ mod tests {
 
     fn wish(tiers: &[(Tier, u64)], past_bytes: u64, demand: f64) -> Wish {
         let all = past_bytes + tiers.iter().map(|it| it.1).sum::<u64>();
-        Wish { wishes: Wishes::default().with(all, tiers, Tier::Rest), demand }
+        Wish { wishes: Wishes::default().with(all, tiers, Tier::Rest), demand, latest: None }
     }
 
     fn of_rows(budget: u64, rows: [(u64, u64, f64); 3]) -> Vec<u64> {
@@ -60,6 +71,24 @@ mod tests {
         assert_eq!(divide(560), [10, 510, 40]);
         assert_eq!(divide(1560), [510, 1010, 40]);
         assert_eq!(divide(2090), [1020, 1020, 50]);
+    }
+
+    #[test]
+    fn slices_get_memory_as_soon_as_loaders_turn_to_them_and_lose_it_when_they_leave() {
+        let divide = |budget, reads: [(f64, f64); 2]| {
+            let of = |(demand, latest)| Wish {
+                latest: Some(latest),
+                ..wish(&[(Tier::Slices, 100)], 900, demand)
+            };
+            Vec::from_iter(
+                divide(budget, &reads.map(|it| [of(it), Wish::default()])).iter().map(|it| it[0]),
+            )
+        };
+        let (hedged, turned_to, left) = ((5.0, 5.0), (20.0, 40.0), (900.0, 0.0));
+        assert_eq!(divide(120, [(1000.0, 50.0), hedged]), [100, 20]);
+        assert_eq!(divide(300, [(1000.0, 50.0), hedged]), [200, 100]);
+        assert_eq!(divide(120, [(1000.0, 50.0), turned_to]), [60, 60]);
+        assert_eq!(divide(120, [(1000.0, 50.0), left]), [100, 20]);
     }
 
     #[test]

@@ -412,8 +412,9 @@ impl Budget {
         let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
-            let of_rows = Wish { wishes, demand: replica.demand_for_old_rows() };
-            [of_rows, Wish { wishes: lists.wishes, demand: lists.demand }]
+            let latest = replica.latest_announced_reads();
+            let of_rows = Wish { wishes, demand: replica.demand_for_old_rows(), latest };
+            [of_rows, Wish { wishes: lists.wishes, demand: lists.demand, latest }]
         });
         let wishes = Vec::from_iter(wishes);
         let shares = division::divide(budget, &wishes);

@@ -14,7 +14,7 @@ use shoal_catalog::{Command, Cursors, Fingerprints, Order, States, Verdict};
 use shoal_protocol::proto::Envelope;
 use shoal_replication::{Folder, Group, Role};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 
 use super::Peers;
@@ -22,6 +22,7 @@ use super::agreement::{self, LogEnd, Recent};
 use super::committer::Committer;
 use super::fence::Fence;
 use super::hold::Hold;
+use super::loss::is_losing_packets;
 use super::machine::Machine;
 use super::moment::Moment;
 use super::past::Past;
@@ -34,6 +35,10 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 const UNASKED_ROUNDS: u32 = 8;
 /// If no other member takes the lead, it waits this long before it tries again.
 const HAND_OVER_RETRY: Duration = Duration::from_secs(3);
+/// A round that comes this long after the last may have waited for packets to be sent again.
+const LATE_ROUND: Duration = Duration::from_millis(250);
+/// A leader that loses packets passes on the lead only after it has had it for this long, since all may be losing them.
+const LEAST_LEAD: Duration = Duration::from_secs(2);
 
 /// This server's part in the Raft group. It is cheap to clone.
 #[derive(Clone)]
@@ -64,8 +69,9 @@ impl Member {
         let comparing = agreement::keep_comparing(group.clone(), state.clone(), peers.clone());
         let member = Self { group, state, recent, committer, round, fence };
         let confirming = member.clone().keep_confirming(peers.clone());
+        let watching = member.clone().watch_link();
         (member, async {
-            tokio::join!(committing, confirming, comparing);
+            tokio::join!(committing, confirming, comparing, watching);
         })
     }
 
@@ -209,6 +215,28 @@ impl Member {
             }
             sleep_until(began + if follows { ROUND / 2 } else { ROUND }).await;
         }
+    }
+
+    /// Passes on the lead while this machine loses packets. Raft keeps a leader that is answered now and then, and
+    /// every write would wait for what must be sent again.
+    async fn watch_link(self) {
+        let mut statuses = self.group.watch();
+        while statuses.wait_for(|it| it.role == Role::Leader).await.is_ok() {
+            sleep(LEAST_LEAD).await;
+            while self.group.status().role == Role::Leader {
+                if self.is_round_late().await && is_losing_packets().await {
+                    tracing::warn!("this machine is losing packets, so it passes on the lead");
+                    self.group.hand_over(&[]).await;
+                }
+            }
+        }
+    }
+
+    /// Waits for a moment, and says whether the last round is then long ago.
+    async fn is_round_late(&self) -> bool {
+        sleep(ROUND).await;
+        let asked = self.round.borrow().as_ref().and_then(|it| it.1.to_instant());
+        asked.is_none_or(|it| it.elapsed() > LATE_ROUND)
     }
 
     async fn follow_round(&self, peers: &Peers, leader: &str) -> Option<(Newest, Moment)> {

@@ -16,6 +16,7 @@ mod committer;
 mod feed;
 mod fence;
 mod hold;
+mod loss;
 mod machine;
 mod member;
 mod mirror;

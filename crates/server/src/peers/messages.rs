@@ -17,6 +17,7 @@ use shoal_wire::Wire;
 use crate::budget::turns::Turn;
 use crate::parts::{PartName, SealedPart};
 use crate::ports::Lane;
+use crate::reads::PastRead;
 use crate::shortage::Declined;
 
 /// A kind of question, and what answers it.
@@ -67,6 +68,7 @@ questions! {
     32: CallRoll on Writes gives Vec<Witness>;
     33: Testify on Writes gives Witness;
     350: IsTroubled on Repairs gives bool;
+    410: StandIn on Repairs gives Option<Vec<PastRead>>;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -248,6 +250,18 @@ shoal_wire::message! { Lend { 1: partition } }
 /// Asks whether something keeps the server's replica of a partition from working. That is not so while it is being opened.
 pub(crate) struct IsTroubled(pub PartitionId);
 shoal_wire::newtype! { IsTroubled(PartitionId) }
+
+/// Asks whether clients read a partition's history from the server, in place of [its keeper](crate::replicas::rehearsal).
+/// If so, the answer has the reads that it has kept since it was last asked.
+#[derive(Clone, Copy)]
+pub(crate) struct StandIn {
+    pub partition: PartitionId,
+    /// Whether it should tell its clients to stay, for the next few seconds.
+    pub holds_clients: bool,
+    /// Whether it should keep their next reads.
+    pub wants_reads: bool,
+}
+shoal_wire::message! { StandIn { 1: partition, 2: holds_clients, 3: wants_reads } }
 
 /// Asks a replica to [keep the log from being cut](crate::replicas::chase) for a few seconds.
 pub(crate) struct HoldLog {

@@ -178,6 +178,7 @@ impl Call<'_> {
             disk_reads: self.disk_reads,
             has_queue: self.shared.turns.has_queue(),
             has_old_rows_on_disk: holdings.is_some_and(Holdings::has_old_rows_on_disk),
+            stands_in: holdings.map(Holdings::stands_in).unwrap_or_default(),
             is_loading_rows: holdings.is_some_and(Holdings::is_loading_rows),
             takes_tables: true,
         }

@@ -7,7 +7,7 @@ use shoal_graph::View;
 use shoal_protocol::history::{HistoryId, Mark};
 use shoal_protocol::reads::{Refusal, Reply, Witness};
 use shoal_protocol::{ClusterMap, ServerId};
-use shoal_types::{Epoch, GraphId, Outlook, PartitionId, TableId};
+use shoal_types::{Epoch, Fanout, GraphId, Handle, Outlook, PartitionId, TableId, Time};
 
 /// Which epoch a read will accept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +16,32 @@ pub enum At {
     Exactly(Epoch),
     /// The newest epoch that the replica has, once that is at least this one.
     AtLeast(Epoch),
+}
+
+/// A read of one table as of some times, which another replica can repeat.
+#[derive(Clone, Debug, Default)]
+pub struct PastRead {
+    /// A group of features, or a relation.
+    pub table: TableId,
+    /// For a relation, how many neighbors were drawn.
+    pub fanout: Option<Fanout>,
+    /// Whether the latest were drawn.
+    pub is_last: bool,
+    /// How far back they were drawn.
+    pub window: Option<i64>,
+    /// What its loader will read next.
+    pub outlook: Option<Outlook>,
+    /// The nodes.
+    pub nodes: Vec<Handle>,
+    /// The time of each.
+    pub times: Vec<Time>,
+    /// About how many reads of the disk it took.
+    pub disk_reads: u64,
+}
+shoal_wire::message! {
+    PastRead {
+        1: table, 2: fanout, 3: is_last, 4: window, 5: outlook, 6: nodes, 7: times, 8: disk_reads
+    }
 }
 
 /// A server's graphs, as reads see them.
@@ -70,6 +96,12 @@ pub trait Holdings: Send + Sync + 'static {
     }
     /// Tells a replica what the loader that is reading these numbers of nodes of some tables will read next.
     fn expect(&self, _: PartitionId, _: &Outlook, _window: Option<i64>, _: &[(TableId, usize)]) {}
+    /// Notes that a replica has answered for some times. `copy` gives those reads, cut to a number of nodes.
+    fn answered_past(&self, _: PartitionId, _copy: &dyn Fn(usize) -> Vec<PastRead>) {}
+    /// See [`Report::stands_in`](shoal_protocol::reads::Report::stands_in).
+    fn stands_in(&self) -> Vec<PartitionId> {
+        Vec::new()
+    }
     /// Reports that a read met bytes that fail their checksum.
     fn damaged(&self, partition: PartitionId, damage: &shoal_graph::Damage);
 }

@@ -45,7 +45,7 @@ use shoal_protocol::Priority;
 
 use self::admission::Admission;
 use self::connections::Connections;
-pub use self::holdings::{At, Graphs, Holdings};
+pub use self::holdings::{At, Graphs, Holdings, PastRead};
 use self::pool::Pool;
 use self::shared::Shared;
 use self::stream::{Stream, Transport};

@@ -19,7 +19,7 @@ use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId, Time};
 use super::admission::{self, Reservation};
 use super::call::Call;
 use super::chunk::{Answer, Chunk, unknown};
-use super::holdings::{At, Holdings};
+use super::holdings::{At, Holdings, PastRead};
 use super::sections::{Section, view_of, widest};
 
 /// A call waits this long for a replica to reach its epoch. After that it says that the replica is
@@ -105,7 +105,7 @@ impl Piece<'_> {
         }
         // How many neighbors the next chunk may have, if it has needed memory of its own.
         let mut large_draw: Option<(usize, Reservation)> = None;
-        let mut next = 0;
+        let (mut next, disk_reads) = (0, call.disk_reads);
         while next < self.nodes.len() {
             let view = match view.take() {
                 Some(view) => view,
@@ -136,7 +136,32 @@ impl Piece<'_> {
                 End::Refused(refusal) => return Ok(Err(refusal)),
             }
         }
+        if !self.times.is_empty()
+            && matches!(read.work, Work::Draw { .. } | Work::Rows | Work::RowsInPlace)
+        {
+            let copy = |most| self.past_reads(read, most, call.disk_reads - disk_reads);
+            self.holdings.answered_past(self.partition, &copy);
+        }
         Ok(Ok(()))
+    }
+
+    /// What it has read of at `most` so many nodes. All its nodes took so many `disk_reads`.
+    fn past_reads(&self, read: &Read, most: usize, disk_reads: u64) -> Vec<PastRead> {
+        let share = |count: usize| count.min(count * most / self.nodes.len());
+        let of = |Section { table, work, nodes, .. }: &Section| {
+            let nodes = nodes.start..nodes.start + share(nodes.len());
+            (*work != Work::Ids && !nodes.is_empty()).then(|| PastRead {
+                table: *table,
+                fanout: if let Work::Draw { fanout, .. } = work { Some(*fanout) } else { None },
+                is_last: read.per_node.last,
+                window: read.per_node.window,
+                outlook: read.outlook.clone(),
+                disk_reads: disk_reads * nodes.len() as u64 / self.nodes.len() as u64,
+                nodes: self.nodes[nodes.clone()].into(),
+                times: self.times[nodes].into(),
+            })
+        };
+        self.sections.iter().filter_map(of).collect()
     }
 
     /// The replica at the call's epoch.

@@ -176,6 +176,10 @@ impl Replicas {
             Request::IsTroubled(question) => {
                 self.reply(self.slot(question.0).is_some_and(|slot| slot.is_troubled()))
             }
+            Request::StandIn(question) => {
+                let slot = self.slot(question.partition).filter(|it| it.has_history_on_disk());
+                self.reply(slot.and_then(|it| it.audience.lock().answer(&question)))
+            }
             Request::HoldLog(HoldLog { partition }) => {
                 self.slot(partition).inspect(|slot| slot.hold_log());
                 self.reply(())

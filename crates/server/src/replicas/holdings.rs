@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::Replicas;
 use crate::catalog::Mirror;
-use crate::reads::{At, Holdings};
+use crate::reads::{At, Holdings, PastRead};
 
 /// How long a teller waits to hear of a placement that a voter knows already.
 const MAP_WAIT: Duration = Duration::from_millis(100);
@@ -100,6 +100,19 @@ impl Holdings for Held {
         if let Some(replica) = self.replicas.slot(partition).and_then(|it| it.serving()) {
             reads.iter().for_each(|&(table, nodes)| replica.expect(table, outlook, window, nodes));
         }
+    }
+
+    fn answered_past(&self, partition: PartitionId, copy: &dyn Fn(usize) -> Vec<PastRead>) {
+        self.replicas.slot(partition).inspect(|slot| slot.audience.lock().note(copy));
+    }
+
+    fn stands_in(&self) -> Vec<PartitionId> {
+        let slots = self.replicas.slots.read();
+        slots
+            .values()
+            .filter(|it| it.audience.lock().holds_clients())
+            .map(|it| it.partition)
+            .collect()
     }
 
     fn damaged(&self, partition: PartitionId, damage: &shoal_graph::Damage) {

@@ -12,7 +12,7 @@
 //! | --- | --- |
 //! | following the log | [`follow`], [`applying`], [`halt`], [`reserved`], [`backlog`], [`chase`], [`reading`] |
 //! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`] |
-//! | getting a replica | [`repair`], [`upload`], [`staging`] |
+//! | getting a replica | [`repair`], [`upload`], [`staging`], [`rehearsal`] |
 //! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers, [`roll_call`] |
 //! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`origin`], [`inventory`] |
 //!
@@ -34,6 +34,7 @@ mod lineage;
 mod memory;
 mod origin;
 mod reading;
+mod rehearsal;
 mod relaying;
 mod repair;
 mod report;
@@ -73,6 +74,7 @@ use self::lineage::LineageFile;
 pub(crate) use self::lineage::last_shared_epoch;
 use self::repair::copy;
 use self::repair::tenancy::Tenancy;
+use self::repair::traffic::Traffic;
 pub(crate) use self::report::ReplicaReport;
 use self::reserved::Reserved;
 use self::slot::Slot;
@@ -114,6 +116,9 @@ pub struct Replicas {
     wakers: saving::Wakers,
     own_place: OwnPlace,
     copies_made: AtomicU64,
+    traffic: Traffic,
+    /// The keeper of each partition, and the version of the layout for which that was worked out.
+    kept: Mutex<(Option<u64>, Vec<Option<ServerId>>)>,
     /// Held while an upload's folder is changed, since two importers may send the same partition.
     upload_locks: Mutex<BTreeMap<PartitionId, Arc<Mutex<()>>>>,
 }
@@ -144,6 +149,8 @@ impl Replicas {
         let job = move || Earlier::open(&data, shared, |it| Home::new(&homes, graph, it));
         let earlier = Arc::new(ports.disk.run(job).await?);
         let replicas = Arc::new(Self {
+            traffic: Traffic::new(ports.disk.memory().total_bytes),
+            kept: Mutex::default(),
             lineage,
             earlier,
             ports,
@@ -324,7 +331,11 @@ impl Replicas {
                 keepers.entry(partition).or_insert_with(|| {
                     let slot = Arc::new(Slot::new(schema.graph, partition, home));
                     self.slots.write().insert(partition, slot.clone());
-                    tasks.spawn(copy::maintain(self.clone(), slot))
+                    let replicas = self.clone();
+                    tasks.spawn(async move {
+                        let maintain = copy::maintain(replicas.clone(), slot.clone());
+                        tokio::join!(biased; maintain, replicas.rehearse(&slot));
+                    })
                 });
             }
         }

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::chase::{Chase, LEASE};
 use super::home::Home;
+use super::rehearsal::Audience;
 use super::report::ReplicaReport;
 use crate::meters::METERS;
 
@@ -94,6 +95,7 @@ pub(super) struct Slot {
     pub given_up: Mutex<Option<Epoch>>,
     /// While this is set no checkpoint is offered, since it may be about to be given up.
     pub is_withdrawn: AtomicBool,
+    pub audience: Mutex<Audience>,
     pub chase: Mutex<Chase>,
     pub saving: Mutex<Saving>,
     /// When a peer last asked this server to hold the log.
@@ -121,6 +123,7 @@ impl Slot {
             copied,
             given_up: Mutex::default(),
             is_withdrawn: AtomicBool::new(false),
+            audience: Mutex::default(),
             chase: Mutex::default(),
             saving: Mutex::default(),
             log_held_at: Mutex::default(),
@@ -135,6 +138,11 @@ impl Slot {
     /// The replica, if it may answer clients and gateways.
     pub fn serving(&self) -> Option<Arc<Replica>> {
         self.tenant.lock().as_ref()?.serving().cloned()
+    }
+
+    /// Whether it answers, and its history does not all fit in memory.
+    pub fn has_history_on_disk(&self) -> bool {
+        self.serving().is_some_and(|it| it.has_old_rows_on_disk())
     }
 
     /// The newest epoch when the replica was opened, if it may answer.

@@ -15,6 +15,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use shoal_catalog::Digest;
 use shoal_graph::{Checkpoint, FileEntry, Manifest, StoreError};
 use shoal_replication::durable::sync_parent;
@@ -67,7 +68,8 @@ impl Trust {
 pub(super) struct Staging {
     dir: PathBuf,
     pub manifest: Manifest,
-    trusted: Vec<FileEntry>,
+    /// The files that need not be checked or synced again.
+    trusted: Mutex<Vec<FileEntry>>,
 }
 
 impl Staging {
@@ -91,13 +93,13 @@ impl Staging {
             }
         }
         fs::write(dir.join(EXPECTED), manifest.encode())?;
-        let mut this = Self { dir, manifest, trusted: Vec::new() };
+        let this = Self { dir, manifest, trusted: Mutex::default() };
         for (file, _) in this.lacking()? {
             if let Some(own) = trust.filter(|it| it.covers(&file)).map(|it| &it.checkpoint)
                 && fs::hard_link(own.path(&file), this.dir.join(&file.name)).is_ok()
             {
                 file.link_companions(own.dir(), &this.dir);
-                this.trusted.push(file);
+                this.trusted.lock().push(file);
                 continue;
             }
             let is_intact = |donor: &&PathBuf| file.verify_on_disk(donor, &mut |_| true).is_ok();
@@ -118,7 +120,7 @@ impl Staging {
             bytes => Ok(Manifest::decode(&bytes?).ok().map(|manifest| Self {
                 dir,
                 manifest,
-                trusted: Vec::new(),
+                trusted: Mutex::default(),
             })),
         }
     }
@@ -149,6 +151,21 @@ impl Staging {
         }
     }
 
+    /// As [`Staging::check`], for a file that has just arrived. A sealed one also gets its companions and is synced
+    /// while the kernel still has it in memory, so that [`Staging::install`] need not read a long history again.
+    pub fn finish(&self, file: &FileEntry) -> io::Result<bool> {
+        if !file.is_sealed() {
+            return self.check(file);
+        }
+        match file.settle(&self.dir) {
+            Ok(()) => self.trusted.lock().push(file.clone()),
+            Err(StoreError::Damaged(_)) => return self.discard(file).map(|()| false),
+            // After a failed sync, what the system shows of a file may not be what the disk holds.
+            Err(error) => return self.discard(file).and(Err(error.into())),
+        }
+        Ok(true)
+    }
+
     /// The memory that the replica will need. Its files must all be here.
     pub fn footprint(&self) -> io::Result<u64> {
         match self.manifest.footprint(&self.dir) {
@@ -162,6 +179,7 @@ impl Staging {
     }
 
     fn discard(&self, file: &FileEntry) -> io::Result<()> {
+        self.trusted.lock().retain(|it| it != file);
         match fs::remove_file(self.dir.join(&file.name)) {
             Err(error) if dirs::is_absence(&error) => Ok(()),
             removed => removed,
@@ -193,7 +211,8 @@ impl Staging {
     /// Checks and syncs every file, and makes the folder the replica `to`. Files that prove to be
     /// wrong are deleted, so that the next attempt fetches them again.
     pub fn install(&self, to: &Path) -> io::Result<()> {
-        if let Err(error) = self.manifest.install_trusting(&self.dir, &self.trusted) {
+        let trusted = self.trusted.lock().clone();
+        if let Err(error) = self.manifest.install_trusting(&self.dir, &trusted) {
             // After a failed sync, what the system shows of a file may not be what the disk holds.
             let unsynced = matches!(error, StoreError::Io { .. });
             for file in &self.manifest.files {

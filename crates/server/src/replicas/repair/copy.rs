@@ -3,7 +3,7 @@
 //!
 //! An empty disk, an old one, a damaged file, a replica that is too far behind to follow the log, and
 //! one that is newly placed here are all handled in the same way. The server chooses a checkpoint, and
-//! gathers its files one by one from its own folders and from any peer that has them. Each is checked
+//! gathers its files from its own folders and from any peer that has them. Each is checked
 //! against the manifest, so it does not matter who sent it, or whether that peer is behind or damaged.
 //!
 //! The server first tries to *mend* its own checkpoint, which [fetches](super::transfer) only the pages that
@@ -429,7 +429,14 @@ impl Copier<'_> {
     ) -> Transfer<'a> {
         let peers = self.replicas.peers_of(&self.replicas.ports.state(), self.slot.partition);
         let sources = peers.into_iter().map(|peer| Source::new(peer, offers)).collect();
-        Transfer { replicas: self.replicas, slot: self.slot, staging, sources, donors }
+        Transfer {
+            replicas: self.replicas,
+            slot: self.slot,
+            staging,
+            sources,
+            donors,
+            lacking: 0.into(),
+        }
     }
 
     async fn stage(
@@ -468,12 +475,8 @@ impl Copier<'_> {
         let (partition, epoch, files) = (slot.partition, staging.manifest.epoch, lacking.len());
         tracing::info!(%partition, %epoch, files, bytes, "copying a replica");
         let transfer = self.transfer(&staged, offers, donors);
-        // A file that cannot be had yet does not hold up the others, whose only sound copies may be replaced soon.
-        let mut fetched = Ok(());
-        for (file, _) in lacking {
-            fetched = fetched.and(transfer.run(file, &claim).await);
-        }
-        fetched?;
+        let place = replicas.traffic.enter(bytes, replicas.is_keeper(partition));
+        transfer.run(lacking, &claim, &place).await?;
         let recorded =
             replicas.lineage.record(&replicas.ports.state(), &*replicas.ports.disk).await;
         recorded.map_err(|error| self.disk_failed(error))?;

@@ -129,7 +129,7 @@ impl Transfer<'_> {
 
     async fn is_sound(&self, peer: &Offer, is_kept: &impl Fn(&FileEntry) -> bool) -> bool {
         let sources = vec![Source::new(peer.server, std::slice::from_ref(peer))];
-        let alone = Transfer { sources, donors: &[], ..*self };
+        let alone = Transfer { sources, donors: &[], lacking: 0.into(), ..*self };
         for file in &peer.manifest.files {
             if !is_kept(file) && alone.read_through(file, (), |(), _, _| Ok(())).await.is_err() {
                 return false;

@@ -5,4 +5,5 @@ mod cramped;
 mod doubt;
 mod offers;
 pub(super) mod tenancy;
+pub(super) mod traffic;
 mod transfer;

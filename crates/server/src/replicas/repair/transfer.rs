@@ -7,15 +7,20 @@
 //! The peers take turns, and there is no fixed rate. The quickest span so far shows how long a peer takes when
 //! nothing is in the way. One that takes longer has waited for a link, a disk or a core that others want, and is
 //! followed by a pause. So a copy is fast on an idle cluster, and backs off on a busy one.
+//!
+//! Several files are gathered at once, as far as the server's [traffic](super::traffic) allows. While the peers are
+//! busy, that goes only for small files, whose time is spent in waiting, and for urgent copies.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shoal_graph::{FileEntry, Manifest, Pages, Span};
@@ -23,6 +28,7 @@ use shoal_protocol::ServerId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::traffic::Place;
 use crate::budget::headroom::{Claim, Margin};
 use crate::peers::messages::ReadPages;
 use crate::replicas::Replicas;
@@ -39,6 +45,11 @@ const YIELD: u32 = 2;
 /// The longest pause between spans, so that a copy finishes however busy its peers are. It still
 /// allows 40 MiB/s from each.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// The most files of one copy that are gathered at once.
+const MOST_FILES: usize = 8;
+/// A copy that gives way to urgent ones waits this long before each span. One that cannot begin a further file looks
+/// again after the same time.
+const CRAWL: Duration = Duration::from_millis(250);
 
 /// A checkpoint that a peer has offered. It keeps the files while they are being copied.
 pub(super) struct Offer {
@@ -53,18 +64,22 @@ pub(super) struct Source<'a> {
     quickest: Mutex<Duration>,
     /// Whether it has failed to answer. It is then not asked again.
     has_failed: AtomicBool,
+    /// Whether its last whole span was delayed.
+    is_busy: AtomicBool,
 }
 
 impl<'a> Source<'a> {
     pub fn new(server: ServerId, offers: &'a [Offer]) -> Self {
         let offered = offers.iter().find(|it| it.server == server).map(|it| &it.manifest);
-        Self { server, offered, quickest: Mutex::new(Duration::MAX), has_failed: false.into() }
+        let (has_failed, is_busy) = Default::default();
+        Self { server, offered, quickest: Mutex::new(Duration::MAX), has_failed, is_busy }
     }
 
     /// How long to wait after a whole span that took this long.
     fn pause_after(&self, took: Duration) -> Duration {
         let mut quickest = self.quickest.lock();
         *quickest = took.min(*quickest);
+        self.is_busy.store(took > *quickest * TOLERANCE, Relaxed);
         (took.saturating_sub(*quickest * TOLERANCE) * YIELD).min(LONGEST_PAUSE)
     }
 }
@@ -77,15 +92,55 @@ pub(super) struct Transfer<'a> {
     pub sources: Vec<Source<'a>>,
     /// This server's own folders of the partition.
     pub donors: &'a [PathBuf],
+    /// The bytes that have yet to be written.
+    pub lacking: AtomicU64,
 }
 
 impl Transfer<'_> {
-    /// Completes a file, and checks it.
-    pub async fn run(&self, file: &FileEntry, claim: &Claim) -> Result<(), String> {
-        let mut offset = self.with_staged(file, Staging::held).await?;
+    /// Completes and checks these files, each of which comes with how much of it is here. A file that cannot be had
+    /// yet does not hold up the others, whose only sound copies may be replaced soon.
+    pub async fn run(
+        &self,
+        files: &[(FileEntry, u64)],
+        claim: &Claim,
+        place: &Place<'_>,
+    ) -> Result<(), String> {
+        self.lacking.store(files.iter().map(|(file, held)| file.bytes - held).sum(), Relaxed);
+        let mut waiting = VecDeque::from_iter(files.iter().map(|it| &it.0));
+        let (mut running, mut outcome) = (FuturesUnordered::new(), Ok(()));
+        while waiting.len() + running.len() > 0 {
+            while let Some(&file) = waiting.front() {
+                let is_welcome = file.bytes <= Span::BYTES
+                    || place.is_urgent
+                    || !self.sources.iter().any(|it| it.is_busy.load(Relaxed));
+                let may_join = is_welcome && running.len() < MOST_FILES && !place.must_yield();
+                let room = may_join.then(|| place.room_for(file.bytes)).flatten();
+                if room.is_none() && !running.is_empty() {
+                    break;
+                }
+                waiting.pop_front();
+                running.push(async move { (self.complete(file, claim, place).await, room).0 });
+            }
+            if let Ok(Some(ended)) = timeout(CRAWL, running.next()).await {
+                outcome = outcome.and(ended);
+            }
+        }
+        outcome
+    }
+
+    async fn complete(
+        &self,
+        file: &FileEntry,
+        claim: &Claim,
+        place: &Place<'_>,
+    ) -> Result<(), String> {
+        let mut offset = self.with_staged(file, 0, Staging::held).await?;
         let (mut spans, (sender, mut gathered)) = (self.spans(file, offset), mpsc::channel(2));
         let gather = async move {
             while let Some(span) = spans.try_next().await? {
+                if place.must_yield() {
+                    sleep(CRAWL).await;
+                }
                 let _ = sender.send(span).await;
             }
             Ok::<_, String>(())
@@ -97,7 +152,7 @@ impl Transfer<'_> {
             Ok(())
         };
         futures::try_join!(gather, write)?;
-        match self.with_staged(file, Staging::check).await? {
+        match self.with_staged(file, file.bytes, Staging::finish).await? {
             true => Ok(()),
             false => Err(format!("every copy of {} is damaged", file.name)),
         }
@@ -123,7 +178,10 @@ impl Transfer<'_> {
             donors.iter().rev().for_each(|dir| span.add_folder(dir));
             (span, donors)
         };
-        let (mut span, donors) = disk.behind_reads(bytes, read_own).await;
+        let (mut span, donors) = match self.donors {
+            [] => read_own(),
+            _ => disk.behind_reads(bytes, read_own).await,
+        };
         let mut failures = String::new();
         for source in self.in_turn(file, number) {
             let Some(lacking) = span.lacking() else { break };
@@ -179,10 +237,11 @@ impl Transfer<'_> {
     async fn with_staged<T: Send + 'static>(
         &self,
         file: &FileEntry,
+        bytes: u64,
         job: fn(&Staging, &FileEntry) -> io::Result<T>,
     ) -> Result<T, String> {
         let (staging, entry) = (self.staging.clone(), file.clone());
-        let done = self.replicas.ports.disk.behind_reads(file.bytes, move || job(&staging, &entry));
+        let done = self.replicas.ports.disk.behind_reads(bytes, move || job(&staging, &entry));
         done.await.map_err(|error| format!("cannot read the copy of {}: {error}", file.name))
     }
 
@@ -202,10 +261,11 @@ impl Transfer<'_> {
         let written = written.inspect_err(|_| self.replicas.decline_move(self.slot));
         written.map_err(|error| format!("cannot write {}: {error}", file.name))?;
 
-        let manifest = &self.staging.manifest;
-        let earlier = manifest.files.iter().take_while(|&earlier| earlier != file);
-        let copied = earlier.map(|earlier| earlier.bytes).sum::<u64>() + start + bytes;
-        *self.slot.copied.lock() = Some(copied as f64 / manifest.bytes() as f64);
+        let new = start + bytes - offset;
+        let lacking = self.lacking.load(Relaxed).saturating_sub(new);
+        self.lacking.store(lacking, Relaxed);
+        *self.slot.copied.lock() =
+            Some(1.0 - lacking as f64 / self.staging.manifest.bytes() as f64);
         Ok(start + bytes)
     }
 }
