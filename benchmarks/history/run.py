@@ -124,6 +124,7 @@ class Cluster:
         words += f" --size H {self.graph} --cluster {self.address} {phases} --sockets-only"
         words += f" --warm-up {self.options.warm_up}s --duration {self.options.seconds}s"
         words += f" --timeout 30s --label {label} --logs {self.folder / 'logs'} --check-later"
+        words += f" {self.options.bench}"
         self.benches.append(subprocess.Popen(self.shoal(f"bench {words}")))
         return self.benches[-1]
 
@@ -288,6 +289,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=10, help="seconds before each")
     parser.add_argument("--down", type=float, default=5, help="seconds before a restart")
     parser.add_argument("--only-faults", action="store_true", help="skip the runs without one")
+    parser.add_argument("--bench", default="", help="more words for `shoal bench`")
     parser.add_argument("--unread", type=float, default=4, help="times the memory, in new rows")
     parser.add_argument("--check-sample", type=int, help="batches of each run, in place of all")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))

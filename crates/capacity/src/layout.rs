@@ -23,7 +23,10 @@ impl Layout {
         let [nodes, row_bytes, edges, edge_data_bytes] =
             [graph.nodes, graph.row_bytes, graph.edges, graph.edge_data_bytes].map(|it| it as u64);
         let bytes = sizing::graph_bytes((nodes, row_bytes), (edges, edge_data_bytes));
-        let partitions = sizing::default_partitions(servers.count, memory, bytes);
+        let partitions = match graph.timed {
+            true => sizing::default_timed_partitions(servers.count, memory, bytes),
+            false => sizing::default_partitions(servers.count, memory, bytes),
+        };
         let places = sizing::places(memory, bytes / u64::from(partitions)).min(partitions);
         let share_held = scenario.share_held().max(f64::from(places) / f64::from(partitions));
         Self { partitions, copies: share_held * f64::from(servers.count), share_held }

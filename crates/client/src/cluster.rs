@@ -184,7 +184,9 @@ impl Cluster {
             true => process.connections.locate(report.server, report.local_socket.zip(report.pass)),
             false => Location::Remote,
         };
-        lock(&process.health).locate(report.server, location);
+        let mut health = lock(&process.health);
+        health.locate(report.server, location);
+        health.note_loading(report.server, report.is_loading_rows, Instant::now());
     }
 
     /// Adopts a map that a server has sent, if it is newer and of the same history.

@@ -9,7 +9,11 @@ use shoal_types::sizing;
 const EDGES_A_NODE: u64 = 10;
 
 pub(crate) fn partitions(survey: &SurveyReply, input: &Input<'_>) -> u32 {
-    sizing::default_partitions(survey.servers, survey.memory_bytes, graph_bytes(input))
+    let choose = match input.relations.iter().any(|it| it.edges.shape().edge_data.time) {
+        true => sizing::default_timed_partitions,
+        false => sizing::default_partitions,
+    };
+    choose(survey.servers, survey.memory_bytes, graph_bytes(input))
 }
 
 pub(crate) fn partitions_of_names(survey: &SurveyReply, names: &NamesPlan<'_>) -> u32 {

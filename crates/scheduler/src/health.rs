@@ -49,6 +49,9 @@ const PACE_HALF_LIFE: Duration = Duration::from_secs(10);
 const SPEED_GAIN: f32 = 1.0 / 16.0;
 /// One call can show its server to be at most this many times slower than usual.
 const MAX_SLOWNESS: f32 = 16.0;
+/// A server that says that it is still loading its rows is taken to be that slow, for this long. Reads from its disk
+/// would also hold up its loading.
+const LOADING_KNOWN_FOR: Duration = Duration::from_secs(3);
 
 /// Every reply says how many other calls its server has under way. Each of them raises the server's
 /// estimated cost by this fraction. The count is old by the time that it is used. With a greater
@@ -143,7 +146,8 @@ struct Record {
     /// Whether its last report said that it reads rows from disk.
     is_short_of_memory: bool,
     has_old_rows_on_disk: bool,
-    is_loading_rows: bool,
+    /// When its last report came, if that said that it is still loading its rows.
+    loading_at: Option<Instant>,
 }
 
 impl Record {
@@ -245,10 +249,12 @@ impl Health {
         let record = self.servers.get(&server).copied().unwrap_or_default();
         let host_price =
             if record.location == Location::Local { 1.0 } else { self.hosts.price(server) };
+        let is_loading = record.loading_at.is_some_and(|at| now < at + LOADING_KNOWN_FOR);
+        let least = if is_loading { MAX_SLOWNESS } else { 1.0 };
         Opinion {
             // The recorded slowness is 1 for a server that takes twice the usual time. Times vary so
             // much by chance that anything below that is ignored.
-            slowness: record.slowness(now).max(1.0) * (1.0 + crowding * record.busy) * host_price,
+            slowness: record.slowness(now).max(least) * (1.0 + crowding * record.busy) * host_price,
             host_price,
             avoided: record.avoided_until.is_some_and(|until| now < until),
             seems_down: record.silences >= DOWN_AFTER,
@@ -334,13 +340,19 @@ impl Health {
         self.servers.get(&server).is_some_and(|record| record.is_short_of_memory)
     }
 
-    pub(crate) fn note_loading(&mut self, server: ServerId, is_loading: bool) {
-        self.servers.entry(server).or_default().is_loading_rows = is_loading;
+    /// Records whether a server's report says that it is still loading its rows.
+    pub fn note_loading(&mut self, server: ServerId, is_loading: bool, now: Instant) {
+        self.servers.entry(server).or_default().loading_at = is_loading.then_some(now);
     }
 
     /// Whether a server said, when it was last heard from, that it is still loading its rows.
     pub(crate) fn is_loading_rows(&self, server: ServerId) -> bool {
-        self.servers.get(&server).is_some_and(|record| record.is_loading_rows)
+        self.loading_at(server).is_some()
+    }
+
+    /// When it said so.
+    pub(crate) fn loading_at(&self, server: ServerId) -> Option<Instant> {
+        self.servers.get(&server)?.loading_at
     }
 
     /// Records that a server answered in good time, and said that it had `busy` calls under way.
@@ -403,6 +415,14 @@ mod tests {
         assert!(!health.serves_locally(SILENT));
         health.answered(SILENT, 0);
         assert!(health.serves_locally(SILENT));
+    }
+
+    #[test]
+    fn a_server_that_is_loading_its_rows_costs_more_until_that_is_old_news() {
+        let (mut health, now) = (Health::default(), Instant::now());
+        health.note_loading(SILENT, true, now);
+        let slowness = |at| health.opinion(SILENT, at).slowness;
+        assert_eq!([now, now + LOADING_KNOWN_FOR].map(slowness), [MAX_SLOWNESS, 1.0]);
     }
 
     #[test]

@@ -39,5 +39,5 @@ pub use health::{Health, Location};
 pub use keepers::keepers;
 pub use lag::Lag;
 pub use read::{Burden, Next, Read, Wanted};
-pub use round::{Action, Context, Limits, Round, Stop};
+pub use round::{Action, ColdStart, Context, Limits, Round, Stop};
 pub use step::Step;

@@ -19,7 +19,7 @@ use shoal_types::{Epoch, PartitionId};
 
 use crate::evidence::{Evidence, Witnesses};
 use crate::lag::Lag;
-use crate::round::{Context, Goal, Limits, Round, Stop, Terms};
+use crate::round::{ColdStart, Context, Goal, Limits, Round, Stop, Terms};
 use crate::step::Step;
 
 /// A *witness* is a replica that has said that it holds the epoch. A partition needs two. If one of
@@ -111,6 +111,7 @@ impl Read {
             has_met_silence: false,
             is_batch: false,
             steps: 0,
+            cold_start: None,
             denials: Vec::new(),
         };
         Self {
@@ -173,6 +174,11 @@ impl Read {
             limits.deadline -= deadline.saturating_duration_since(now) / 2;
         }
         Burden { foreign, deadline }
+    }
+
+    /// Why it has run out of time, if that will pass.
+    pub fn cold_start(&self) -> Option<ColdStart> {
+        self.round.terms.cold_start
     }
 
     /// Gives the read its own deadline again, and has it need no majority of the others' partitions.

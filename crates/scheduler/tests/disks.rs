@@ -45,7 +45,9 @@ fn round_with(
         match round.poll(cx, &mut |_| true) {
             Action::Send { server, asks, .. } => calls.push((server, asks, 0)),
             Action::Cancel(server) => calls.retain(|call| call.0 != server),
-            Action::Finish(outcome) => return (sent, outcome.err().map(|it| format!("{it:?}"))),
+            Action::Finish(outcome) => {
+                return (sent, outcome.err().map(|it| format!("{it:?} {:?}", read.cold_start())));
+            }
             Action::Wait(_) => {
                 cx.now += Duration::from_millis(1);
                 round.waited(Duration::from_millis(1));
@@ -109,5 +111,7 @@ fn a_timeout_names_the_servers_that_last_said_that_they_are_loading_rows() {
         round_with(health, [1; 3], 60, is_loading);
         let error = round_with(health, [SILENT; 3], 5, is_loading).1.expect("it fails");
         assert_eq!(error.contains("is still loading its rows from disk"), is_loading, "{error}");
+        assert_eq!(error.contains("no majority"), !is_loading, "{error}");
+        assert_eq!(error.ends_with("Some(OfServers)"), is_loading, "{error}");
     }
 }

@@ -16,6 +16,10 @@ const SHARE: u64 = 16;
 pub const MOST_PLACES: u32 = 3;
 /// A server takes readers while all its replicas fit in one part in this many of its memory and its disk.
 pub const TAKES_WITHIN: u64 = 3;
+/// The voting replicas of a partition.
+const REPLICAS: u64 = 3;
+/// The history that a lost server was read for is divided among up to this many peers.
+const MOST_HEIRS: u32 = 4;
 /// About the memory for a node besides its row, and for one end of an edge besides its data.
 const NODE_BYTES: u64 = 40;
 const ENTRY_BYTES: u64 = 4;
@@ -46,6 +50,19 @@ pub fn default_partitions(servers: u32, memory_bytes: u64, graph_bytes: u64) -> 
     by_size.max(FEW.into()).min(servers.into()) as u32
 }
 
+/// The same for a graph with times. If its history will not fit in the servers' memory, each server is read for only
+/// some of its replicas, and its peers must find memory for those when it is lost. So it gets several, which
+/// different peers can take.
+pub fn default_timed_partitions(servers: u32, memory_bytes: u64, graph_bytes: u64) -> u32 {
+    let all_memory = memory_bytes.saturating_mul(servers.into());
+    match memory_bytes > 0 && graph_bytes > all_memory / REPLICAS {
+        true => servers
+            .saturating_mul(servers.saturating_sub(1).clamp(1, MOST_HEIRS))
+            .min(Schema::MAX_PARTITIONS),
+        false => default_partitions(servers, memory_bytes, graph_bytes),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -59,5 +76,13 @@ mod tests {
         assert_eq!(for_graph(22), [5, 64, 90, 90]);
         assert_eq!(for_graph(0), [5, 64, 248, 1000]);
         assert_eq!(default_partitions(248, 0, 5 * GIB), 248);
+    }
+
+    #[test]
+    fn a_history_that_does_not_fit_gets_several_partitions_for_each_server() {
+        let for_graph = |bytes| [1, 3, 8, 2000].map(|it| default_timed_partitions(it, 1000, bytes));
+        assert_eq!(for_graph(300), [1, 3, 8, 24]);
+        assert_eq!(for_graph(1 << 30), [1, 6, 32, Schema::MAX_PARTITIONS]);
+        assert_eq!(default_timed_partitions(3, 0, 1 << 30), 3);
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use foldhash::fast::FixedState;
 use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, Priority};
-use shoal_scheduler::{Next, Wanted};
+use shoal_scheduler::{ColdStart, Next, Wanted};
 use shoal_types::{Epoch, Group, Handle, PartitionId, TableId, Time};
 
 use super::depot::Role;
@@ -47,6 +47,7 @@ struct Tried {
     waited: Duration,
     /// See [`Session::doubtful_epoch`].
     doubtful_epoch: Option<Epoch>,
+    cold_start: Option<ColdStart>,
 }
 
 /// The working memory of past reads, kept for the next ones.
@@ -258,15 +259,20 @@ impl<'a> Reader<'a> {
         }
         // A loader's batch gets a second try if its own process has used up its time. That happens when the process
         // is paused, and when a new virtual machine first touches its memory.
-        let has_stalled = self.deadline.passed() && tried.waited <= allowed / STALLED;
-        if !(self.deadline.is_patient
-            && has_stalled
-            && matches!(result, Err(Error::Unavailable { .. })))
-        {
-            return result;
+        // So does a job's first batch. And a loader waits for as long as servers say that they are loading their rows.
+        let (mut result, mut is_first_try) = (result, true);
+        while self.deadline.is_patient && matches!(result, Err(Error::Unavailable { .. })) {
+            let has_stalled = self.deadline.passed() && tried.waited <= allowed / STALLED;
+            let is_excused = has_stalled || tried.cold_start == Some(ColdStart::OfClient);
+            if tried.cold_start != Some(ColdStart::OfServers)
+                && !(is_excused && std::mem::take(&mut is_first_try))
+            {
+                break;
+            }
+            self.deadline = self.deadline.counted_from(Instant::now());
+            result = self.attempt(ids, wanted, &fetch, &mut tried);
         }
-        self.deadline = self.deadline.counted_from(Instant::now());
-        self.attempt(ids, wanted, &fetch, &mut tried)
+        result
     }
 
     /// One try at a read. It notes in `tried` how that went.
@@ -314,6 +320,7 @@ impl<'a> Reader<'a> {
         *tried = Tried {
             waited: steps.session.waited(),
             doubtful_epoch: steps.session.doubtful_epoch(),
+            cold_start: steps.session.cold_start(),
         };
         let is_worth_keeping = steps.session.most_drawn_bytes <= MAX_KEPT_DRAW_BYTES;
         let mut idle = lock(&workspaces);

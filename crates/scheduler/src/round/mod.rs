@@ -128,6 +128,15 @@ pub enum Goal {
     AnyReplica,
 }
 
+/// Why a read ran out of time, though every partition had its majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColdStart {
+    /// A server that it still needed has lately said that it is loading its rows.
+    OfServers,
+    /// It was a batch, and its process has had none yet. So it had connections to open, and nothing in its cache.
+    OfClient,
+}
+
 /// What the rounds of one read have in common.
 pub struct Terms {
     pub epoch: Epoch,
@@ -152,6 +161,8 @@ pub struct Terms {
     pub steps: usize,
     /// The servers that have refused the client's token.
     pub denials: Vec<ServerId>,
+    /// Set if it has run out of time for a reason that will pass.
+    pub cold_start: Option<ColdStart>,
 }
 
 impl Terms {

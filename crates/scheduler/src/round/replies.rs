@@ -179,7 +179,7 @@ impl Round {
             cx.health.observe_disk_silence(call.longest_silence(idle).max(call.age(idle) / 2));
         }
         cx.health.note_memory(server, report.is_short_of_memory);
-        cx.health.note_loading(server, report.is_loading_rows);
+        cx.health.note_loading(server, report.is_loading_rows, cx.now);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
         if call.is_roll_call {
             // A server that is no longer a teller has sent the map that says who is.

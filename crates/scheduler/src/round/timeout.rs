@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use shoal_protocol::{ClusterMap, Error, ServerId, majority};
 use shoal_types::PartitionId;
 
-use super::{Cause, Context, Goal, Round};
+use super::{Cause, ColdStart, Context, Goal, Round};
 use crate::call::Call;
 use crate::health::Health;
 
@@ -40,6 +40,13 @@ impl Round {
             return Error::Unavailable { partitions, message, lack: None };
         }
         let partitions = among(&has_fault);
+        let mut needed = lacking.iter().flat_map(|&at| map.answerers(at));
+        self.terms.cold_start = match needed.any(|it| self.is_loading(it, cx)) {
+            true => Some(ColdStart::OfServers),
+            false => {
+                (self.terms.is_batch && cx.health.pace().is_none()).then_some(ColdStart::OfClient)
+            }
+        };
         if !partitions.is_empty() {
             let message = format!(
                 "the read did not end within {timeout:?}, of which it waited {waited:.1?} for servers. \
@@ -97,7 +104,15 @@ impl Round {
         };
         self.is_at_fault(partition, server)
             && (self.setbacks.contains_key(&(partition, server))
-                || self.call(server).is_some_and(was_never_heard))
+                || (self.call(server).is_some_and(was_never_heard) && !self.is_loading(server, cx)))
+    }
+
+    /// Whether a server has said that it is loading its rows, during this read or about the one before. It may then
+    /// be silent for as long as its disk takes.
+    fn is_loading(&self, server: ServerId, cx: &Context) -> bool {
+        cx.health
+            .loading_at(server)
+            .is_some_and(|at| at + self.terms.limits.timeout >= self.terms.began)
     }
 
     /// What has become of each replica of a partition.

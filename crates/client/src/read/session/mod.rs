@@ -192,6 +192,11 @@ impl<'a> Session<'a> {
         self.read.waited()
     }
 
+    /// Why the read has run out of time, if that will pass.
+    pub fn cold_start(&self) -> Option<shoal_scheduler::ColdStart> {
+        self.read.cold_start()
+    }
+
     /// Its epoch, if only the catalog can tell whether that has the writes from before the read began.
     pub fn doubtful_epoch(&self) -> Option<Epoch> {
         self.read.may_lack_earlier_writes(Instant::now()).then_some(self.epoch)
