@@ -37,7 +37,9 @@ def play(options: argparse.Namespace, servers: dict[int, subprocess.Popen[bytes]
     graph = f"{cluster} --nodes {options.nodes} --edges {20 * options.nodes} --seed {options.seed}"
     subprocess.run(shoal(f"import --generate payments {graph}"), check=True, capture_output=True)
     words = f"bench {graph} --trainers {options.trainers} --edges-per-second {options.writes}"
-    words += f" --phases throughput --warm-up {WARM_UP}s --duration {options.seconds * len(PERIODS)}s"
+    words += (
+        f" --phases throughput --warm-up {WARM_UP}s --duration {options.seconds * len(PERIODS)}s"
+    )
     words += f" --sockets-only --logs {options.folder / 'logs'} --check-later --label run"
     with subprocess.Popen(shoal(words), stderr=subprocess.PIPE, text=True) as load:
         began = next(float(it.split()[-1]) for it in load.stderr or () if "measured for" in it)
@@ -92,7 +94,9 @@ def main() -> None:
             for server in servers.values():
                 server.kill()
                 server.wait()
-        words = f"bench report --logs {options.folder / 'logs'} --out {options.out} --check-sample 20"
+        words = (
+            f"bench report --logs {options.folder / 'logs'} --out {options.out} --check-sample 20"
+        )
         checked = subprocess.run([options.shoal, *words.split()], capture_output=True, check=False)
     finally:
         shutil.rmtree(options.folder)

@@ -85,6 +85,8 @@ pub struct Claimant {
     pub is_lists: bool,
     /// Whether its history gets only stray reads, since clients ask another replica for it.
     pub is_stray: bool,
+    /// Whether loaders are reading it now, however little.
+    pub has_loaders: bool,
     /// How much of its history has been read lately.
     pub demand: f64,
 }
@@ -112,9 +114,10 @@ pub fn divide_memory(budget: u64, claimants: &[Claimant]) -> Vec<u64> {
     }
     division.meet(Tier::Warm, all);
     // Clients may be turning to a replica that has had few reads so far.
-    division.meet(Tier::Slices, |it| !it.is_lists);
-    division.meet(Tier::Slices, all);
-    division.meet(Tier::Next, all);
+    for tier in [Tier::Slices, Tier::Next] {
+        division.meet(tier, |it| it.has_loaders && !it.is_lists);
+        division.meet(tier, |it| it.has_loaders);
+    }
     // Scattered reads of the past could use any amount, and gain little from it. So they leave the newest rows half.
     division.grant(Tier::Cold, division.left / 2, |_, lacking| lacking as f64);
     division.meet(Tier::Busy, is_read);

@@ -34,8 +34,9 @@ pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
             Some(0.0) => true,
             _ => READ_SHARE * demand(replica) < most,
         };
+        let has_loaders = replica[0].latest > Some(0.0);
         replica.iter().zip([false, true]).map(move |(&Wish { wishes, demand, .. }, is_lists)| {
-            Claimant { wishes, is_lists, is_stray, demand }
+            Claimant { wishes, is_lists, is_stray, has_loaders, demand }
         })
     }));
     let mut given = divide_memory(budget, &claimants);

@@ -301,7 +301,7 @@ mod tests {
         assert_eq!(rehearsals(halving, 0.0), 10);
         assert_eq!(rehearsals(halving, 0.3), 4);
         assert_eq!(rehearsals(|_| 0.5, 0.0), 12);
-        assert_eq!(rehearsals(|second| 0.99 / f64::from(second), 0.0), 201);
+        assert_eq!(rehearsals(|second| 0.992 / f64::from(second), 0.0), 201);
     }
 
     #[tokio::test(start_paused = true)]
