@@ -14,6 +14,7 @@ from_dictionary! {
         fanouts: Vec<(u32, Vec<i32>)>,
         groups: Vec<u32>,
         induced: bool,
+        weight_attr: Option<String>,
         allow_erased: bool,
         disjoint: bool,
         time_window: Option<i64>,
@@ -40,6 +41,7 @@ impl Sampling {
                 .collect(),
             groups: self.groups.iter().copied().map(TableId).collect(),
             induced: self.induced,
+            weight_attr: self.weight_attr.clone(),
             allow_erased: self.allow_erased,
             disjoint: self.disjoint,
             time_rules: TimeRules {

@@ -131,6 +131,8 @@ pub struct PerNode {
     pub window: Option<i64>,
     /// A draw takes the latest entries, and not a uniform sample.
     pub last: bool,
+    /// A draw is in proportion to the weights of the entries.
+    pub by_weight: bool,
     /// A node that was created after its time has a row of zeros, and not its first row.
     pub zeros_before_creation: bool,
     /// The number of subgraphs in the table that begins the body, or 0. It is only for a server that [takes one](Report::takes_tables).
@@ -143,7 +145,7 @@ pub struct PerNode {
 shoal_wire::message! {
     PerNode {
         1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 320: wide_blocks, 360: ends,
-        1360: subgraphs
+        1290: by_weight, 1360: subgraphs
     }
 }
 
@@ -395,6 +397,8 @@ pub struct Report {
     pub disk_reads: u64,
     /// Whether some of this graph's sealed rows do not fit in the server's memory.
     pub has_old_rows_on_disk: bool,
+    /// The partitions whose old data should still be read here, since their keepers have yet to load it.
+    pub stands_in: Vec<PartitionId>,
     /// Whether the server has lately opened a replica, and has yet to load some of its rows.
     pub is_loading_rows: bool,
     /// Whether batches have long been waiting for their [turns](crate::turns) here, so that every batch should take one.
@@ -407,7 +411,8 @@ shoal_wire::message! {
         1: server, 2: held, 3: lag, 4: newest, 5: newest_lag, 6: start_epoch, 7: busy,
         12: witnesses,
         8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass, 20: disk_reads,
-        21: has_old_rows_on_disk, 90: is_loading_rows, 330: has_queue, 360: takes_tables
+        21: has_old_rows_on_disk, 410: stands_in,
+        90: is_loading_rows, 330: has_queue, 360: takes_tables
     }
 }
 

@@ -31,6 +31,11 @@ pub struct Args {
     /// As --typed, and let the writes remove edges too.
     #[arg(long)]
     removals: bool,
+    // This also checks draws by weight, and has no measured gain. It is off so that a seed keeps playing the same
+    // reads. Turn it on after a change to the lists. See journal/weights.md.
+    /// As --typed, and let half of the batches draw by weight.
+    #[arg(long)]
+    weights: bool,
     // This also checks erasing, and has no measured gain. It is off so that a seed keeps playing the same load and faults.
     // Turn it on after a change to the files of a replica. See journal/erasing.md.
     /// Also erase nodes all the time, in a second graph, and in the end search every file for their rows. The faults
@@ -124,8 +129,9 @@ impl Args {
         Variant {
             timed: self.time || self.long_history || feeds,
             feeds,
-            typed: self.typed || self.removals,
+            typed: self.typed || self.removals || self.weights,
             removals: self.removals,
+            weights: self.weights,
             erasures: self.erasures,
             long: self.long_history,
             many_groups: self.local.many_groups,

@@ -68,6 +68,8 @@ pub struct TypedRecipe {
     pub groups: Vec<TableId>,
     /// As in a [`TypedSample`].
     pub induced: bool,
+    /// As in a [`TypedSample`].
+    pub weight_attr: Option<String>,
     /// As in a [`TypedSample`]. In a loader, an erased seed still fails its batch.
     pub allow_erased: bool,
     /// As in a [`Recipe`].
@@ -93,6 +95,7 @@ impl TypedRecipe {
             groups: self.groups.clone(),
             subgraphs: subgraphs(times, self.time_rules, self.disjoint),
             induced: self.induced,
+            weight_attr: self.weight_attr.as_deref(),
             allow_erased: self.allow_erased,
             ..TypedSample::default()
         }
@@ -159,6 +162,7 @@ impl Loader {
     pub fn new(source: &Source, recipe: Recipe) -> Self {
         let Recipe { disjoint, time_rules, timeout, .. } = recipe;
         let typed = source.client().typed(&recipe.sample(&[], None, 0)).map(|sample| TypedRecipe {
+            weight_attr: None,
             fanouts: sample
                 .fanouts
                 .iter()

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use super::Place;
 use super::table::Stored;
 use super::tree::{LEAF, Tree, levels};
+use super::weighed::Kept;
 use crate::{Epoch, Handle, Time};
 
 /// The words before a list's columns: its last epoch, its last time, and its number of holes.
@@ -28,7 +29,7 @@ const ERASED: usize = 5;
 /// The epoch of what has not happened.
 pub(crate) const NEVER: Epoch = Epoch(u64::MAX);
 /// Each erasure puts a list's holes in another order. It has trees for this many of those, and other reads do without.
-const TREES: usize = 4;
+pub(super) const TREES: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Hole {
@@ -67,8 +68,8 @@ shoal_wire::message! { Hole { 1: position, 2: removed, 3: removed_at, 4: place, 
 #[derive(Clone)]
 pub(crate) struct Holes {
     words: Arc<[u64]>,
-    /// Only if they are many. It is made by the first read that needs it.
-    tree: Option<Arc<[OnceLock<Tree>; TREES]>>,
+    /// Only if they are many. Each is made by the first read that needs it.
+    derived: Option<Arc<([OnceLock<Tree>; TREES], Kept)>>,
 }
 
 impl Holes {
@@ -89,7 +90,7 @@ impl Holes {
         } else {
             words.extend(holes.iter().map(|it| it.neighbor.0));
         }
-        Some(Self { words: words.into(), tree: (holes.len() > 2 * LEAF).then(Arc::default) })
+        Some(Self { words: words.into(), derived: (holes.len() > 2 * LEAF).then(Arc::default) })
     }
 
     #[inline(always)]
@@ -202,13 +203,20 @@ impl Holes {
     #[inline(always)]
     pub(super) fn tree(&self, epoch: Epoch) -> Option<&Tree> {
         let mut trees =
-            self.tree.as_ref()?.iter().map(|it| it.get_or_init(|| Tree::new(self, epoch)));
+            self.derived.as_ref()?.0.iter().map(|it| it.get_or_init(|| Tree::new(self, epoch)));
         trees.find(|it| it.epochs.contains(&epoch))
+    }
+
+    /// What reads have found out about their weights. It is `None` if they are few.
+    #[inline(always)]
+    pub fn weights(&self) -> Option<&Kept> {
+        self.derived.as_ref().map(|it| &it.1)
     }
 
     /// No checksum covers the tree, so this works it out anew.
     pub(super) fn has_right_tree(&self) -> bool {
-        let mut trees = self.tree.iter().flat_map(|it| it.iter()).filter_map(OnceLock::get);
+        self.weights().inspect(|it| it.forget_if_damaged());
+        let mut trees = self.derived.iter().flat_map(|it| &it.0).filter_map(OnceLock::get);
         trees.all(|it| *it == Tree::new(self, it.epochs.start))
     }
 }
@@ -221,7 +229,7 @@ impl Hash for Holes {
 
 impl Stored for Holes {
     fn bytes(&self) -> u64 {
-        let tree = self.tree.as_ref().map_or(0, |_| 16 + 4 * levels(self.len()) as usize);
+        let tree = self.derived.as_ref().map_or(0, |_| 16 + 4 * levels(self.len()) as usize);
         (size_of::<Self>() + 24 + size_of_val(&*self.words) + tree * self.len()) as u64
     }
 }

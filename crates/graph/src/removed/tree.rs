@@ -66,16 +66,20 @@ pub(super) fn levels(holes: usize) -> u32 {
     holes.div_ceil(LEAF).next_power_of_two().ilog2()
 }
 
+/// What a tree for reads of an epoch orders a hole by.
+pub(super) fn rank(holes: &Holes, at: usize, epoch: Epoch) -> (Epoch, Time) {
+    if holes.erased(at) <= epoch { (Epoch(0), Time::MIN) } else { holes.hides_from(at) }
+}
+
 impl Tree {
     /// The tree for reads of an epoch.
     pub fn new(holes: &Holes, epoch: Epoch) -> Self {
         let erasures = || (0..holes.len()).map(|at| holes.erased(at));
         let first = erasures().filter(|&it| it <= epoch).max().unwrap_or_default();
         let epochs = first..erasures().filter(|&it| it > epoch).min().unwrap_or(NEVER);
-        let hides_from = |at| {
-            if holes.erased(at) <= epoch { (Epoch(0), Time::MIN) } else { holes.hides_from(at) }
-        };
-        let mut order = Vec::from_iter((0..holes.len()).map(|at| (hides_from(at), at as u32)));
+
+        let mut order =
+            Vec::from_iter((0..holes.len()).map(|at| (rank(holes, at, epoch), at as u32)));
         order.sort_unstable();
         let (order, mut members): (Vec<_>, Vec<_>) = order.into_iter().unzip();
         let count = holes.len();

@@ -21,6 +21,7 @@ mod runs;
 mod spans;
 mod tracing;
 mod waiting;
+mod weighted;
 mod wholes;
 
 use std::cell::Cell;

@@ -10,6 +10,7 @@ use super::writer::ShelfWriter;
 use crate::erased::blanks::Blanks;
 use crate::lists::merge::Merger;
 use crate::lists::stripe::data_bytes;
+use crate::lists::weights;
 use crate::{FileEntry, Handle, Schema, StoreError, Time};
 
 pub(crate) struct Blanking<'a> {
@@ -36,7 +37,12 @@ impl Blanking<'_> {
         }
         let set = merger.next_files();
         let new = [(self.shelf.layout.segments[self.at], set.clone())];
-        let mut writer = ShelfWriter::new(&set, Vec::new(), new, data_bytes(self.schema))?;
+        let mut writer = ShelfWriter::new(
+            &set,
+            Vec::new(),
+            new,
+            (data_bytes(self.schema), weights::offset(self.schema)),
+        )?;
         self.for_each(merger, |edge, own, _| writer.push(edge, own).map(|()| true))?;
         Ok(writer.finish_segments(files)?.pop())
     }

@@ -12,6 +12,7 @@ use crate::disk::loaded::Loaded;
 use crate::lists::sealed::blanking::Blanking;
 use crate::lists::sealed::shelf::Shelf;
 use crate::lists::stripe::data_bytes;
+use crate::lists::weights;
 use crate::nodes::life::Readable;
 use crate::packed::frames;
 use crate::replica::load::own_schema;
@@ -51,7 +52,11 @@ impl Replica {
                     pacer,
                 )?),
                 Cure::Waited => self.blank_waited(saver, order, file, &mut manifest, pacer)?,
-                Cure::Needless | Cure::Merge | Cure::SaveNodes | Cure::MergeStrings => {}
+                Cure::Needless
+                | Cure::WithSegment
+                | Cure::Merge
+                | Cure::SaveNodes
+                | Cure::MergeStrings => {}
             }
         }
 
@@ -181,7 +186,16 @@ impl Replica {
         let (layout, lists) = (layout.expect("it has been changed").clone(), &state.lists[at]);
         let files = HashMap::from_iter(manifest.files.iter().map(|it| (&*it.name, it)));
         let old = lists.shelves.get(number).map(|it| &**it);
-        Ok((at, Shelf::open(&self.folder.dir, layout, data_bytes(&lists.schema), &files, old)?))
+        Ok((
+            at,
+            Shelf::open(
+                &self.folder.dir,
+                layout,
+                (data_bytes(&lists.schema), weights::offset(&lists.schema)),
+                &files,
+                old,
+            )?,
+        ))
     }
 
     fn blank_waited(

@@ -27,6 +27,8 @@ pub(super) enum Cure {
     SaveNodes,
     /// The same for a merge of the archive.
     MergeStrings,
+    /// It is written again whenever its segment is.
+    WithSegment,
     /// The purge itself checks it.
     Rows,
     Segment,
@@ -39,6 +41,7 @@ impl Cure {
         match kind {
             Kind::Rows | Kind::Versions | Kind::Sealed => Self::Rows,
             Kind::Segment => Self::Segment,
+            Kind::Sums => Self::WithSegment,
             Kind::Waited => Self::Waited,
             Kind::Strings | Kind::NewStrings => Self::MergeStrings,
             Kind::Ahead | Kind::Waiting | Kind::Holes => Self::SaveNodes,
