@@ -137,6 +137,7 @@ in the history, at the commit that its entry names.
 | [backups](backups.md) | A backup is a checkpoint now and then and the writes between, and a restore is an import. |
 | [upgrades](upgrades.md) | One version for all formats, raised only by an operator. |
 | [levels](levels.md) | Features within format 15 are used only once every server has them. |
+| [weights](weights.md) | A draw by weight searches exact running sums, so it replays however a list is stored. |
 | [removing](removing.md) | A removed entry stays, and draws pass over it. A removal that is ahead of the clock is kept by ids. |
 | [last-release-only](last-release-only.md) | Programs need format 14, an older cluster is raised to it, and frozen folders stand in for old releases. |
 | [security](security.md) | One certificate, random tokens, and what was fuzzed. |
