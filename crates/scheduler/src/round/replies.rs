@@ -169,6 +169,7 @@ impl Round {
         self.overhear(call.sent, report, cx);
         cx.health.heard_from(server);
         cx.health.note_old_rows(server, report.has_old_rows_on_disk);
+        cx.health.duties.note(server, &report.stands_in);
         if self.is_for_old_rows && call.asks.iter().any(|ask| !ask.nodes.is_empty()) {
             cx.health.note_disk_reads(report.disk_reads);
         }
@@ -178,7 +179,7 @@ impl Round {
             cx.health.observe_disk_silence(call.longest_silence(idle).max(call.age(idle) / 2));
         }
         cx.health.note_memory(server, report.is_short_of_memory);
-        cx.health.note_loading(server, report.is_loading_rows);
+        cx.health.note_loading(server, report.is_loading_rows, cx.now);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
         if call.is_roll_call {
             // A server that is no longer a teller has sent the map that says who is.
