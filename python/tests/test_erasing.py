@@ -199,6 +199,63 @@ def test_a_string_goes_with_its_last_node(start_cluster, options):
     assert payers() == ["bob", later]
 
 
+@pytest.mark.parametrize("is_directed", [False, True])
+def test_draws_are_those_of_a_graph_that_never_had_the_nodes(start_cluster, is_directed):
+    """Long sealed lists lose many entries to each of several erasures, and some to removals."""
+    cluster, rng, count = start_cluster(1), np.random.default_rng(5), 400_000
+    hubs, doomed = np.arange(8), np.arange(100, 400).reshape(6, 50)
+    edges = {"src": rng.integers(100, 3000, count), "dst": rng.choice(hubs, count)}
+    edges |= {"time": np.arange(count), "amount": rng.random(count, np.float32)}
+    options = {"time": "time", "edge_attr": "amount", "weight": "amount", "directed": is_directed}
+
+    def make(name, absent):
+        kept = {column: it[~np.isin(edges["src"], absent)] for column, it in edges.items()}
+        later = {column: it[-5000:] for column, it in kept.items()}
+        first = {column: it[:-5000] for column, it in kept.items()}
+        graph = shoal.import_graph(cluster.address, None, first, graph=name, **options)
+        later["edge_attr"] = later.pop("amount")[:, None]
+        graph.write(**later, timeout=PATIENCE)
+        gone = {"src": np.arange(390, 420), "dst": np.zeros(30, int), "known_at": [count] * 30}
+        graph.write(remove=gone, timeout=PATIENCE)
+        return cluster.connect(graph=name)
+
+    def draws(graph, weights=(None, "amount"), **more):
+        found = []
+        for past in {}, {"input_time": count - 10}, {"input_time": 9999, "time_window": 5000}:
+            for weight in weights:
+                batch = graph.sample(hubs, [40], seed=1, weight_attr=weight, **past, **more)
+                found.append((batch.n_id[batch.edge_index[0]].tolist(), batch.time.tolist()))
+        return found
+
+    graph, pins = make("graph", []), []
+    for number, ids in enumerate(doomed):
+        pin = story.newest(graph).pin(f"pin{number}")
+        pins.append((pin, doomed[number:], draws(pin, [None])))
+        draws(pin)
+        assert graph.erase(ids, wait=number == 2, timeout=PATIENCE).found == len(ids)
+    expected = draws(story.newest(make("twin", doomed)))
+    assert list(cluster.folder.rglob("segment*"))
+
+    def check():
+        assert draws(graph) == expected
+        for pin, erased, before in pins:
+            kept = [[it for it in zip(*one, strict=True) if it[0] not in erased] for one in before]
+            after = draws(pin, [None], allow_erased=True)
+            assert [list(zip(*one, strict=True)) for one in after] == kept
+            by_weight = draws(pin, ["amount"], allow_erased=True)
+            assert not any(np.isin(one[0], doomed).any() for one in by_weight)
+            assert pin.sample(hubs, [1], weight_attr="amount", allow_erased=True).erased
+            with pytest.raises(shoal.Erased):
+                pin.sample(hubs, [1], weight_attr="amount")
+
+    check()
+    graph.erase([], timeout=PATIENCE)
+    check()
+    cluster.kill(0)
+    cluster.restart_the_dead()
+    check()
+
+
 def replays(snapshot, **options):
     """For some reads of the story's shops, the accounts that each holds, and its payments."""
     found, clock = {}, snapshot.clock
@@ -285,6 +342,9 @@ def test_a_story_goes_on_as_its_twin_does_without_the_nodes(start_cluster, tmp_p
         assert erasing.result().away == []
     assert holders(cluster.folder, *marks) == []
 
+    cluster.kill(0, 1, 2)
+    cluster.restart_the_dead()
+    eventually(lambda: cluster.status()["healthy"])
     command("backup", cluster, "--graph", "story", "--to", tmp_path / "backup")
     assert holders(tmp_path / "backup", *marks) == []
     command("restore", cluster, "--graph", "copy", "--from", tmp_path / "backup")

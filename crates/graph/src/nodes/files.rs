@@ -30,7 +30,7 @@ use crate::{Epoch, StoreError, Time};
 const TOGETHER: usize = 4096;
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 11] = [
+pub(crate) const KINDS: [Kind; 12] = [
     Kind::Slots,
     Kind::Created,
     Kind::CreatedSooner,
@@ -41,6 +41,7 @@ pub(crate) const KINDS: [Kind; 11] = [
     Kind::Waiting,
     Kind::Dates,
     Kind::Holes,
+    Kind::Erased,
     Kind::Former,
 ];
 

@@ -135,7 +135,7 @@ impl Manifest {
             + self.interleaving_bytes()
             + 3 * self.bytes_of(&[Kind::Ahead])
             + self.bytes_of(&[Kind::Former, Kind::RowTimes, Kind::Runs, Kind::Sums, Kind::Waiting])
-            + 2 * self.bytes_of(&[Kind::Dates])
+            + 2 * self.bytes_of(&[Kind::Dates, Kind::Erased])
             + archive
             + log
     }

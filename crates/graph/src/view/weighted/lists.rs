@@ -101,8 +101,15 @@ impl<'a> Lists<'a> {
     /// Stands for the files that have a slot's list.
     pub fn files_of(&self, slot: u32) -> u64 {
         let ListsState { lists, shelves, .. } = self.wholes.lists;
-        let shelf = shelves.get(shelf_of(slot)).map(|it| it.layout.files);
-        let names = [Some(lists.find(slot).0.stripe.layout.files), shelf];
+        let shelf = shelves.get(shelf_of(slot)).map(|it| &it.layout);
+        // A purge replaces one segment, and leaves the rest of its shelf.
+        let segment = shelf
+            .iter()
+            .flat_map(|it| &it.segments)
+            .map(|it| it.files)
+            .max_by_key(|it| (it.epoch, it.serial));
+        let names =
+            [Some(lists.find(slot).0.stripe.layout.files), shelf.map(|it| it.files), segment];
         FixedState::default().hash_one(names.map(|it| it.map(|it| (it.epoch, it.serial))))
     }
 
