@@ -111,7 +111,9 @@ class Sections:
         if has_ids != bool(features) and not (has_ids and node_type):
             raise InvalidArgument("ids and x go together: pass both or neither")
         names = graph._names_of[node_type]
-        ids = names.ids_to_create("ids", given["ids"] if has_ids else (), self._deadline, self.revives)
+        ids = names.ids_to_create(
+            "ids", given["ids"] if has_ids else (), self._deadline, self.revives
+        )
 
         def rows(name: str) -> bytes:
             def convert(groups: list[Group]) -> bytes:

@@ -207,7 +207,7 @@ class Erasure:
     found: int
     """How many of the ids had a node."""
     away: list[str]
-    """The addresses of the servers that were down. Each erases the nodes before it answers again."""
+    """The addresses of the servers that were down. Each erases the nodes before it answers."""
 
 
 def marks(missing: list[bool] | None, count: int) -> NDArray[np.bool_]:

@@ -189,8 +189,8 @@ def test_a_string_goes_with_its_last_node(start_cluster, options):
     # Neither a write that is refused nor one that comes again stores a string.
     with pytest.raises(shoal.UnknownNode):
         graph.write(edges={PAYS: edge})
+    line = f'{{"src": "{later}", "dst": "shop", "time": 5}}\n'
     with pytest.raises(AssertionError, match="the graph has no"):
-        line = f'{{"src": "{later}", "dst": "shop", "time": 5}}\n'
         command("ingest", cluster, "--name", "feed", "--edge-type", ",".join(PAYS), input=line)
     graph.write(edges={PAYS: edge}, create_missing=True, key="once")
     assert (payers(), holders(cluster.folder, *strings)) == (["bob"], [])
@@ -352,7 +352,9 @@ def test_a_story_goes_on_as_its_twin_does_without_the_nodes(start_cluster, tmp_p
     ours = newest_payments(graph)
     assert ours == newest_payments(copy)
     assert not ours & had
-    assert {it for it in ours if it[1] not in erased} == {it for it in theirs if it[1] not in erased}
+    assert {it for it in ours if it[1] not in erased} == {
+        it for it in theirs if it[1] not in erased
+    }
     for pin, was in before.items():
         check_replays(graph.snapshot(pin), was, erased)
         check_replays(copy.snapshot(pin), was, erased)

@@ -87,6 +87,7 @@ impl<'a> Eraser<'a> {
             time: None,
             typed: false,
             removals: false,
+            weights: false,
             partitions: 3,
             owners,
         };

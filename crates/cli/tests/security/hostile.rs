@@ -33,6 +33,7 @@ fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
         sections: Vec::new(),
         knows_rule_changes: true,
         outlook: None,
+        erased: Default::default(),
         changes_since: vec![(PartitionId(0), shoal_types::TableId::ROWS, epoch)],
         usual_rows: Vec::new(),
         urgency: Default::default(),

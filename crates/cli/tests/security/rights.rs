@@ -148,6 +148,7 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
         sections: Vec::new(),
         knows_rule_changes: true,
         outlook: None,
+        erased: Default::default(),
         changes_since: vec![],
         usual_rows: Vec::new(),
         urgency: Default::default(),
