@@ -22,10 +22,11 @@ import sys
 import tempfile
 import time
 import warnings
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
-from itertools import count
+from itertools import chain, count
 from pathlib import Path
 
 import numpy as np
@@ -131,6 +132,25 @@ def cpu_seconds(pids):
     return sum(int(it[11]) + int(it[12]) for it in stats) / os.sysconf("SC_CLK_TCK")
 
 
+def threads_of(pids):
+    """Each thread's name, and the ns that it has run and waited for a core, and its turns."""
+    found = {}
+    for task in (it for pid in pids for it in Path(f"/proc/{pid}/task").iterdir()):
+        with suppress(OSError):
+            name = (task / "comm").read_text().strip("-0123456789\n").removeprefix("shoal-")
+            found[task] = name, np.array((task / "schedstat").read_text().split(), float)
+    return found
+
+
+def busiest(before, after, seconds):
+    """The kinds of thread that ran most: their cores, cores waited for, and turns in a ms."""
+    sums = defaultdict(float)
+    for task, (name, used) in after.items():
+        sums[name] += (used - before.get(task, ("", 0))[1]) / seconds / [1e9, 1e9, 1e3]
+    kinds = sorted(sums.items(), key=lambda it: -it[1][0])[:5]
+    return " ".join("{}:{:.1f}/{:.1f}/{:.0f}".format(name[:8], *used) for name, used in kinds)
+
+
 def bench(program, seed, logs, options):
     options += f" --cluster={ADDRESSES} --size={SIZE} --seed={seed} --typed --timed --timeout=20s"
     command = [program, "bench", "--check-later", f"--logs={logs}", *options.split()]
@@ -164,11 +184,13 @@ def play(program, seed, case, folder, graph, pairs, servers):
     time.sleep(max(0, payments[rate * WARM_UP, 0] / 1e6 - time.time()))
     groups = servers, [it.pid for it in scorers]
     cores = -np.array([cpu_seconds(it) for it in groups])
+    threads = threads_of(chain(*groups))
     for _ in range(SECONDS - 1):
         for number, seconds in [(signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.8)]:
             os.kill(servers[-1], number if "paused" in words else 0)
             time.sleep(seconds)
     cores = (cores + [cpu_seconds(it) for it in groups]) / (SECONDS - 1)
+    threads = busiest(threads, threads_of(chain(*groups)), SECONDS - 1)
     assert {it.wait() for it in scorers + trainers} <= {0}
 
     line = f"{case} cores {cores[0]:.1f}+{cores[1]:.1f}"
@@ -199,7 +221,7 @@ def play(program, seed, case, folder, graph, pairs, servers):
         subprocess.run(report, capture_output=True, check=False)
         [phase] = json.loads((folder / "bench.json").read_text())["phases"]
         line += f" trainers {phase['delivered_per_s']:.1f}/s"
-    print(line, flush=True)
+    print(line, *[threads] * ("THREADS" in os.environ), flush=True)
 
 
 def show_fsync(folder):
