@@ -42,7 +42,7 @@ ADDRESSES = ",".join(f"127.0.0.1:{PORT + it}" for it in range(SERVERS))
 PAYS, PAID = ("account", "pays", "merchant"), ("merchant", "rev_pays", "account")
 # The payments a second that one process is given, and the threads that it has for them.
 SHARES = {"python": 1250, "grpc": 2500}
-THREADS = 16
+THREADS = 48
 
 
 def sample(source, payment, **options):
@@ -56,10 +56,7 @@ def digest(batch):
     columns += [
         it for own in batch.edges.values() for it in (own.edge_index, own.time, own.edge_attr)
     ]
-    state = xxhash.xxh3_64()
-    for column in columns:
-        state.update(column)
-    return state.intdigest() >> 1
+    return xxhash.xxh3_64_intdigest(b"".join(columns)) >> 1
 
 
 def score_in_python(priority, given, out):
@@ -91,7 +88,7 @@ def score_in_python(priority, given, out):
             except shoal.Error as error:
                 failures.append(error)
 
-    threads = THREADS * (4 if payments[0][4] else 1)
+    threads = THREADS
     with ThreadPoolExecutor(threads) as pool:
         list(pool.map(work, range(threads)))
     if failures:

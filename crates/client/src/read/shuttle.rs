@@ -33,10 +33,12 @@ use crate::{Subgraphs, TimeRules, TypedBatch, TypedSample};
 pub const RIDER_NODES: usize = 8192;
 const SHUTTLE_NODES: usize = 8 * RIDER_NODES;
 const MOST_RIDERS: usize = 32;
+/// Few nodes have enough neighbors to fill their fanouts in every relation. So a scorer's shuttle may take this many times more.
+const OVERBOOKING: usize = 3;
 /// A shared batch gets at most this long, and this share of its driver's time.
 const LONGEST_TRIP: (Duration, u32) = (Duration::from_millis(250), 8);
 /// A shuttle has only just left for this long.
-const SPACING: Duration = Duration::from_millis(2);
+const SPACING: Duration = Duration::from_millis(6);
 /// A shuttle that has been away for this long is not waited for.
 const OVERDUE: Duration = Duration::from_millis(20);
 
@@ -51,6 +53,14 @@ struct State {
     latest: Option<(Instant, Shape)>,
     waiting: VecDeque<Rider>,
     arrivals: u64,
+}
+
+impl State {
+    /// For how much longer a read of this shape is to wait for the return of a shuttle that has just left.
+    fn spacing(&self, shape: &Shape, now: Instant) -> Duration {
+        let just_left = self.latest.as_ref().filter(|it| it.1 == *shape && self.away.contains(&it.0));
+        just_left.map_or(Duration::ZERO, |it| SPACING.saturating_sub(now - it.0))
+    }
 }
 
 /// What the reads on one shuttle have in common.
@@ -116,9 +126,7 @@ impl Shuttles {
         let (mut state, now) = (lock(&self.0), Instant::now());
         state.away.retain(|&left| now < left + OVERDUE);
         let is_free = state.away.len() < if dawdles { 1 } else { CONNECTIONS_PER_SERVER };
-        let just_left =
-            state.latest.as_ref().filter(|it| it.1 == *shape && state.away.contains(&it.0));
-        let spacing = just_left.map_or(Duration::ZERO, |it| SPACING.saturating_sub(now - it.0));
+        let spacing = state.spacing(shape, now);
         if is_free && spacing.is_zero() {
             state.away.push(now);
             drop(state);
@@ -175,8 +183,9 @@ impl Trip<'_> {
     fn fill(&mut self, shape: &Shape, mut nodes: usize, is_scorer: bool) {
         let State { waiting, latest, .. } = &mut *lock(&self.shuttles.0);
         *latest = is_scorer.then(|| (self.left, shape.clone()));
+        let most_nodes = SHUTTLE_NODES * if is_scorer { OVERBOOKING } else { 1 };
         for rider in std::mem::take(waiting) {
-            let has_room = nodes + rider.nodes <= SHUTTLE_NODES && self.riders.len() < MOST_RIDERS;
+            let has_room = nodes + rider.nodes <= most_nodes && self.riders.len() < MOST_RIDERS;
             match both(self.wanted, rider.wanted).filter(|_| has_room && rider.shape == *shape) {
                 Some(wanted) => {
                     (self.wanted, nodes) = (wanted, nodes + rider.nodes);
@@ -200,7 +209,10 @@ impl Drop for Trip<'_> {
         let (mut state, now) = (lock(&self.shuttles.0), Instant::now());
         let Some(at) = state.away.iter().position(|&left| left == self.left) else { return };
         state.away.swap_remove(at);
-        if let Some(next) = state.waiting.pop_front() {
+        let is_full = state.waiting.len() > MOST_RIDERS;
+        let is_due = |it: &Rider| is_full || state.spacing(&it.shape, now).is_zero();
+        let next = state.waiting.iter().position(is_due);
+        if let Some(next) = next.and_then(|at| state.waiting.remove(at)) {
             state.away.push(now);
             drop(state);
             next.tell.send(Word::Drive(now)).ok();
