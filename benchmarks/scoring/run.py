@@ -9,12 +9,13 @@ A case is `python`, `grpc` or `nobody`, and then any of these, each after a `+`:
     paused      one server is stopped for 200 ms of each second
     normal      Python's scorers have no priority
 
-Afterwards every answer is drawn again, alone and at its epoch, and compared.
+Afterwards the oracle recomputes every answer. With FEED_LAG=4, the stream comes from four feeds, of
+which one lags by 4 s. THREADS=1 adds the busiest kinds of thread to each line.
 SIZE=S, CORES, DURATION and TRAINERS are for a rehearsal.
 """
 
+import gc
 import json
-import multiprocessing
 import os
 import signal
 import subprocess
@@ -25,19 +26,22 @@ import warnings
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from functools import partial
+from functools import cache
 from itertools import chain, count
 from pathlib import Path
 
 import numpy as np
-import xxhash
 
 import shoal
+from shoal._bench import digests
 
 SIZE, SECONDS = os.environ.get("SIZE", "M"), int(os.environ.get("DURATION", "8"))
-SERVERS, NODES = {"S": (5, 200_000), "M": (8, 5_000_000)}[SIZE]
+SERVERS, NODES, EDGES_A_SECOND = {"S": (8, 200_000, 40_000), "M": (8, 5_000_000, 200_000)}[SIZE]
+FEED_LAG = int(os.environ.get("FEED_LAG", "0"))
 CORES = range(*(int(it) + at for at, it in enumerate(os.environ.get("CORES", "0-15").split("-"))))
-ALL_CORES, PORT, WARM_UP, DAY = os.sched_getaffinity(0), 12600, 3, 86_400_000
+ALL_CORES, PORT, DAY = os.sched_getaffinity(0), 12600, 86_400_000
+# The seconds that the scorers have to start, and that they score before they are timed.
+START_UP, WARM_UP = 2, 2
 ADDRESSES = ",".join(f"127.0.0.1:{PORT + it}" for it in range(SERVERS))
 PAYS, PAID = ("account", "pays", "merchant"), ("merchant", "rev_pays", "account")
 # The payments a second that one process is given, and the threads that it has for them.
@@ -45,81 +49,72 @@ SHARES = {"python": 1250, "grpc": 2500}
 THREADS = 48
 
 
-def sample(source, payment, **options):
-    number, payer, payee, when, *_ = payment
-    options |= {"edge_type": PAYS, "time_window": 15 * DAY, "missing": "zeros"}
-    return source.sample_pairs([payer], [payee], [15, 10], number, time=when, **options)
+@cache
+def salt(names):
+    state = 0xCBF29CE484222325
+    for byte in "".join(it + "\0" for it in names).encode():
+        state = (state ^ byte) * 0x100000001B3 % 2**64
+    return state
 
 
-def digest(batch):
-    columns = [it for own in batch.nodes.values() for it in (own.n_id, own.batch, own.x)]
-    columns += [
-        it for own in batch.edges.values() for it in (own.edge_index, own.time, own.edge_attr)
-    ]
-    return xxhash.xxh3_64_intdigest(b"".join(columns)) >> 1
+def digest(parts):
+    """The oracle's digest of a batch, from those of its parts."""
+    x = np.array([salt(names) ^ part for names, part in parts], np.uint64)
+    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9
+    x = (x ^ x >> 27) * 0x94D049BB133111EB
+    return (x ^ x >> 31).view(np.int64).sum()
 
 
 def score_in_python(priority, given, out):
-    """Takes and leaves the same files as `shoal bench scorer`, with each sample's calls last."""
+    """Takes and leaves the same files as `shoal bench scorer`, with each sample's calls too."""
     graph = shoal.connect(ADDRESSES, priority=priority)
     warnings.simplefilter("ignore", shoal.LateWarning)
     payments, numbers = np.fromfile(given, np.int64).reshape(-1, 6).tolist(), count()
-    results, failures = np.full((len(payments), 6), -1), []
-    attributes, row = np.zeros((1, 2), np.float32), np.ones((1, 64), np.float32)
+    results, parts, failures = np.full((len(payments), 8), -1), {}, []
+    attributes, row = np.zeros((1, 2), np.float32), np.ones((1, 256), np.uint8).view(np.float32)
+    options = {"edge_type": PAYS, "time_window": 15 * DAY, "missing": "zeros"}
+    # The collector would stop every thread to look through what the run has kept.
+    gc.disable()
 
-    def score(payment):
-        due, payer, payee, when, is_written, is_new = payment
-        time.sleep(max(0, due / 1e6 - time.time()))
-        begun, is_late = time.time(), False
+    def score(at):
+        due, payer, payee, when, is_written, is_new = payments[at]
+        if (early := due / 1e6 - time.time()) > 0:
+            time.sleep(early)
+        begun = time.time()
         if is_written:
             nodes = {"account": {"ids": [payer], "x": row, "row_time": [when]}} if is_new else None
             edge = {"src": [payer], "dst": [payee], "time": [when], "edge_attr": attributes}
-            is_late = graph.write(nodes=nodes, edges={PAYS: edge}).late
+            ack = graph.write(nodes=nodes, edges={PAYS: edge})
+            results[at, 6:] = ack.epoch, ack.position
         acknowledged = time.time()
-        batch = sample(graph, payment)
+        batch = graph.sample_pairs([payer], [payee], [15, 10], due, time=[when], **options)
         times = [int(it * 1e6) - due for it in (begun, acknowledged, time.time())]
-        assert is_late or not batch.missing.any(), "a payer that came in time is missing"
-        return *times, batch.epoch, digest(batch), batch.stats["calls"]
+        results[at, :6], parts[at] = (*times, batch.epoch, 0, batch.stats["calls"]), digests(batch)
 
     def work(_):
         while (at := next(numbers)) < len(payments):
             try:
-                results[at] = score(payments[at])
+                score(at)
             except shoal.Error as error:
                 failures.append(error)
 
-    threads = THREADS
-    with ThreadPoolExecutor(threads) as pool:
-        list(pool.map(work, range(threads)))
+    with ThreadPoolExecutor(THREADS) as pool:
+        list(pool.map(work, range(THREADS)))
     if failures:
         print("the last failure:", failures[-1], file=sys.stderr)
+    results[list(parts), 4] = list(map(digest, parts.values()))
     results.tofile(out)
-
-
-def check(cores, payments, results):
-    """How many answers differ from the same read alone. Also gives the mean nodes and bytes."""
-    os.sched_setaffinity(0, cores)
-    graph, snapshot, found = shoal.connect(ADDRESSES, 60), None, []
-    for payment, (*_, epoch, expected, _) in zip(payments.tolist(), results.tolist(), strict=True):
-        snapshot = snapshot if snapshot and snapshot.epoch == epoch else graph.snapshot(epoch)
-        batch = sample(snapshot, payment)
-        nodes = sum(len(it.n_id) for it in batch.nodes.values())
-        size = sum(it.nbytes for it in batch._arrays())
-        found.append((digest(batch) != expected, batch.missing.any(), nodes, size))
-    return np.array(found).reshape(-1, 4)
 
 
 def payments_for(graph, pairs, rng, rate, is_written):
     """Arrivals are random, and the busiest payer in a thousand makes a tenth of the payments."""
-    before, began = graph.clock, time.time()
-    time.sleep(1)
     clock, now = graph.clock, time.time()
-    due = 2 + np.cumsum(rng.exponential(1 / rate, rate * (WARM_UP + SECONDS)))
+    due = START_UP + np.cumsum(rng.exponential(1 / rate, rate * (WARM_UP + SECONDS)))
     payers, payees = pairs[:, (len(pairs[0]) * rng.random(len(due)) ** 3).astype(int)]
     is_new = is_written & (rng.random(len(due)) < 0.2)
     payers = np.where(is_new, rng.integers(2**62, size=len(due)), payers)
-    # A payment that is written is a little ahead of the stream, as the newest would be.
-    times = clock + (due + 0.3 * is_written) * (clock - before) / (now - began)
+    # A payment is a little ahead of the stream, as the newest would be.
+    times = clock + (due + FEED_LAG + 0.1) * EDGES_A_SECOND / (20 * NODES) * 30 * DAY
     columns = (now + due) * 1e6, payers, payees, times, np.full(len(due), is_written), is_new
     return np.stack([it.astype(np.int64) for it in columns], axis=1)
 
@@ -161,14 +156,14 @@ def play(program, seed, case, folder, graph, pairs, servers):
     trainers = []
     if "trainers" in words:
         options = f"--trainers={os.environ.get('TRAINERS', '16')} --edges-per-second=0"
-        options += f" --phases=throughput --warm-up={WARM_UP + 3}s --duration={SECONDS}s"
+        options += f" --phases=throughput --warm-up={START_UP + WARM_UP}s --duration={SECONDS}s"
         trainers.append(bench(program, seed, folder / label, options))
         while "throughput" not in (folder / f"{label}.log").read_text():
             assert trainers[0].poll() is None, (folder / f"{label}.log").read_text()
             time.sleep(0.02)
     rng = np.random.default_rng([seed, int(label)])
     payments = payments_for(graph, pairs, rng, rate, "write" in words)
-    shares = 0 if how == "nobody" else -(-rate * (1 + 3 * ("write" in words)) // SHARES[how])
+    shares = 0 if how == "nobody" else -(-rate * (1 + ("write" in words)) // SHARES[how])
     scorers = []
     for at in range(shares):
         files = [f"{folder}/{name}{at}" for name in ("in", "out")]
@@ -179,39 +174,35 @@ def play(program, seed, case, folder, graph, pairs, servers):
             command += ["--payments", files[0], "--out", files[1]]
         scorers.append(subprocess.Popen(command))
     time.sleep(max(0, payments[rate * WARM_UP, 0] / 1e6 - time.time()))
-    groups = servers, [it.pid for it in scorers]
-    cores = -np.array([cpu_seconds(it) for it in groups])
-    threads = threads_of(chain(*groups))
-    for _ in range(SECONDS - 1):
-        for number, seconds in [(signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.8)]:
-            os.kill(servers[-1], number if "paused" in words else 0)
-            time.sleep(seconds)
-    cores = (cores + [cpu_seconds(it) for it in groups]) / (SECONDS - 1)
-    threads = busiest(threads, threads_of(chain(*groups)), SECONDS - 1)
+    groups, began = (servers, [it.pid for it in scorers]), time.time()
+    cores, threads = -np.array([cpu_seconds(it) for it in groups]), threads_of(chain(*groups))
+    with ThreadPoolExecutor(1) as pool:
+        syncs = pool.submit(fsync, folder, SECONDS - 1)
+        for _ in range(SECONDS - 1):
+            for number, seconds in [(signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.8)]:
+                os.kill(servers[-1], number if "paused" in words else 0)
+                time.sleep(seconds)
+        seconds = time.time() - began
+        cores = (cores + [cpu_seconds(it) for it in groups]) / seconds
+        threads = busiest(threads, threads_of(chain(*groups)), seconds)
     assert {it.wait() for it in scorers + trainers} <= {0}
 
-    line = f"{case} cores {cores[0]:.1f}+{cores[1]:.1f}"
+    line, results = f"{case} cores {cores[0]:.1f}+{cores[1]:.1f}", np.full((len(payments), 8), -1)
+    for at in range(shares):
+        results[at::shares] = np.fromfile(f"{folder}/out{at}", np.int64).reshape(-1, 8)
+    np.hstack([payments, results]).tofile(folder / f"{label}.scores")
     if shares:
-        results = np.empty_like(payments)
-        for at in range(shares):
-            results[at::shares] = np.fromfile(f"{folder}/out{at}", np.int64).reshape(-1, 6)
         failed = results[:, 3] < 0
         # A payment that failed counts as having taken five seconds.
         times = np.where(failed[:, None], [0, 0, 5e3], results[:, :3] / 1e3)
         begun, acknowledged, sampled = times[rate * WARM_UP :].T
-        steps = {"all": sampled, "start": begun, "write": acknowledged - begun}
-        steps["read"] = sampled - acknowledged
+        steps = {"all": sampled, "start": begun}
+        if "write" in words:
+            steps |= {"write": acknowledged - begun, "read": sampled - acknowledged}
+            steps["fsync"] = syncs.result()
         for name, took in steps.items():
-            if name != "write" or "write" in words:
-                line += " {} {:.1f}/{:.1f}".format(name, *np.percentile(took, [50, 99]))
-        with multiprocessing.get_context("spawn").Pool(len(ALL_CORES)) as pool:
-            shares = (np.array_split(it[~failed], len(ALL_CORES)) for it in (payments, results))
-            found = np.concatenate(
-                pool.starmap(partial(check, ALL_CORES), zip(*shares, strict=True))
-            )
-        line += f" max {sampled.max():.0f} calls {results[:, 5].mean():.1f} failed {failed.sum()}"
-        line += f" wrong {found[:, 0].sum()}/{len(found)} missing {found[:, 1].sum()}"
-        line += f" {found[:, 2].mean():.0f}n {found[:, 3].mean() / 1e3:.0f}kB"
+            line += " {} {:.1f}/{:.1f}".format(name, *np.percentile(took, [50, 99]))
+        line += f" calls {results[:, 5].mean():.1f}" * (how == "python") + f" failed {failed.sum()}"
     if "trainers" in words:
         options = f"--unchecked --logs={folder / label} --out={folder}"
         report = [program, "bench", "report", *options.split()]
@@ -221,15 +212,36 @@ def play(program, seed, case, folder, graph, pairs, servers):
     print(line, *[threads] * ("THREADS" in os.environ), flush=True)
 
 
-def show_fsync(folder):
+def fsync(folder, seconds):
+    """The ms that it takes to append to a file and sync it, 50 times a second."""
     took = []
     with (folder / "synced").open("wb", buffering=0) as file:
-        for _ in range(500):
+        for _ in range(50 * seconds):
             began = time.perf_counter()
             file.write(bytes(4096))
             os.fdatasync(file.fileno())
             took.append(1e3 * (time.perf_counter() - began))
-    print("ms are p50/p99; fsync {:.2f}/{:.2f}".format(*np.percentile(took, [50, 99])), flush=True)
+            time.sleep(max(0, began + 0.02 - time.perf_counter()))
+    return took
+
+
+def end(stream):
+    """A run ends once its trainer is lost, and its writer then saves the log."""
+    for task in Path(f"/proc/{stream.pid}/task").iterdir():
+        for child in (task / "children").read_text().split():
+            if "\0trainer\0" in Path(f"/proc/{child}/cmdline").read_text():
+                os.kill(int(child), signal.SIGKILL)
+    stream.wait(60)
+
+
+def check(program, folder):
+    os.sched_setaffinity(0, ALL_CORES)
+    files = sorted(folder.glob("*.scores"))
+    command = [program, "bench", "scores", f"--logs={folder}/stream", *files]
+    verdicts = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    wrong, checked, nodes = np.array(verdicts.split(), int).reshape(-1, 3).T
+    print(f"wrong {wrong} of {checked.sum()}, with {nodes @ checked // checked.sum()} nodes each")
+    return wrong.any()
 
 
 def main(program, seed, *cases):
@@ -240,7 +252,7 @@ def main(program, seed, *cases):
     os.sched_setaffinity(0, CORES)
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        show_fsync(folder)
+        print("ms are p50/p99; idle fsync {:.1f}/{:.1f}".format(*np.percentile(fsync(folder, 1), [50, 99])))
         with ExitStack() as stack:
             stack.callback(command, f"down --dir={folder}/cluster")
             command(f"up --dir={folder}/cluster --servers={SERVERS} --port={PORT}")
@@ -255,6 +267,8 @@ def main(program, seed, *cases):
             payees, payers = batch[PAID].edge_index
             pairs = np.stack([batch["account"].n_id[payers], batch["merchant"].n_id[payees]])
             options = "--phases=writes --trainers=1 --warm-up=1s --duration=15m"
+            options += f" --edges-per-second={EDGES_A_SECOND}"
+            options += f" --feeds --feed-lag={FEED_LAG}s" * (FEED_LAG > 0)
             clock, stream = graph.clock, bench(program, seed, folder / "stream", options)
             stack.callback(stream.wait)
             stack.callback(stream.terminate)
@@ -264,10 +278,12 @@ def main(program, seed, *cases):
             for case in cases:
                 assert stream.poll() is None, (folder / "stream.log").read_text()
                 play(program, int(seed), case, folder, graph, pairs, servers)
+            end(stream)
+        return check(program, folder)
 
 
 if __name__ == "__main__":
     if sys.argv[1] in ("high", "normal"):
         score_in_python(*sys.argv[1:])
     else:
-        main(*sys.argv[1:])
+        sys.exit(int(main(*sys.argv[1:])))

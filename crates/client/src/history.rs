@@ -23,6 +23,16 @@ impl Client {
         lineage.branch_of(epoch).filter(|&it| it != lineage.last()).map(|_| lineage.mark(epoch))
     }
 
+    /// As [`Client::advance_to`], for an epoch that a server has vouched for with this mark.
+    pub fn advance_to_mark(&self, mark: Mark) -> Result<(), Error> {
+        if mark.epoch > self.mark().epoch {
+            self.check_history(mark.history)?;
+            self.cluster.seen.note(mark);
+        }
+        self.advance_to(mark.epoch);
+        Ok(())
+    }
+
     /// Fails unless the graph still has the epoch of a [`Client::mark`] that was saved, with the same
     /// content. Unlike [`Client::check_history`], this notices a restore that the servers could not, as
     /// from images of their disks.

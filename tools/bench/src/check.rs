@@ -100,7 +100,7 @@ pub fn check(runs: &mut [Run], share: Share, sample: Option<u64>, logs: &Path) -
 }
 
 /// The acknowledged writes of all the runs, in the order in which they were committed.
-fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
+pub(crate) fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
     let mut writes = Vec::new();
     for run in runs {
         let streams = run.plan().streams();

@@ -24,6 +24,7 @@ mod recompute;
 mod report;
 pub mod roles;
 mod scorer;
+mod scores;
 mod share;
 pub mod tcp;
 mod time;

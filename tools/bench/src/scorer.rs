@@ -1,6 +1,6 @@
 //! Scores payments through gRPC, as a service in another language would, by the advice of `docs/scoring.md`.
 //!
-//! `benchmarks/scoring/run.py` makes the payments, and checks the answers. Both files are rows of int64.
+//! `benchmarks/scoring/run.py` makes the payments, and has the answers [checked](crate::scores). Both files are rows of int64.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -8,26 +8,29 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use shoal_oracle::typed::{self, Digests};
 use shoal_protocol::limits::GATEWAY_HEADER;
 use shoal_protocol::priority::{PRIORITY_HEADER, go_ahead};
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::proto::{
-    Edges, Features, NodeIds, Nodes, Pairs, SampleReply, SampleRequest, WriteRequest,
+    Edges, Features, NodeIds, Nodes, Pairs, SampleReply, SampleRequest, WriteReply, WriteRequest,
 };
 use shoal_protocol::{Channel, Dialer, GRAPH_HEADER, MARK_HEADER};
 use shoal_workload::Typed;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Status};
-use xxhash_rust::xxh3::Xxh3;
 
 /// A call that has had no answer for this long goes to a second server too.
 const HEDGE_AFTER: Duration = Duration::from_millis(10);
 /// At most this many such copies are under way.
 const MOST_HEDGES: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(5);
-const TIME_WINDOW: i64 = 15 * shoal_workload::Timeline::REFERENCE.day;
-const ROW_BYTES: usize = 256;
+pub(crate) const FANOUTS: [i32; 2] = [15, 10];
+pub(crate) const TIME_WINDOW: i64 = 15 * shoal_workload::Timeline::REFERENCE.day;
+/// A new payer's row, and a payment's attributes.
+pub(crate) const ROW: &[u8] = &[1; 256];
+pub(crate) const ATTRIBUTES: &[u8] = &[0; 8];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,9 +42,32 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     payments: PathBuf,
     /// For each payment: the microseconds from when it was due until it was begun, acknowledged and sampled, its epoch,
-    /// its digest, and a zero.
+    /// its digest, a zero, and its write's epoch and position. What it has failed to get is -1.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Payment {
+    /// This is also its random seed.
+    pub due: u64,
+    pub payer: i64,
+    pub payee: i64,
+    pub time: i64,
+    pub is_written: bool,
+    pub is_new: bool,
+}
+
+impl From<[i64; 6]> for Payment {
+    fn from([due, payer, payee, time, written, new]: [i64; 6]) -> Self {
+        Self { due: due as u64, payer, payee, time, is_written: written == 1, is_new: new == 1 }
+    }
+}
+
+pub(crate) fn read_rows<const WIDTH: usize>(file: &PathBuf) -> Result<Vec<[i64; WIDTH]>> {
+    let bytes = std::fs::read(file)?;
+    let numbers = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes));
+    Ok(numbers.as_chunks().0.to_vec())
 }
 
 struct Scorer {
@@ -55,8 +81,7 @@ struct Scorer {
 }
 
 pub fn run(Args { cluster, payments, out }: Args) -> Result<()> {
-    let bytes = std::fs::read(payments)?;
-    let numbers = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes));
+    let payments = read_rows::<6>(&payments)?;
     go_ahead();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let results = runtime.block_on(async {
@@ -74,14 +99,19 @@ pub fn run(Args { cluster, payments, out }: Args) -> Result<()> {
 
         let (began, unix) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
         let mut tasks = Vec::new();
-        for &payment in numbers.as_chunks::<6>().0 {
-            let due = began + Duration::from_micros(payment[0] as u64).saturating_sub(unix);
+        for payment in payments.into_iter().map(Payment::from) {
+            let due = began + Duration::from_micros(payment.due).saturating_sub(unix);
             sleep_until(due).await;
-            tasks.push(tokio::spawn(scorer.score(payment, due)));
+            tasks.push(tokio::spawn(async move {
+                let mut result = [-1; 8];
+                (scorer.score(payment, due, &mut result).await.err(), result)
+            }));
         }
         let (mut results, mut failure) = (Vec::new(), None);
         for task in tasks {
-            results.extend(task.await?.map_err(|it| failure = Some(it)).unwrap_or([-1; 6]));
+            let (error, result) = task.await?;
+            failure = error.or(failure);
+            results.extend(result);
         }
         failure.inspect(|it| eprintln!("the last failure: {it}"));
         anyhow::Ok(results)
@@ -90,19 +120,25 @@ pub fn run(Args { cluster, payments, out }: Args) -> Result<()> {
 }
 
 impl Scorer {
-    async fn score(&'static self, payment: [i64; 6], due: Instant) -> Result<[i64; 6], Status> {
-        let [number, payer, payee, time, is_written, _] = payment;
+    async fn score(
+        &'static self,
+        payment: Payment,
+        due: Instant,
+        result: &mut [i64; 8],
+    ) -> Result<(), Status> {
+        let Payment { due: seed, payer, payee, time, is_written, .. } = payment;
         let (since, [src_type, _, dst_type]) =
             (|| due.elapsed().as_micros() as i64, Typed::RELATIONS[0]);
         let begun = since();
-        if is_written == 1 {
-            self.write(payment).await?;
+        if is_written {
+            let WriteReply { epoch, position, .. } = self.write(payment).await?;
+            result[6..].copy_from_slice(&[epoch as i64, position as i64]);
         }
         let end = |of: &str, id| Some(NodeIds { r#type: of.into(), ids: vec![id], names: vec![] });
         let request = SampleRequest {
             pairs: Some(Pairs { src: end(src_type, payer), dst: end(dst_type, payee) }),
-            fanouts: vec![15, 10],
-            seed: Some(number as u64),
+            fanouts: FANOUTS.into(),
+            seed: Some(seed),
             input_time: vec![time],
             time_window: Some(TIME_WINDOW),
             missing: "zeros".into(),
@@ -113,22 +149,31 @@ impl Scorer {
         let reply = self.sample(request).await?;
         let sampled = since();
         self.seen.fetch_max(reply.epoch, Relaxed);
-        Ok([begun, acknowledged, sampled, reply.epoch as i64, digest(&reply), 0])
+        result[..6].copy_from_slice(&[
+            begun,
+            acknowledged,
+            sampled,
+            reply.epoch as i64,
+            digest(&reply),
+            0,
+        ]);
+        Ok(())
     }
 
-    async fn write(&self, [number, payer, payee, time, _, is_new]: [i64; 6]) -> Result<(), Status> {
+    async fn write(&self, payment: Payment) -> Result<WriteReply, Status> {
+        let Payment { due, payer, payee, time, is_new, .. } = payment;
         let [src_type, relation, dst_type] = Typed::RELATIONS[0].map(String::from);
         let row = Nodes {
             r#type: src_type.clone(),
             ids: vec![payer],
-            features: vec![Features { name: "x".into(), rows: vec![1; ROW_BYTES].into() }],
+            features: vec![Features { name: "x".into(), rows: ROW.into() }],
             row_time: vec![time],
             ..Default::default()
         };
-        let (src, dst, time, edge_attr) = (vec![payer], vec![payee], vec![time], vec![0; 8].into());
+        let (src, dst, time, edge_attr) = (vec![payer], vec![payee], vec![time], ATTRIBUTES.into());
         let write = WriteRequest {
-            key: format!("{number}:{payer}"),
-            nodes: Vec::from_iter((is_new == 1).then_some(row)),
+            key: format!("{due}:{payer}"),
+            nodes: Vec::from_iter(is_new.then_some(row)),
             edges: vec![Edges {
                 src_type,
                 relation,
@@ -147,7 +192,7 @@ impl Scorer {
             reply.metadata().get(GATEWAY_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
         self.gateway.store(next.unwrap_or(0) % self.servers.len(), Relaxed);
         self.seen.fetch_max(reply.get_ref().epoch, Relaxed);
-        Ok(())
+        Ok(reply.into_inner())
     }
 
     async fn sample(&'static self, request: SampleRequest) -> Result<SampleReply, Status> {
@@ -190,17 +235,23 @@ impl Scorer {
     }
 }
 
-/// As `run.py` computes it.
 fn digest(reply: &SampleReply) -> i64 {
-    let bytes = |column: &[i64]| Vec::from_iter(column.iter().flat_map(|it| it.to_le_bytes()));
-    let mut hash = Xxh3::new();
-    for nodes in &reply.nodes {
-        [&nodes.n_id, &nodes.batch].into_iter().for_each(|it| hash.update(&bytes(it)));
-        nodes.features.iter().for_each(|it| hash.update(&it.rows));
+    let counts = |hops: &[u32]| Vec::from_iter(hops.iter().map(|&it| it as usize));
+    let mut digests = Digests::default();
+    for it in &reply.nodes {
+        let (n_id, num_sampled_nodes) = (&it.n_id, &counts(&it.num_sampled_nodes));
+        digests.add_nodes(&it.r#type, typed::Nodes { n_id, batch: &it.batch, num_sampled_nodes });
+        it.features.iter().for_each(|x| digests.add_rows([&it.r#type, &x.name], n_id, &x.rows));
     }
-    for edges in &reply.edges {
-        [&edges.src, &edges.dst, &edges.time].into_iter().for_each(|it| hash.update(&bytes(it)));
-        hash.update(&edges.edge_attr);
+    for it in &reply.edges {
+        let edges = typed::Edges {
+            edge_index: &[&it.src[..], &it.dst].concat(),
+            num_sampled_edges: &counts(&it.num_sampled_edges),
+            time: &it.time,
+            attr: &it.edge_attr,
+            e_id: &it.e_id,
+        };
+        digests.add_edges([&it.src_type, &it.relation, &it.dst_type], edges);
     }
-    (hash.digest() >> 1) as i64
+    digests.whole as i64
 }

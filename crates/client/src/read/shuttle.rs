@@ -58,7 +58,8 @@ struct State {
 impl State {
     /// For how much longer a read of this shape is to wait for the return of a shuttle that has just left.
     fn spacing(&self, shape: &Shape, now: Instant) -> Duration {
-        let just_left = self.latest.as_ref().filter(|it| it.1 == *shape && self.away.contains(&it.0));
+        let just_left =
+            self.latest.as_ref().filter(|it| it.1 == *shape && self.away.contains(&it.0));
         just_left.map_or(Duration::ZERO, |it| SPACING.saturating_sub(now - it.0))
     }
 }

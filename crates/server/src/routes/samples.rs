@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_client::{Call, Client};
+use shoal_protocol::history::Mark;
 use shoal_protocol::limits::DEFAULT_GRAPH;
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER};
 use shoal_types::{Epoch, GraphId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tonic::Request;
 
 use super::{deadline, grant_of, priority_of};
@@ -19,6 +20,8 @@ use crate::server::Server;
 
 /// How long a read waits for the catalog to confirm a graph's name, before it asks the other servers.
 const CONFIRMATION: Duration = Duration::from_millis(300);
+/// A writer is acknowledged before most servers have heard of its epoch. A read waits this long for its own to hear.
+const NEWS: Duration = Duration::from_millis(20);
 
 /// The most string ids in a write, and the memory that each takes while it is looked up.
 const MOST_STRINGS: usize = 250_000;
@@ -72,12 +75,20 @@ impl Server {
             found => found?,
         };
         grant_of(&extensions).cover(|| self.mirror.name_of(graph))?;
-        // An epoch that this server knows of exists, so the client need not ask.
-        let is_known = self.mirror.graph(graph).is_some_and(|it| it.state().newest() >= min_epoch);
+        let known = self.mark_of(graph, min_epoch, deadline).await;
         let read = move |client: &Client, call: &Call| {
-            is_known.then(|| client.advance_to(min_epoch));
+            known.map_or(Ok(()), |mark| client.advance_to_mark(mark))?;
             answer(client, &request, call)
         };
         samplers.read((&self.address, graph), Terms { priority, deadline, bytes: 0 }, read).await
+    }
+
+    /// The mark of an epoch, if this server knows of it or does in a moment. A read of it then need not ask whether it
+    /// exists, and can share its calls.
+    async fn mark_of(&self, graph: GraphId, epoch: Epoch, deadline: Instant) -> Option<Mark> {
+        let (mirror, now) = (self.mirror.graph(graph)?, Instant::now());
+        let patience = NEWS.min(deadline.saturating_duration_since(now) / 8);
+        let state = timeout(patience, mirror.wait_for(|it| it.newest() >= epoch)).await.ok()?;
+        Some(state.layout.lineage.mark(epoch))
     }
 }

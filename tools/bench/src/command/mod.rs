@@ -167,6 +167,8 @@ enum Role {
     },
     /// Score payments through gRPC at a fixed rate, for benchmarks/scoring/run.py.
     Scorer(crate::scorer::Args),
+    /// Recompute scored payments with the oracle, for benchmarks/scoring/run.py.
+    Scores(crate::scores::Args),
     /// Send bytes to `tcp-pull`, until stopped.
     TcpSource {
         /// The address to listen on.
@@ -209,6 +211,7 @@ pub fn run(mut args: Args, shoal: PathBuf) -> Result<()> {
             report(&runs, out.as_deref())
         }
         Some(Role::Scorer(args)) => crate::scorer::run(args),
+        Some(Role::Scores(args)) => crate::scores::run(args),
         Some(Role::TcpSource { listen: address }) => tcp::source(&listen(&address)?),
         Some(Role::TcpPull { from, batch_bytes, duration }) => {
             let bytes_per_s = tcp::pull(&from, batch_bytes, duration.into())?;

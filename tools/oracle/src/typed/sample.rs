@@ -12,6 +12,9 @@ use crate::lists::{Entry, Lists};
 use crate::timed::Refused;
 use crate::{RowHash, positions, row_hashes, salt, subgraph_seed};
 
+/// A missing seed is the node with this number plus its place among the seeds.
+const MISSING: u32 = 0xFF00_0000;
+
 /// A batch that was asked for. The fields without a comment are as in [`timed::Request`](crate::timed::Request).
 #[derive(Clone, Debug, Default)]
 #[allow(missing_docs, reason = "the type's comment says where they are described")]
@@ -27,6 +30,10 @@ pub struct Request<'a> {
     pub seed: u64,
     pub input_time: &'a [i64],
     pub just_before: bool,
+    /// If the seeds are the ends of pairs, how many pairs there are. Both ends' subgraphs have their pair's number.
+    pub pairs: Option<usize>,
+    /// Whether a seed that does not exist gets zeros and no neighbors.
+    pub zeros_for_missing: bool,
     pub time_window: Option<i64>,
     pub last: bool,
     pub disjoint: bool,
@@ -147,7 +154,8 @@ impl Oracle {
         let mut reached = vec![Reached::default(); rules.types.len()];
         for (at, &(node_type, id)) in request.seeds.iter().enumerate() {
             let (node_type, time) = (rules.type_named(node_type), request.input_time.get(at));
-            let node = self.find(extent, node_type, id, time.copied());
+            let stand_in = request.zeros_for_missing.then_some(MISSING + at as u32);
+            let node = self.find(extent, node_type, id, time.copied()).or(stand_in);
             let subgraph = if request.is_disjoint() { at } else { 0 };
             reached[node_type].place_of((subgraph, node.ok_or(Refused::UnknownNode(id))?));
         }
@@ -187,8 +195,9 @@ impl Oracle {
         let (mut picks, mut drawn, own_salt) = (Vec::new(), Vec::new(), salt(&direction.key()));
         let [sources, targets] =
             [direction.source, direction.target].map(|it| &self.history.nodes[it]);
-        for drawer in drawers.frontier.clone().filter(|_| fanout != 0) {
-            direction.lists.prefetch(|ahead| Some(drawers.nodes.get(drawer + ahead)?.1));
+        let node_at = |at: usize| Some(drawers.nodes.get(at)?.1).filter(|&it| it < MISSING);
+        for drawer in drawers.frontier.clone().filter(|&it| fanout != 0 && node_at(it).is_some()) {
+            direction.lists.prefetch(|ahead| node_at(drawer + ahead));
             let (subgraph, node) = drawers.nodes[drawer];
             let time = request.time_of(subgraph);
             let list =
@@ -247,8 +256,13 @@ impl Oracle {
         for ((name, table), Reached { nodes, counts, .. }) in
             rules.types.iter().zip(&self.history.nodes).zip(reached)
         {
-            let n_id = Vec::from_iter(nodes.iter().map(|it| table.ids[it.1 as usize]));
-            let subgraphs = nodes.iter().filter(|_| request.is_disjoint()).map(|it| it.0 as i64);
+            let id_of = |node: u32| match node.checked_sub(MISSING) {
+                Some(seed) => request.seeds[seed as usize].1,
+                None => table.ids[node as usize],
+            };
+            let n_id = Vec::from_iter(nodes.iter().map(|it| id_of(it.1)));
+            let number = |subgraph| request.pairs.map_or(subgraph, |it| subgraph % it) as i64;
+            let subgraphs = nodes.iter().filter(|_| request.is_disjoint()).map(|it| number(it.0));
             let batch = &Vec::from_iter(subgraphs);
             digests.add_nodes(name, Nodes { n_id: &n_id, batch, num_sampled_nodes: counts });
             all_ids.push(n_id);
@@ -273,6 +287,9 @@ impl Oracle {
             let place = rules.type_named(node_type);
             let zeros = row_hashes(&vec![0; row_bytes], row_bytes)[0];
             let row = |(at, &(subgraph, node)): (usize, &(usize, u32))| {
+                if node >= MISSING {
+                    return zeros;
+                }
                 let (time, created) = (
                     request.time_of(subgraph),
                     self.history.nodes[place].created(node, extent.epoch),
