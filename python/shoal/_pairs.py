@@ -91,7 +91,9 @@ def assemble(
     """Builds the batch of the pairs that are at `input_id`, from the sampled `fields`."""
     for nodes in fields["nodes"].values():
         # As in PyG, both ends of a pair have its number.
-        if nodes["batch"] is not None and len(input_id):
+        if nodes["batch"] is not None and len(input_id) == 1:
+            nodes["batch"].fill(0)
+        elif nodes["batch"] is not None and len(input_id):
             nodes["batch"] %= len(input_id)
     fields = fields | {"batch_size": len(input_id), "input_id": input_id, "y": None}
     fields |= {"seed_time": times, "ends": places, "edge_type": key}

@@ -28,7 +28,6 @@ Features = bool | str | Sequence[str] | Mapping[str, Any]
 REFRESH_SECONDS = 2.0
 
 NODE_INTEGERS, EDGE_INTEGERS = ("n_id", "batch"), ("edge_index", "time", "e_id")
-INT64 = np.dtype(np.int64)
 
 SAMPLER = "floyd-mix-1"
 DISJOINT_SAMPLER = "floyd-mix-timed-1"
@@ -545,14 +544,13 @@ class Reader:
             for part in parts:
                 for name in names:
                     if (buffer := part[name]) is not None:
-                        part[name] = view(buffer, INT64)
+                        part[name] = np.asarray(buffer)
         for part in fields["nodes"]:
             if plans := part.pop("assemblies"):
                 part["features"] = self._scattered(part["features"], plans, dtype)
             else:
                 part["features"] = self._rows(part["features"], len(part["n_id"]), dtype)
         for part, relation in zip(fields["edges"], schema.relations.values(), strict=True):
-            part["edge_index"] = part["edge_index"].reshape(2, -1)
             if part["edge_attr"] is not None:
                 part["edge_attr"] = view(part["edge_attr"], np.float32).reshape(-1, relation.dim)
         fields["nodes"] = dict(zip(schema.node_types, fields["nodes"], strict=True))

@@ -34,6 +34,7 @@ thread_local! {
 /// and if another thread forked just then, the child would wait for ever for that to finish.
 pub fn prepare_for_forks(py: Python) {
     shoal_client::prepare_for_forks();
+    crate::words::words(py);
     py.get_type::<EpochExpired>();
     py.get_type::<InvalidArgument>();
     py.get_type::<TimeExpired>();

@@ -15,6 +15,7 @@ mod names;
 mod results;
 mod sampling;
 mod schema;
+mod words;
 mod write;
 
 #[pyo3::pymodule(name = "_native")]

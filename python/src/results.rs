@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyDict};
+use pyo3::types::{IntoPyDict, PyDict, PyTuple};
 use shoal_client::{Assembly, BatchEdges, BatchNodes, Epoch, Lag, Stats, TypedBatch};
 use shoal_digest::Parts;
 use shoal_types::TableId;
 
 use crate::assembly::Loan;
+use crate::words::words;
 
 /// Bytes that NumPy can wrap in an array without copying. The array, and any tensor over it, keeps them
 /// alive.
@@ -19,9 +20,18 @@ use crate::assembly::Loan;
 pub struct Buffer {
     address: usize,
     bytes: usize,
+    form: Form,
     /// The value that owns the bytes. Rust never writes to them again, and reads them only for
     /// [`digest`].
     owner: Box<dyn Any + Send + Sync>,
+}
+
+/// What NumPy is to make of a buffer.
+#[derive(Clone, Copy)]
+enum Form {
+    Bytes,
+    Integers,
+    TwoRowsOfIntegers,
 }
 
 impl Buffer {
@@ -29,7 +39,11 @@ impl Buffer {
         let mut owner = Box::new(owner);
         let elements: &mut [T] = &mut owner;
         let bytes = size_of_val(elements);
-        Self { address: elements.as_mut_ptr().expose_provenance(), bytes, owner }
+        Self { address: elements.as_mut_ptr().expose_provenance(), bytes, form: Form::Bytes, owner }
+    }
+
+    fn integers(owner: shoal_client::Buffer<i64>) -> Self {
+        Self { form: Form::Integers, ..Self::new(owner) }
     }
 
     fn of_a_batch<T: 'static>(&self) -> PyResult<&shoal_client::Buffer<T>> {
@@ -42,10 +56,15 @@ impl Buffer {
     #[getter]
     fn __array_interface__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
         let (interface, read_only) = (PyDict::new(py), false);
-        interface.set_item("version", 3)?;
-        interface.set_item("typestr", "|u1")?;
-        interface.set_item("shape", (self.bytes,))?;
-        interface.set_item("data", (self.address, read_only))?;
+        interface.set_item(&words(py).version, 3)?;
+        let (kind, shape): (_, &[usize]) = match self.form {
+            Form::Bytes => (&words(py).u1, &[self.bytes]),
+            Form::Integers => (&words(py).i8, &[self.bytes / 8]),
+            Form::TwoRowsOfIntegers => (&words(py).i8, &[2, self.bytes / 16]),
+        };
+        interface.set_item(&words(py).typestr, kind)?;
+        interface.set_item(&words(py).shape, PyTuple::new(py, shape)?)?;
+        interface.set_item(&words(py).data, (self.address, read_only))?;
         Ok(interface)
     }
 
@@ -113,34 +132,37 @@ pub fn digest(
 pub fn batch(py: Python, batch: TypedBatch) -> PyResult<Bound<PyDict>> {
     let fields = PyDict::new(py);
     let of_nodes = batch.nodes.into_iter().map(|it| nodes(py, it));
-    fields.set_item("nodes", of_nodes.collect::<PyResult<Vec<_>>>()?)?;
+    fields.set_item(&words(py).nodes, of_nodes.collect::<PyResult<Vec<_>>>()?)?;
     let of_edges = batch.edges.into_iter().map(|it| edges(py, it));
-    fields.set_item("edges", of_edges.collect::<PyResult<Vec<_>>>()?)?;
-    fields.set_item("epoch", batch.epoch.0)?;
-    fields.set_item("seed", batch.seed)?;
-    fields.set_item("stats", stats(py, &batch.stats)?)?;
-    fields.set_item("lag", seconds(batch.lag))?;
+    fields.set_item(&words(py).edges, of_edges.collect::<PyResult<Vec<_>>>()?)?;
+    fields.set_item(&words(py).epoch, batch.epoch.0)?;
+    fields.set_item(&words(py).seed, batch.seed)?;
+    fields.set_item(&words(py).stats, stats(py, &batch.stats)?)?;
+    fields.set_item(&words(py).lag, seconds(batch.lag))?;
     Ok(fields)
 }
 
 fn nodes(py: Python, nodes: BatchNodes) -> PyResult<Bound<PyDict>> {
     let fields = PyDict::new(py);
-    fields.set_item("n_id", Buffer::new(nodes.n_id))?;
-    fields.set_item("features", features(nodes.features))?;
+    fields.set_item(&words(py).n_id, Buffer::integers(nodes.n_id))?;
+    fields.set_item(&words(py).features, features(nodes.features))?;
     let assemblies = nodes.assemblies.into_iter().map(|it| scattered(py, it));
-    fields.set_item("assemblies", assemblies.collect::<PyResult<Vec<_>>>()?)?;
-    fields.set_item("batch", nodes.batch.map(Buffer::new))?;
-    fields.set_item("num_sampled_nodes", nodes.num_sampled_nodes)?;
+    fields.set_item(&words(py).assemblies, assemblies.collect::<PyResult<Vec<_>>>()?)?;
+    fields.set_item(&words(py).batch, nodes.batch.map(Buffer::integers))?;
+    fields.set_item(&words(py).num_sampled_nodes, nodes.num_sampled_nodes)?;
     Ok(fields)
 }
 
 fn edges(py: Python, edges: BatchEdges) -> PyResult<Bound<PyDict>> {
     let fields = PyDict::new(py);
-    fields.set_item("edge_index", Buffer::new(edges.edge_index))?;
-    fields.set_item("time", edges.values.time.map(Buffer::new))?;
-    fields.set_item("edge_attr", edges.values.edge_attr.map(Buffer::new))?;
-    fields.set_item("e_id", edges.values.e_id.map(Buffer::new))?;
-    fields.set_item("num_sampled_edges", edges.num_sampled_edges)?;
+    fields.set_item(
+        &words(py).edge_index,
+        Buffer { form: Form::TwoRowsOfIntegers, ..Buffer::new(edges.edge_index) },
+    )?;
+    fields.set_item(&words(py).time, edges.values.time.map(Buffer::integers))?;
+    fields.set_item(&words(py).edge_attr, edges.values.edge_attr.map(Buffer::new))?;
+    fields.set_item(&words(py).e_id, edges.values.e_id.map(Buffer::integers))?;
+    fields.set_item(&words(py).num_sampled_edges, edges.num_sampled_edges)?;
     Ok(fields)
 }
 
@@ -153,21 +175,21 @@ fn features(groups: Features) -> Vec<(u32, Buffer)> {
 
 pub fn rows(py: Python, groups: Features, epoch: Epoch, lag: Lag) -> PyResult<Bound<PyDict>> {
     let fields = PyDict::new(py);
-    fields.set_item("features", features(groups))?;
-    fields.set_item("epoch", epoch.0)?;
-    fields.set_item("lag", seconds(lag))?;
+    fields.set_item(&words(py).features, features(groups))?;
+    fields.set_item(&words(py).epoch, epoch.0)?;
+    fields.set_item(&words(py).lag, seconds(lag))?;
     Ok(fields)
 }
 
 fn stats<'py>(py: Python<'py>, stats: &Stats) -> PyResult<Bound<'py, PyDict>> {
     let counts = [
-        ("calls", stats.calls),
-        ("bytes_sent", stats.bytes_sent),
-        ("bytes_received", stats.bytes_received),
-        ("rows_from_cache", stats.rows_from_cache),
-        ("disk_reads", stats.disk_reads),
-        ("hedges", stats.hedges),
-        ("refetches", stats.refetches),
+        (&words(py).calls, stats.calls),
+        (&words(py).bytes_sent, stats.bytes_sent),
+        (&words(py).bytes_received, stats.bytes_received),
+        (&words(py).rows_from_cache, stats.rows_from_cache),
+        (&words(py).disk_reads, stats.disk_reads),
+        (&words(py).hedges, stats.hedges),
+        (&words(py).refetches, stats.refetches),
     ];
     counts.into_py_dict(py)
 }

@@ -145,11 +145,6 @@ impl Admission {
         lock(&self.state).pacing.needs_turn()
     }
 
-    /// Notes that a server has said that batches wait for their turns.
-    pub fn hear_of_queue(&self) {
-        lock(&self.state).pacing.hear_of_queue();
-    }
-
     /// Notes a sign that the cluster works.
     pub fn note_progress(&self) {
         lock(&self.state).progress = Some(Instant::now());

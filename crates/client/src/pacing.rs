@@ -3,7 +3,6 @@
 //!
 //! A process takes turns while it knows nothing of the load, and from its first slow batch until it gets a
 //! turn without waiting and a batch that is not slow. So a cluster that keeps up pays nothing for them.
-//! It also takes them while any server says that others are queued, since their waiting is what keeps its batches quick.
 
 use std::time::{Duration, Instant};
 
@@ -23,8 +22,6 @@ const KNOWN_FOR: Duration = Duration::from_secs(5);
 pub struct Pacing {
     /// Until when batches need no turn.
     free_until: Option<Instant>,
-    /// When a server last said that it has a queue.
-    heard_of_queue: Option<Instant>,
     /// The shape of the last batch, and the least time that one of that shape has taken.
     fastest: Option<(u64, Duration)>,
 }
@@ -32,11 +29,6 @@ pub struct Pacing {
 impl Pacing {
     pub fn needs_turn(&self) -> bool {
         self.free_until.is_none_or(|until| until < Instant::now())
-            || self.heard_of_queue.is_some_and(|it| it.elapsed() < KNOWN_FOR)
-    }
-
-    pub fn hear_of_queue(&mut self) {
-        self.heard_of_queue = Some(Instant::now());
     }
 
     /// The verdict of a batch that was delivered.
@@ -80,14 +72,6 @@ mod tests {
     fn after(pacing: &mut Pacing, millis: u64, was_queued: bool) -> (Verdict, bool) {
         let (took, timeout) = (Duration::from_millis(millis), Duration::from_secs(5));
         (pacing.delivered(0, took, timeout, was_queued), pacing.needs_turn())
-    }
-
-    #[test]
-    fn quick_batches_take_turns_while_others_are_queued() {
-        let mut pacing = Pacing::default();
-        assert_eq!(after(&mut pacing, 10, false), (Verdict::Quick, false));
-        pacing.hear_of_queue();
-        assert_eq!(after(&mut pacing, 10, false), (Verdict::Quick, true));
     }
 
     #[test]

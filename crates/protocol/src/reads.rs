@@ -392,8 +392,6 @@ pub struct Report {
     pub has_old_rows_on_disk: bool,
     /// Whether the server has lately opened a replica, and has yet to load some of its rows.
     pub is_loading_rows: bool,
-    /// Whether batches have long been waiting for their [turns](crate::turns) here, so that every batch should take one.
-    pub has_queue: bool,
     /// Whether later calls on this connection may have a [table of subgraphs](crate::columns).
     pub takes_tables: bool,
 }
@@ -402,7 +400,7 @@ shoal_wire::message! {
         1: server, 2: held, 3: lag, 4: newest, 5: newest_lag, 6: start_epoch, 7: busy,
         12: witnesses,
         8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass, 20: disk_reads,
-        21: has_old_rows_on_disk, 90: is_loading_rows, 330: has_queue, 360: takes_tables
+        21: has_old_rows_on_disk, 90: is_loading_rows, 360: takes_tables
     }
 }
 

@@ -176,7 +176,6 @@ impl Call<'_> {
             is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
             pass: pass.map(|it| it.for_holder(self.stream.grant.holder)),
             disk_reads: self.disk_reads,
-            has_queue: self.shared.turns.has_queue(),
             has_old_rows_on_disk: holdings.is_some_and(Holdings::has_old_rows_on_disk),
             is_loading_rows: holdings.is_some_and(Holdings::is_loading_rows),
             takes_tables: true,

@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -20,11 +19,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// How much later a batch counts as having asked, for each priority above its own.
 const HANDICAP: Duration = Duration::from_secs(10);
 
-/// Once a batch has waited this long, those that take no turns are asked to.
-const LONG_WAIT: Duration = Duration::from_secs(1);
-
-/// The queue, and how many of its tickets have waited long.
-pub struct Turns(Mutex<Queue>, AtomicUsize);
+pub struct Turns(Mutex<Queue>);
 
 struct Queue {
     /// How many turns may be held at once. It is at least 1.
@@ -45,8 +40,6 @@ pub struct Ticket<'a> {
     given: Arc<Notify>,
     /// How many batches had been delivered at the last standing.
     delivered: u64,
-    asked: Instant,
-    has_waited_long: bool,
 }
 
 impl Default for Turns {
@@ -57,23 +50,15 @@ impl Default for Turns {
 
 impl Turns {
     fn new(limit: usize) -> Self {
-        Self(
-            Mutex::new(Queue {
-                limit: limit as f32,
-                first_limit: limit as f32,
-                held: 0,
-                waiting: BTreeMap::new(),
-                tickets: 0,
-                delivered: 0,
-                last_moved: Instant::now(),
-            }),
-            0.into(),
-        )
-    }
-
-    /// Whether some batch has been kept waiting for long. A process that needed no turn so far would starve it.
-    pub fn has_queue(&self) -> bool {
-        self.1.load(Relaxed) > 0
+        Self(Mutex::new(Queue {
+            limit: limit as f32,
+            first_limit: limit as f32,
+            held: 0,
+            waiting: BTreeMap::new(),
+            tickets: 0,
+            delivered: 0,
+            last_moved: Instant::now(),
+        }))
     }
 
     /// Gives one more turn if the queue has stood still. A server calls this while it has nothing to do, since
@@ -96,14 +81,7 @@ impl Turns {
         let number = (Instant::now() + HANDICAP * above, queue.tickets);
         queue.waiting.insert(number, given.clone());
         queue.give();
-        Ticket {
-            turns: self,
-            number,
-            given,
-            delivered: queue.delivered,
-            asked: Instant::now(),
-            has_waited_long: false,
-        }
+        Ticket { turns: self, number, given, delivered: queue.delivered }
     }
 }
 
@@ -135,12 +113,7 @@ impl Ticket<'_> {
     pub fn standing(&mut self) -> Standing {
         let queue = self.turns.0.lock();
         let is_moving = std::mem::replace(&mut self.delivered, queue.delivered) != queue.delivered;
-        let is_queued = queue.waiting.contains_key(&self.number);
-        if is_queued && !self.has_waited_long && self.asked.elapsed() >= LONG_WAIT {
-            self.has_waited_long = true;
-            self.turns.1.fetch_add(1, Relaxed);
-        }
-        match is_queued {
+        match queue.waiting.contains_key(&self.number) {
             true => Standing::Queued { is_moving },
             false => Standing::Given,
         }
@@ -158,7 +131,6 @@ impl Ticket<'_> {
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
-        self.turns.1.fetch_sub(self.has_waited_long.into(), Relaxed);
         let mut queue = self.turns.0.lock();
         if queue.waiting.remove(&self.number).is_none() {
             queue.held -= 1;
@@ -182,19 +154,6 @@ mod tests {
         first.end(Verdict::Slow);
         assert_eq!(third.standing(), Standing::Given);
         assert_eq!(fourth.standing(), Standing::Queued { is_moving: true });
-    }
-
-    #[test]
-    fn a_server_tells_of_its_queue_once_a_batch_has_waited_long() {
-        let turns = Turns::new(1);
-        let [_first, mut second] = [(); 2].map(|()| turns.ask(Priority::Normal));
-        second.standing();
-        assert!(!turns.has_queue());
-        second.asked -= LONG_WAIT;
-        second.standing();
-        assert!(turns.has_queue());
-        drop(second);
-        assert!(!turns.has_queue());
     }
 
     #[test]

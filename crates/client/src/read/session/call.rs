@@ -175,7 +175,6 @@ impl Session<'_> {
             listener.send(Parcel::Report(call.sent, Box::new(report.clone()))).ok();
         }
         call.lease.give_back();
-        report.has_queue.then(|| self.process.admission.hear_of_queue());
         self.stats.disk_reads += report.disk_reads;
         self.cluster.locate(self.process, report);
     }
