@@ -1,0 +1,95 @@
+//! Recomputes scored payments with the oracle, which is given the stream's writes and the scorers' own.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use shoal_oracle::typed::{Oracle, Request, Write, WriteEdges, WriteNodes};
+use shoal_workload::{Graph, Typed};
+
+use crate::check::acknowledged;
+use crate::logs::Run;
+use crate::recompute::typed_history;
+use crate::scorer::{ATTRIBUTES, FANOUTS, Payment, ROW, TIME_WINDOW, read_rows};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The logs of the run that has streamed writes meanwhile.
+    #[arg(long, value_name = "DIR")]
+    logs: PathBuf,
+    /// All that was scored on the graph. A row has a payment and then its result, as `shoal bench scorer` has them.
+    /// For each file it prints how many answers are wrong, how many there are, and their mean number of nodes.
+    #[arg(value_name = "FILE")]
+    cases: Vec<PathBuf>,
+}
+
+struct Score {
+    payment: Payment,
+    /// The epoch and the position of its write, if that was acknowledged.
+    written: Option<(u64, u64)>,
+    /// The epoch and the digest of its sample, if it got one.
+    sampled: Option<(u64, u64)>,
+}
+
+impl From<[i64; 14]> for Score {
+    fn from([payment @ .., _, _, _, epoch, digest, _, written_in, position]: [i64; 14]) -> Self {
+        let written = (written_in > 0).then_some((written_in as u64, position as u64));
+        let sampled = (epoch > 0).then_some((epoch as u64, digest as u64));
+        Self { payment: payment.into(), written, sampled }
+    }
+}
+
+pub fn run(Args { logs, cases }: Args) -> Result<()> {
+    let read = |file| Ok(Vec::from_iter(read_rows::<14>(file)?.into_iter().map(Score::from)));
+    let cases = cases.iter().map(read).collect::<Result<Vec<_>>>()?;
+    let oracle = oracle(Run::read_all(&logs)?, cases.iter().flatten())?;
+    for scores in cases {
+        let verdicts: Vec<_> = scores.par_iter().filter_map(|it| judge(&oracle, it)).collect();
+        let wrong = verdicts.iter().filter(|it| it.is_none()).count();
+        let nodes = verdicts.iter().flatten().sum::<usize>() / (verdicts.len() - wrong).max(1);
+        println!("{wrong} {} {nodes}", verdicts.len());
+    }
+    Ok(())
+}
+
+fn oracle<'a>(mut runs: Vec<Run>, scores: impl Iterator<Item = &'a Score>) -> Result<Oracle> {
+    let plan = runs.first().context("there is no log of the stream")?.plan().clone();
+    let streamed = acknowledged(&Vec::from_iter(&mut runs))?;
+    let mut own = Vec::from_iter(scores.filter_map(|it| Some((it.written?, it.payment))));
+    own.sort_by_key(|((_, position), _)| *position);
+    let (mut own, graph) = (own.into_iter().peekable(), Graph::new(plan.spec)?);
+    let history = typed_history(&graph, plan.timed, plan.dtype, &streamed, |history, next| {
+        while let Some(((epoch, _), payment)) = own.next_if(|((_, position), _)| *position < next) {
+            history.apply(None, epoch, &write_of(payment))?;
+        }
+        Ok(())
+    })?;
+    Ok(Oracle::new(history))
+}
+
+fn write_of(Payment { payer, payee, time, is_new, .. }: Payment) -> Write {
+    let (key, time) = (Typed::RELATIONS[0], vec![time]);
+    let (features, row_time) = (vec![("x", ROW.into())], time.clone());
+    let row = WriteNodes { node_type: key[0], ids: vec![payer], features, row_time };
+    let (src, dst, attr) = (vec![payer], vec![payee], ATTRIBUTES.into());
+    let edges = vec![WriteEdges { key, src, dst, time, attr, ..WriteEdges::default() }];
+    Write { nodes: Vec::from_iter(is_new.then_some(row)), edges, ..Write::default() }
+}
+
+/// If a payment got a sample: its number of nodes, unless it is wrong or lacks the payment's own write.
+fn judge(oracle: &Oracle, Score { payment, written, sampled }: &Score) -> Option<Option<usize>> {
+    let ((epoch, digest), [payers, _, payees]) = ((*sampled)?, Typed::RELATIONS[0]);
+    let request = Request {
+        seeds: vec![(payers, payment.payer), (payees, payment.payee)],
+        input_time: &[payment.time; 2],
+        time_window: Some(TIME_WINDOW),
+        just_before: true,
+        pairs: Some(1),
+        zeros_for_missing: true,
+        ..Request::generated(&[], &FANOUTS, payment.due)
+    };
+    let is_fresh = written.is_none_or(|it| it.0 <= epoch);
+    let batch = oracle.sample(epoch, &request).ok();
+    let right = batch.filter(|it| is_fresh && it.digests.whole == digest);
+    Some(right.map(|it| it.n_id.iter().map(Vec::len).sum()))
+}
