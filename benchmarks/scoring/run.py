@@ -7,6 +7,7 @@ A case is `python`, `grpc` or `nobody`, and then any of these, each after a `+`:
     write       each payment is written first, and a fifth of the payers are new
     trainers    16 trainers saturate the servers
     paused      one server is stopped for 200 ms of each second
+    spread      gRPC's scorers take all servers in turn, in place of one each: first the paused one
     normal      Python's scorers have no priority
 
 Afterwards the oracle recomputes every answer. With FEED_LAG=4, the stream comes from four feeds, of
@@ -172,6 +173,7 @@ def play(program, seed, case, folder, graph, pairs, servers):
         if how == "grpc":
             command = [program, "bench", "scorer", "--cluster", ADDRESSES]
             command += ["--payments", files[0], "--out", files[1]]
+            command += [f"--home={(-1 - 2 * at) % SERVERS}"] * ("spread" not in words)
         scorers.append(subprocess.Popen(command))
     time.sleep(max(0, payments[rate * WARM_UP, 0] / 1e6 - time.time()))
     groups, began = (servers, [it.pid for it in scorers]), time.time()
@@ -252,7 +254,11 @@ def main(program, seed, *cases):
     os.sched_setaffinity(0, CORES)
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        print("ms are p50/p99; idle fsync {:.1f}/{:.1f}".format(*np.percentile(fsync(folder, 1), [50, 99])))
+        print(
+            "ms are p50/p99; idle fsync {:.1f}/{:.1f}".format(
+                *np.percentile(fsync(folder, 1), [50, 99])
+            )
+        )
         with ExitStack() as stack:
             stack.callback(command, f"down --dir={folder}/cluster")
             command(f"up --dir={folder}/cluster --servers={SERVERS} --port={PORT}")

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Status};
 
-/// A call that has had no answer for this long goes to a second server too.
+/// A call that has had no answer for twice the usual time, and at least this long, goes to a second server too.
 const HEDGE_AFTER: Duration = Duration::from_millis(10);
 /// At most this many such copies are under way.
 const MOST_HEDGES: usize = 16;
@@ -37,6 +37,9 @@ pub struct Args {
     /// Every server, in the order of their ids.
     #[arg(long, value_name = "ADDRS", value_delimiter = ',', required = true)]
     cluster: Vec<String>,
+    /// The server that gets the samples while it answers. Without one, all get them in turn.
+    #[arg(long, value_name = "ID")]
+    home: Option<usize>,
     /// For each payment: when it is due in Unix microseconds, its payer, its payee, its time, whether it is written,
     /// and whether its payer is new.
     #[arg(long, value_name = "FILE")]
@@ -74,13 +77,16 @@ struct Scorer {
     /// Each server, and how many of its calls are overdue.
     servers: Vec<(GraphClient<Channel>, AtomicUsize)>,
     headers: Mutex<MetadataMap>,
+    home: Option<usize>,
     turn: AtomicUsize,
+    /// A running estimate of the median time of a sample, in microseconds.
+    usual: AtomicU64,
     gateway: AtomicUsize,
     hedges: AtomicUsize,
     seen: AtomicU64,
 }
 
-pub fn run(Args { cluster, payments, out }: Args) -> Result<()> {
+pub fn run(Args { cluster, home, payments, out }: Args) -> Result<()> {
     let payments = read_rows::<6>(&payments)?;
     go_ahead();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -89,9 +95,9 @@ pub fn run(Args { cluster, payments, out }: Args) -> Result<()> {
         for address in &cluster {
             servers.push((GraphClient::new(dialer.channel(address)?), AtomicUsize::new(0)));
         }
-        let (headers, turn, gateway, hedges, seen) = Default::default();
+        let (headers, turn, usual, gateway, hedges, seen) = Default::default();
         let scorer: &'static Scorer =
-            Box::leak(Scorer { servers, headers, turn, gateway, hedges, seen }.into());
+            Box::leak(Scorer { servers, headers, home, turn, usual, gateway, hedges, seen }.into());
         scorer.headers.lock().insert(PRIORITY_HEADER, "high".parse()?);
         let SampleReply { graph, mark, .. } = scorer.sample(SampleRequest::default()).await?;
         scorer.headers.lock().insert(GRAPH_HEADER, graph.parse()?);
@@ -148,6 +154,8 @@ impl Scorer {
         let acknowledged = since();
         let reply = self.sample(request).await?;
         let sampled = since();
+        let usual = self.usual.load(Relaxed) as i64;
+        self.usual.store((usual + (sampled - acknowledged - usual).clamp(-20, 20)) as u64, Relaxed);
         self.seen.fetch_max(reply.epoch, Relaxed);
         result[..6].copy_from_slice(&[
             begun,
@@ -205,7 +213,7 @@ impl Scorer {
         tokio::select! {
             biased;
             reply = &mut first => return reply,
-            () = sleep(HEDGE_AFTER) => {}
+            () = sleep(HEDGE_AFTER.max(2 * Duration::from_micros(self.usual.load(Relaxed)))) => {}
         }
         // The server is avoided until it has answered.
         let overdue = &self.servers[at].1;
@@ -222,9 +230,9 @@ impl Scorer {
     }
 
     fn next_server(&self) -> usize {
-        let next = || self.turn.fetch_add(1, Relaxed) % self.servers.len();
-        let mut all = std::iter::repeat_with(next).take(self.servers.len());
-        all.find(|&at| self.servers[at].1.load(Relaxed) == 0).unwrap_or_else(next)
+        let (count, turn) = (self.servers.len(), self.turn.fetch_add(1, Relaxed));
+        let mut all = (0..count).map(|step| (self.home.unwrap_or(turn) + step) % count);
+        all.find(|&at| self.servers[at].1.load(Relaxed) == 0).unwrap_or(turn % count)
     }
 
     fn request<T>(&self, message: T) -> Request<T> {

@@ -5,7 +5,8 @@
 //! samples for all of them as one batch, in which each has its own subgraphs, and [splits](super::split) that.
 //! A rider's thread wakes only once, and a read that finds no other under way never waits.
 //!
-//! A scorer's reads all have one shape. While a shuttle of theirs has only just left, they wait for its return too.
+//! A scorer's reads all have one shape. While a shuttle of theirs has only just left, they wait for its return too. So
+//! the busier the cores are, the fuller the shuttles get, and the less each read costs.
 //!
 //! One rider's lost partition must not fail the others. So a shared batch gets little time, and if anything goes
 //! wrong, each read goes alone. So does one that has waited long for a shuttle, or that must fail for an unknown seed.
@@ -37,8 +38,9 @@ const MOST_RIDERS: usize = 32;
 const OVERBOOKING: usize = 3;
 /// A shared batch gets at most this long, and this share of its driver's time.
 const LONGEST_TRIP: (Duration, u32) = (Duration::from_millis(250), 8);
-/// A shuttle has only just left for this long.
-const SPACING: Duration = Duration::from_millis(6);
+/// A shuttle has only just left for the first of these, and the second for each rider, up to the third.
+const SPACING: [Duration; 3] =
+    [Duration::from_millis(2), Duration::from_millis(1), Duration::from_millis(6)];
 /// A shuttle that has been away for this long is not waited for.
 const OVERDUE: Duration = Duration::from_millis(20);
 
@@ -51,16 +53,34 @@ struct State {
     away: Vec<Instant>,
     /// When the last of them left, and with what shape.
     latest: Option<(Instant, Shape)>,
+    /// How many rode on the last one that has been filled.
+    last_riders: usize,
     waiting: VecDeque<Rider>,
     arrivals: u64,
 }
 
 impl State {
+    fn depart(&mut self, now: Instant, shape: &Shape, is_scorer: bool) {
+        self.away.push(now);
+        self.latest = is_scorer.then(|| (now, shape.clone()));
+    }
+
     /// For how much longer a read of this shape is to wait for the return of a shuttle that has just left.
     fn spacing(&self, shape: &Shape, now: Instant) -> Duration {
-        let just_left =
-            self.latest.as_ref().filter(|it| it.1 == *shape && self.away.contains(&it.0));
-        just_left.map_or(Duration::ZERO, |it| SPACING.saturating_sub(now - it.0))
+        let spacing = (SPACING[0] + SPACING[1] * self.last_riders as u32).min(SPACING[2]);
+        let latest = self.latest.as_ref().filter(|it| it.1 == *shape && self.away.contains(&it.0));
+        latest.map_or(Duration::ZERO, |it| spacing.saturating_sub(now - it.0))
+    }
+
+    /// Notes the return of the shuttle that `left` then. Returns the read that is to drive the next, if one is due.
+    fn arrive(&mut self, left: Instant, now: Instant, is_scorer: bool) -> Option<Rider> {
+        let at = self.away.iter().position(|&it| it == left)?;
+        self.away.swap_remove(at);
+        let is_full = self.waiting.len() > MOST_RIDERS;
+        let is_due = |it: &Rider| is_full || self.spacing(&it.shape, now).is_zero();
+        let next = self.waiting.remove(self.waiting.iter().position(is_due)?)?;
+        self.depart(now, &next.shape, is_scorer);
+        Some(next)
     }
 }
 
@@ -103,6 +123,7 @@ enum Boarding<'a> {
 struct Trip<'a> {
     shuttles: &'a Shuttles,
     left: Instant,
+    is_scorer: bool,
     riders: Vec<Rider>,
     /// The epochs that they and the driver all accept.
     wanted: Wanted,
@@ -120,8 +141,8 @@ impl Shuttles {
     ) -> Result<Boarding<'_>, Error> {
         let drive = |left| {
             dawdles.then(|| std::thread::sleep(OVERDUE / 2));
-            let mut trip = Trip { shuttles: self, left, riders: Vec::new(), wanted };
-            trip.fill(shape, nodes, is_scorer);
+            let mut trip = Trip { shuttles: self, left, is_scorer, riders: Vec::new(), wanted };
+            trip.fill(shape, nodes);
             Ok(Boarding::Drive(trip))
         };
         let (mut state, now) = (lock(&self.0), Instant::now());
@@ -129,7 +150,7 @@ impl Shuttles {
         let is_free = state.away.len() < if dawdles { 1 } else { CONNECTIONS_PER_SERVER };
         let spacing = state.spacing(shape, now);
         if is_free && spacing.is_zero() {
-            state.away.push(now);
+            state.depart(now, shape, is_scorer);
             drop(state);
             return drive(now);
         }
@@ -159,7 +180,7 @@ impl Shuttles {
             if let Some(at) = state.waiting.iter().position(|it| it.number == number) {
                 state.waiting.remove(at);
                 word?;
-                state.away.push(now);
+                state.depart(now, shape, is_scorer);
                 drop(state);
                 return drive(now);
             }
@@ -181,10 +202,9 @@ fn for_trip<'a>(deadline: &Deadline<'a>) -> Deadline<'a> {
 
 impl Trip<'_> {
     /// Takes on the waiting reads that can go with the driver's, which has this `shape` and this many `nodes`.
-    fn fill(&mut self, shape: &Shape, mut nodes: usize, is_scorer: bool) {
-        let State { waiting, latest, .. } = &mut *lock(&self.shuttles.0);
-        *latest = is_scorer.then(|| (self.left, shape.clone()));
-        let most_nodes = SHUTTLE_NODES * if is_scorer { OVERBOOKING } else { 1 };
+    fn fill(&mut self, shape: &Shape, mut nodes: usize) {
+        let State { waiting, last_riders, .. } = &mut *lock(&self.shuttles.0);
+        let most_nodes = SHUTTLE_NODES * if self.is_scorer { OVERBOOKING } else { 1 };
         for rider in std::mem::take(waiting) {
             let has_room = nodes + rider.nodes <= most_nodes && self.riders.len() < MOST_RIDERS;
             match both(self.wanted, rider.wanted).filter(|_| has_room && rider.shape == *shape) {
@@ -195,6 +215,7 @@ impl Trip<'_> {
                 None => waiting.push_back(rider),
             }
         }
+        *last_riders = self.riders.len();
     }
 
     /// Frees the shuttle, and gives each rider its batch.
@@ -208,16 +229,9 @@ impl Trip<'_> {
 impl Drop for Trip<'_> {
     fn drop(&mut self) {
         let (mut state, now) = (lock(&self.shuttles.0), Instant::now());
-        let Some(at) = state.away.iter().position(|&left| left == self.left) else { return };
-        state.away.swap_remove(at);
-        let is_full = state.waiting.len() > MOST_RIDERS;
-        let is_due = |it: &Rider| is_full || state.spacing(&it.shape, now).is_zero();
-        let next = state.waiting.iter().position(is_due);
-        if let Some(next) = next.and_then(|at| state.waiting.remove(at)) {
-            state.away.push(now);
-            drop(state);
-            next.tell.send(Word::Drive(now)).ok();
-        }
+        let next = state.arrive(self.left, now, self.is_scorer);
+        drop(state);
+        next.inspect(|it| drop(it.tell.send(Word::Drive(now))));
     }
 }
 
@@ -307,4 +321,47 @@ impl Reader<'_> {
 
 fn times_of(sample: &TypedSample) -> Vec<Time> {
     if let Subgraphs::AsOf(times, _) = sample.subgraphs { times.to_vec() } else { Vec::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_types::Epoch;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn shape(are_disjoint: bool) -> Shape {
+        Shape { fanouts: vec![], groups: vec![], rules: None, are_disjoint, dtype: None }
+    }
+
+    fn rider(number: u64, shape: Shape) -> Rider {
+        let (wanted, tell) = (Wanted::Newest(Epoch(1)), channel().0);
+        Rider { number, shape, nodes: 1, wanted, seeds: vec![], times: vec![], seed: 0, tell }
+    }
+
+    #[test]
+    fn a_scorers_reads_wait_for_the_latest_shuttle_even_if_an_earlier_one_returns() {
+        let (mut state, start, own) = (State::default(), Instant::now(), shape(true));
+        state.depart(start, &own, true);
+        state.depart(start + 2 * MS, &own, true);
+        state.waiting.push_back(rider(1, own.clone()));
+        assert!(state.arrive(start, start + 3 * MS, true).is_none());
+        assert!(state.arrive(start + 2 * MS, start + 3 * MS, true).is_some());
+        // Its driver has not woken yet, and no other read sets out meanwhile.
+        assert_eq!(state.spacing(&own, start + 3 * MS), 2 * MS);
+        state.last_riders = 20;
+        assert_eq!(state.spacing(&own, start + 4 * MS), 5 * MS);
+    }
+
+    #[test]
+    fn other_reads_take_any_shuttle_that_returns() {
+        for (is_scorer, are_disjoint) in [(false, true), (true, false)] {
+            let (mut state, start) = (State::default(), Instant::now());
+            state.depart(start, &shape(true), is_scorer);
+            state.depart(start + MS, &shape(true), is_scorer);
+            state.waiting.push_back(rider(1, shape(are_disjoint)));
+            assert!(state.arrive(start, start + MS, is_scorer).is_some());
+        }
+    }
 }
