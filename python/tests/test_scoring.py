@@ -267,3 +267,20 @@ def test_the_scorer_in_javascript(own_cluster):
     batch = snapshot.sample([900_001, 17], [15, 10], int(got["seed"]))
     assert list(map(int, got["n_id"])) == batch.n_id.tolist()
     assert (got["edge_index"], got["x"]) == (batch.edge_index.tolist(), batch.x.ravel().tolist())
+
+
+def test_grpc_reads_a_write_at_once_through_any_other_server(start_cluster, call):
+    cluster = start_cluster(3)
+    shoal.import_graph(cluster.address, edges={"src": [0], "dst": [1]})
+    servers, high = [it["address"] for it in cluster.servers], {"shoal-priority": "high"}
+
+    def score(payer):
+        payment = {"src": [payer], "dst": [1], "create_missing": True}
+        ack = call(servers[payer % 3], "Write", high, key=str(payer), **payment)
+        asked = {"seeds": [{"ids": [payer]}], "fanouts": [2], "min_epoch": ack.epoch}
+        reply = call(servers[payer // 3 % 3], "Sample", high, **asked)
+        assert reply.epoch >= ack.epoch
+        assert list(reply.nodes[0].n_id) == [payer, 1]
+
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(score, range(2, 100)))
