@@ -85,7 +85,7 @@ impl State {
 }
 
 /// What the reads on one shuttle have in common.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 struct Shape {
     fanouts: Vec<(TableId, Vec<i32>)>,
     groups: Vec<TableId>,
@@ -335,7 +335,7 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
 
     fn shape(are_disjoint: bool) -> Shape {
-        Shape { fanouts: vec![], groups: vec![], rules: None, are_disjoint, dtype: None }
+        Shape { are_disjoint, ..Shape::default() }
     }
 
     fn rider(number: u64, shape: Shape) -> Rider {
