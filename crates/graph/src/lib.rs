@@ -24,6 +24,7 @@
 //! | `part`, `record`, `sections` | what a write or an epoch changes, with a section for each table |
 //! | `division`, `outlooks` | what deserves memory, and the slices of time that loaders have announced |
 //! | `price` | the terms in which each table says what it takes |
+//! | `narrow` | tables of numbers that take only the bytes in which they differ |
 //! | `machine` | prefetching, and memory that grows without moving |
 //!
 //! Two words are private to the crate. A *slot* is where a replica keeps a node: an index into each of
@@ -43,6 +44,7 @@ mod error;
 mod former;
 mod lists;
 mod machine;
+mod narrow;
 mod nodes;
 mod outlooks;
 mod packed;

@@ -183,9 +183,9 @@ impl Replica {
             _ => None,
         });
         let least = Part::outline(part).filter(|it| matches!(it.1, Outline::Rows(1..)));
-        let least = least.filter_map(|(table, _)| match state.rows_index(table) {
-            Some(at) => Some(state.rows[at].store.least_cost()),
-            None => state
+        let least = least.filter_map(|(table, section)| match (state.rows_index(table), section) {
+            (Some(at), Outline::Rows(rows)) => Some(state.rows[at].store.own_cost(rows)),
+            _ => state
                 .schema
                 .node_types
                 .iter()

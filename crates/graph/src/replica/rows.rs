@@ -82,6 +82,12 @@ impl Replica {
         stores.iter().zip(shares).for_each(|((_, store), share)| store.limit(share + surplus));
     }
 
+    /// Sets how much the index may grow, until the next call, as reads bring the rows of quiet nodes into memory.
+    pub fn limit_waking(&self, bytes: u64) {
+        let rows = &self.state.load().rows;
+        rows.iter().for_each(|it| it.store.limit_waking(bytes / rows.len() as u64));
+    }
+
     /// Notes that a loader is reading so many `nodes` of a group or a relation, and what it will read next. That decides
     /// what stays in memory if not all the history fits, and never changes an answer.
     pub fn expect(&self, table: TableId, outlook: &Outlook, window: Option<i64>, nodes: usize) {

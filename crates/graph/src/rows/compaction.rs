@@ -285,7 +285,7 @@ impl RowStore {
             Err(_) => horizon_at(epoch),
         };
         let (mut pinned, mut copied) = (vec![0; kept.pins().len()], 0);
-        let slots = (first..nodes).chain(0..first);
+        let slots = self.index.awake(first..nodes).chain(self.index.awake(0..first));
         let mut slots = slots.filter(|&slot| self.index.length(slot) > 1).peekable();
         while slots.peek().is_some() {
             let (mut group, lease): (Vec<_>, _) =
@@ -307,7 +307,7 @@ impl RowStore {
             }
             pace(GROUP * 16);
         }
-        let longest = (0..nodes).map(|slot| self.index.length(slot)).max().unwrap_or(0);
+        let longest = self.index.awake(0..nodes).map(|it| self.index.length(it)).max().unwrap_or(0);
         let ledger = &mut *self.ledger.lock();
         ledger.longest = longest;
         let horizon = horizon_at(kept.horizon());
@@ -348,7 +348,8 @@ impl RowStore {
             ledger.heap.begin_emptying();
             ledger.nodes
         };
-        let mut slots = (0..nodes).filter(|&slot| self.index.length(slot) > 0).peekable();
+        let mut slots =
+            self.index.awake(0..nodes).filter(|&slot| self.index.length(slot) > 0).peekable();
         while slots.peek().is_some() {
             let group = Vec::from_iter(slots.by_ref().take(GROUP));
             self.index.prefetch_histories(group.iter().copied());

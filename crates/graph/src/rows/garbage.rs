@@ -74,13 +74,15 @@ pub(super) struct Garbage {
     /// freed in the order in which they were added.
     added_records: u64,
     freed_records: u64,
+    /// How many generations have ended.
+    ended: u64,
 }
 
 impl Garbage {
     pub fn new(epochs: Retention) -> Self {
         let (current, retired) = Default::default();
         let needs = Needs { epochs, sealed: i64::MIN };
-        Self { current, retired, needs, added_records: 0, freed_records: 0 }
+        Self { current, retired, needs, added_records: 0, freed_records: 0, ended: 0 }
     }
 
     pub fn add_frame(&mut self, frame: Frame) {
@@ -114,6 +116,17 @@ impl Garbage {
     /// Whether the first so many of those have been freed.
     pub fn has_freed(&self, records: u64) -> bool {
         self.freed_records >= records
+    }
+
+    /// Starts a new generation, and returns how many have then ended.
+    pub fn end_generation(&mut self, generation: &Generation) -> u64 {
+        self.start_generation(generation, Terms::clone(&generation.0.load()));
+        self.ended
+    }
+
+    /// Whether all the readers of the first so many have finished.
+    pub fn has_passed(&self, generations: u64) -> bool {
+        self.ended - self.retired.len() as u64 >= generations
     }
 
     /// The epochs that any reader may be reading. Versions that none of them needs can be dropped.
@@ -152,7 +165,7 @@ impl Garbage {
     ) {
         let Removed { frames: new, past_frames: old, pages, files: gone } = &self.current;
         if !(new.is_empty() && old.is_empty() && pages.is_empty() && gone.is_empty()) {
-            self.start_generation(generation, Terms::clone(&generation.0.load()));
+            self.end_generation(generation);
         }
         while self.retired.front_mut().is_some_and(|(it, _)| Arc::get_mut(it).is_some()) {
             let (_, removed) = self.retired.pop_front().expect("it has a front");
@@ -176,5 +189,6 @@ impl Garbage {
     fn start_generation(&mut self, generation: &Generation, terms: Terms) {
         let ended = generation.0.swap(Arc::new(terms));
         self.retired.push_back((ended, std::mem::take(&mut self.current)));
+        self.ended += 1;
     }
 }

@@ -249,7 +249,7 @@ impl<'a> Gathered<'a> {
             let (slot, step) = (slots[at], steps[at]);
             let near = home.get(keys[at]).filter(|_| !is_counted);
             if let Some(frame) = near.or_else(|| table(at).get(keys[at], is_counted)) {
-                found[at] = (heads[at].id(), Some(lease.past_row(frame)));
+                found[at] = (store.index.id_beside(heads[at], slot), Some(lease.past_row(frame)));
             } else {
                 found[at].1 = None;
                 let location = sealed.steps[step as usize].location_of(keys[at]);

@@ -3,16 +3,20 @@
 //! A node's *head* holds its id and the frame of its newest row, so most reads cost one cache line
 //! here. All its versions are in its [history](super::history). In a graph without times, an imported node
 //! that was never rewritten has no pages: its one version lies at its slot in the imported rows.
+//! Any other node whose one version is only on disk [rests](super::resting), and has none either.
 //!
 //! One thread at a time changes the index, and any number read it without a lock.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use super::heap::{Heap, PAGE_BITS, Page};
 use super::history::{Pages, Root, TimeSearch, frame_of};
+use super::homes::{BLOCK_SLOTS, Homes};
 use super::places::{PLACE_BYTES, Places};
+use super::resting::Resting;
 use super::version::{Stamp, Version};
 use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
 use crate::{Epoch, NodeId};
@@ -26,8 +30,9 @@ const EPOCH_SHIFT: u32 = Frame::BITS + 1;
 pub(super) struct Index {
     /// The slots below this one hold imported nodes.
     imported: u32,
-    /// In a group that was added to a live graph, the place of each slot. In any other, that is the slot itself.
+    /// In a group that was added to a live graph, the place of each slot. In any other, `homes` has it.
     places: Option<Places>,
+    homes: Homes,
     /// How many slots have a history with pages.
     histories: AtomicU64,
     /// For each place: the id, then the epoch, [`IS_ONLY`] and the frame. The id is set when one of the
@@ -36,6 +41,7 @@ pub(super) struct Index {
     /// For each place, the [`Root`] of its history.
     roots: Words,
     pub pages: Pages,
+    pub resting: Resting,
 }
 
 /// The address of a node's head. Making one does not read it, so it can be prefetched first.
@@ -74,9 +80,8 @@ impl<'a> Head<'a> {
         (self.id(), frame_of(select_unpredictable(is_wanted, head, 0)))
     }
 
-    /// It is right only if it is read after one of the node's rows has been found in memory.
     #[inline(always)]
-    pub fn id(self) -> NodeId {
+    fn id(self) -> NodeId {
         NodeId(self.0[0].load(Acquire) as i64)
     }
 }
@@ -85,17 +90,15 @@ impl<'a> Head<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct History<'a> {
     index: &'a Index,
-    slot: u32,
-    /// The node's head, which was read before `root`. So if there are no pages, it describes the
-    /// imported row.
-    head: u64,
     root: Root,
+    /// If there are no pages, the one version that the node may have.
+    only: Option<Version>,
 }
 
 impl<'a> History<'a> {
     #[inline(always)]
     pub fn len(&self) -> u32 {
-        self.root.length.max((self.slot < self.index.imported).into())
+        self.root.length.max(self.only.is_some().into())
     }
 
     #[inline(always)]
@@ -112,17 +115,16 @@ impl<'a> History<'a> {
     /// The version in one of its records.
     #[inline(always)]
     pub fn read(&self, record: u64) -> Version {
-        if self.root.length == 0 {
-            let (stamp, frame) = (Stamp::new(Epoch::IMPORT, 0), frame_of(self.head));
-            return Version { stamp, time: i64::MIN, location: Some(self.slot), frame };
+        match self.root.length {
+            0 => self.only.unwrap_or(imported(0, None)),
+            _ => self.index.pages.read(record),
         }
-        self.index.pages.read(record)
     }
 
     #[inline(always)]
     fn stamp(&self, at: u32) -> Stamp {
         match self.root.length {
-            0 => Stamp::new(Epoch::IMPORT, 0),
+            0 => self.read(0).stamp,
             _ => self.index.pages.stamp(self.record(at)),
         }
     }
@@ -165,6 +167,12 @@ impl<'a> History<'a> {
     }
 }
 
+/// The version of an imported node in a graph without times.
+#[inline(always)]
+fn imported(slot: u32, frame: Option<Frame>) -> Version {
+    Version { stamp: Stamp::new(Epoch::IMPORT, 0), time: i64::MIN, location: Some(slot), frame }
+}
+
 /// The length of the prefix of `0..count` that passes `test`.
 ///
 /// Reads, checkpoints and eviction nearly always look for one of a node's last few versions. So this
@@ -193,26 +201,17 @@ impl Index {
 
     /// The index of a group that has rows only for the nodes that were written there.
     pub fn sparse(is_timed: bool) -> Self {
-        let (places, histories, heads, roots) = Default::default();
-        Self {
-            imported: 0,
-            places: Some(places),
-            histories,
-            heads,
-            roots,
-            pages: Pages::new(is_timed),
-        }
+        let (places, homes, histories, heads, roots, resting) = Default::default();
+        let pages = Pages::new(is_timed);
+        Self { imported: 0, places: Some(places), homes, histories, heads, roots, pages, resting }
     }
 
-    /// Takes the memory for this many slots at once, since no later read or write brings the room for that.
-    pub fn take_memory(&self, slots: u32) {
-        if self.places.is_none() {
-            self.heads.reserve(2 * u64::from(slots));
-            self.roots.reserve(slots.into());
-        }
+    /// Its homes, unless few of its nodes may have rows.
+    pub fn homes(&self) -> Option<&Homes> {
+        self.places.is_none().then_some(&self.homes)
     }
 
-    /// Where a slot is in the tables that have something for each node. Slots without rows may share a place.
+    /// Where a slot is in the tables that count something for each node. Slots without rows may share a place.
     #[inline(always)]
     pub fn place(&self, slot: u32) -> u64 {
         match &self.places {
@@ -221,8 +220,58 @@ impl Index {
         }
     }
 
-    fn own_place(&self, slot: u32) -> u64 {
-        self.places.as_ref().map_or(slot.into(), |places| places.find_or_add(slot))
+    /// Where its head and its root are for now.
+    #[inline(always)]
+    fn home(&self, slot: u32) -> u64 {
+        match &self.places {
+            None => self.homes.find(slot),
+            Some(places) => places.find(slot),
+        }
+    }
+
+    fn own_home(&self, slot: u32) -> u64 {
+        self.places.as_ref().map_or_else(|| self.homes.wake(slot), |it| it.find_or_add(slot))
+    }
+
+    /// Whether a slot may have pages, or a row in memory.
+    pub fn is_awake(&self, slot: u32) -> bool {
+        self.homes().is_none_or(|homes| homes.is_awake(slot))
+    }
+
+    /// Those of some `slots` that are awake.
+    pub fn awake(&self, slots: Range<u32>) -> impl Iterator<Item = u32> + Clone {
+        let blocks = (slots.start / BLOCK_SLOTS * BLOCK_SLOTS..slots.end).step_by(BLOCK_SLOTS as _);
+        blocks.filter(|&first| self.is_awake(first)).flat_map(move |first| {
+            first.max(slots.start)..first.saturating_add(BLOCK_SLOTS).min(slots.end)
+        })
+    }
+
+    /// Whether a slot has no pages, and its newest row is not in memory.
+    pub fn is_unused(&self, slot: u32) -> bool {
+        self.root(slot).length == 0 && frame_of(self.heads.get(2 * self.home(slot) + 1)).is_none()
+    }
+
+    /// See [`Homes::move_down`].
+    pub fn move_down(&self, slot: u32) -> Option<Range<u64>> {
+        self.homes.move_down(slot, |old, new| {
+            for (from, to) in old.zip(new..) {
+                (0..2).for_each(|it| self.heads.set(2 * to + it, self.heads.get(2 * from + it)));
+                self.roots.set(to, self.roots.get(from));
+            }
+        })
+    }
+
+    /// Frees homes that blocks have left, once no reader can be in them.
+    pub fn free_homes(&self, homes: &[Range<u64>]) {
+        for place in homes.iter().cloned().flatten() {
+            (0..2).for_each(|word| self.heads.set(2 * place + word, 0));
+            self.roots.set(place, 0);
+        }
+        let unused = self.homes.free(homes.iter().cloned());
+        if !unused.is_empty() {
+            self.heads.give_back(2 * unused.start..u64::MAX);
+            self.roots.give_back(unused.start..u64::MAX);
+        }
     }
 
     /// How many places this many slots have.
@@ -237,7 +286,8 @@ impl Index {
 
     /// The memory that it takes for this many slots, without the pages.
     pub fn node_bytes(&self, slots: u32) -> u64 {
-        self.places.as_ref().map_or(u64::from(slots) * Self::NODE_BYTES, Places::bytes)
+        self.places.as_ref().map_or_else(|| self.homes.bytes(slots), Places::bytes)
+            + self.resting.bytes()
     }
 
     /// What it may yet take for them, that no write is charged for.
@@ -255,7 +305,7 @@ impl Index {
 
     #[inline(always)]
     pub fn prefetch_head(&self, slot: u32) {
-        self.heads.prefetch(2 * self.place(slot));
+        self.heads.prefetch(2 * self.home(slot));
     }
 
     /// Prefetches the newest versions of a few hundred nodes.
@@ -277,46 +327,114 @@ impl Index {
 
     #[inline(always)]
     pub fn head(&self, slot: u32) -> Head<'_> {
-        self.heads.group(self.place(slot)).map_or(Head::none(), Head)
+        self.heads.group(self.home(slot)).map_or(Head::none(), Head)
     }
 
     /// Prefetches what [`Index::history`] reads.
     #[inline(always)]
     pub fn prefetch_node<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(Some(self.head(slot).0));
-        fetch.add(self.roots.word(self.place(slot)));
+        let home = self.home(slot);
+        fetch.add(self.heads.word(2 * home));
+        fetch.add(self.roots.word(home));
     }
 
-    /// The id of a node that has had a row in memory.
+    /// The id of a node, one of whose rows has been found in memory.
     #[inline(always)]
     pub fn id(&self, slot: u32) -> NodeId {
-        NodeId(self.heads.get(2 * self.place(slot)) as i64)
+        NodeId(self.heads.get(2 * self.home(slot)) as i64)
+    }
+
+    /// The same, by a `head` that may have been looked up before the row came there.
+    #[inline(always)]
+    pub fn id_beside(&self, head: Head, slot: u32) -> NodeId {
+        Some(head.id()).filter(|id| id.0 != 0).unwrap_or_else(|| self.id(slot))
     }
 
     #[inline(always)]
     pub fn history(&self, slot: u32) -> History<'_> {
-        let place = self.place(slot);
-        let head = self.heads.get(2 * place + 1);
-        History { index: self, slot, head, root: Root::of_word(self.roots.get(place)) }
+        let history = self.history_unless_resting(slot);
+        if history.len() == 0 && self.places.is_none() { self.look_again(slot) } else { history }
     }
 
-    /// How many of a node's versions have records. This does not touch its head.
+    /// The same, but a node that rests seems to have no version. So it has all those that are in memory.
+    #[inline(always)]
+    pub fn history_unless_resting(&self, slot: u32) -> History<'_> {
+        // The head is read before the root. So if there are no pages, it describes the imported row.
+        let home = self.home(slot);
+        let head = self.heads.get(2 * home + 1);
+        let root = Root::of_word(self.roots.get(home));
+        let only = (slot < self.imported).then(|| imported(slot, frame_of(head)));
+        History { index: self, root, only }
+    }
+
+    /// A node gets its pages before it stops resting, and rests before it loses them. So it is found in one place.
+    #[inline(never)]
+    fn look_again(&self, slot: u32) -> History<'_> {
+        match self.resting.get_or(slot, || self.history_unless_resting(slot)) {
+            Ok(version) => History { index: self, root: Root::default(), only: Some(version) },
+            Err(history) => history,
+        }
+    }
+
+    /// How many of a node's versions have records. This does not touch its head, and needs no lease.
     pub fn length(&self, slot: u32) -> u32 {
-        self.root(slot).length
+        loop {
+            let home = self.home(slot);
+            let length = Root::of_word(self.roots.get(home)).length;
+            if self.home(slot) == home {
+                return length;
+            }
+        }
     }
 
     pub fn set_id(&self, slot: u32, id: NodeId) {
-        self.heads.set(2 * self.own_place(slot), id.0 as u64);
+        self.heads.set(2 * self.own_home(slot), id.0 as u64);
     }
 
-    /// Changes the location and the frame of the version at index `at` in a node's history.
+    /// Whether a node rests if its one version is only on disk.
+    pub fn can_rest(&self, slot: u32) -> bool {
+        self.places.is_none() && slot >= self.imported
+    }
+
+    /// Whether a node that has a version rests.
+    pub fn is_resting(&self, slot: u32) -> bool {
+        self.can_rest(slot) && self.root(slot).length == 0
+    }
+
+    /// Changes the location and the frame of the version at index `at` in a node's history. If that rests, it
+    /// can get no frame.
     pub fn update(&self, slot: u32, at: u32, version: Version) {
+        if self.is_resting(slot) {
+            assert!(version.frame.is_none(), "a node is woken before its row is loaded");
+            return self.resting.set(slot, version);
+        }
         let history = self.history(slot);
         if history.root.length > 0 {
             self.pages.write(history.record(at), version);
         }
         if at + 1 == history.len() {
             self.set_head(slot, version);
+        }
+    }
+
+    /// Gives a node that rests its page, and its one `version` in that.
+    pub fn wake(&self, heap: &mut Heap, slot: u32, version: Version) {
+        self.set_root(slot, self.pages.push(heap, Root::default(), version, drop));
+        self.set_head(slot, version);
+        self.resting.clear(slot);
+    }
+
+    /// Lets a node rest, if it can. `retire` is then given its page.
+    pub fn rest(&self, slot: u32, retire: impl FnMut(Page)) {
+        let root = self.root(slot);
+        if root.length == 1
+            && self.can_rest(slot)
+            && let version @ Version { frame: None, location: Some(_), .. } =
+                self.pages.read(self.pages.record(root, 0))
+        {
+            self.resting.set(slot, version);
+            self.set_root(slot, Root::default());
+            self.pages.all(root).for_each(retire);
         }
     }
 
@@ -339,12 +457,15 @@ impl Index {
         versions: impl Iterator<Item = Version>,
         retire: impl FnMut(Page),
     ) {
+        let was_resting = self.is_resting(slot) && self.history(slot).len() > 0;
         self.pages.all(self.root(slot)).for_each(retire);
         let Some(last) = length.checked_sub(1) else {
             assert!(slot >= self.imported, "without pages, it would have its imported row again");
             if self.length(slot) > 0 {
                 self.set_root(slot, Root::default());
-                self.heads.set(2 * self.place(slot) + 1, 0);
+                self.heads.set(2 * self.home(slot) + 1, 0);
+            } else if was_resting {
+                self.resting.clear(slot);
             }
             return;
         };
@@ -354,6 +475,9 @@ impl Index {
         self.pages.seal(root);
         self.set_root(slot, root);
         self.set_head(slot, self.history(slot).get(last));
+        if was_resting {
+            self.resting.clear(slot);
+        }
     }
 
     /// Moves those of a node's pages that lie in a chunk that the heap is emptying.
@@ -368,7 +492,7 @@ impl Index {
     /// The first step of loading a node's history, while the index has no readers. It makes pages with
     /// places for `count` versions, besides an imported one that has no key.
     pub fn reserve(&self, heap: &mut Heap, slot: u32, count: u32) {
-        let imported = self.history(slot).newest();
+        let imported = self.history_unless_resting(slot).newest();
         let root = self.pages.reserve(heap, count + u32::from(imported.is_some()));
         imported.into_iter().for_each(|it| self.pages.write(self.pages.record(root, 0), it));
         self.set_root(slot, root);
@@ -382,7 +506,7 @@ impl Index {
 
     /// The last step puts the versions in order where they lie, which takes four bytes for each.
     pub fn sort(&self, slot: u32) {
-        let history = self.history(slot);
+        let history = self.history_unless_resting(slot);
         let places = 0..history.root.length;
         let Some(last) = places.clone().last() else { return };
         if !places.clone().is_sorted_by_key(|at| history.stamp(at)) {
@@ -405,11 +529,11 @@ impl Index {
 
     #[inline(always)]
     fn root(&self, slot: u32) -> Root {
-        Root::of_word(self.roots.get(self.place(slot)))
+        Root::of_word(self.roots.get(self.home(slot)))
     }
 
     fn set_root(&self, slot: u32, root: Root) {
-        let place = self.own_place(slot);
+        let place = self.own_home(slot);
         let [had, has] =
             [Root::of_word(self.roots.get(place)), root].map(|it| u64::from(it.length > 0));
         if had != has {
@@ -423,7 +547,7 @@ impl Index {
         let frame = version.frame.map_or(0, Frame::number);
         let flags = if self.length(slot) <= 1 { IS_ONLY } else { 0 };
         self.heads
-            .set(2 * self.own_place(slot) + 1, epoch << EPOCH_SHIFT | flags | u64::from(frame));
+            .set(2 * self.own_home(slot) + 1, epoch << EPOCH_SHIFT | flags | u64::from(frame));
     }
 }
 

@@ -107,6 +107,7 @@ impl Ledger {
         }
         let staying = versions.filter(|&(at, _)| stays(at)).map(|(_, version)| version);
         index.replace(&mut self.heap, (slot, length), staying, |page| self.garbage.add_page(page));
+        index.rest(slot, |page| self.garbage.add_page(page));
     }
 
     /// How many versions have been dropped from the index and are still in the files.
@@ -130,6 +131,7 @@ impl Ledger {
         if let (Some(frame), Some(_)) = (version.frame, version.location) {
             index.update(slot, at, Version { frame: None, ..version });
             self.garbage.add_frame(frame);
+            index.rest(slot, |page| self.garbage.add_page(page));
         }
     }
 }

@@ -9,26 +9,38 @@ use std::sync::Arc;
 use super::file::{Key, RowFile, Shape};
 use super::files::Files;
 use super::history::records_for;
+use super::homes::{BLOCK_SLOTS, Homes};
+use super::index::Index;
 use super::ledger::FileUse;
 use super::price::group_index_bytes;
+use super::resting::{self, Resting};
 use super::sealed::Sealed;
 use super::store::{RowStore, open_files};
-use super::version::Version;
+use super::version::{Location, Version};
 use crate::disk::folder::{Folder, Kind};
+use crate::narrow::{Estimate, ROWS};
 use crate::{Damage, Epoch, Manifest, StoreError};
 
 const FOREIGN_ROW: &str = "it holds a row that the replica cannot have";
 
 impl RowStore {
-    /// The least memory that the index takes once these files are open. Its pages may take up to
-    /// twice that, depending on how the versions are divided among the nodes.
+    /// About the least memory that the index takes once these files are open. It may take several times
+    /// that, depending on how the versions are divided among the nodes.
     pub fn least_index_bytes(manifest: &Manifest) -> u64 {
         let is_timed = manifest.schema.timed.is_some();
         let version_bytes = Shape::new(manifest.schema.row_bytes(), true).version_bytes();
         let imported = manifest.files_of(Kind::Rows).filter(|_| is_timed);
         let bytes: u64 = manifest.files_of(Kind::Versions).chain(imported).map(|it| it.bytes).sum();
-        // In an added group, all the versions may be of one node.
-        index_bytes(manifest, 1, bytes / version_bytes)
+        let (versions, slots) = (bytes / version_bytes, u64::from(manifest.slots()));
+        if manifest.schema.group().added.is_some() {
+            // All the versions may be of one node.
+            return added_index_bytes(manifest, 1, versions);
+        }
+        let keyed = slots - if is_timed { 0 } else { manifest.imported_rows().into() };
+        let further = versions.saturating_sub(keyed);
+        let (with_pages, blocks) = (further.min(keyed), further.div_ceil(BLOCK_SLOTS.into()));
+        let resting_bytes = (keyed - with_pages).min(versions) * Resting::NODE_BYTES;
+        index_bytes(manifest, blocks, further + with_pages) + resting_bytes
     }
 
     /// The memory that it will take. This reads the keys of all the versions.
@@ -38,12 +50,25 @@ impl RowStore {
         }
         let (files, is_timed) = (Files::new(Folder::new(dir)), manifest.schema.timed.is_some());
         open_files(&files, manifest)?;
-        let counts = count_versions(&files.current(), is_timed, manifest.slots())?;
-        let nodes = counts.iter().filter(|&&count| count > 0).count() as u64;
-        let records = (0..).zip(counts).filter(|&(_, count)| count > 0).map(|(slot, count)| {
-            records_for(count + u32::from(!is_timed && slot < manifest.imported_rows()))
-        });
-        Ok(index_bytes(manifest, nodes, records.sum()))
+        let mut tables = vec![None; (manifest.slots() as usize).div_ceil(ROWS)];
+        let note = |location, Key { slot, stamp, time }| {
+            let numbers = resting::numbers(slot, stamp, time, location);
+            tables[slot as usize / ROWS].get_or_insert(Estimate::of(numbers)).add(numbers);
+        };
+        let mut counts = count_versions(&files.current(), is_timed, manifest.slots(), note)?;
+        let keyless = if is_timed { 0 } else { manifest.imported_rows() as usize };
+        counts.iter_mut().take(keyless).for_each(|count| *count += u32::from(*count > 0));
+        let records = |least: u32| -> u64 {
+            counts.iter().filter(|&&count| count >= least).map(|&it| records_for(it)).sum()
+        };
+        if manifest.schema.group().added.is_some() {
+            let nodes = counts.iter().filter(|&&count| count > 0).count() as u64;
+            return Ok(added_index_bytes(manifest, nodes, records(1)));
+        }
+        let blocks = counts.chunks(BLOCK_SLOTS as usize).filter(|it| it.iter().any(|&it| it > 1));
+        let resting = counts.chunks(ROWS).zip(tables).filter(|(counts, _)| counts.contains(&1));
+        let resting_bytes: u64 = resting.filter_map(|it| it.1).map(Estimate::bytes).sum();
+        Ok(index_bytes(manifest, blocks.count() as u64, records(2)) + resting_bytes)
     }
 
     /// Enters the files' versions in the index and the ledger, while the store is being opened. The steps
@@ -51,9 +76,11 @@ impl RowStore {
     pub(super) fn load_index(&self, through: i64) -> Result<(), Damage> {
         let (ledger, files) = (&mut *self.ledger.lock(), self.files.current());
         let is_timed = self.step.is_some();
-        let mut vacant = count_versions(&files, is_timed, ledger.nodes)?;
+        let mut vacant = count_versions(&files, is_timed, ledger.nodes, |_, _| ())?;
         let slots = vacant.len() as u32;
-        for (slot, &count) in (0..).zip(&vacant).filter(|&(_, &count)| count > 0) {
+        let rests = |slot| self.index.can_rest(slot);
+        let with_pages = (0..).zip(&vacant).filter(|&(slot, &count)| count > rests(slot).into());
+        for (slot, &count) in with_pages {
             self.index.reserve(&mut ledger.heap, slot, count);
             ledger.longest = ledger.longest.max(self.index.length(slot));
         }
@@ -61,30 +88,34 @@ impl RowStore {
             let mut newest = Epoch::IMPORT;
             for block in file.blocks().filter(|_| has_keys(file, is_timed)) {
                 let keys = file.keys(block.clone())?;
-                let slots =
-                    Vec::from_iter(keys.chunk_by(|a, b| a.slot == b.slot).map(|it| it[0].slot));
+                let slots = keys.chunk_by(|a, b| a.slot == b.slot).map(|it| it[0].slot);
+                let slots = Vec::from_iter(slots.filter(|&slot| self.index.is_awake(slot)));
                 self.index.prefetch_histories(slots.iter().copied());
+                let mut resting = Vec::with_capacity(keys.len());
                 for (location, Key { slot, stamp, time }) in block.zip(keys) {
                     let left = vacant.get_mut(slot as usize);
                     let left = left.filter(|left| **left > 0 && stamp.epoch() <= ledger.saved);
                     let left = left.ok_or_else(|| file.damage(FOREIGN_ROW))?;
                     let version = Version { stamp, time, location: Some(location), frame: None };
-                    self.index.fill(slot, *left, version);
+                    match self.index.is_resting(slot) {
+                        true => resting.push((slot, version)),
+                        false => self.index.fill(slot, *left, version),
+                    }
                     *left -= 1;
                     newest = newest.max(stamp.epoch());
                 }
+                self.index.resting.set_all(resting.into_iter());
             }
             let (file, live) = (file.clone(), file.locations.len() as u32);
             ledger.versions += u64::from(live);
             ledger.files.insert(file.locations.start, FileUse { file, live, newest });
         }
         drop(vacant);
-        self.index.take_memory(ledger.versions.min(ledger.nodes.into()) as u32);
         let step = self.step();
-        for slot in 0..slots {
+        for slot in self.index.awake(0..slots) {
             self.index.sort(slot);
             let Some(step) = &step else { continue };
-            let versions = self.index.history(slot).versions();
+            let versions = self.index.history_unless_resting(slot).versions();
             for (version, next) in versions.clone().zip(versions.skip(1)) {
                 if step.shows_unsealed([&version, &next], i64::MIN, through) {
                     ledger.backlog.add(step.ceiling(next.time));
@@ -95,10 +126,16 @@ impl RowStore {
     }
 }
 
-/// The memory of a group's index, in which this many `nodes` have pages with this many `records` together.
-fn index_bytes(manifest: &Manifest, nodes: u64, records: u64) -> u64 {
+/// The memory of a group's index, if this many `blocks` are awake and have this many `records`.
+fn index_bytes(manifest: &Manifest, blocks: u64, records: u64) -> u64 {
+    Homes::bytes_for(manifest.slots().into(), blocks)
+        + records * Index::record_bytes_if(manifest.schema.timed.is_some())
+        + Sealed::bytes_of(manifest)
+}
+
+/// The same for a group that was added, in which this many `nodes` have rows.
+fn added_index_bytes(manifest: &Manifest, nodes: u64, records: u64) -> u64 {
     let (schema, slots) = (&manifest.schema, manifest.slots().into());
-    let nodes = if schema.group().added.is_some() { nodes } else { slots };
     group_index_bytes(schema, schema.group(), (nodes, slots), records) + Sealed::bytes_of(manifest)
 }
 
@@ -106,17 +143,23 @@ fn has_keys(file: &RowFile, is_timed: bool) -> bool {
     is_timed || file.entry.is(Kind::Versions)
 }
 
-/// For each slot, up to the last that has any, how many keys the files have.
-fn count_versions(files: &[Arc<RowFile>], is_timed: bool, nodes: u32) -> Result<Vec<u32>, Damage> {
+/// For each slot, up to the last that has any, how many keys the files have. `each` is given all of them.
+fn count_versions(
+    files: &[Arc<RowFile>],
+    is_timed: bool,
+    nodes: u32,
+    mut each: impl FnMut(Location, Key),
+) -> Result<Vec<u32>, Damage> {
     let mut counts = Vec::new();
     for file in files.iter().filter(|file| has_keys(file, is_timed)) {
         for block in file.blocks() {
-            for Key { slot, .. } in file.keys(block)? {
+            for (location, key @ Key { slot, .. }) in block.clone().zip(file.keys(block)?) {
                 if slot >= nodes {
                     return Err(file.damage(FOREIGN_ROW));
                 }
                 counts.resize(counts.len().max(slot as usize + 1), 0);
                 counts[slot as usize] += 1;
+                each(location, key);
             }
         }
     }

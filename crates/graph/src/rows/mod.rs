@@ -14,6 +14,8 @@
 //! | --- | --- |
 //! | `version` | which version answers a read, by epoch and by time |
 //! | `index` | from a node's slot to its versions |
+//! | `homes`, `places` | where a slot is in the index, if it has a place |
+//! | `resting` | the versions of quiet nodes |
 //! | `history` | a node's versions, in pages |
 //! | `heap` | the memory of those pages, and when to give some of it back |
 //! | `sealed` | the old versions, in files for each step of time |
@@ -36,6 +38,7 @@
 //! | `loading` | building the index from the files, and how large it will be |
 //! | `lease`, `search`, `gather` | finding many rows at once, and fetching those that are on disk |
 //! | `residency` | loading, evicting, moving and scrubbing the rows in memory |
+//! | `sleeping` | giving back the places of quiet nodes |
 //! | `past` | the same for sealed rows |
 //! | `sealing` | sealing steps, and deleting those that have left the window |
 //! | `compaction` | checkpoints, dropping expired versions, and rewriting sparse files |
@@ -51,6 +54,7 @@ mod gather;
 mod heap;
 mod heat;
 mod history;
+mod homes;
 mod import;
 mod index;
 mod lease;
@@ -63,10 +67,12 @@ mod places;
 mod plan;
 pub(crate) mod price;
 mod residency;
+mod resting;
 mod rewrites;
 mod sealed;
 mod sealing;
 mod search;
+mod sleeping;
 mod store;
 mod version;
 

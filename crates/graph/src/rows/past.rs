@@ -125,10 +125,12 @@ impl RowStore {
             // The step may have been deleted since the row was read, or its node dropped.
             let step_of =
                 |row: &PastRow| sealed.index_of(row.end).filter(|&it| sealed.has(it, row.slot));
-            let steps = Vec::from_iter(rows[..frames.len()].iter().map(step_of));
+            let mut steps = Vec::from_iter(rows[..frames.len()].iter().map(step_of));
             let ledger = self.ledger.lock();
-            let wanted = rows.iter().zip(&steps).filter(|it| it.1.is_some());
-            wanted.for_each(|(row, _)| self.index.set_id(row.slot, row.cell.id));
+            for (row, step) in rows.iter().zip(&mut steps) {
+                *step = step.filter(|_| patience.is_none() || self.may_wake(row.slot, 0));
+                step.inspect(|_| self.index.set_id(row.slot, row.cell.id));
+            }
             drop(ledger);
             for (at, ((&frame, &PastRow { end, key, cell, .. }), step)) in
                 (first..).zip(frames.iter().zip(rows).zip(steps))

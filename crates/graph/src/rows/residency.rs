@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::arena::{LEAST_GIVEN_BACK, SLACK};
 use super::file::{Cell, Key};
 use super::history::records_for;
+use super::homes::{BLOCK_SLOTS, Homes};
 use super::lease::Lease;
 use super::ledger::{GROUP, Ledger};
 use super::price::{CHECKSUM_BYTES, FIRST_PAGES_BYTES, LEAST_FILE_BYTES, STORE_BYTES};
@@ -33,6 +34,8 @@ const SAMPLES: u64 = 2048;
 
 /// Upkeep lists this many versions at a time, since one node may have millions.
 const LISTED_VERSIONS: usize = 1 << 14;
+
+const CHANGED_INDEX: &str = "an index has changed in this machine's memory";
 
 /// The memory that a replica's feature rows use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -150,8 +153,11 @@ impl RowStore {
     pub fn owed(&self) -> Owed {
         let ledger = self.ledger.lock();
         let records = records_for(ledger.longest) + 2 * ledger.dropped_versions();
+        let sleeping = self.index.homes().map_or(0, |homes| homes.sleeping(ledger.nodes));
         Owed {
-            memory: records * self.index.record_bytes() + self.index.owed_bytes(ledger.nodes),
+            memory: records * self.index.record_bytes()
+                + sleeping.min(ledger.dropped_versions()) * Homes::HOME_BYTES
+                + self.index.owed_bytes(ledger.nodes),
             disk: if ledger.unsaved.is_empty() { 0 } else { LEAST_FILE_BYTES },
         }
     }
@@ -161,10 +167,10 @@ impl RowStore {
         STORE_BYTES + if self.versions() > 0 { FIRST_PAGES_BYTES } else { 0 }
     }
 
-    /// What a write costs it however few rows that has.
-    pub fn least_cost(&self) -> Cost {
-        let ledger = self.ledger.lock();
-        let memory = if ledger.versions > 0 { 0 } else { FIRST_PAGES_BYTES };
+    /// What a write of so many `rows` costs it as it is now, besides what they cost any store.
+    pub fn own_cost(&self, rows: u64) -> Cost {
+        let (waking, ledger) = (self.waking_bytes(rows), self.ledger.lock());
+        let memory = waking + if ledger.versions > 0 { 0 } else { FIRST_PAGES_BYTES };
         Cost::new(memory, 0, if ledger.unsaved.is_empty() { LEAST_FILE_BYTES } else { 0 })
     }
 
@@ -206,20 +212,29 @@ impl RowStore {
         self.follow(announced);
     }
 
-    /// Puts rows that were read from disk in memory, as far as there is room.
-    fn load(&self, rows: &[(u32, Stamp, Cell)]) {
+    /// Puts rows that were read from disk in memory, as far as there is room. Those of reads [may wake](RowStore::may_wake)
+    /// only so many nodes.
+    fn load(&self, rows: &[(u32, Stamp, Cell)], is_for_read: bool) {
         let vacant = self.arena.frames.take(rows.len(), self.arena.capacity());
         let fill = |(vacant, row): (Vacant, &(_, _, Cell))| vacant.fill(row.2.row);
         let frames: Vec<_> = vacant.into_iter().zip(rows).map(fill).collect();
         for (frames, rows) in frames.chunks(GROUP).zip(rows.chunks(GROUP)) {
             let mut ledger = self.ledger.lock();
             for (&frame, &(slot, stamp, cell)) in frames.iter().zip(rows) {
-                match self.index.history(slot).find(stamp) {
-                    Some((at, version)) if version.frame.is_none() => {
-                        self.note_frame(frame, (slot, stamp), cell.id, cell.digest);
-                        self.index.update(slot, at, Version { frame: Some(frame), ..version });
-                    }
-                    _ => ledger.garbage.add_frame(frame),
+                let is_resting = self.index.is_resting(slot);
+                let found = self.index.history(slot).find(stamp).filter(|(_, version)| {
+                    version.frame.is_none()
+                        && (!is_for_read || self.may_wake(slot, is_resting.into()))
+                });
+                let Some((at, version)) = found else {
+                    ledger.garbage.add_frame(frame);
+                    continue;
+                };
+                self.note_frame(frame, (slot, stamp), cell.id, cell.digest);
+                let version = Version { frame: Some(frame), ..version };
+                match is_resting {
+                    true => self.index.wake(&mut ledger.heap, slot, version),
+                    false => self.index.update(slot, at, version),
                 }
             }
         }
@@ -268,8 +283,13 @@ impl RowStore {
             }
             let cells = block.file.cells(block.locations, &mut buffer)?;
             let rows = keys.iter().zip(cells).zip(wanted).filter(|(_, is_wanted)| *is_wanted);
-            self.load(&Vec::from_iter(rows.map(|((key, cell), _)| (key.slot, key.stamp, cell))));
-            bytes = bytes.saturating_sub(buffer.len() as u64);
+            let rows = Vec::from_iter(rows.map(|((key, cell), _)| (key.slot, key.stamp, cell)));
+            let index_bytes = || self.index.node_bytes(0);
+            let before = index_bytes();
+            self.load(&rows, false);
+            let woken = index_bytes().saturating_sub(before)
+                + rows.len() as u64 * self.index.record_bytes();
+            bytes = bytes.saturating_sub(woken.max(buffer.len() as u64));
         }
         self.share_with_past();
         while bytes > 0
@@ -315,6 +335,7 @@ impl RowStore {
             self.evict_where(excess, |slot, _| self.heat.of(self.index.place(slot)) <= cutoff);
             self.heat.adjust_admission(cutoff, ran_out);
         }
+        self.let_sleep(self.has_evicted_rows() || self.is_past_short());
     }
 
     /// Evicts one group of the versions that had been replaced by the epoch `in_use`, apart from those
@@ -359,8 +380,13 @@ impl RowStore {
             let lease = Lease::for_upkeep(self);
             while left > 0 && count > 0 && victims.len() < GROUP {
                 (hand, left) = ((hand + 1) % nodes, left - 1);
-                for version in self.index.history(hand).versions().filter(|it| is_victim(hand, it))
-                {
+                if !self.index.is_awake(hand) {
+                    let rest = (hand | (BLOCK_SLOTS - 1)).min(nodes - 1) - hand;
+                    (hand, left) = (hand + rest, left.saturating_sub(rest));
+                    continue;
+                }
+                let versions = self.index.history_unless_resting(hand).versions();
+                for version in versions.filter(|it| is_victim(hand, it)) {
                     victims.push((hand, version.stamp));
                     count = count.saturating_sub(1);
                     if victims.len() == LISTED_VERSIONS {
@@ -422,7 +448,7 @@ impl RowStore {
     /// enough.
     pub(super) fn offer(&self, mut rows: Vec<(u32, Stamp, Cell)>) {
         self.heat.admit(&mut rows, |row| self.index.place(row.0));
-        self.load(&rows);
+        self.load(&rows, true);
     }
 
     /// Moves some rows to lower frames, if [that is due](super::packing), so that the memory above them
@@ -439,10 +465,11 @@ impl RowStore {
     /// Moves these nodes' rows to frames with numbers up to `limit`, as far as any are free.
     fn move_below(self: &Arc<Self>, limit: u32, slots: Range<u32>) {
         let lease = Lease::for_upkeep(self);
+        let slots = self.index.awake(slots);
         self.index.prefetch_histories(slots.clone());
         let is_high = |it: &Version| it.frame.is_some_and(|frame| frame.number() > limit);
         let high = |slot| {
-            let versions = self.index.history(slot).versions();
+            let versions = self.index.history_unless_resting(slot).versions();
             versions.filter(is_high).map(move |version| (slot, version.stamp))
         };
         for moving in batches(slots.flat_map(high), GROUP) {
@@ -468,16 +495,15 @@ impl RowStore {
             let (lease, mut bytes) = (Lease::for_upkeep(self), 0);
             let end = nodes.min(first.saturating_add(group));
             for first in (first..end).step_by(GROUP) {
-                let slots = first..end.min(first.saturating_add(GROUP as u32));
+                let slots = self.index.awake(first..end.min(first.saturating_add(GROUP as u32)));
+                let history = |slot| self.index.history_unless_resting(slot);
                 self.index.prefetch_histories(slots.clone());
-                let of_slot = |slot| self.index.history(slot).versions().map(move |it| (slot, it));
+                let of_slot = |slot| history(slot).versions().map(move |it| (slot, it));
                 let in_memory =
                     slots.clone().flat_map(of_slot).filter(|(_, it)| it.frame.is_some());
                 let mut check = || {
-                    if !slots.clone().all(|slot| self.index.history(slot).is_intact()) {
-                        return Err(self
-                            .files
-                            .damage("an index has changed in this machine's memory"));
+                    if !slots.clone().all(|slot| history(slot).is_intact()) {
+                        return Err(self.files.damage(CHANGED_INDEX));
                     }
                     batches(in_memory.clone(), LISTED_VERSIONS).try_for_each(|versions| {
                         lease.check_all(&versions, |_, cell| {
@@ -495,6 +521,9 @@ impl RowStore {
             }
             drop(lease);
             pace(bytes);
+        }
+        if !self.index.resting.is_intact(pace) {
+            return Err(self.files.damage(CHANGED_INDEX));
         }
         self.scrub_past(pace)
     }

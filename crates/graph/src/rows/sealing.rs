@@ -140,7 +140,11 @@ impl RowStore {
     ) -> Result<Vec<StepWriter>, StoreError> {
         let file_bytes = (manifest.bytes() / SHARE).clamp(FILE_BYTES.start, FILE_BYTES.end);
         let (mut writers, mut buffer) = (BTreeMap::new(), Vec::new());
-        let mut slots = (0..manifest.slots()).filter(|&it| self.index.length(it) > 1).peekable();
+        let mut slots = self
+            .index
+            .awake(0..manifest.slots())
+            .filter(|&it| self.index.length(it) > 1)
+            .peekable();
         while slots.peek().is_some() {
             let (group, lease) =
                 (Vec::from_iter(slots.by_ref().take(GROUP)), Lease::for_upkeep(self));

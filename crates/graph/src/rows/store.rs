@@ -21,6 +21,7 @@ use super::index::Index;
 use super::ledger::{FileUse, GROUP, Ledger};
 use super::packing::Packing;
 use super::sealed::{Listing, NewSteps, Past, Sealed, SealedStep};
+use super::sleeping::Sleeping;
 use super::version::{Stamp, Step, Version};
 use crate::disk::folder::{Folder, Kind};
 use crate::machine::{Frame, Vacant};
@@ -75,6 +76,10 @@ pub(crate) struct RowStore {
     pub(super) cold: ColdBlocks,
     /// A thread that needs both locks takes this one before `ledger`.
     pub(super) packing: Mutex<Packing>,
+    /// The same goes for this, which is also taken before the lock of `past`.
+    pub(super) sleeping: Mutex<Sleeping>,
+    /// See [`RowStore::limit_waking`].
+    pub(super) waking_bytes: std::sync::atomic::AtomicU64,
     pub(super) ledger: Mutex<Ledger>,
 }
 
@@ -104,6 +109,8 @@ impl RowStore {
             has_evicted_rows: false.into(),
             cold: ColdBlocks::new(step.is_some()),
             packing: Mutex::default(),
+            sleeping: Mutex::default(),
+            waking_bytes: u64::MAX.into(),
             ledger: Mutex::new(Ledger::new(nodes, manifest.epoch, kept)),
         };
         open_files(&store.files, manifest)?;

@@ -140,7 +140,8 @@ fn check_rows(any: &View, schema: &Schema, written: &Written) {
 
 #[test]
 fn many_tables_survive_compaction_and_opening_while_groups_come_and_go() {
-    for seed in 0..4 {
+    // The second run of each seed also saves some ranges of nodes between a seal and the opening.
+    for (seed, by_range) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut schema, mut random, mut written) =
             (typed_schema(seed % 2 == 0), Random(seed), Written::new());
         let ((plain, _dir), (mut saved, dir)) = (empty_replica(&schema), empty_replica(&schema));
@@ -182,7 +183,9 @@ fn many_tables_survive_compaction_and_opening_while_groups_come_and_go() {
                             &mut |_| (),
                         )
                         .unwrap();
-                    saved.save_alone(Some(Work::NodeRanges), &mut |_| ()).unwrap();
+                    if by_range {
+                        saved.save_alone(Some(Work::NodeRanges), &mut |_| ()).unwrap();
+                    }
                     drop(saved);
                     saved = Replica::open(dir.path()).unwrap();
                     saved.scrub_memory(&mut |_| ()).unwrap();

@@ -419,6 +419,7 @@ impl Budget {
         let shares = division::divide(budget, &wishes);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));
+            replica.limit_waking(loadable / 2 / replicas.len() as u64);
             replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));
         }
 

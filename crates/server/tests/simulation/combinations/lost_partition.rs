@@ -9,9 +9,8 @@ use shoal_catalog::{Command, Digest};
 use shoal_types::PartitionId;
 use tokio::time::sleep;
 
-use super::Run;
 use super::draw::Dice;
-use crate::seeds::for_each_seed;
+use super::{Run, for_each_seed_and_save};
 use crate::world::simulate;
 
 #[test]
@@ -26,12 +25,12 @@ fn so_are_they_if_epochs_have_expired_early() {
 
 fn return_to_a_thinned_log(expires: bool) {
     let thinned = AtomicUsize::new(0);
-    for_each_seed(|seed| {
+    for_each_seed_and_save(|seed, by_range| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let graph = std::iter::repeat_with(|| dice.import()).find(|it| it.schema.partitions == 5);
         let graph = graph.unwrap();
         simulate(seed, 5, graph.schema.clone(), async |world| {
-            let mut run = Run::import(world, graph, dice, Dice::write).await;
+            let mut run = Run::import(world, graph, dice, Dice::write, by_range).await;
             for _ in 0..10 {
                 run.step().await;
             }
@@ -80,12 +79,12 @@ fn return_to_a_thinned_log(expires: bool) {
 #[test]
 fn so_are_they_if_partitions_lose_and_regain_their_majorities_in_turn() {
     let thinned = AtomicUsize::new(0);
-    for_each_seed(|seed| {
+    for_each_seed_and_save(|seed, by_range| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let graph = std::iter::repeat_with(|| dice.import()).find(|it| it.schema.partitions == 5);
         let (graph, draw) = (graph.unwrap(), dice.pick(&[Dice::write, Dice::write_with_order]));
         simulate(seed, 5, graph.schema.clone(), async |world| {
-            let mut run = Run::import(world, graph, dice, draw).await;
+            let mut run = Run::import(world, graph, dice, draw, by_range).await;
             let mut may_wipe = true;
             for _ in 0..3 {
                 let replicas = world.replicas_of(PartitionId(run.dice.below(5) as u32));

@@ -13,6 +13,7 @@ mod subject;
 mod typed;
 
 use std::collections::BTreeMap;
+use std::panic::RefUnwindSafe;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use futures::future::join_all;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use shoal_catalog::{Ack, Command, Digest};
-use shoal_graph::Replica;
+use shoal_graph::{Replica, Work};
 use shoal_protocol::Error;
 use shoal_protocol::proto::{Sequence, WriteRequest};
 use shoal_types::{Dtype, Epoch, GraphId, Schema, Time, Timed};
@@ -116,13 +117,18 @@ struct Idleness {
     split: usize,
 }
 
+/// Plays each seed twice. Only in the second run is each compaction followed by a save of some ranges of nodes.
+fn for_each_seed_and_save(run: impl Fn(u64, bool) + Sync + RefUnwindSafe) {
+    for_each_seed(|seed| [false, true].into_iter().for_each(|by_range| run(seed, by_range)));
+}
+
 fn check_writes(draw_write: DrawWrite<Graph>, feeds: &[&str]) -> Idleness {
     let total = Mutex::new(Idleness::default());
-    for_each_seed(|seed| {
+    for_each_seed_and_save(|seed, by_range| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let (graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
         simulate(seed, servers, graph.schema.clone(), async |world| {
-            let mut run = Run::import(world, graph, dice, draw_write).await;
+            let mut run = Run::import(world, graph, dice, draw_write, by_range).await;
             run.set_feeds(feeds).await;
             run.check().await;
             for _ in 0..STEPS {
@@ -147,6 +153,7 @@ struct Run<G = Graph> {
     epochs: BTreeMap<Epoch, G>,
     acknowledged: Vec<(WriteRequest, Ack)>,
     idleness: Idleness,
+    saves_by_range: bool,
 }
 
 impl Run {
@@ -172,13 +179,22 @@ impl<G: Subject> Run<G> {
         mut graph: G,
         dice: Dice,
         draw_write: DrawWrite<G>,
+        saves_by_range: bool,
     ) -> Self {
         world.note(format_args!("{:?}", graph.base().schema));
         world.import_with(None, |at, writer| graph.write_partition(at, writer)).await;
         graph.move_clock(graph.base().schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
         let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
         let (acknowledged, idleness) = Default::default();
-        Self { world: world.clone(), dice, draw_write, epochs, acknowledged, idleness }
+        Self {
+            world: world.clone(),
+            dice,
+            draw_write,
+            epochs,
+            acknowledged,
+            idleness,
+            saves_by_range,
+        }
     }
 
     async fn step(&mut self) {
@@ -297,7 +313,9 @@ impl<G: Subject> Run<G> {
             match kind {
                 0 => {
                     replica.compact(&mut |_| ()).unwrap();
-                    replica.save_alone(Some(shoal_graph::Work::NodeRanges), &mut |_| ()).unwrap();
+                    if self.saves_by_range {
+                        replica.save_alone(Some(Work::NodeRanges), &mut |_| ()).unwrap();
+                    }
                 }
                 1 => {
                     replica.limit_row_memory(self.dice.pick(&[0, 40]));

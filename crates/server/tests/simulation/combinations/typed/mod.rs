@@ -15,17 +15,16 @@ use self::model::Typed;
 use super::draw::Dice;
 use super::model::Graph;
 use super::subject::Subject;
-use super::{Run, STEPS};
-use crate::seeds::for_each_seed;
+use super::{Run, STEPS, for_each_seed_and_save};
 use crate::world::simulate;
 
 #[test]
 fn every_write_of_types_and_groups_is_applied_and_read_as_the_model_has_it() {
-    for_each_seed(|seed| {
+    for_each_seed_and_save(|seed, by_range| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let (graph, servers) = (draw::import(&mut dice), dice.pick(&[1, 3]));
         simulate(seed, servers, graph.base.schema.clone(), async |world| {
-            let mut run = Run::import(world, graph, dice, draw::write).await;
+            let mut run = Run::import(world, graph, dice, draw::write, by_range).await;
             for _ in 0..STEPS / 2 {
                 run.step().await;
                 if run.dice.chance(8) {
