@@ -30,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_protocol::limits::LONGEST_WRITE;
+use shoal_protocol::version::Level;
 use shoal_types::{
     Epoch, Handle, Node, NodeId, Owners, PartitionId, Settlement, TableId, is_alive,
 };
@@ -47,6 +48,9 @@ const MOST_IDS: usize = 1 << 22;
 /// so many bytes of the smallest server's memory.
 const LEAST_IDS: usize = 1 << 17;
 const SERVER_BYTES_PER_ID: u64 = 512;
+/// Few writes take longer than this. For those, each node must have the second number of bytes, so that a burst of
+/// new nodes does not keep a fifth of a small server from its rows.
+const SLOW_WRITES: (Duration, u64) = (Duration::from_secs(10), 4096);
 
 /// A node that may or may not exist when a write is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -329,10 +333,14 @@ impl Arbiter {
     /// Forgets old commits and claims, and the attempts that can no longer commit. Those are the ones
     /// that began before the state's `fence`.
     pub fn expire(&mut self, &State { now, fence, ref layout, .. }: &State) {
-        let fitting =
-            || Some(layout.least_memory_bytes().filter(|_| layout.uses(12))? / SERVER_BYTES_PER_ID);
-        let are_too_many = |ids| {
-            ids > MOST_IDS || (ids > LEAST_IDS && fitting().is_some_and(|most| ids as u64 > most))
+        let fitting = |age| {
+            let is_slow = age > SLOW_WRITES.0 && layout.has(Level::SHORT_BURSTS);
+            let each = if is_slow { SLOW_WRITES.1 } else { SERVER_BYTES_PER_ID };
+            Some(layout.least_memory_bytes().filter(|_| layout.uses(12))? / each)
+        };
+        let are_too_many = |ids, age| {
+            ids > MOST_IDS
+                || (ids > LEAST_IDS && fitting(age).is_some_and(|most| ids as u64 > most))
         };
         while self.pieces.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
             self.pieces = self.pieces.without_min().1;
@@ -341,7 +349,8 @@ impl Arbiter {
             self.refused.remove_min();
         }
         while let Some(oldest) = self.recent.front()
-            && (now.since(oldest.at) > MEMORY || are_too_many(self.recent_nodes))
+            && (now.since(oldest.at) > MEMORY
+                || are_too_many(self.recent_nodes, now.since(oldest.at)))
         {
             self.recent_nodes -= oldest.nodes.len();
             self.forgotten = oldest.epoch;

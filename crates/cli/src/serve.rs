@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Resource, getrlimit, setrlimit};
-use shoal_server::StartError;
+use shoal_server::{LOST_SCRATCH, StartError};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -147,11 +147,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Makes a panic for lack of memory end the process at once. Printing its backtrace needs memory too,
 /// and the standard library deadlocks if that fails, which would leave a server that only seems to run.
+/// So does one for tables of nodes that were moved to the disk, and have not come back.
 fn abort_when_out_of_memory() {
     let usual = std::panic::take_hook();
     let out_of_memory = std::io::Error::from(rustix::io::Errno::NOMEM).to_string();
     std::panic::set_hook(Box::new(move |panic| {
-        match panic.payload().downcast_ref::<String>().filter(|it| it.contains(&out_of_memory)) {
+        let message = panic.payload().downcast_ref::<String>();
+        if let Some(message) = message.filter(|it| it.starts_with(LOST_SCRATCH)) {
+            eprintln!("the server stops, and needs only to be started again: {message}");
+            std::process::abort()
+        }
+        match message.filter(|it| it.contains(&out_of_memory)) {
             Some(message) => {
                 eprintln!("the server is out of memory, and stops: {message}");
                 std::process::abort()

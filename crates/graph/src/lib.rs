@@ -65,6 +65,7 @@ mod view;
 
 pub use disk::descriptor::{Permit, fit_descriptors};
 pub use disk::scattered::{observe_disk_waits, take_disk_reads};
+pub use disk::scratch::LOST_SCRATCH;
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
 pub use division::{Claimant, Tier, Wishes, divide_memory};
 pub use edge_data::EdgeData;

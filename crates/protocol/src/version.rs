@@ -77,6 +77,8 @@ impl Level {
     pub const ROOM_FOR_SCORING: Self = Self(1);
     /// A node that is ahead of the clock begins with its oldest imported features, as others do.
     pub const FIRST_ROWS_AHEAD: Self = Self(1);
+    /// A small catalog soon forgets most of a burst of new nodes.
+    pub const SHORT_BURSTS: Self = Self(1);
     /// The level of this release.
     const SUPPORTED: Self = Self(1);
 

@@ -69,4 +69,5 @@ pub use error::StartError;
 pub use import_worker::become_import_worker;
 pub use life::serve;
 pub use priority::be_prompt;
+pub use shoal_graph::LOST_SCRATCH;
 pub use shortage::{Declined, Shortage};

@@ -15,6 +15,7 @@ pub(crate) mod manifest;
 mod pages;
 mod parity;
 pub(crate) mod scattered;
+pub(crate) mod scratch;
 mod sections;
 mod span;
 

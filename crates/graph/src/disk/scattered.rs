@@ -52,6 +52,12 @@ impl Drop for Wait {
     }
 }
 
+/// Runs a job that may wait for the disk.
+pub(crate) fn await_disk<T>(job: impl FnOnce() -> T) -> T {
+    let _wait = Wait::begin();
+    job()
+}
+
 /// How many reads the calling thread has asked of the disk since it last called this. That leaves out those that
 /// the page cache answered.
 pub fn take_disk_reads() -> u64 {

@@ -11,7 +11,7 @@ use memmap2::{MmapMut, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 
 use super::huge_pages::{HugePages, LARGEST_PAGE_BYTES};
-use super::prefetch;
+use super::{HUGE_PAGE_BYTES, prefetch};
 
 /// The first mapping holds this many words. It is small, since a server may have many thousands of tables, and
 /// `ulimit -d` and `-v` count all that is mapped.
@@ -38,6 +38,35 @@ impl Default for Words {
 }
 
 impl Words {
+    /// A *run* has this many words. Each but the first is whole pages of one mapping.
+    pub const RUN_WORDS: u64 = LARGEST_PAGE_BYTES as u64 / 8;
+    /// The first run lacks this many.
+    pub const MISSING_WORDS: u64 = FIRST_WORDS;
+
+    #[inline(always)]
+    pub fn run_of(index: u64) -> u64 {
+        (index + FIRST_WORDS) / Self::RUN_WORDS
+    }
+
+    pub fn words_of(run: u64) -> Range<u64> {
+        (run * Self::RUN_WORDS).saturating_sub(FIRST_WORDS)
+            ..(run + 1) * Self::RUN_WORDS - FIRST_WORDS
+    }
+
+    /// [Gives back](Words::give_back) a run, and keeps the kernel from filling it again to make a huge page.
+    pub fn release(&self, run: u64) {
+        let words = Self::words_of(run);
+        #[cfg(target_os = "linux")]
+        if let (size, offset) = Self::place(words.start)
+            && let Some(mapping) = self.mappings.lock().iter().find(|it| it.len() == 8 << size)
+            && mapping.len() >= HUGE_PAGE_BYTES
+        {
+            let start = 8 * offset / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+            let _ = mapping.advise_range(memmap2::Advice::NoHugePage, start, HUGE_PAGE_BYTES);
+        }
+        self.give_back(words);
+    }
+
     #[inline(always)]
     pub fn get(&self, index: u64) -> u64 {
         self.group(index).map_or(0, |[word]| word.load(Acquire))

@@ -21,17 +21,17 @@ pub(crate) struct Created(
 
 impl Created {
     pub fn get(&self, slot: u32) -> Time {
-        self.0.read().get(slot.into()) as Time ^ Time::MIN
+        self.0.get(slot.into()) as Time ^ Time::MIN
     }
 
     /// Where a slot's time is. This does not read it.
     pub fn word(&self, slot: u32) -> Option<&AtomicU64> {
-        self.0.read().word(slot.into())
+        self.0.words.resident().word(slot.into())
     }
 
     /// Whether a node may have been created after a time. This seldom misses the cache.
     pub fn may_be_after(&self, slot: u32, time: Time) -> bool {
-        self.1.read().get((slot / RUN_SLOTS).into()) as Time ^ Time::MIN > time
+        self.1.get((slot / RUN_SLOTS).into()) as Time ^ Time::MIN > time
     }
 
     pub(super) fn set(&self, slot: u32, time: Time) {

@@ -1,132 +1,41 @@
 //! This partition's share of the directory, which says where the node with an id lives.
 //!
-//! Imported nodes are in an immutable table. Written ones go into a small hash table, which is emptied into a
-//! [packed](super::packed) one whenever it has grown to a share of that. In a graph that drops idle nodes the imported
-//! ones are packed too, because there the time of each node's latest row or edge is kept beside it.
+//! Imported nodes are in an immutable table, and written ones in [pieces](super::piece). In a graph that drops idle nodes
+//! the imported ones are there too, because the time of each node's latest row or edge is then kept beside it.
 //!
 //! An id that is dropped and then written again becomes a new node. Each such node is one *life* of the
 //! id, and earlier lives are kept for as long as old epochs need them.
 
-use std::collections::HashMap;
-use std::sync::atomic::AtomicUsize;
+use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use foldhash::fast::RandomState;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 
+use super::cold::Wanted;
 use super::imported::ImportedDirectory;
 use super::life::Life;
-use super::packed::Packed;
+use super::piece::Piece;
+use crate::disk::scratch::Scratch;
 use crate::machine::prefetch_all;
-use crate::{Epoch, Handle, NodeId, Time, mix};
+use crate::{Epoch, NodeId, Time, mix};
 
 /// The tables of written nodes are split into this many *pieces*, each with its own lock, so that nobody waits long
 /// while one grows or is saved.
 pub(super) const PIECES: usize = 256;
-
-/// A piece is packed once its recent lives are one in this many of the others, and more than the second number. The
-/// hash table has just filled up at that many.
-const RECENT: (usize, usize) = (12, 28);
 
 /// The most ids that are handled before the locks on the pieces are released.
 const TOGETHER: usize = 4096;
 /// Ids are looked up in groups of this size, and a whole group is prefetched first.
 const PREFETCHED: usize = 256;
 
-/// A node's [`Life`] without its id, which is the table's key.
-#[derive(Clone, Copy)]
-struct Entry {
-    handle: Handle,
-    born: Epoch,
-    active: Time,
-}
-
-impl Entry {
-    fn of(self, id: NodeId) -> Life {
-        Life { id, handle: self.handle, born: self.born, active: self.active }
-    }
-}
-
-#[derive(Default)]
-struct Piece {
-    packed: Packed,
-    /// The lives that are later than those.
-    latest: HashMap<NodeId, Entry, RandomState>,
-    /// The earlier lives of ids that were dropped and created anew, oldest first.
-    earlier: HashMap<NodeId, Vec<Entry>, RandomState>,
-    /// The digests of all its lives, combined by XOR. A change takes out the digest of the life that it
-    /// finds, so it cannot hide damage to that life.
-    checksum: u64,
-}
-
-impl Piece {
-    /// All its lives. Those of one id are oldest first.
-    fn lives(&self) -> impl Iterator<Item = Life> {
-        let earlier =
-            self.earlier.iter().flat_map(|(&id, all)| all.iter().map(move |it| it.of(id)));
-        let latest = self.latest.iter().map(|(&id, entry)| entry.of(id));
-        self.packed.lives().chain(earlier).chain(latest)
-    }
-
-    fn to_vec(&self) -> Vec<Life> {
-        let mut lives = Vec::with_capacity(self.packed.len() + self.latest.len());
-        self.lives().for_each(|life| lives.push(life));
-        lives
-    }
-
-    /// The last life of an id that had begun by an epoch.
-    #[inline(always)]
-    fn get(&self, id: NodeId, epoch: Epoch) -> Option<Life> {
-        let recent = || match self.latest.get(&id)? {
-            latest if latest.born <= epoch => Some(latest),
-            _ => self.earlier.get(&id)?.iter().rfind(|entry| entry.born <= epoch),
-        };
-        let packed = || self.packed.find(id, epoch).map(|place| self.packed.life(place));
-        recent().map(|entry| entry.of(id)).or_else(packed)
-    }
-
-    #[inline(always)]
-    fn note_active(&mut self, id: NodeId, time: Time) -> Option<()> {
-        let before = if let Some(entry) = self.latest.get_mut(&id) {
-            let before = Some(entry.of(id)).filter(|it| it.active < time)?;
-            entry.active = time;
-            before
-        } else {
-            let place = self.packed.find(id, Epoch(u64::MAX))?;
-            let before = Some(self.packed.life(place)).filter(|it| it.active < time)?;
-            self.packed.set_active(place, time);
-            before
-        };
-        self.checksum ^= before.digest() ^ Life { active: time, ..before }.digest();
-        Some(())
-    }
-
-    /// Replaces its lives. That leaves the checksum as it is.
-    fn pack(&mut self, lives: &[Life]) {
-        *self = Self { packed: Packed::new(lives), checksum: self.checksum, ..Self::default() };
-    }
-
-    /// An estimate of its memory, which assumes that each id in `earlier` has one life there.
-    fn bytes(&self) -> usize {
-        self.packed.bytes()
-            + table_bytes(&self.latest)
-            + table_bytes(&self.earlier)
-            + self.earlier.len() * Life::BYTES
-    }
-}
-
-/// Estimates a hash table's memory. Its number of places is a power of two, each has one control byte,
-/// and it grows when seven eighths are full.
-fn table_bytes<V>(table: &HashMap<NodeId, V, RandomState>) -> usize {
-    let places = if table.capacity() == 0 { 0 } else { table.capacity().next_power_of_two() };
-    places * (size_of::<(NodeId, V)>() + 1)
-}
-
 pub(crate) struct Directory {
     pub(super) imported: ImportedDirectory,
     pieces: Box<[RwLock<Piece>]>,
-    /// The memory of all pieces, which a server asks for too often to lock each of them.
-    written_bytes: AtomicUsize,
+    /// The [`Piece::bytes`] of all pieces, which a server asks for too often to lock each of them.
+    written_bytes: [AtomicUsize; 2],
+    tick: AtomicU64,
 }
 
 impl Directory {
@@ -134,7 +43,8 @@ impl Directory {
         Self {
             imported,
             pieces: (0..PIECES).map(|_| RwLock::default()).collect(),
-            written_bytes: 0.into(),
+            written_bytes: Default::default(),
+            tick: 0.into(),
         }
     }
 
@@ -146,7 +56,7 @@ impl Directory {
         mut each: impl FnMut(Option<Life>),
     ) {
         let mut lives = Vec::with_capacity(ids.len().min(TOGETHER));
-        let mut written = Vec::new();
+        let (mut written, mut cold) = (Vec::new(), Vec::new());
         for ids in ids.chunks(TOGETHER) {
             for ids in ids.chunks(PREFETCHED) {
                 prefetch_all(ids, |&id, fetch| fetch.add(self.imported.first_bucket(id)));
@@ -162,86 +72,144 @@ impl Directory {
             for group in written.chunks(PREFETCHED) {
                 prefetch(group.iter().map(|&(_, id)| (piece(id), id)));
                 for &(at, id) in group {
-                    lives[at] = piece(id).get(id, epoch).filter(|it| it.exists_at(epoch, horizon));
+                    let life = piece(id).get_warm(id, epoch);
+                    lives[at] = life.filter(|it| it.exists_at(epoch, horizon));
+                    if life.is_none()
+                        && let Some(wanted) = piece(id).cold.as_ref().and_then(|it| it.wanted(id))
+                    {
+                        cold.push((at, wanted));
+                    }
                 }
             }
             drop(pieces);
+            Wanted::fetch(cold.iter().map(|it| &it.1));
+            for (at, _) in cold.drain(..) {
+                let life = self.change(piece_of(ids[at]), |piece| {
+                    piece.wake(ids[at]);
+                    piece.get(ids[at], epoch)
+                });
+                lives[at] = life.filter(|it| it.exists_at(epoch, horizon));
+            }
             lives.drain(..).for_each(&mut each);
         }
     }
 
     /// Gives a piece its lives, before it has any. Those of one id must be oldest first.
     pub(super) fn fill(&self, piece: usize, lives: &[Life]) {
-        let mut piece = self.pieces[piece].write();
-        piece.checksum = lives.iter().fold(0, |sum, life| sum ^ life.digest());
-        piece.pack(lives);
-        self.note_resize(0, &piece);
+        self.change(piece, |piece| *piece = Piece::new(lives));
     }
 
     /// Adds a life that is later than any other of its id.
     pub fn insert(&self, life: Life) {
-        let Life { id, handle, born, active } = life;
-        let mut piece = self.pieces[piece_of(id)].write();
-        let before = piece.bytes();
-        if piece.latest.len() >= RECENT.1.max(piece.packed.len() / RECENT.0) {
-            let lives = piece.to_vec();
-            piece.pack(&lives);
-        }
-        piece.checksum ^= life.digest();
-        if let Some(earlier) = piece.latest.insert(id, Entry { handle, born, active }) {
-            // Few ids have more than one earlier life, so the list gets no room to spare.
-            piece.earlier.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(earlier);
-        }
-        self.note_resize(before, &piece);
+        self.change(piece_of(life.id), |piece| piece.insert(life));
     }
 
-    fn note_resize(&self, before: usize, piece: &Piece) {
-        if piece.bytes() != before {
-            self.written_bytes.fetch_add(piece.bytes().wrapping_sub(before), Relaxed);
+    fn change<T>(&self, piece: usize, change: impl FnOnce(&mut Piece) -> T) -> T {
+        self.resize(&mut self.pieces[piece].write(), change)
+    }
+
+    /// Makes a change that may alter the size of a piece.
+    fn resize<T>(&self, piece: &mut Piece, change: impl FnOnce(&mut Piece) -> T) -> T {
+        let (before, outcome) = (piece.bytes(), change(piece));
+        for ((all, before), after) in self.written_bytes.iter().zip(before).zip(piece.bytes()) {
+            if after != before {
+                all.fetch_add(after.wrapping_sub(before), Relaxed);
+            }
         }
+        outcome
     }
 
     /// Notes that the node with each of these ids got a row or an edge.
     pub fn note_active(&self, activity: &[(NodeId, Time)]) {
+        let mut cold = Vec::new();
         for activity in activity.chunks(TOGETHER) {
             let mut pieces = self.lock(activity.iter().map(|&(id, _)| id), RwLock::write);
             for group in activity.chunks(PREFETCHED) {
                 let piece = |id| &**pieces[piece_of(id)].as_ref().expect("it was locked");
                 prefetch(group.iter().map(|&(id, _)| (piece(id), id)));
                 for &(id, time) in group {
-                    pieces[piece_of(id)].as_mut().expect("it was locked").note_active(id, time);
+                    let piece = pieces[piece_of(id)].as_mut().expect("it was locked");
+                    if !piece.note_active(id, time) {
+                        cold.extend(
+                            piece.cold.as_ref().and_then(|it| Some((id, time, it.wanted(id)?))),
+                        );
+                    }
                 }
+            }
+            drop(pieces);
+            Wanted::fetch(cold.iter().map(|it| &it.2));
+            for (id, time, _) in cold.drain(..) {
+                self.change(piece_of(id), |piece| {
+                    piece.wake(id);
+                    piece.note_active(id, time)
+                });
             }
         }
     }
 
     /// Forgets the lives in one piece that are not `needed`.
     pub(super) fn retain(&self, piece: usize, needed: impl Fn(&Life) -> bool) {
-        if self.pieces[piece].read().lives().all(|life| needed(&life)) {
-            return;
+        if !self.lives(piece).iter().all(&needed) {
+            self.change(piece, |piece| piece.retain(needed));
         }
-        let mut piece = self.pieces[piece].write();
-        let (before, mut lives) = (piece.bytes(), piece.to_vec());
-        lives.extract_if(.., |life| !needed(life)).for_each(|life| piece.checksum ^= life.digest());
-        piece.pack(&lives);
-        self.note_resize(before, &piece);
     }
 
     /// The lives in one piece. Those of one id are oldest first.
     pub(super) fn lives(&self, piece: usize) -> Vec<Life> {
-        self.pieces[piece].read().to_vec()
+        self.fetch(piece);
+        self.pieces[piece].read().lives()
+    }
+
+    /// Has the kernel read all that a piece has on the disk, so that nobody waits for its lock meanwhile.
+    fn fetch(&self, piece: usize) {
+        let wanted = self.pieces[piece].read().cold.as_ref().map(|cold| cold.all_wanted());
+        Wanted::fetch(wanted.iter());
+    }
+
+    /// Call it twice a second.
+    pub(super) fn count_tick(&self) {
+        self.tick.fetch_add(1, Relaxed);
+    }
+
+    /// Moves the lives of the pieces that are due to the disk. `after_step` is told each amount written, and says
+    /// whether to go on. Returns whether it has finished.
+    pub fn cool(
+        &self,
+        scratch: &Arc<Scratch>,
+        after_step: &mut impl FnMut(u64) -> io::Result<bool>,
+    ) -> io::Result<bool> {
+        let tick = self.tick.load(Relaxed);
+        for at in (0..PIECES).filter(|&at| self.pieces[at].read().is_due_to_cool(tick)) {
+            self.fetch(at);
+            let piece = self.pieces[at].upgradable_read();
+            // Damage must stay where the scrub finds it.
+            if piece.is_intact() {
+                let new = piece.cooled(scratch, tick)?;
+                let (written, mut piece) =
+                    (new.bytes()[1], RwLockUpgradableReadGuard::upgrade(piece));
+                let old = self.resize(&mut piece, |piece| std::mem::replace(piece, new));
+                drop((piece, old));
+                if !after_step(written as u64)? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Whether one piece holds the lives that it was given, and a look-up finds each of them.
     pub(super) fn is_intact(&self, piece: usize) -> bool {
-        let piece = self.pieces[piece].read();
-        let is_found = |life: &Life| piece.get(life.id, life.born).is_some();
-        piece.lives().filter(is_found).fold(0, |sum, life| sum ^ life.digest()) == piece.checksum
+        self.pieces[piece].read().is_intact()
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
-        (self.imported.0.bytes().len() + self.written_bytes.load(Relaxed)) as u64
+        (self.imported.0.bytes().len() + self.written_bytes[0].load(Relaxed)) as u64
+    }
+
+    /// About how much more it would take with nothing on the disk.
+    pub(super) fn out_bytes(&self) -> u64 {
+        self.written_bytes[1].load(Relaxed) as u64
     }
 
     /// Locks all the pieces that hold these ids, in ascending order. Taking a lock waits for all

@@ -7,18 +7,19 @@
 //! | module | holds |
 //! | --- | --- |
 //! | `files`, `frozen`, `ranges`, `loading` | saving the nodes, and loading them |
-//! | `directory`, `imported`, `packed` | from an id to a handle |
+//! | `directory`, `imported`, `piece`, `packed`, `cold` | from an id to a handle |
 //! | `slots`, `table` | from a handle to a slot, and from a slot to an id |
 //! | `life`, `created` | at which epochs a node exists, and from what time |
 //! | `activity` | when a node was last active |
 //! | `price` | what the nodes take |
 //! | `census` | how many nodes exist now, if idle ones are dropped |
 //! | `timeline` | the clock and the number of nodes at each epoch |
-//! | `checked` | the checksums of the tables in `slots` |
+//! | `checked`, `paged` | the checksums of the tables in `slots`, and their moves to the disk |
 
 mod activity;
 mod census;
 mod checked;
+mod cold;
 pub(crate) mod created;
 mod directory;
 pub(crate) mod files;
@@ -27,12 +28,15 @@ pub(crate) mod imported;
 pub(crate) mod life;
 pub(crate) mod loading;
 mod packed;
+mod paged;
+mod piece;
 pub(crate) mod price;
 pub(crate) mod ranges;
 mod slots;
 mod table;
 pub(crate) mod timeline;
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -46,7 +50,9 @@ use self::ranges::Portion;
 use self::slots::{Slots, VACANT};
 use self::table::SlotTable;
 use self::timeline::{Moment, Timeline};
+use crate::disk::scratch::Scratch;
 use crate::former::Former;
+use crate::machine::Words;
 use crate::price::Owed;
 use crate::record::Record;
 use crate::retention::Retention;
@@ -366,16 +372,55 @@ impl Nodes {
         let slots = u64::from(self.slot_count);
         let births = if self.drops_idle && self.count < slots { 8 * slots } else { 0 };
         Owed {
-            memory: self.table.owed_bytes() + births.saturating_sub(self.slots.births.bytes()),
+            memory: self.table.owed_bytes()
+                + births.saturating_sub(self.slots.births.bytes())
+                + self.out_bytes(),
             disk: (self.saved_bytes() + time_bytes).saturating_sub(file_bytes),
         }
     }
 
+    /// Call it twice a second.
+    pub fn count_tick(&self) {
+        self.directory.count_tick();
+        self.slots.columns().iter().for_each(|(table, _)| table.words.count_tick());
+    }
+
+    /// Moves the runs of slots that are quiet to the disk. The rest is as for [`Directory::cool`] and [`Nodes::is_intact`].
+    pub fn page_out_slots<T>(
+        &self,
+        scratch: &Arc<Scratch>,
+        is_quiet: impl Fn(Range<u32>) -> bool,
+        writer: &Mutex<T>,
+        after_step: &mut impl FnMut(u64) -> io::Result<bool>,
+    ) -> io::Result<bool> {
+        for (table, each) in self.slots.columns() {
+            for run in table.leaving_runs() {
+                let Range { start, end } = Words::words_of(run);
+                if is_quiet((start / each) as u32..(end / each) as u32)
+                    && !after_step(table.move_out(run, scratch, writer)?)?
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// The further memory that it would take with nothing on the disk.
+    pub fn out_bytes(&self) -> u64 {
+        self.out_slot_bytes() + self.directory.out_bytes()
+    }
+
+    fn out_slot_bytes(&self) -> u64 {
+        self.slots.columns().iter().map(|(table, _)| table.words.out_bytes()).sum()
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
-        u64::from(self.slot_count) * price::slot_bytes(self.drops_idle)
+        let slots = u64::from(self.slot_count) * price::slot_bytes(self.drops_idle)
             + self.slots.created.0.bytes()
-            + self.slots.births.bytes()
+            + self.slots.births.bytes();
+        slots.saturating_sub(self.out_slot_bytes())
             + self.table.bytes()
             + self.directory.bytes()
             + self.former_activity.read().bytes()

@@ -8,6 +8,8 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use foldhash::fast::RandomState;
+use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::IntoBytes;
 
 use super::life::Life;
 use crate::machine::prefetch;
@@ -15,8 +17,6 @@ use crate::{Epoch, Handle, NodeId, Time, mix};
 
 /// A bucket has this many lives on average.
 const MEAN_LIVES: usize = 3;
-/// So many zeros follow the last life, so that any number can be read as a word.
-const PADDING: usize = 8;
 
 /// Nobody can choose ids that share a bucket without it.
 static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::default().hash_one(0));
@@ -48,6 +48,9 @@ impl Packed {
     /// What a life takes besides its numbers, rounded up.
     pub const BUCKET_BYTES: u64 = size_of::<u32>().div_ceil(MEAN_LIVES) as u64;
 
+    /// So many zeros follow the last life, so that any number can be read as a word.
+    pub const PADDING: usize = 8;
+
     /// The lives of one id must be oldest first.
     pub fn new(lives: &[Life]) -> Self {
         if lives.is_empty() {
@@ -70,7 +73,7 @@ impl Packed {
         });
         let mut packed = Self {
             starts: vec![0; lives.len().div_ceil(MEAN_LIVES) + 1].into(),
-            bytes: vec![0; lives.len() * stride + PADDING].into(),
+            bytes: vec![0; lives.len() * stride + Self::PADDING].into(),
             stride,
             columns,
             seed: *SEED,
@@ -86,7 +89,8 @@ impl Packed {
         for life in lives.iter().rev() {
             let start = &mut self.starts[self.bucket(life.id)];
             *start -= 1;
-            let (place, mut bytes) = (*start as usize * self.stride, [0; Life::BYTES + PADDING]);
+            let (place, mut bytes) =
+                (*start as usize * self.stride, [0; Life::BYTES + Self::PADDING]);
             for (Column { least, offset, .. }, number) in
                 self.columns.into_iter().zip(numbers(life))
             {
@@ -105,6 +109,20 @@ impl Packed {
         size_of_val(&*self.starts) + self.bytes.len()
     }
 
+    /// The bytes of one life.
+    pub fn stride(&self) -> usize {
+        self.stride
+    }
+
+    /// Gives up its lives, and keeps only where they lie among these bytes.
+    pub fn take_bytes(&mut self) -> Box<[u8]> {
+        std::mem::take(&mut self.bytes)
+    }
+
+    pub fn digest_of_starts(&self) -> u64 {
+        xxh3_64(self.starts.as_bytes())
+    }
+
     /// All its lives. Those of one id are oldest first.
     pub fn lives(&self) -> impl Iterator<Item = Life> {
         (0..self.len()).map(|place| self.life(place))
@@ -112,7 +130,13 @@ impl Packed {
 
     #[inline(always)]
     pub fn life(&self, place: usize) -> Life {
-        let [id, handle, born, active] = [0, 1, 2, 3].map(|column| self.number(place, column));
+        self.life_in(&self.bytes, place)
+    }
+
+    /// The life at a place in some of the bytes that it [has given up](Packed::take_bytes).
+    #[inline(always)]
+    pub fn life_in(&self, bytes: &[u8], place: usize) -> Life {
+        let [id, handle, born, active] = [0, 1, 2, 3].map(|it| self.number_in(bytes, place, it));
         Life {
             id: NodeId(id as i64),
             handle: Handle(handle),
@@ -150,8 +174,9 @@ impl Packed {
             .for_each(|it| prefetch(self.bytes.as_ptr().wrapping_add(it * self.stride)));
     }
 
+    /// The places at which an id's lives may be.
     #[inline(always)]
-    fn places(&self, id: NodeId) -> Range<usize> {
+    pub fn places(&self, id: NodeId) -> Range<usize> {
         let bucket = self.bucket(id);
         match self.starts.get(bucket..bucket + 2) {
             // Damage to the memory must not lead beyond the last life.
@@ -168,8 +193,13 @@ impl Packed {
 
     #[inline(always)]
     fn number(&self, place: usize, column: usize) -> u64 {
+        self.number_in(&self.bytes, place, column)
+    }
+
+    #[inline(always)]
+    fn number_in(&self, bytes: &[u8], place: usize, column: usize) -> u64 {
         let Column { least, mask, offset } = self.columns[column];
-        let word = self.bytes.get(place * self.stride + offset..).and_then(<[u8]>::first_chunk);
+        let word = bytes.get(place * self.stride + offset..).and_then(<[u8]>::first_chunk);
         (word.map_or(0, |&word| u64::from_le_bytes(word)) & mask).wrapping_add(least)
     }
 }

@@ -36,19 +36,19 @@ pub(crate) struct Slots {
 impl Slots {
     #[inline(always)]
     pub fn prefetch_id(&self, slot: u32) {
-        self.ids.read().prefetch(slot.into());
+        self.ids.prefetch(slot.into());
     }
 
     #[inline(always)]
     pub fn id(&self, slot: u32) -> NodeId {
-        NodeId(self.ids.read().get(slot.into()) as i64)
+        NodeId(self.ids.get(slot.into()) as i64)
     }
 
     /// Where a slot's id is. This does not read it.
     #[inline(always)]
     pub fn id_word(&self, slot: u32) -> &AtomicU64 {
         static NO_ID: AtomicU64 = AtomicU64::new(0);
-        self.ids.read().word(slot.into()).unwrap_or(&NO_ID)
+        self.ids.words.resident().word(slot.into()).unwrap_or(&NO_ID)
     }
 
     pub(super) fn set_id(&self, slot: u32, id: NodeId) {
@@ -57,7 +57,7 @@ impl Slots {
 
     #[inline(always)]
     pub fn prefetch_life(&self, slot: u32) {
-        self.lives.read().prefetch(u64::from(slot) * LIFE_WORDS);
+        self.lives.prefetch(u64::from(slot) * LIFE_WORDS);
     }
 
     /// Whether a slot has this node, and it has been active since the `horizon`. The words are read in the opposite
@@ -69,12 +69,12 @@ impl Slots {
 
     #[inline(always)]
     pub(super) fn active(&self, slot: u32) -> Time {
-        self.lives.read().get(u64::from(slot) * LIFE_WORDS + 1) as Time
+        self.lives.get(u64::from(slot) * LIFE_WORDS + 1) as Time
     }
 
     #[inline(always)]
     pub(super) fn handle(&self, slot: u32) -> Handle {
-        Handle(self.lives.read().get(u64::from(slot) * LIFE_WORDS))
+        Handle(self.lives.get(u64::from(slot) * LIFE_WORDS))
     }
 
     /// The life in a slot, without its id. Whoever sees a new node's `handle` sees its `born` too.
@@ -87,7 +87,7 @@ impl Slots {
 
     #[inline(always)]
     fn born(&self, slot: u32) -> Epoch {
-        Epoch(self.births.read().get(slot.into()) ^ Epoch::IMPORT.0)
+        Epoch(self.births.get(slot.into()) ^ Epoch::IMPORT.0)
     }
 
     pub(super) fn set_life(&self, slot: u32, life: Life) {
@@ -109,16 +109,16 @@ impl Slots {
         }
     }
 
+    /// The tables that have something for each slot, each with its number of words for one.
+    pub(super) fn columns(&self) -> [(&CheckedWords, u64); 4] {
+        [(&self.ids, 1), (&self.created.0, 1), (&self.lives, LIFE_WORDS), (&self.births, 1)]
+    }
+
     /// Each block of its tables that has something of these slots.
     pub(super) fn blocks(&self, slots: &Range<u32>) -> impl Iterator<Item = (&CheckedWords, u64)> {
         let words = |each: u64| u64::from(slots.start) * each..u64::from(slots.end) * each;
-        let tables = [
-            (&self.ids, words(1)),
-            (&self.created.0, words(1)),
-            (&self.created.1, 0..u64::MAX),
-            (&self.lives, words(LIFE_WORDS)),
-            (&self.births, words(1)),
-        ];
-        tables.into_iter().flat_map(|(table, words)| table.blocks(words).map(move |it| (table, it)))
+        let tables = self.columns().map(|(table, each)| (table, words(each)));
+        let tables = tables.into_iter().chain([(&self.created.1, 0..u64::MAX)]);
+        tables.flat_map(|(table, words)| table.blocks(words).map(move |it| (table, it)))
     }
 }

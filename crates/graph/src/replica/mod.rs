@@ -20,6 +20,7 @@ mod load;
 mod merge;
 mod nodes;
 mod orders;
+mod paging;
 mod pending;
 mod price;
 mod recalled;
@@ -59,6 +60,7 @@ pub use self::sizes::Size;
 pub use self::work::{RowJob, Work};
 use crate::archive::Archive;
 use crate::disk::folder::Folder;
+use crate::disk::scratch::Scratch;
 use crate::lists::appender::Appender;
 use crate::lists::expiry::Expiry;
 use crate::nodes::frozen::Frozen;
@@ -102,6 +104,8 @@ pub struct Replica {
     is_disk_short: AtomicBool,
     sealed: SealedMemory,
     recalls: waited::Recalls,
+    /// Its holder alone moves tables of nodes there. It is taken before `applier`.
+    scratch: Mutex<Option<Arc<Scratch>>>,
     leftovers: Mutex<Leftovers>,
 }
 
@@ -280,6 +284,7 @@ impl Replica {
             is_disk_short: false.into(),
             sealed,
             recalls: Default::default(),
+            scratch: Mutex::default(),
             leftovers: Mutex::new(leftovers),
             manifest: ArcSwap::new(manifest),
         };

@@ -98,6 +98,7 @@ impl Replica {
     /// any history on this server does not fit.
     pub fn count_tick(&self, is_contested: bool) {
         self.sealed.outlooks.tick();
+        self.state.load().nodes.iter().for_each(|nodes| nodes.count_tick());
         self.sealed.cache.is_contested.store(is_contested, std::sync::atomic::Ordering::Relaxed);
         for rows in &self.state.load_full().rows {
             rows.store.count_tick(&self.sealed.outlooks.of(rows.table()), is_contested);

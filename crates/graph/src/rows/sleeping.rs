@@ -56,6 +56,11 @@ impl RowStore {
         rows.min(sleeping) * Homes::HOME_BYTES + resting * self.index.record_bytes()
     }
 
+    /// Whether none of these slots has a row in memory or several versions, as far as it can tell.
+    pub fn is_asleep(&self, slots: Range<u32>) -> bool {
+        self.index.homes().is_none() || self.index.awake(slots).next().is_none()
+    }
+
     /// Takes the next step with the blocks that are falling asleep or moving, and finds more if memory `is_short`.
     pub(super) fn let_sleep(&self, is_short: bool) {
         let (Some(homes), sleeping) = (self.index.homes(), &mut *self.sleeping.lock()) else {

@@ -3,7 +3,7 @@
 //! Memory goes to data [by how often it is read](shoal_graph::Tier). Clients ask only one replica of a partition for
 //! history that does not fit, so the history of the replicas that are being read comes before that of the others.
 
-use shoal_graph::{Claimant, Wishes, divide_memory};
+use shoal_graph::{Claimant, Tier, Wishes, divide_memory};
 
 /// A replica is being read if it has one in this many of the reads that the busiest has.
 const READ_SHARE: f64 = 5.0;
@@ -16,17 +16,30 @@ pub(super) struct Wish {
     pub demand: f64,
 }
 
-/// The limits for the rows and for the lists of each replica. Any surplus goes equally to the rows and the lists
-/// that may grow.
-pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
+/// The rows and the lists of each replica.
+fn claimants(replicas: &[[Wish; 2]]) -> Vec<Claimant> {
     let demand = |[rows, lists]: &[Wish; 2]| rows.demand + lists.demand;
     let most = replicas.iter().map(demand).fold(0.0, f64::max);
-    let claimants = Vec::from_iter(replicas.iter().flat_map(|replica| {
+    Vec::from_iter(replicas.iter().flat_map(|replica| {
         let is_stray = READ_SHARE * demand(replica) < most;
         replica.iter().zip([false, true]).map(move |(&Wish { wishes, demand }, is_lists)| {
             Claimant { wishes, is_lists, is_stray, demand }
         })
-    }));
+    }))
+}
+
+/// The memory with which all that is read often is in memory.
+pub(super) fn needed(replicas: &[[Wish; 2]]) -> u64 {
+    let of = |Claimant { wishes, is_stray, .. }: Claimant| {
+        wishes[Tier::Hot] + if is_stray { 0 } else { wishes[Tier::Slices] + wishes[Tier::Next] }
+    };
+    claimants(replicas).into_iter().map(of).sum()
+}
+
+/// The limits for the rows and for the lists of each replica. Any surplus goes equally to the rows and the lists
+/// that may grow.
+pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
+    let claimants = claimants(replicas);
     let mut given = divide_memory(budget, &claimants);
     let surplus = budget - given.iter().sum::<u64>();
     let may_grow = |at: &usize| !claimants[*at].is_lists || claimants[*at].wishes.total() > 0;
@@ -37,8 +50,6 @@ pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
 
 #[cfg(test)]
 mod tests {
-    use shoal_graph::Tier;
-
     use super::*;
 
     fn wish(tiers: &[(Tier, u64)], past_bytes: u64, demand: f64) -> Wish {

@@ -2,7 +2,7 @@
 //!
 //! Rows may take what is available, less a reserve for everything else. That is worked out again twice
 //! a second, so when the neighbor lists grow, or another program does, rows give way and are read from
-//! disk. Neighbor lists and the tables of node ids must stay in memory. The memory that they can still
+//! disk. So are the tables of quiet nodes then. Those and the neighbor lists must fit in memory, for a start. The memory that they can still
 //! grow into is reported to [`Headroom`], which refuses writes before it runs out. Rows also give way
 //! to what it has promised, and at once to a program that grows fast ([`rivals`]).
 //!
@@ -20,8 +20,8 @@ pub(crate) mod small_jobs;
 pub(crate) mod turns;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -52,6 +52,8 @@ pub(crate) const PROCESS_BYTES: u64 = 32 << 20;
 const UNPROMISED_BYTES: u64 = 48 << 20;
 /// Evicting fewer rows than this gives nothing back to the kernel.
 const LEAST_EVICTION_BYTES: u64 = 8 << 20;
+/// The tables of nodes stay in memory while they take less than the rows' memory divided by this.
+const NODE_SHARE: u64 = 64;
 /// How soon room is asked for again, while other requests or rows have it.
 const ASK_AGAIN: Duration = Duration::from_millis(25);
 
@@ -99,6 +101,7 @@ pub struct Budget {
     unsaved_bytes: AtomicU64,
     /// See [`Budget::loadable_bytes`].
     loadable_bytes: AtomicU64,
+    are_nodes_in_the_way: AtomicBool,
     pub(crate) headroom: Arc<Headroom>,
     /// The estimated memory of the logs of all graphs.
     pub(crate) log_bytes: AtomicU64,
@@ -126,6 +129,7 @@ impl Default for Budget {
             replicas,
             unsaved_bytes,
             loadable_bytes: u64::MAX.into(),
+            are_nodes_in_the_way: false.into(),
             headroom,
             log_bytes,
             turns,
@@ -176,6 +180,11 @@ impl Budget {
     /// another that has yet to give it up, so a share alone does not show that the memory is free.
     pub(crate) fn loadable_bytes(&self) -> u64 {
         self.loadable_bytes.load(Relaxed)
+    }
+
+    /// Whether the data that is being read hardly fits, and the tables of nodes take enough to make a difference.
+    pub(crate) fn are_nodes_in_the_way(&self) -> bool {
+        self.are_nodes_in_the_way.load(Relaxed)
     }
 
     /// Fails if a server without replicas would refuse every write once it has those that are being uploaded, and one
@@ -409,13 +418,19 @@ impl Budget {
         let spare = available_bytes.saturating_add(used + checksums);
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
-        let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
+        // The copies are made for a moment now and then, as much else is that the reserve is for.
+        let kept = reserve.max(reserve / 2 + copies);
+        let budget = spare.saturating_sub(kept + promised + merging.pending);
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
             let of_rows = Wish { wishes, demand: replica.demand_for_old_rows() };
             [of_rows, Wish { wishes: lists.wishes, demand: lists.demand }]
         });
         let wishes = Vec::from_iter(wishes);
+        let of_nodes: u64 = replicas.iter().map(|it| it.node_memory()[0]).sum();
+        let is_in_the_way = of_nodes > LEAST_EVICTION_BYTES.max(budget / NODE_SHARE)
+            && division::needed(&wishes) > budget - budget / 4;
+        self.are_nodes_in_the_way.store(is_in_the_way, Relaxed);
         let shares = division::divide(budget, &wishes);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));

@@ -220,7 +220,9 @@ impl Replicas {
         let slots: Vec<_> = shards.iter().map(|(shard, _)| self.slot(*shard)).collect();
         let ids: usize = shards.iter().map(|(_, ids)| ids.len()).sum();
         let mut replicas = slots.iter().flatten().filter_map(|slot| slot.serving());
-        let is_quick = ids <= INLINE_IDS && !replicas.any(|replica| replica.has_archive());
+        let may_read =
+            |replica: Arc<Replica>| replica.has_archive() || replica.node_memory()[1] > 0;
+        let is_quick = ids <= INLINE_IDS && !replicas.any(may_read);
         let job = move || {
             let shards = slots.into_iter().zip(shards);
             shards.map(|(slot, (_, ids))| locate_in(&*slot?, &ids)).collect()

@@ -28,6 +28,8 @@ const WARMING_STEP_BYTES: u64 = 1 << 20;
 const LOADED_STEP_BYTES: u64 = 2 << 20;
 /// What has waited for the clock at earlier epochs may be cached in the free memory divided by this.
 const RECALLED_SHARE: u64 = 8;
+/// Each tick spends at most about this long on moving nodes to the disk.
+const PAGING_TIME: Duration = Duration::from_millis(300);
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
@@ -37,6 +39,7 @@ impl Replicas {
         loop {
             self.tick(TICK).await;
             let mut evicted = self.evict_now().await;
+            self.page_out_nodes().await;
             self.recount().await;
             for slot in self.slots() {
                 if evicted.elapsed() >= TICK {
@@ -71,6 +74,22 @@ impl Replicas {
         let replicas = self.clone();
         self.ports.disk.run(move || replicas.evict()).await;
         Instant::now()
+    }
+
+    /// Moves some tables of quiet nodes to the disk, if the budget asks for that.
+    async fn page_out_nodes(&self) {
+        if !self.budget.are_nodes_in_the_way() {
+            return;
+        }
+        let replicas = Vec::from_iter(self.slots().into_iter().filter_map(|it| it.replica()));
+        let until = std::time::Instant::now() + PAGING_TIME;
+        let goes_on = move || std::time::Instant::now() < until;
+        let job = move || {
+            replicas.iter().take_while(|_| goes_on()).try_for_each(|it| it.page_out_nodes(&goes_on))
+        };
+        if let Err(error) = self.ports.disk.run(job).await {
+            tracing::debug!(%error, "quiet nodes stay in memory");
+        }
     }
 
     /// What each replica holds at an epoch, as far as they can tell.
