@@ -16,7 +16,7 @@ pub enum Tier {
     Slices,
     /// The slices after those.
     Next,
-    /// The newest rows that have lately been read once or twice.
+    /// The newest rows that have lately been read once or twice, and the lists of a few more slices.
     Warm,
     /// Old rows that are read with no announcement, and whole segments that spare announced slices a second read.
     Busy,

@@ -19,8 +19,8 @@ use crate::{Epoch, Handle, NodeId, Time};
 /// A piece is packed once its recent lives are one in this many of the others, and more than the second number. The
 /// hash table has just filled up at that many.
 const RECENT: (usize, usize) = (12, 28);
-/// The same for those in memory and those on the disk.
-const WARM: (usize, usize) = (8, 128);
+/// Its lives go to the disk only while those in memory are more than one in this many of those that are there.
+const WARM_SHARE: usize = 8;
 /// The lives that were woken go back to the disk with at least as many new ones, or else after this many ticks.
 const WOKEN_TICKS: u64 = 1200;
 
@@ -163,8 +163,7 @@ impl Piece {
     /// Whether it is worth moving its lives to the disk at this tick.
     pub fn is_due_to_cool(&self, tick: u64) -> bool {
         let (warm, cold) = (self.warm_len(), self.cold.as_ref().map_or(0, |cold| cold.len()));
-        warm >= WARM.1.max(cold / WARM.0)
-            && (2 * self.woken <= warm || tick >= self.cooled_at + WOKEN_TICKS)
+        warm > cold / WARM_SHARE && (2 * self.woken <= warm || tick >= self.cooled_at + WOKEN_TICKS)
     }
 
     /// The same piece with all its lives on the disk.

@@ -32,7 +32,7 @@ impl Replica {
                 shelves.push((&**shelf, &cursors[..]));
             }
         }
-        let (wanted, [now, next, whole]) = slices::choose(&shelves, u64::MAX);
+        let (wanted, [now, next, beyond, whole]) = slices::choose(&shelves, u64::MAX);
         let read = shelves.iter().zip(&wanted).filter(|it| !it.1.needed.is_empty());
         let largest = read.flat_map(|it| &it.0.0.segments).map(|it| it.stored.entry.bytes).max();
         let best_margin = (largest.unwrap_or(0) * 3 / 2).min(next / (MARGIN_SHARE - 1));
@@ -64,7 +64,8 @@ impl Replica {
 
         jobs.reverse();
         let plan = &mut *self.sealed.plan.lock();
-        plan.announced = [now + best_margin, next - now, (whole + whole / 6).saturating_sub(next)];
+        let [beyond, whole] = [beyond, whole].map(|bytes| bytes + bytes / 6);
+        plan.announced = [now + best_margin, next - now, beyond - next, whole - beyond];
         (plan.jobs, plan.excerpt_room) = (jobs, if chosen > 0 { chosen + margin } else { 0 });
         reads
     }

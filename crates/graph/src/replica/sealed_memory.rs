@@ -64,8 +64,8 @@ pub(super) struct Plan {
     loading: Vec<Arc<Stored>>,
     /// Those that have been evicted, with their sizes.
     evicted: Vec<(Weak<Loaded>, u64)>,
-    /// What the announced slices could use, what the next could, and what whole segments for both would add.
-    pub announced: [u64; 3],
+    /// What the announced slices could use, what the next could, a few after those, and what whole segments would add.
+    pub announced: [u64; 4],
     /// What the excerpts take, and what is set aside for them.
     pub excerpt_bytes: u64,
     pub excerpt_room: u64,
@@ -181,12 +181,13 @@ impl Replica {
         let focus = bytes(&claims, |it| it.busy_for == Some(Reader::Past));
         let newest_bytes = residency::room_for(newest).min(all_bytes);
         let focus_bytes = if 2 * focus <= all_bytes { residency::room_for(focus) } else { 0 };
-        let (focus_bytes, [now, next, whole]) =
+        let (focus_bytes, [now, next, beyond, whole]) =
             (focus_bytes.min(all_bytes - newest_bytes), plan.announced);
         let tiers = [
             (Tier::Hot, newest_bytes),
             (Tier::Slices, focus_bytes + now),
             (Tier::Next, next),
+            (Tier::Warm, beyond),
             (Tier::Busy, whole),
         ];
         plan.memory = ListMemory {

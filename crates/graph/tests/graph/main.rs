@@ -15,6 +15,8 @@ mod many_groups;
 mod many_versions;
 mod model;
 mod parity;
+#[cfg(target_os = "linux")]
+mod quiet;
 mod random_histories;
 mod reclaiming;
 mod removing;

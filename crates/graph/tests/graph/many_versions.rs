@@ -6,6 +6,8 @@ use tempfile::TempDir;
 use crate::model::{PARTITION, schema};
 
 const RECORD_BYTES: u64 = 24;
+/// What the index takes for each block of 32 nodes that is awake, besides their pages.
+const BLOCK_BYTES: u64 = 8 + 32 * 24;
 
 /// A replica whose nodes have one version for each of the days up to `today`.
 struct Daily {
@@ -74,7 +76,7 @@ impl Daily {
 fn opening_makes_each_page_once_and_takes_what_was_foretold() {
     for (nodes, today, room) in [(3000, 32, 48), (3000, 63, 72), (1, 200_000, 228_600)] {
         let daily = Daily::new(nodes, today);
-        let page_bytes = daily.index_bytes() - u64::from(nodes) * 24;
+        let page_bytes = daily.index_bytes() - u64::from(nodes.div_ceil(32)) * BLOCK_BYTES;
         assert_eq!(page_bytes, u64::from(nodes) * room * RECORD_BYTES);
         [0, 1, today / 2, today].into_iter().for_each(|day| daily.check(&daily.view(), day));
 
@@ -134,7 +136,7 @@ fn a_very_long_history_is_owed_one_copy_and_lies_in_files_of_bounded_length() {
         let daily = Daily::new(1, versions - 1);
         let owed = daily.replica.owed().memory;
         assert!(owed < versions as u64 * RECORD_BYTES * 7 / 6);
-        assert!(daily.index_bytes() - owed <= 8 * RECORD_BYTES);
+        assert!(daily.index_bytes() - owed <= BLOCK_BYTES + 7 * RECORD_BYTES);
         let files = Manifest::read(daily.dir.path()).unwrap().files;
         assert!(files.iter().all(|file| file.bytes <= (1 << 21) * 48));
     }

@@ -139,7 +139,12 @@ impl Run {
                 self.log.push((applied.next(), Vec::new()));
             }
             Step::CompactFully => replica.compact_fully(&mut |_| ()).unwrap(),
-            Step::Evict(ago) => replica.evict(Epoch(applied.0.saturating_sub(ago))),
+            Step::Evict(ago) => {
+                replica.evict(Epoch(applied.0.saturating_sub(ago)));
+                if cfg!(target_os = "linux") && ago == 1 {
+                    replica.page_out_nodes(&|| true).unwrap();
+                }
+            }
             Step::LimitMemory(rows) => {
                 replica.limit_row_memory(rows * model.schema.row_bytes() as u64);
                 replica.limit_list_memory(rows << 10);

@@ -1,7 +1,8 @@
 //! Chooses the [excerpts](super::excerpt) for the slices of time that have been announced.
 //!
-//! Memory goes first to each cursor's present slices with their window, then to the next slices, and last to the rest
-//! of the segments in which those lie, which would otherwise be read again each day. It goes shelf by shelf, so a
+//! Memory goes first to each cursor's present slices with their window, then to the next slices. The segment in which those
+//! end is read again whenever they move on, unless the excerpt already reaches further. So more slices of it come
+//! next, one at a time for all shelves, and last the rest of the segments. It goes shelf by shelf, so a
 //! slice that needs a tenth more than there is reads only some of its lists from the disk. A shelf gets nothing unless
 //! the cursor really reads it here.
 
@@ -12,6 +13,9 @@ use super::residency::is_worth_loading;
 use super::shelf::{Excerpt, Shelf};
 use crate::Time;
 use crate::outlooks::{Announced, merged, overlap};
+
+/// An excerpt reaches up to this many slices beyond the next. With the first, it is made half as often.
+const SLICES_BEYOND: i64 = 3;
 
 /// What one shelf should have in memory.
 #[derive(Clone, Default)]
@@ -38,8 +42,8 @@ pub(crate) fn times_of(shelf: &Shelf, announced: &Announced) -> [Range<Time>; 2]
 }
 
 /// Divides `limit` bytes among some shelves, each of which comes with its relation's cursors. It also returns what has
-/// been spent after each of the three rounds.
-pub(crate) fn choose(shelves: &[(&Shelf, &[Announced])], limit: u64) -> (Vec<Choice>, [u64; 3]) {
+/// been spent after each of the four rounds.
+pub(crate) fn choose(shelves: &[(&Shelf, &[Announced])], limit: u64) -> (Vec<Choice>, [u64; 4]) {
     let (mut choices, mut taken) = (vec![Choice::default(); shelves.len()], 0);
     let mut admit = |choice: &mut Choice, shelf: &Shelf, times: Range<Time>, limit: u64| {
         let excerpts = merged(choice.excerpts.iter().cloned().chain([times]));
@@ -56,26 +60,39 @@ pub(crate) fn choose(shelves: &[(&Shelf, &[Announced])], limit: u64) -> (Vec<Cho
         for (rank, cursor) in cursors.iter().enumerate() {
             let times = times_of(shelf, cursor);
             if is_worth_loading(shelf, cursor.share, Excerpt::bytes_of(shelf, &times[0])[0]) {
-                wanted.push((cursor.is_stale, rank, at, times));
+                let Range { start, end } = cursor.cursor.next;
+                wanted.push((cursor.is_stale, rank, end.saturating_sub(start), at, times));
             }
         }
     }
-    wanted.sort_by_key(|it| (it.0, it.1, it.2));
-    let mut spent = [0; 3];
+    wanted.sort_by_key(|it| (it.0, it.1, it.3));
+    let mut spent = [0; 4];
     for round in 0..2 {
         wanted.retain(|(.., at, times)| {
             admit(&mut choices[*at], shelves[*at].0, times[round].clone(), limit)
         });
         spent[round] = total(&choices);
     }
-    for (choice, (shelf, _)) in choices.iter_mut().zip(shelves) {
-        choice.needed = choice.excerpts.clone();
-        for times in choice.needed.clone() {
-            let whole = parts(shelf, &times).map(|(at, _)| shelf.segments[at].times());
-            // This leaves a margin, so that a passing fall in the limit takes nothing.
-            whole.for_each(|it| _ = admit(choice, shelf, it, limit - limit / 8));
+    choices.iter_mut().for_each(|choice| choice.needed = choice.excerpts.clone());
+    // This leaves a margin, so that a passing fall in the limit takes nothing.
+    let limit = limit - limit / 8;
+    for slices in 1..=SLICES_BEYOND {
+        for &(.., length, at, [_, ref next]) in &wanted {
+            let shelf = shelves[at].0;
+            if let Some((last, _)) = parts(shelf, next).last() {
+                let end = next.end.saturating_add(length.saturating_mul(slices));
+                let end = end.min(shelf.segments[last].times().end);
+                admit(&mut choices[at], shelf, next.start..end.max(next.end), limit);
+            }
         }
     }
     spent[2] = total(&choices);
+    for (choice, (shelf, _)) in choices.iter_mut().zip(shelves) {
+        for times in choice.needed.clone() {
+            let whole = parts(shelf, &times).map(|(at, _)| shelf.segments[at].times());
+            whole.for_each(|it| _ = admit(choice, shelf, it, limit));
+        }
+    }
+    spent[3] = total(&choices);
     (choices, spent)
 }

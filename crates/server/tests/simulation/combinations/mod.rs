@@ -117,7 +117,8 @@ struct Idleness {
     split: usize,
 }
 
-/// Plays each seed twice. Only in the second run is each compaction followed by a save of some ranges of nodes.
+/// Plays each seed twice. Only in the second run is each compaction followed by a save of some ranges of nodes,
+/// and do nodes leave memory with their rows.
 fn for_each_seed_and_save(run: impl Fn(u64, bool) + Sync + RefUnwindSafe) {
     for_each_seed(|seed| [false, true].into_iter().for_each(|by_range| run(seed, by_range)));
 }
@@ -320,6 +321,9 @@ impl<G: Subject> Run<G> {
                 1 => {
                     replica.limit_row_memory(self.dice.pick(&[0, 40]));
                     replica.limit_list_memory(0);
+                    if self.saves_by_range && cfg!(target_os = "linux") {
+                        replica.page_out_nodes(&|| true).unwrap();
+                    }
                 }
                 _ => replica.compact_fully(&mut |_| ()).unwrap(),
             }
