@@ -11,6 +11,7 @@ import mmap
 import multiprocessing
 import os
 import random
+import re
 import resource
 import shutil
 import struct
@@ -27,6 +28,7 @@ SHUFFLED = "--hops 2 --time-window 30"
 PACED = f"{SHUFFLED} --trainers 1 --edges-per-second 0 --phases waits --throughput 0.4"
 CURSORS = f"{SLICED} 7 --time-cursors 4"
 SLICES = {"sliced-7": f"{SLICED} 7", "sliced-30": f"{SLICED} 30", "cursors": CURSORS}
+TRACED = {"SHOAL_LOG": "info,openraft=off,shoal_server::budget=trace"}
 STEPS = [*SLICES, "shuffled", "newest", "restart", "wipe", "ample", "unread"]
 
 
@@ -64,7 +66,7 @@ class Cluster:
         enter = f'echo $$ > {self.groups[server].path}/cgroup.procs && exec "$@"'
         command = ["sh", "-c", enter, "-", *self.shoal(f"serve --cluster {self.address} {words}")]
         with (self.options.out / f"server-{server}.log").open("a") as log:
-            self.servers[server] = subprocess.Popen(command, stderr=log)
+            self.servers[server] = subprocess.Popen(command, stderr=log, env=TRACED | os.environ)
 
     def kill(self, server: int) -> None:
         self.servers[server].kill()
@@ -143,6 +145,12 @@ class Cluster:
         time.sleep(seconds := self.options.seconds - 4)
         rates = [round((b - a) / seconds, 1) for a, b in zip(before, counts(), strict=True)]
         figures[f"{label}: cores of servers, of all; MB/s read"] = rates
+        # What is not in a server's budget for rows and lists, it needs for everything else.
+        pattern = r"total=(\d+) budget=(\d+) needed=(\d+) used=\d+ of_nodes=(\d+)"
+        found = re.findall(pattern, (self.options.out / "server-0.log").read_text())
+        for total, budget, needed, nodes in (map(int, it) for it in found[-1:]):
+            sizes = [round(it / 1e6) for it in (needed, total - budget, nodes)]
+            figures[f"{label}: MB for what is read, for the rest, for its nodes"] = sizes
         load.wait()
 
 

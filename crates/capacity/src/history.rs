@@ -1,9 +1,9 @@
 //! Estimates what the history of a graph with times takes, and how fast batches can read it if it is on disk.
 
 use serde::Serialize;
-use shoal_graph::{History as RowHistory, ListHistory};
+use shoal_graph::{Counts, History as RowHistory, ListHistory};
 
-use crate::memory::{SPARE, node_bytes, string_bytes};
+use crate::memory::{SPARE, node_bytes, overhead_bytes, string_bytes};
 use crate::speed::USABLE;
 use crate::{Batch, Estimate, Load, Scenario};
 
@@ -52,8 +52,14 @@ pub struct History {
     pub row_disk_bytes: f64,
     /// The files of the lists.
     pub list_disk_bytes: f64,
-    /// The memory for the nodes, the indexes and the reserve, with none for rows or for the history itself.
+    /// The memory for the nodes, the indexes, the overhead and the reserve, with none for rows or for the history itself.
     pub least_memory_bytes: f64,
+    /// The part of that which the process and the recent writes take.
+    pub overhead_bytes: f64,
+    /// The part which quiet nodes give up to the slices. A start needs it.
+    pub quiet_bytes: f64,
+    /// The memory with which `time_slice` needs no random reads, in all.
+    pub training_memory_bytes: f64,
     /// The further memory with which `time_slice` needs no random reads.
     pub slice_bytes: f64,
     /// The further memory with which reads of the newest graph find the rows of all active nodes, on every replica.
@@ -98,10 +104,17 @@ impl History {
         let shares = (SPARE * scenario.share_held()).min(1.0) * servers;
         let machine =
             shoal_memory::Memory { total_bytes: server_memory_bytes as u64, available_bytes: None };
-        let node_bytes = of_all(node_bytes(&graph));
+        let [awake, quiet, paged] = [
+            Counts::resting_bytes_by_table,
+            Counts::quiet_bytes_by_table,
+            Counts::paged_bytes_by_table,
+        ]
+        .map(|price| node_bytes(&graph, price));
+        let overhead_bytes = overhead_bytes(scenario, past.rows_per_s);
         let least_memory_bytes = machine.row_reserve_bytes() as f64
-            + shares * (node_bytes + (rows.index_bytes() + lists.resting_bytes()) as f64);
-        let on_disk = node_bytes
+            + overhead_bytes
+            + shares * (of_all(quiet) + (rows.index_bytes() + lists.resting_bytes()) as f64);
+        let on_disk = of_all(awake)
             + nodes * graph.row_bytes
             + if graph.drop_idle { of_all(string_bytes(&graph)) } else { 0.0 };
 
@@ -113,12 +126,18 @@ impl History {
         let in_between = past.share_changed(graph.nodes, days * DAY_S / cursors);
         let versions =
             1.0 + (cursors - 1.0) * in_between + cursors * past.share_changed(graph.nodes, DAY_S);
-        let slice_rows = imported * versions + written.min(cursors * recent);
+        let read = written.min(cursors * recent);
+        let slice_rows = imported * versions + read;
         let slice_lists = (cursors * looked_at / days).min(1.0) * lists.loaded_bytes() as f64;
-        let slice_bytes = SLICE_ROOM * (slice_rows * rows.cached_row_bytes() as f64 + slice_lists);
+        let slice_bytes = SLICE_ROOM * (slice_rows * rows.cached_row_bytes() as f64 + slice_lists)
+            + (imported + read) * (awake[0] - quiet[0]);
+        // Only the replica that keeps a partition's history is read, but each is written to.
+        let unused = shares * (written - recent) - (read - recent).min(written - recent);
+        let quiet_bytes = unused * (quiet[1] - paged[1]);
 
         let all_rows = (rows.versions + nodes as u64) * rows.cached_row_bytes();
-        let all_bytes = (all_rows + lists.loaded_bytes()) as f64;
+        let all_bytes = (all_rows + lists.loaded_bytes()) as f64 + nodes * (awake[0] - quiet[0]);
+        let slice_bytes = slice_bytes.min(all_bytes);
         let free_bytes = server_memory_bytes - estimate.memory.trainers_bytes - least_memory_bytes;
         let hits = (free_bytes / all_bytes).clamp(0.0, 1.0);
         let sampled = load.batch_nodes.unwrap_or(Batch::MOST_NODES);
@@ -134,7 +153,10 @@ impl History {
             row_disk_bytes: shares * COMPANIONS * (on_disk + rows.disk_bytes() as f64),
             list_disk_bytes: shares * COMPANIONS * lists.disk_bytes() as f64,
             least_memory_bytes,
-            slice_bytes: slice_bytes.min(all_bytes),
+            overhead_bytes,
+            quiet_bytes,
+            training_memory_bytes: least_memory_bytes + (slice_bytes - quiet_bytes).max(0.0),
+            slice_bytes,
             newest_row_bytes: shares * (imported + recent) * graph.row_bytes,
             all_memory_bytes: least_memory_bytes + all_bytes,
             shuffled_reads: reads,

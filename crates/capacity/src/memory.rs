@@ -12,6 +12,13 @@ const STRING_BYTES: [f64; 2] = [95.0, 248.0];
 /// The factor by which a server needs more memory than its three replicas take. It needs room for a
 /// fourth, so that it can take over a replica from a dead server.
 pub(crate) const SPARE: f64 = 4.0 / 3.0;
+/// What the process takes while it serves and is written to, and more for each core.
+const PROCESS_BYTES: (f64, f64) = (80e6, 1.5e6);
+/// A row or an entry takes this much more for two checkpoints' time, and so does a new node in the catalog.
+const RECENT_BYTES: f64 = 100.0;
+const UNSAVED_S: f64 = 24.0;
+/// The catalog remembers new nodes for this many seconds, up to the second number.
+const LISTED: (f64, f64) = (130.0, 4.2e6);
 /// A trainer holds the batch that it trains on, and two in flight.
 const BATCHES_HELD: f64 = 3.0;
 const DAY_S: f64 = 86_400.0;
@@ -77,7 +84,8 @@ impl Memory {
     /// grown to `limit_bytes`.
     fn within(scenario: &Scenario, row_bytes: f64, limit_bytes: f64) -> Self {
         let Scenario { graph, load, .. } = *scenario;
-        let [imported_bytes, written_bytes, entry_bytes] = unit_bytes(&graph);
+        let [imported_bytes, written_bytes, entry_bytes] =
+            unit_bytes(&graph, Counts::resting_bytes_by_table);
         let held_at = |node_bytes: f64, nodes: f64, edges: f64| {
             let structure = nodes * node_bytes + 2.0 * edges * entry_bytes;
             let edge_data = 2.0 * edges * graph.edge_data_bytes;
@@ -118,9 +126,12 @@ impl Memory {
     }
 }
 
-/// What an imported node and a written one take, besides their rows and their entries.
-pub(crate) fn node_bytes(graph: &Graph) -> [f64; 2] {
-    let [imported, written, _] = unit_bytes(graph);
+/// What some nodes take in each kind of table.
+type Price = fn(Counts, &Schema) -> [u64; 3];
+
+/// What an imported node and a written one take at some `price`, besides their rows and their entries.
+pub(crate) fn node_bytes(graph: &Graph, price: Price) -> [f64; 2] {
+    let [imported, written, _] = unit_bytes(graph, price);
     [imported, written].map(|it| it * (1.0 + UNMERGED))
 }
 
@@ -130,7 +141,7 @@ pub(crate) fn string_bytes(graph: &Graph) -> [f64; 2] {
 }
 
 /// What one more imported node, written node and entry take, besides their rows and their edge data.
-fn unit_bytes(graph: &Graph) -> [f64; 3] {
+fn unit_bytes(graph: &Graph, price: Price) -> [f64; 3] {
     let (window, drop_idle) = (graph.window_days.map(|_| 1), graph.drop_idle);
     let timed = graph.timed.then_some(Timed { window, drop_idle, ..Timed::default() });
     let plain = Schema::plain(GraphId(0), 1, 0, Dtype::Float32);
@@ -138,7 +149,7 @@ fn unit_bytes(graph: &Graph) -> [f64; 3] {
         let bytes = |imported_nodes, written_nodes| {
             let versions = imported_nodes + written_nodes;
             let counts = Counts { imported_nodes, written_nodes, versions, entries: 3 };
-            let [nodes, rows, lists] = counts.resting_bytes_by_table(schema).map(|it| it as f64);
+            let [nodes, rows, lists] = price(counts, schema).map(|it| it as f64);
             nodes + rows * graph.groups + lists * graph.lists
         };
         bytes(1 + imported, 1 + written) - bytes(1, 1)
@@ -149,6 +160,16 @@ fn unit_bytes(graph: &Graph) -> [f64; 3] {
     // A graph that drops idle nodes keeps its strings on disk.
     let [imported, written] = if drop_idle { [0.0; 2] } else { string_bytes(graph) };
     [more(&schema, 1, 0) + imported, more(&schema, 0, 1) + written, (entry(4) - entry(3)) as f64]
+}
+
+/// What a server takes besides its replicas' tables and their rows: the process, and the recent writes.
+pub(crate) fn overhead_bytes(scenario: &Scenario, rows_per_s: f64) -> f64 {
+    let Scenario { graph, load, servers, .. } = *scenario;
+    let rows = (rows_per_s + load.nodes_per_s) * (graph.row_bytes + RECENT_BYTES);
+    let entries = 2.0 * load.edges_per_s * (graph.edge_data_bytes + RECENT_BYTES);
+    let unsaved = scenario.share_held() * UNSAVED_S * (rows + entries);
+    let of_catalog = (load.nodes_per_s * LISTED.0).min(LISTED.1) * RECENT_BYTES;
+    PROCESS_BYTES.0 + PROCESS_BYTES.1 * servers.cores + unsaved + of_catalog
 }
 
 /// The most bytes of lists and tables of nodes that fit in `free_bytes`. A server accepts writes only

@@ -106,16 +106,17 @@ fn prices_agree_with_real_memory() {
         };
         let [empty, _] = resident();
         let replica = Replica::open(dir.path()).unwrap();
-        replica.warm(u64::MAX).unwrap();
-        let (rows, checksums) = (replica.row_memory().used_bytes, 8 * counts.versions);
+        let checksums = 8 * counts.versions;
         let agrees = |what: &str, said: u64| {
-            let taken = resident()[0] - empty - rows;
+            let taken = resident()[0] - empty - replica.row_memory().used_bytes;
             assert!(
                 said.abs_diff(taken) <= SLACK_BYTES + taken / 20,
                 "{what} of {timed:?}: {said} for {taken}"
             );
         };
-        agrees("the footprint", manifest.footprint(dir.path()).unwrap() + checksums);
+        agrees("the footprint", manifest.footprint(dir.path()).unwrap());
+        agrees("the count without rows", replica.fixed_bytes());
+        replica.warm(u64::MAX).unwrap();
         agrees("the plan", counts.resting_bytes(&schema) + checksums - 8 * NODES);
         agrees("the count", replica.fixed_bytes());
 

@@ -248,6 +248,8 @@ fn describe_history(history: History) -> String {
     let History { days, shuffled_reads, shuffled_batches_per_s, .. } = history;
     let (rows, lists) = (size(history.row_disk_bytes), size(history.list_disk_bytes));
     let (least, slice) = (size(history.least_memory_bytes), size(history.slice_bytes));
+    let [overhead, quiet, training] =
+        [history.overhead_bytes, history.quiet_bytes, history.training_memory_bytes].map(size);
     let lines = [
         format!("Once memory is full, history stays on disk. For {days:.0} days of it:"),
         format!(
@@ -256,8 +258,11 @@ fn describe_history(history: History) -> String {
             history.versions_per_day / 1e6
         ),
         format!("{rows} of disk a server for rows, and {lists} for lists"),
-        format!("{least} of memory a server at least"),
-        format!("{slice} more, for time_slice to need no random reads"),
+        format!(
+            "{least} of memory a server at least, with {overhead} for the process and recent writes"
+        ),
+        format!("{slice} for the slices of time_slice, for which quiet nodes give up {quiet}"),
+        format!("{training} in all, for time_slice to need no random reads"),
         format!(
             "{} more, for the newest features of all active nodes",
             size(history.newest_row_bytes)

@@ -38,6 +38,15 @@ pub(crate) fn resting_bytes(schema: &Schema, counts: Counts) -> u64 {
         + counts.written_nodes * (PACKED_ID_BYTES + WRITTEN_ID_BYTES)
 }
 
+/// What stays in memory of that, if the rest is on the disk.
+pub(crate) fn paged_bytes(schema: &Schema, counts: Counts) -> u64 {
+    let cold = Packed::BUCKET_BYTES + 1;
+    match schema.drops_idle() {
+        true => counts.nodes() * cold + counts.written_nodes * SlotTable::NODE_BYTES[0],
+        false => counts.imported_nodes * ImportedDirectory::ID_BYTES + counts.written_nodes * cold,
+    }
+}
+
 /// The cost of `created` nodes, of `named` ids in the directory, and of `active` times of latest activity.
 pub(crate) fn cost(schema: &Schema, created: u64, named: u64, active: u64) -> Cost {
     let of_life = if schema.drops_idle() { 8 + SlotTable::NODE_BYTES[1] } else { 0 };

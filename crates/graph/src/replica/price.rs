@@ -32,6 +32,18 @@ impl Counts {
             .map(|of| of(schema, self))
     }
 
+    /// The same while no row is in memory, and each node has one version that is not sealed.
+    pub fn quiet_bytes_by_table(self, schema: &Schema) -> [u64; 3] {
+        let [nodes, _, lists] = self.resting_bytes_by_table(schema);
+        [nodes, self.nodes() * rows::price::QUIET_BYTES, lists]
+    }
+
+    /// The same once all that can has [gone to the disk](Replica::page_out_nodes).
+    pub fn paged_bytes_by_table(self, schema: &Schema) -> [u64; 3] {
+        let [_, rows, lists] = self.quiet_bytes_by_table(schema);
+        [nodes::price::paged_bytes(schema, self), rows, lists]
+    }
+
     /// What an [encoded part](Part::encode) costs a replica that holds so much. A part's size says little,
     /// since a new node takes twenty bytes there, and hundreds once it is in every table.
     pub fn cost_of(self, part: &[u8], schema: &Schema) -> Cost {

@@ -246,9 +246,10 @@ impl Index {
         })
     }
 
-    /// Whether a slot has no pages, and its newest row is not in memory.
+    /// Whether no node in the block of a slot has pages, or its newest row in memory.
     pub fn is_unused(&self, slot: u32) -> bool {
-        self.root(slot).length == 0 && frame_of(self.heads.get(2 * self.home(slot) + 1)).is_none()
+        let mut places = (self.home(slot - slot % BLOCK_SLOTS)..).take(BLOCK_SLOTS as usize);
+        places.all(|at| self.roots.get(at) == 0 && frame_of(self.heads.get(2 * at + 1)).is_none())
     }
 
     /// See [`Homes::move_down`].

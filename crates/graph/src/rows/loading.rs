@@ -50,12 +50,7 @@ impl RowStore {
         }
         let (files, is_timed) = (Files::new(Folder::new(dir)), manifest.schema.timed.is_some());
         open_files(&files, manifest)?;
-        let mut tables = vec![None; (manifest.slots() as usize).div_ceil(ROWS)];
-        let note = |location, Key { slot, stamp, time }| {
-            let numbers = resting::numbers(slot, stamp, time, location);
-            tables[slot as usize / ROWS].get_or_insert(Estimate::of(numbers)).add(numbers);
-        };
-        let mut counts = count_versions(&files.current(), is_timed, manifest.slots(), note)?;
+        let mut counts = count_versions(&files.current(), is_timed, manifest.slots())?;
         let keyless = if is_timed { 0 } else { manifest.imported_rows() as usize };
         counts.iter_mut().take(keyless).for_each(|count| *count += u32::from(*count > 0));
         let records = |least: u32| -> u64 {
@@ -66,8 +61,17 @@ impl RowStore {
             return Ok(added_index_bytes(manifest, nodes, records(1)));
         }
         let blocks = counts.chunks(BLOCK_SLOTS as usize).filter(|it| it.iter().any(|&it| it > 1));
-        let resting = counts.chunks(ROWS).zip(tables).filter(|(counts, _)| counts.contains(&1));
-        let resting_bytes: u64 = resting.filter_map(|it| it.1).map(Estimate::bytes).sum();
+        let mut tables = vec![None; counts.len().div_ceil(ROWS)];
+        if counts.contains(&1) {
+            for_each_key(&files.current(), is_timed, |_, location, Key { slot, stamp, time }| {
+                if counts.get(slot as usize) == Some(&1) {
+                    let numbers = resting::numbers(slot, stamp, time, location);
+                    tables[slot as usize / ROWS].get_or_insert(Estimate::of(numbers)).add(numbers);
+                }
+                Ok(())
+            })?;
+        }
+        let resting_bytes: u64 = tables.into_iter().flatten().map(Estimate::bytes).sum();
         Ok(index_bytes(manifest, blocks.count() as u64, records(2)) + resting_bytes)
     }
 
@@ -76,7 +80,7 @@ impl RowStore {
     pub(super) fn load_index(&self, through: i64) -> Result<(), Damage> {
         let (ledger, files) = (&mut *self.ledger.lock(), self.files.current());
         let is_timed = self.step.is_some();
-        let mut vacant = count_versions(&files, is_timed, ledger.nodes, |_, _| ())?;
+        let mut vacant = count_versions(&files, is_timed, ledger.nodes)?;
         let slots = vacant.len() as u32;
         let rests = |slot| self.index.can_rest(slot);
         let with_pages = (0..).zip(&vacant).filter(|&(slot, &count)| count > rests(slot).into());
@@ -143,25 +147,30 @@ fn has_keys(file: &RowFile, is_timed: bool) -> bool {
     is_timed || file.entry.is(Kind::Versions)
 }
 
-/// For each slot, up to the last that has any, how many keys the files have. `each` is given all of them.
-fn count_versions(
+fn for_each_key(
     files: &[Arc<RowFile>],
     is_timed: bool,
-    nodes: u32,
-    mut each: impl FnMut(Location, Key),
-) -> Result<Vec<u32>, Damage> {
-    let mut counts = Vec::new();
+    mut each: impl FnMut(&RowFile, Location, Key) -> Result<(), Damage>,
+) -> Result<(), Damage> {
     for file in files.iter().filter(|file| has_keys(file, is_timed)) {
         for block in file.blocks() {
-            for (location, key @ Key { slot, .. }) in block.clone().zip(file.keys(block)?) {
-                if slot >= nodes {
-                    return Err(file.damage(FOREIGN_ROW));
-                }
-                counts.resize(counts.len().max(slot as usize + 1), 0);
-                counts[slot as usize] += 1;
-                each(location, key);
-            }
+            let mut keys = block.clone().zip(file.keys(block)?);
+            keys.try_for_each(|(location, key)| each(file, location, key))?;
         }
     }
+    Ok(())
+}
+
+/// For each slot, up to the last that has any, how many keys the files have.
+fn count_versions(files: &[Arc<RowFile>], is_timed: bool, nodes: u32) -> Result<Vec<u32>, Damage> {
+    let mut counts = Vec::new();
+    for_each_key(files, is_timed, |file, _, Key { slot, .. }| {
+        if slot >= nodes {
+            return Err(file.damage(FOREIGN_ROW));
+        }
+        counts.resize(counts.len().max(slot as usize + 1), 0);
+        counts[slot as usize] += 1;
+        Ok(())
+    })?;
     Ok(counts)
 }

@@ -4,6 +4,7 @@ use super::file::Shape;
 use super::history::records_for;
 use super::index::Index;
 use super::places::Places;
+use super::resting::Resting;
 use super::sealed::{FrameTable, Sealed, Span, is_worth_sealing, least_span};
 use crate::price::{Cost, Counts};
 use crate::time::row_times::RowTimes;
@@ -33,6 +34,9 @@ pub(crate) fn resting_bytes(schema: &Schema, counts: Counts) -> u64 {
     let records = (nodes - longer).saturating_sub(without_pages) * short + longer * long;
     index_bytes(is_timed, nodes, records) + nodes * CHECKSUM_BYTES
 }
+
+/// What the index takes for a node whose one version is only on disk, with the count of its reads.
+pub(crate) const QUIET_BYTES: u64 = Resting::NODE_BYTES + 1;
 
 /// The memory of an index whose pages have this many records.
 fn index_bytes(is_timed: bool, nodes: u64, records: u64) -> u64 {

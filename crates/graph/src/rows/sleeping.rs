@@ -22,7 +22,7 @@ pub(super) struct Sleeping {
     /// A slot of each drowsy block, and the homes that blocks have left.
     drowsy: Vec<u32>,
     left: Vec<Range<u64>>,
-    /// The slot at which the sweep goes on.
+    /// The first slot of the block at which the sweep goes on.
     hand: u32,
 }
 
@@ -91,8 +91,8 @@ impl RowStore {
     fn sweep(&self, homes: &Homes, sleeping: &mut Sleeping) {
         let (nodes, is_sparse) = (self.ledger.lock().nodes, homes.is_sparse());
         let start = if sleeping.hand < nodes { sleeping.hand } else { 0 };
-        sleeping.hand = nodes.min(start.saturating_add(SWEPT_SLOTS));
-        let blocks = (start..sleeping.hand).step_by(BLOCK_SLOTS as usize);
+        sleeping.hand = start.saturating_add(SWEPT_SLOTS);
+        let blocks = (start..nodes.min(sleeping.hand)).step_by(BLOCK_SLOTS as usize);
         let (mut awake, mut searched) = (blocks.filter(|&it| homes.is_awake(it)).peekable(), 0);
         while awake.peek().is_some() {
             let group = Vec::from_iter(awake.by_ref().take(GROUP / 4));
@@ -101,7 +101,7 @@ impl RowStore {
             let (_ledger, sealed_slots) = (self.ledger.lock(), sealed.slots());
             for first in group {
                 let slots = first..first.saturating_add(BLOCK_SLOTS);
-                let mut is_unused = slots.clone().all(|slot| self.index.is_unused(slot));
+                let mut is_unused = self.index.is_unused(first);
                 if is_unused && first < sealed_slots {
                     searched += 1;
                     if searched == SEARCHED_BLOCKS {

@@ -428,8 +428,18 @@ impl Budget {
         });
         let wishes = Vec::from_iter(wishes);
         let of_nodes: u64 = replicas.iter().map(|it| it.node_memory()[0]).sum();
+        let needed = division::needed(&wishes);
+        tracing::trace!(
+            total = memory.total_bytes,
+            budget,
+            needed,
+            used,
+            of_nodes,
+            copies,
+            "divided"
+        );
         let is_in_the_way = of_nodes > LEAST_EVICTION_BYTES.max(budget / NODE_SHARE)
-            && division::needed(&wishes) > budget - budget / 4;
+            && needed > budget - budget / 4;
         self.are_nodes_in_the_way.store(is_in_the_way, Relaxed);
         let shares = division::divide(budget, &wishes);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
