@@ -45,10 +45,11 @@ impl RowStore {
 
     /// The memory that it will take. This reads the keys of all the versions.
     pub fn measure_index(dir: &Path, manifest: &Manifest) -> Result<u64, StoreError> {
-        if manifest.files_of(Kind::Versions).next().is_none() {
+        let is_timed = manifest.schema.timed.is_some();
+        if !is_timed && manifest.files_of(Kind::Versions).next().is_none() {
             return Ok(Self::least_index_bytes(manifest));
         }
-        let (files, is_timed) = (Files::new(Folder::new(dir)), manifest.schema.timed.is_some());
+        let files = Files::new(Folder::new(dir));
         open_files(&files, manifest)?;
         let mut counts = count_versions(&files.current(), is_timed, manifest.slots())?;
         let keyless = if is_timed { 0 } else { manifest.imported_rows() as usize };
