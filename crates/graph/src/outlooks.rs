@@ -30,6 +30,8 @@ pub(crate) struct Announced {
     pub share: f64,
     /// Whether its loaders have paused or ended.
     pub is_stale: bool,
+    /// Whether it moves on several times a minute.
+    pub is_quick: bool,
 }
 
 struct Entry {
@@ -38,6 +40,24 @@ struct Entry {
     /// The nodes that it has read, as that count fades.
     reads: f64,
     idle_ticks: u32,
+    pace: Pace,
+}
+
+/// How often a loader's cursors move on.
+#[derive(Default)]
+struct Pace {
+    /// The start of its first cursor's slice at the last tick, and how often that has changed, as that count fades.
+    start: Option<Time>,
+    moves: f64,
+}
+
+impl Pace {
+    fn tick(&mut self, cursors: &[TimeCursor]) {
+        let start = cursors.first().map(|cursor| cursor.now.start);
+        let has_moved =
+            std::mem::replace(&mut self.start, start).is_some_and(|it| Some(it) != start);
+        self.moves = FADING * self.moves + f64::from(has_moved);
+    }
 }
 
 #[derive(Default)]
@@ -48,7 +68,13 @@ impl Outlooks {
     pub fn renew(&self, table: TableId, outlook: &Outlook, window: Option<i64>, nodes: usize) {
         let (entries, key) = (&mut *self.0.lock(), (table, outlook.loader));
         if entries.len() < MOST_OUTLOOKS || entries.contains_key(&key) {
-            let new = || Entry { cursors: Vec::new(), window, reads: 0.0, idle_ticks: 0 };
+            let new = || Entry {
+                cursors: Vec::new(),
+                window,
+                reads: 0.0,
+                idle_ticks: 0,
+                pace: Pace::default(),
+            };
             let entry = entries.entry(key).or_insert_with(new);
             let cursors = outlook.cursors.iter().take(Outlook::MAX_CURSORS);
             entry.cursors.clear();
@@ -61,6 +87,7 @@ impl Outlooks {
     pub fn tick(&self) {
         self.0.lock().retain(|_, entry| {
             (entry.reads, entry.idle_ticks) = (FADING * entry.reads, entry.idle_ticks + 1);
+            entry.pace.tick(&entry.cursors);
             entry.idle_ticks < LAST_TICK
         });
     }
@@ -72,7 +99,8 @@ impl Outlooks {
         for (_, entry) in self.0.lock().iter().filter(|it| it.0.0 == table) {
             let (share, is_stale) =
                 (entry.reads / entry.cursors.len() as f64, entry.idle_ticks > STALE_TICKS);
-            let of = |cursor| Announced { cursor, window: entry.window, share, is_stale };
+            let (window, is_quick) = (entry.window, entry.pace.moves > 1.0);
+            let of = |cursor| Announced { cursor, window, share, is_stale, is_quick };
             all.extend(entry.cursors.iter().cloned().map(of));
         }
         let place = |Announced { cursor: TimeCursor { now, next }, window, .. }: &Announced| {
@@ -83,6 +111,7 @@ impl Outlooks {
             let is_same = place(later) == place(kept);
             if is_same {
                 kept.share += later.share;
+                kept.is_quick |= later.is_quick;
                 kept.is_stale &= later.is_stale;
             }
             is_same

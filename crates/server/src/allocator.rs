@@ -6,9 +6,18 @@
 
 use std::ffi::CString;
 use std::ptr::null_mut;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 /// The allocator that a program which runs a server should make its global one.
 pub use tikv_jemallocator::Jemalloc as Allocator;
+
+const SOON_MS: isize = 200;
+const LEAST_AT_ONCE: Duration = Duration::from_secs(1);
+
+/// When [`release_freed`] was last called.
+static LAST_NEEDED: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// Starts the threads that give unused memory back. Without them, the memory that a thread has freed
 /// stays until that thread allocates again.
@@ -16,16 +25,33 @@ pub(crate) fn start_background_threads() {
     set("background_thread", true);
 }
 
-/// Gives freed memory back at once, now and from now on. It is for a process that is short of memory,
-/// since allocations become slower. Returns false if that was so already.
+/// Gives freed memory back at once, now and until [`release_soon`] is called. It is for a process that is about to run
+/// out of memory, since nearly every large buffer then interrupts all its cores. Returns false if that was so already.
 pub(crate) fn release_freed() -> bool {
+    *LAST_NEEDED.lock() = Some(Instant::now());
+    set_decay(0)
+}
+
+/// Gives freed memory back unless it is used again within a moment. It is for a process that has filled its memory with
+/// data that it can drop. It has no effect shortly after [`release_freed`].
+pub(crate) fn release_soon() {
+    let last = LAST_NEEDED.lock();
+    if last.is_none_or(|last| last.elapsed() > LEAST_AT_ONCE) {
+        set_decay(SOON_MS);
+    }
+}
+
+/// Sets for how many milliseconds freed memory is kept, and returns whether that has changed.
+fn set_decay(ms: isize) -> bool {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
     // This setting applies to the arenas that jemalloc makes from now on. The loop below changes the
     // existing ones.
-    if get::<isize>("arenas.dirty_decay_ms") == Some(0) || !set("arenas.dirty_decay_ms", 0_isize) {
+    if get::<isize>("arenas.dirty_decay_ms") == Some(ms) || !set("arenas.dirty_decay_ms", ms) {
         return false;
     }
     for arena in 0..get::<u32>("arenas.narenas").unwrap_or(0) {
-        set(&format!("arena.{arena}.dirty_decay_ms"), 0_isize);
+        set(&format!("arena.{arena}.dirty_decay_ms"), ms);
     }
     true
 }

@@ -32,7 +32,7 @@ impl Replica {
                 shelves.push((&**shelf, &cursors[..]));
             }
         }
-        let (wanted, [now, next, beyond, whole]) = slices::choose(&shelves, u64::MAX);
+        let (wanted, [now, next, beyond, whole]) = slices::choose(&shelves, [u64::MAX; 2]);
         let read = shelves.iter().zip(&wanted).filter(|it| !it.1.needed.is_empty());
         let largest = read.flat_map(|it| &it.0.0.segments).map(|it| it.stored.entry.bytes).max();
         let best_margin = (largest.unwrap_or(0) * 3 / 2).min(next / (MARGIN_SHARE - 1));
@@ -40,33 +40,44 @@ impl Replica {
         let room =
             if self.has_lists_on_disk() { self.sealed.plan.lock().room_for_excerpts() } else { 0 };
         let margin = best_margin.min(room / MARGIN_SHARE);
-        let (choices, [.., chosen]) = slices::choose(&shelves, room.saturating_sub(margin));
+        let limit = room - margin;
+        let lower = if now > limit { limit - margin / 3 } else { limit };
+        let (choices, [.., chosen]) = slices::choose(&shelves, [lower, limit]);
         let mut jobs = Vec::new();
         for ((&relation, (shelf, _)), choice) in relations.iter().zip(&shelves).zip(&choices) {
-            let is_missing = |times: &&Range<Time>| {
-                let mut needed = choice.needed.iter().filter(|it| covers(times, it));
-                needed.any(|it| !shelf.excerpts.iter().any(|own| covers(&own.times, it)))
-            };
-            jobs.extend(choice.excerpts.iter().filter(is_missing).map(|times| Job {
+            let is_missing =
+                |it: &&Range<Time>| !shelf.excerpts.iter().any(|own| covers(&own.times, it));
+            let job = |times: &Range<Time>| Job {
                 relation,
                 shelf: shelf.layout.number,
                 bytes: Excerpt::bytes_of(shelf, times)[1],
                 times: times.clone(),
                 needed: choice.needed.clone(),
-            }));
+            };
+            for times in &choice.excerpts {
+                let missing =
+                    choice.needed.iter().filter(|it| covers(times, it)).filter(is_missing);
+                // If there is no room to make all of it beside the old one, it gets only what reads need.
+                match Some(job(times)).filter(|it| it.bytes <= room - chosen) {
+                    Some(whole) => jobs.extend((missing.count() > 0).then_some(whole)),
+                    None => jobs.extend(missing.map(job)),
+                }
+            }
         }
         let places = relations.iter().zip(&shelves).map(|(&at, it)| (at, it.0.layout.number));
         let choices = Vec::from_iter(places.zip(choices));
         drop(shelves);
         drop(state);
         let largest_job = jobs.iter().map(|it| it.bytes).max().unwrap_or(0);
-        self.cut_excerpts(&choices, room.saturating_sub(largest_job.min(margin)));
+        let for_making = largest_job.min(room - chosen);
+        self.cut_excerpts(&choices, room - for_making);
 
         jobs.reverse();
         let plan = &mut *self.sealed.plan.lock();
         let [beyond, whole] = [beyond, whole].map(|bytes| bytes + bytes / 6);
         plan.announced = [now + best_margin, next - now, beyond - next, whole - beyond];
-        (plan.jobs, plan.excerpt_room) = (jobs, if chosen > 0 { chosen + margin } else { 0 });
+        (plan.jobs, plan.excerpt_room) =
+            (jobs, if chosen > 0 { chosen + margin.max(for_making) } else { 0 });
         reads
     }
 

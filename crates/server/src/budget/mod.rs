@@ -402,9 +402,6 @@ impl Budget {
         // Merges are counted first, so that what they allocate meanwhile is counted at least once.
         let (merging, memory) = (self.merges.now(), disk.memory());
         let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
-        if available_bytes < 2 * reserve {
-            allocator::release_freed();
-        }
         let loadable = available_bytes.saturating_sub(reserve - reserve / 8 + merging.pending);
         self.loadable_bytes.store(loadable, Relaxed);
         let unsaved = reserve / 4 / replicas.len().max(1) as u64;
@@ -417,6 +414,12 @@ impl Budget {
         let checksums: u64 = rows.iter().map(|rows| rows.checksum_bytes).sum();
         let spare = available_bytes.saturating_add(used + checksums);
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
+        // Rows and lists that fill the memory leave the reserve free, which is enough for a moment's buffers.
+        if available_bytes < 2 * reserve {
+            let is_calm = used > reserve / 4
+                && available_bytes.saturating_sub(promised + merging.pending) > reserve * 2 / 3;
+            if is_calm { allocator::release_soon() } else { _ = allocator::release_freed() }
+        }
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         // The copies are made for a moment now and then, as much else is that the reserve is for.
         let kept = reserve.max(reserve / 2 + copies);

@@ -43,7 +43,13 @@ pub(crate) fn times_of(shelf: &Shelf, announced: &Announced) -> [Range<Time>; 2]
 
 /// Divides `limit` bytes among some shelves, each of which comes with its relation's cursors. It also returns what has
 /// been spent after each of the four rounds.
-pub(crate) fn choose(shelves: &[(&Shelf, &[Announced])], limit: u64) -> (Vec<Choice>, [u64; 4]) {
+///
+/// A slice of which nothing is in memory must fit within the `lower` limit. So a limit that wavers does not have the
+/// same lists loaded and dropped in turn.
+pub(crate) fn choose(
+    shelves: &[(&Shelf, &[Announced])],
+    [lower, limit]: [u64; 2],
+) -> (Vec<Choice>, [u64; 4]) {
     let (mut choices, mut taken) = (vec![Choice::default(); shelves.len()], 0);
     let mut admit = |choice: &mut Choice, shelf: &Shelf, times: Range<Time>, limit: u64| {
         let excerpts = merged(choice.excerpts.iter().cloned().chain([times]));
@@ -58,7 +64,13 @@ pub(crate) fn choose(shelves: &[(&Shelf, &[Announced])], limit: u64) -> (Vec<Cho
     let mut wanted = Vec::new();
     for (at, (shelf, cursors)) in shelves.iter().enumerate() {
         for (rank, cursor) in cursors.iter().enumerate() {
-            let times = times_of(shelf, cursor);
+            let mut times = times_of(shelf, cursor);
+            // Without its next slice, it would read everything from the disk for a while after each move.
+            if let [both] = &merged(times.clone())[..]
+                && cursor.is_quick
+            {
+                times[0] = both.clone();
+            }
             if is_worth_loading(shelf, cursor.share, Excerpt::bytes_of(shelf, &times[0])[0]) {
                 let Range { start, end } = cursor.cursor.next;
                 wanted.push((cursor.is_stale, rank, end.saturating_sub(start), at, times));
@@ -69,7 +81,14 @@ pub(crate) fn choose(shelves: &[(&Shelf, &[Announced])], limit: u64) -> (Vec<Cho
     let mut spent = [0; 4];
     for round in 0..2 {
         wanted.retain(|(.., at, times)| {
-            admit(&mut choices[*at], shelves[*at].0, times[round].clone(), limit)
+            let shelf = shelves[*at].0;
+            let is_held = shelf.excerpts.iter().any(|it| !overlap(&it.times, &times[0]).is_empty());
+            admit(
+                &mut choices[*at],
+                shelf,
+                times[round].clone(),
+                if is_held { limit } else { lower },
+            )
         });
         spent[round] = total(&choices);
     }
