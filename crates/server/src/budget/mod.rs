@@ -442,7 +442,7 @@ impl Budget {
             "divided"
         );
         let is_in_the_way = of_nodes > LEAST_EVICTION_BYTES.max(budget / NODE_SHARE)
-            && needed > budget - budget / 4;
+            && needed >= budget - budget / 4;
         self.are_nodes_in_the_way.store(is_in_the_way, Relaxed);
         let shares = division::divide(budget, &wishes);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
