@@ -1,6 +1,6 @@
 """A server that is short of memory moves its quiet nodes to the disk, and no answer shows it."""
 
-import os
+import contextlib
 import resource
 from pathlib import Path
 
@@ -10,7 +10,7 @@ import pytest
 
 import shoal
 from backups import back_up, restore
-from cluster import eventually
+from cluster import eventually, has_ended
 
 NODES, DAY = 300_000, 1000
 
@@ -19,11 +19,9 @@ def scratch_files(pid: int) -> list[Path]:
     """The server's files that have never had a name."""
     found = []
     for path in Path(f"/proc/{pid}/fd").iterdir():
-        try:
-            if "/#" in os.readlink(path) and path.stat().st_blocks:
+        with contextlib.suppress(FileNotFoundError):
+            if "/#" in str(path.readlink()) and path.stat().st_blocks:
                 found.append(path)
-        except FileNotFoundError:
-            pass
     return found
 
 
@@ -84,6 +82,7 @@ def test_quiet_nodes_are_read_and_written_as_in_a_restored_copy_and_damage_is_ne
     impatient = short.connect(timeout=2).snapshot(pin.epoch)
     with pytest.raises(shoal.Error):
         impatient.sample(anywhere, [5, 5], **asked)
+    eventually(lambda: has_ended(pid))
     short.restart_the_dead()
     assert contents(short.connect().snapshot(pin.epoch).sample(anywhere, [5, 5], **asked)) == before
     for seeds, epoch, batch in batches:
