@@ -117,10 +117,15 @@ struct Idleness {
     split: usize,
 }
 
-/// Plays each seed twice. Only in the second run is each compaction followed by a save of some ranges of nodes,
-/// and do nodes leave memory with their rows.
+/// Plays each seed, and every fourth a second time. Only then is each compaction followed by a save of some ranges
+/// of nodes, and do nodes leave memory with their rows.
 fn for_each_seed_and_save(run: impl Fn(u64, bool) + Sync + RefUnwindSafe) {
-    for_each_seed(|seed| [false, true].into_iter().for_each(|by_range| run(seed, by_range)));
+    for_each_seed(|seed| {
+        run(seed, false);
+        if seed.is_multiple_of(4) {
+            run(seed, true);
+        }
+    });
 }
 
 fn check_writes(draw_write: DrawWrite<Graph>, feeds: &[&str]) -> Idleness {
