@@ -27,4 +27,5 @@ mod sealed_lists;
 mod tables;
 mod upkeep;
 mod waited;
+mod weights;
 mod window;

@@ -21,7 +21,7 @@ use shoal_types::{ColumnSet, Dtype, Group, Time, TimeUnit};
 
 use crate::Result;
 
-pub use confinement::confine_to;
+pub use confinement::{allows, confine_to};
 pub use input::{Input, NodeInput, RelationInput, RelationOptions};
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
@@ -286,4 +286,17 @@ pub struct EdgeRun<'a> {
     pub near: [&'a [i64]; 2],
     /// When each was removed, or [`Time::MAX`]. Empty if the input does not say.
     pub removed_at: &'a [Time],
+}
+
+impl EdgeRun<'_> {
+    /// Fails if their relation has a weight, and any of theirs cannot be one.
+    pub fn check_weights(&self, relation: &shoal_types::Relation) -> Result<()> {
+        let flaw = relation
+            .weight
+            .as_ref()
+            .and_then(|it| it.first_flaw(&self.data.attrs, relation.attr_bytes()));
+        flaw.map_or(Ok(()), |(at, problem)| {
+            Err(crate::Error::input(self.place.after(at), problem, "Correct it, or drop the edge"))
+        })
+    }
 }
