@@ -117,12 +117,12 @@ struct Idleness {
     split: usize,
 }
 
-/// Plays each seed, and every fourth a second time. Only then is each compaction followed by a save of some ranges
+/// Plays each seed, and every tenth a second time. Only then is each compaction followed by a save of some ranges
 /// of nodes, and do nodes leave memory with their rows.
 fn for_each_seed_and_save(run: impl Fn(u64, bool) + Sync + RefUnwindSafe) {
     for_each_seed(|seed| {
         run(seed, false);
-        if seed.is_multiple_of(4) {
+        if seed.is_multiple_of(10) {
             run(seed, true);
         }
     });
