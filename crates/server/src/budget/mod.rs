@@ -2,7 +2,7 @@
 //!
 //! Rows may take what is available, less a reserve for everything else. That is worked out again twice
 //! a second, so when the neighbor lists grow, or another program does, rows give way and are read from
-//! disk. Neighbor lists and the tables of node ids must stay in memory. The memory that they can still
+//! disk. So are the tables of quiet nodes then. Those and the neighbor lists must fit in memory, for a start. The memory that they can still
 //! grow into is reported to [`Headroom`], which refuses writes before it runs out. Rows also give way
 //! to what it has promised, and at once to a program that grows fast ([`rivals`]).
 //!
@@ -20,8 +20,8 @@ pub(crate) mod small_jobs;
 pub(crate) mod turns;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -52,6 +52,8 @@ pub(crate) const PROCESS_BYTES: u64 = 32 << 20;
 const UNPROMISED_BYTES: u64 = 48 << 20;
 /// Evicting fewer rows than this gives nothing back to the kernel.
 const LEAST_EVICTION_BYTES: u64 = 8 << 20;
+/// The tables of nodes stay in memory while they take less than the rows' memory divided by this.
+const NODE_SHARE: u64 = 64;
 /// How soon room is asked for again, while other requests or rows have it.
 const ASK_AGAIN: Duration = Duration::from_millis(25);
 
@@ -99,6 +101,7 @@ pub struct Budget {
     unsaved_bytes: AtomicU64,
     /// See [`Budget::loadable_bytes`].
     loadable_bytes: AtomicU64,
+    are_nodes_in_the_way: AtomicBool,
     pub(crate) headroom: Arc<Headroom>,
     /// The estimated memory of the logs of all graphs.
     pub(crate) log_bytes: AtomicU64,
@@ -126,6 +129,7 @@ impl Default for Budget {
             replicas,
             unsaved_bytes,
             loadable_bytes: u64::MAX.into(),
+            are_nodes_in_the_way: false.into(),
             headroom,
             log_bytes,
             turns,
@@ -176,6 +180,11 @@ impl Budget {
     /// another that has yet to give it up, so a share alone does not show that the memory is free.
     pub(crate) fn loadable_bytes(&self) -> u64 {
         self.loadable_bytes.load(Relaxed)
+    }
+
+    /// Whether the data that is being read hardly fits, and the tables of nodes take enough to make a difference.
+    pub(crate) fn are_nodes_in_the_way(&self) -> bool {
+        self.are_nodes_in_the_way.load(Relaxed)
     }
 
     /// Fails if a server without replicas would refuse every write once it has those that are being uploaded, and one
@@ -393,9 +402,6 @@ impl Budget {
         // Merges are counted first, so that what they allocate meanwhile is counted at least once.
         let (merging, memory) = (self.merges.now(), disk.memory());
         let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
-        if available_bytes < 2 * reserve {
-            allocator::release_freed();
-        }
         let loadable = available_bytes.saturating_sub(reserve - reserve / 8 + merging.pending);
         self.loadable_bytes.store(loadable, Relaxed);
         let unsaved = reserve / 4 / replicas.len().max(1) as u64;
@@ -408,8 +414,16 @@ impl Budget {
         let checksums: u64 = rows.iter().map(|rows| rows.checksum_bytes).sum();
         let spare = available_bytes.saturating_add(used + checksums);
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
+        // Rows and lists that fill the memory leave the reserve free, which is enough for a moment's buffers.
+        if available_bytes < 2 * reserve {
+            let is_calm = used > reserve / 4
+                && available_bytes.saturating_sub(promised + merging.pending) > reserve * 2 / 3;
+            if is_calm { allocator::release_soon() } else { _ = allocator::release_freed() }
+        }
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
-        let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
+        // The copies are made for a moment now and then, as much else is that the reserve is for.
+        let kept = reserve.max(reserve / 2 + copies);
+        let budget = spare.saturating_sub(kept + promised + merging.pending);
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
             let latest = replica.latest_announced_reads();
@@ -417,9 +431,24 @@ impl Budget {
             [of_rows, Wish { wishes: lists.wishes, demand: lists.demand, latest }]
         });
         let wishes = Vec::from_iter(wishes);
+        let of_nodes: u64 = replicas.iter().map(|it| it.node_memory()[0]).sum();
+        let needed = division::needed(&wishes);
+        tracing::trace!(
+            total = memory.total_bytes,
+            budget,
+            needed,
+            used,
+            of_nodes,
+            copies,
+            "divided"
+        );
+        let is_in_the_way = of_nodes > LEAST_EVICTION_BYTES.max(budget / NODE_SHARE)
+            && needed >= budget - budget / 4;
+        self.are_nodes_in_the_way.store(is_in_the_way, Relaxed);
         let shares = division::divide(budget, &wishes);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));
+            replica.limit_waking(loadable / 2 / replicas.len() as u64);
             replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));
         }
 
