@@ -80,6 +80,8 @@ impl<'a> Eraser<'a> {
             rows: Default::default(),
         };
         let (directed, owners) = (seed % 4 == 3, Default::default());
+        // Each server gets equally many replicas, so the other graph's decide whether the cluster is even.
+        let partitions = address.split(',').count() as u32;
         let import = Import {
             graph,
             directed,
@@ -88,7 +90,7 @@ impl<'a> Eraser<'a> {
             typed: false,
             removals: false,
             weights: false,
-            partitions: 3,
+            partitions,
             owners,
         };
         let contents = import.contents()?;
@@ -98,7 +100,7 @@ impl<'a> Eraser<'a> {
         let dialer = shoal_protocol::Dialer::from_environment()?;
         let mut options = shoal_import::Options {
             graph: GRAPH.into(),
-            partitions: Some(3),
+            partitions: Some(partitions),
             dialer,
             ..Default::default()
         };

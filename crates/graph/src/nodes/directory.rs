@@ -19,7 +19,7 @@ use super::life::Life;
 use super::piece::Piece;
 use crate::disk::scratch::Scratch;
 use crate::machine::prefetch_all;
-use crate::{Epoch, NodeId, Time, mix};
+use crate::{Epoch, Handle, NodeId, Time, mix};
 
 /// The tables of written nodes are split into this many *pieces*, each with its own lock, so that nobody waits long
 /// while one grows or is saved.
