@@ -50,7 +50,10 @@ Reading the code for that found five ways to lose more than ten seconds beside a
 | One server was paused, and the others failed once during the election. Nobody was asked again until the first call timed out. | 15 s | A server that has failed is asked again whatever the others do. |
 | A restarted command listed every bundle since the base, to learn the log's size. With shares, 64 servers store 2.8 million a day. | minutes, and so a new base | Each piece of the log has the sum. |
 | A restarted command waited for its workers, and so for any paused server. | 10 s | Only a base waits for them. |
-| A base has sixteen uploads under way, which left the log a small share of a slow link. | the whole base | While the log's uploads are slow, a base sends one object at a time. |
+| A base has sixteen uploads under way, which left the log a small share of a slow link. | the whole base | While the log's uploads are slow, a base has only 16 MiB under way. |
+
+That last rule first allowed one *object* at a time. A seed of the test then failed on an overloaded machine: the log was back a second after the store, but the first base took over 50 s for a few hundred small files.
+The store was slow to answer, and not short of bandwidth. The same run showed that workers with the priority of compaction missed most of the log's deadlines, so the command carried it after all. They now have that of reads.
 
 Turning the library's retries off would have mended only half of the first, and a short timeout would fail a store that is merely slow. A restart still lists the log's own pieces, which is 44 requests after a day.
 A worker whose shared folder hangs still holds up a base, since it goes on saying that it lives.

@@ -146,7 +146,7 @@ impl Store {
         let done = if self.is_for_log {
             self.precedence.log(put).await
         } else {
-            self.precedence.base(put).await
+            self.precedence.base(contents.len(), put).await
         };
         done.with_context(|| format!("cannot write the backup's object {name}"))?;
         self.moved_bytes.fetch_add(contents.len() as u64, Relaxed);

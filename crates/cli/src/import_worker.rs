@@ -34,7 +34,7 @@ pub fn run_for_backup(
     Args { folder, memory_bytes, disk_bytes, keys, inputs }: Args,
 ) -> anyhow::Result<()> {
     let room = shoal_backup::Room { memory: memory_bytes, disk: disk_bytes };
-    shoal_backup::work(&folder, room, &inputs, shoal_server::become_import_worker(keys.as_deref())?)
+    shoal_backup::work(&folder, room, &inputs, shoal_server::become_backup_worker(keys.as_deref())?)
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

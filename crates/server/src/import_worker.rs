@@ -192,7 +192,16 @@ pub(crate) fn spawn(
 /// Makes this process a worker, which gives way to all others. Returns how it reaches the servers, given the keys of
 /// its own.
 pub fn become_import_worker(keys: Option<&Path>) -> Result<Dialer, StartError> {
-    crate::priority::lower(crate::priority::UPKEEP);
+    become_worker(keys, crate::priority::UPKEEP)
+}
+
+/// The same for a backup. Its log has a deadline, so it is level with the server's reads, which would starve it.
+pub fn become_backup_worker(keys: Option<&Path>) -> Result<Dialer, StartError> {
+    become_worker(keys, crate::priority::READS)
+}
+
+fn become_worker(keys: Option<&Path>, niceness: i32) -> Result<Dialer, StartError> {
+    crate::priority::lower(niceness);
     crate::allocator::start_background_threads();
     // If the kernel must kill for memory, it takes this process first.
     std::fs::write("/proc/self/oom_score_adj", "1000").ok();

@@ -67,7 +67,7 @@ pub use allocator::Allocator;
 pub use config::Config;
 pub use disk_space::Space;
 pub use error::StartError;
-pub use import_worker::become_import_worker;
+pub use import_worker::{become_backup_worker, become_import_worker};
 pub use life::serve;
 pub use priority::be_prompt;
 pub use shortage::{Declined, Shortage};

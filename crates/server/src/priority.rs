@@ -12,7 +12,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use shoal_protocol::priority::{Priority, go_ahead};
 
 /// How much nicer than the async runtime the read threads are at least.
-const READS: i32 = 5;
+pub(crate) const READS: i32 = 5;
 
 /// How much nicer than the async runtime the threads are at least that compact, verify checksums, copy
 /// replicas and serve reads of low priority.
