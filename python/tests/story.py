@@ -55,6 +55,7 @@ class Story:
 
         One that `is_copy` is imported from an export of the first steps, in which much still waits.
         In one that `removes`, many writes also remove edges, which may be old or yet to come.
+        Its payments also have weights.
         """
         self.first = 7 if is_copy else 0
         self.seed, self.is_large, self.drops_idle = seed, is_large, drops_idle
@@ -105,6 +106,7 @@ class Story:
             edges={PAYS: pays, USES: {"src": ["a0"], "dst": [0]}, TICKS: {"src": [0], "dst": [0]}},
             time="t",
             edge_attr={PAYS: ["sum"]},
+            weight="sum" if self.remover else None,
             window={PAYS: WINDOW},
             drop_idle=self.drops_idle,
             row_step=5,

@@ -23,7 +23,7 @@ import shoal
 from backups import follow, restore, verify, workers_of
 from cluster import BIN, Cluster, eventually
 from s3_server import S3Server, running_s3
-from story import FEEDS, Counter, Story, exported, newest, observe
+from story import FEEDS, PAYS, SHOPS, Counter, Story, exported, newest, observe
 
 FIRST, _, LAST = os.environ.get("SHOAL_BACKUP_SEEDS", "1").partition("-")
 SEEDS = range(int(FIRST), int(LAST or FIRST) + 1)
@@ -257,6 +257,15 @@ def test_the_same_with_removals_while_the_servers_carry_their_shares(
         died = life.live(pool, ["uploader", "leader", "store", "worker"])
         restore_twice(life, new, died, chance)
     compare(life, new, twin.result(), seed, tmp_path)
+    for pin in story.pins:
+        own, twins = (by_weight(new.connect(graph=it).snapshot(pin)) for it in ("default", "twin"))
+        assert own == twins, pin
+
+
+def by_weight(snapshot: shoal.Snapshot) -> list[float]:
+    batch = snapshot.sample(("shop", SHOPS), {PAYS: [4]}, weight_attr="sum", seed=1)
+    assert batch[PAYS].edge_attr.size
+    return batch[PAYS].edge_attr.ravel().tolist()
 
 
 def restore_twice(life: Life, new: Cluster, died: float, chance: random.Random) -> None:

@@ -25,26 +25,35 @@ pub struct Chain {
     pub stranded: Option<Arc<Named>>,
 }
 
-async fn list(store: &Store, folder: &str, after: &str) -> Result<Vec<Arc<Named>>> {
+/// A long log is listed in up to this many stretches at once, each of at least so many revisions.
+const STRETCHES: u64 = 64;
+const LEAST_REVISIONS: u64 = 20_000;
+
+fn named(objects: Vec<Listed>) -> Vec<Arc<Named>> {
     let named =
         |object: Listed| Some(Arc::new(Named { stretch: Stretch::parse(&object.name)?, object }));
-    Ok(store.list(folder, after).await?.into_iter().filter_map(named).collect())
+    objects.into_iter().filter_map(named).collect()
 }
 
 impl Chain {
     /// All of a store's chains, oldest first.
     pub async fn all(store: &Store) -> Result<Vec<Self>> {
-        let (bases, log) = (list(store, BASES, "").await?, list(store, LOG, "").await?);
+        let (bases, log) = (named(store.list(BASES, "").await?), named(store.list(LOG, "").await?));
         Ok((0..bases.len()).map(|at| Self::new(&bases[at], bases.get(at + 1), &log)).collect())
     }
 
     pub async fn newest(store: &Store) -> Result<Option<Self>> {
-        let Some(base) = list(store, BASES, "").await?.pop() else { return Ok(None) };
-        Ok(Some(Self::new(
-            &base,
-            None,
-            &list(store, LOG, &Stretch::prefix(base.stretch.revision)).await?,
-        )))
+        Self::newest_near(store, 0).await
+    }
+
+    /// The same, and sooner if the log ends at about this `revision`.
+    pub async fn newest_near(store: &Store, revision: u64) -> Result<Option<Self>> {
+        let Some(base) = named(store.list(BASES, "").await?).pop() else { return Ok(None) };
+        let first = base.stretch.revision;
+        let step = LEAST_REVISIONS.max(revision.saturating_sub(first) / STRETCHES);
+        let starts = (first..=revision.max(first)).step_by(step as usize).map(Stretch::prefix);
+        let log = named(store.list_from(LOG, &Vec::from_iter(starts)).await?);
+        Ok(Some(Self::new(&base, None, &log)))
     }
 
     fn new(base: &Arc<Named>, next: Option<&Arc<Named>>, log: &[Arc<Named>]) -> Self {
@@ -105,6 +114,23 @@ mod tests {
     fn named(name: &str) -> Arc<Named> {
         let object = Listed { name: format!("any/{name}"), bytes: 0, age: Default::default() };
         Arc::new(Named { stretch: Stretch::parse(&object.name).unwrap(), object })
+    }
+
+    #[tokio::test]
+    async fn a_log_that_is_listed_in_stretches_has_each_piece_once() {
+        let store = Store::open("memory:///backup", Default::default()).unwrap();
+        let name = |folder, at, last| {
+            let epochs = vec![(Epoch(at), Epoch(last))];
+            Stretch { revision: at * LEAST_REVISIONS / 4, epochs }.name_in(folder)
+        };
+        store.put(&name(BASES, 8, 8), Default::default()).await.unwrap();
+        for at in 0..500 {
+            store.put(&name(LOG, at, at + 1), Default::default()).await.unwrap();
+        }
+        for revision in [0, 1, 50, 124, 125, 9000].map(|it| it * LEAST_REVISIONS) {
+            let chain = Chain::newest_near(&store, revision).await.unwrap().unwrap();
+            assert_eq!((chain.log.len(), chain.ends), (492, vec![Epoch(500)]), "{revision}");
+        }
     }
 
     #[test]

@@ -136,7 +136,8 @@ pub fn back_up(
 impl Session<'_> {
     async fn run(&mut self) -> Result<()> {
         self.crew.dismiss();
-        let earlier = self.earlier().await?;
+        self.stored.send_replace(Stored::default());
+        let earlier = self.earlier(self.page(0, None, Vec::new()).await?.revision).await?;
         self.stored.send_replace(earlier.as_ref().map(|it| it.0.clone()).unwrap_or_default());
         let pages = self.whole_pages().await?;
         self.graphs = pages.iter().map(graph_of).collect::<Result<_>>()?;
@@ -179,10 +180,11 @@ impl Session<'_> {
         tokio::select! { outcome = self.follow() => outcome, outcome = bases => outcome }
     }
 
-    /// Where the store's newest chain ends, and its base and that one's age unless the chain is broken.
-    async fn earlier(&self) -> Result<Option<(Stored, Option<(Base, Duration)>)>> {
+    /// Where the store's newest chain ends, and its base and that one's age unless the chain is broken. The
+    /// catalog is at this `revision`.
+    async fn earlier(&self, revision: u64) -> Result<Option<(Stored, Option<(Base, Duration)>)>> {
         let store = &self.store.for_log();
-        let Some(chain) = Chain::newest(store).await? else {
+        let Some(chain) = Chain::newest_near(store, revision).await? else {
             // A first backup that was never finished has left some of its log.
             let Some(last) = store.list(LOG, "").await?.pop() else { return Ok(None) };
             let mut sections = store.get_message::<LogPiece>(&last.name).await?.sections;

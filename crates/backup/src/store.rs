@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::{ready, try_join_all};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
@@ -218,13 +219,38 @@ impl Store {
 
     /// The objects in a folder whose names sort after `folder/after`, in that order.
     pub(crate) async fn list(&self, folder: &str, after: &str) -> Result<Vec<Listed>> {
+        self.list_between(folder, after, None).await
+    }
+
+    /// The same after the first of some ascending names. An object store gives a thousand names for each request, so
+    /// the stretches between those are listed side by side, if it is known to give them in order.
+    pub(crate) async fn list_from(&self, folder: &str, starts: &[String]) -> Result<Vec<Listed>> {
+        let is_sorted =
+            ["s3://", "gs://", "memory://"].iter().any(|it| self.location.starts_with(it));
+        let starts = if is_sorted { starts } else { &starts[..1] };
+        let lists =
+            (0..starts.len()).map(|at| self.list_between(folder, &starts[at], starts.get(at + 1)));
+        Ok(try_join_all(lists).await?.into_iter().flatten().collect())
+    }
+
+    async fn list_between(
+        &self,
+        folder: &str,
+        after: &str,
+        last: Option<&String>,
+    ) -> Result<Vec<Listed>> {
+        let last = last.map(|it| format!("{folder}/{it}"));
+        let is_within = |name: &str| last.as_deref().is_none_or(|last| name <= last);
         let list = || async {
             let (prefix, offset) = (folder.into(), format!("{folder}/{after}").into());
             let listing = match after {
                 "" => self.objects.list(Some(&prefix)),
                 _ => self.objects.list_with_offset(Some(&prefix), &offset),
             };
-            Ok(listing.try_collect::<Vec<_>>().await?)
+            Ok(listing
+                .try_take_while(|it| ready(Ok(is_within(it.location.as_ref()))))
+                .try_collect::<Vec<_>>()
+                .await?)
         };
         let found = self.insist(0, list).await.context("cannot list the backup's objects")?;
         let mut all = Vec::from_iter(found.into_iter().map(|it| Listed {

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -11,6 +12,8 @@ use shoal_types::Epoch;
 
 use crate::cluster::{Cluster, GraphName};
 use crate::import::{bars::Bars, settle};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,9 +38,10 @@ pub struct Args {
     /// Delete what only a restore to longer ago than this would need [default: delete nothing].
     #[arg(long, value_name = "TIME")]
     keep: Option<humantime::Duration>,
-    /// With --follow, copy the changed files at least this often. A restore applies the writes since.
-    #[arg(long, value_name = "TIME", default_value = "24h", requires = "follow")]
-    base_every: humantime::Duration,
+    /// With --follow, copy the changed files at least this often. A restore applies the writes since [default: 7d,
+    /// or --keep if that is shorter, but at least 1d].
+    #[arg(long, value_name = "TIME", requires = "follow")]
+    base_every: Option<humantime::Duration>,
     /// How many partitions to copy at once, here or on each server.
     #[arg(long, value_name = "N", default_value = "4")]
     jobs: NonZeroUsize,
@@ -74,11 +78,14 @@ pub fn run(args: Args) -> Result<()> {
         return verify(&store)
             .with_context(|| format!("the backup at {} cannot be trusted", args.to));
     }
+    // A backup expires base by base.
+    let keep: Option<Duration> = args.keep.map(Into::into);
+    let usual = keep.unwrap_or(Duration::MAX).clamp(DAY, 7 * DAY);
     let options = BackupOptions {
         graph: args.graph.name(),
         follow: args.follow,
-        keep: args.keep.map(Into::into),
-        base_every: *args.base_every,
+        keep,
+        base_every: args.base_every.map_or(usual, Into::into),
         jobs: args.jobs.get(),
         patience: *args.patience,
         dialer: Dialer::from_environment()?,
