@@ -158,7 +158,10 @@ impl Hub {
             (Fanout(600), Some(300)),
             (Fanout::ALL, None),
         ] {
-            views.iter().for_each(|view| self.check(view, fanout, window));
+            for view in views {
+                // A view that is taken later also has the holes of later epochs.
+                self.check(&self.replica.view(view.epoch()).unwrap(), fanout, window);
+            }
         }
     }
 }
