@@ -81,6 +81,8 @@ impl Level {
     pub const FIRST_ROWS_AHEAD: Self = Self(1);
     /// A keeper may ask its peers for the reads that they answer in its place.
     pub const REHEARSALS: Self = Self(1);
+    /// A small catalog soon forgets most of a burst of new nodes.
+    pub const SHORT_BURSTS: Self = Self(1);
     /// The level of this release.
     const SUPPORTED: Self = Self(1);
 
