@@ -1,11 +1,13 @@
 """What these benchmarks share: servers with cores of their own, and the tests' S3 server."""
 
+import contextlib
 import json
 import os
 import shutil
 import subprocess
 import sys
 import time
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -40,7 +42,12 @@ class Servers:
         self.processes = [self.start(at) for at in range(count)]
 
     def __enter__(self) -> "Servers":
-        eventually(self.status)
+        def is_ready(address: str) -> bool:
+            with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{address}/ready"):
+                return True
+            return False
+
+        eventually(lambda: all(map(is_ready, self.addresses)))
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -45,7 +45,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=20, help="for each turn")
     parser.add_argument("--warm-up", type=int, default=6, help="seconds before each")
     parser.add_argument("--turns", default="alone,beside,beside,alone,alone,beside")
-    parser.set_defaults(seed=random.randrange(1 << 30), port=7400, keep=False)
+    parser.set_defaults(seed=random.randrange(1 << 30), port=7400, keep=False, bench="")
     options = parser.parse_args()
     for folder in options.folder, options.out:
         folder.mkdir(parents=True)

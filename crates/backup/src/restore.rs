@@ -1,5 +1,6 @@
 //! Makes a new graph of a backup. To the cluster this is an import, whose files happen to be at a later epoch.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -82,9 +83,8 @@ pub fn restore(
     for plan in &mut plans {
         plan.keys.make_contiguous();
     }
-    runtime.block_on(crew.hire(survey.workers, Some(&base)))?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.jobs).build()?;
-    let tools = Tools { store, cluster, crew, runtime, pool, scratch: scratch.path() };
+    let tools = Tools { store, base, cluster, crew, runtime, pool, scratch: scratch.path() };
     // The string ids must be there before the graph appears.
     for (at, plan) in plans.iter().enumerate().rev() {
         let archives_names = at > 0 && plans[0].schema().drops_idle();
@@ -96,6 +96,8 @@ pub fn restore(
 
 struct Tools<'a> {
     store: &'a Store,
+    /// The name of the base that is being restored.
+    base: String,
     cluster: Arc<Cluster>,
     crew: Crew<'a>,
     runtime: Runtime,
@@ -180,6 +182,10 @@ impl Partitions for Graph<'_> {
         let steps = || Resume::steps(note, keys.as_slices().0);
         // The servers must know the epoch of the files. The keys come last, since they expire.
         self.tell(graph, steps().take(1))?;
+        // Each round asks again, since a server may have been starting.
+        let servers = BTreeSet::from_iter(self.targets.lock().iter().flatten().cloned());
+        let hiring = tools.crew.hire(Vec::from_iter(servers), Some(&tools.base));
+        tools.runtime.block_on(hiring).map_err(failure)?;
         progress.begin(Step::Build, partitions.iter().map(|&it| self.bytes(it)).sum());
         let goal = Goal {
             schema: Schema { graph, ..self.schema() },
