@@ -32,6 +32,12 @@ def add_and_drop_features(graph, _):
     graph.drop_features(name)
 
 
+def write_and_erase(graph, node):
+    new = type(node)(100 + next(NUMBERS))
+    graph.write(src=[new], dst=[node], time=[5], create_missing=True)
+    assert graph.erase([new], wait=False).found == 1
+
+
 # Every call that asks a server, given a graph and one of its nodes.
 CALLS = {
     "sample": lambda graph, node: graph.sample([node], [2, 2]),
@@ -53,6 +59,7 @@ CALLS = {
     "pins": lambda graph, _: graph.pins,
     "unpin": pin_and_unpin,
     "drop_features": add_and_drop_features,
+    "erase": write_and_erase,
     "feature_names": lambda graph, _: graph.feature_names,
     "set_feeds": lambda graph, _: graph.set_feeds([]),
     "set_window": lambda graph, _: graph.set_window(100),
