@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(super) const PLACES: usize = 1024;
 /// The most edges and rows of an express write, and the most bytes.
-const MOST_RECORDS: usize = 16;
+const MOST_RECORDS: usize = 256;
 const MOST_BYTES: usize = 32 << 10;
 
 tokio::task_local! {

@@ -106,9 +106,11 @@ use crate::ports::Ports;
 use crate::replicas::Replicas;
 use crate::shortage::Problem;
 
-/// Writes up to this size are processed on the async runtime's thread. A larger one would hold up that
-/// thread's other tasks.
+/// A write up to this size is *small*: it is prepared in a few milliseconds.
 const INLINE_BYTES: usize = 256 << 10;
+/// Only up to this size is that done on the async runtime's thread. It also carries Raft and the express writes, and
+/// a round of larger writes would hold them up.
+const MOST_ON_RUNTIME: usize = 64 << 10;
 /// The pause before parts are stored again. With less time than this left, a write is not tried again.
 const RETRY: Duration = Duration::from_millis(10);
 /// How long a write that needs a higher level waits for news of one.
@@ -406,7 +408,7 @@ impl Gateway {
         deadline: Instant,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Error> {
-        if bytes <= INLINE_BYTES {
+        if bytes <= MOST_ON_RUNTIME {
             return Ok(work());
         }
         let room = room.clone();
