@@ -7,6 +7,7 @@ A case is `python`, `grpc` or `nobody`, and then any of these, each after a `+`:
     write       each payment is written first, and a fifth of the payers are new
     trainers    16 trainers saturate the servers
     paused      one server is stopped for 200 ms of each second
+    together    Python's scorers put all the payments that have arrived into one call
     spread      gRPC's scorers take all servers in turn, in place of one each: first the paused one
     normal      Python's scorers have no priority
 
@@ -24,12 +25,14 @@ import sys
 import tempfile
 import time
 import warnings
+from bisect import bisect
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import cache
-from itertools import chain, count
+from itertools import chain, compress
 from pathlib import Path
+from threading import Lock
 
 import numpy as np
 
@@ -45,9 +48,8 @@ ALL_CORES, PORT, DAY = os.sched_getaffinity(0), 12600, 86_400_000
 START_UP, WARM_UP = 2, 2
 ADDRESSES = ",".join(f"127.0.0.1:{PORT + it}" for it in range(SERVERS))
 PAYS, PAID = ("account", "pays", "merchant"), ("merchant", "rev_pays", "account")
-# The payments a second that one process is given, and the threads that it has for them.
-SHARES = {"python": 1250, "grpc": 2500}
-THREADS = 48
+# The payments a second that one process is given, and the most that it scores in one call.
+SHARES, MOST_TOGETHER = {"python": 1250, "grpc": 2500}, 32
 
 
 @cache
@@ -66,44 +68,58 @@ def digest(parts):
     return (x ^ x >> 31).view(np.int64).sum()
 
 
-def score_in_python(priority, given, out):
+def score_in_python(words, given, out):
     """Takes and leaves the same files as `shoal bench scorer`, with each sample's calls too."""
-    graph = shoal.connect(ADDRESSES, priority=priority)
+    graph = shoal.connect(ADDRESSES, priority="normal" if "normal" in words else "high")
     warnings.simplefilter("ignore", shoal.LateWarning)
-    payments, numbers = np.fromfile(given, np.int64).reshape(-1, 6).tolist(), count()
-    results, parts, failures = np.full((len(payments), 8), -1), {}, []
-    attributes, row = np.zeros((1, 2), np.float32), np.ones((1, 256), np.uint8).view(np.float32)
+    payments = np.fromfile(given, np.int64).reshape(-1, 6).T.tolist()
+    dues, payers, payees, times, are_written, are_new = payments
+    results, parts, failures, lock, taken = np.full((len(dues), 8), -1), [], [], Lock(), 0
+    attributes = np.zeros((MOST_TOGETHER, 2), np.float32)
+    rows = np.ones((MOST_TOGETHER, 256), np.uint8).view(np.float32)
     options = {"edge_type": PAYS, "time_window": 15 * DAY, "missing": "zeros"}
+    threads, most = (4, MOST_TOGETHER) if "together" in words else (48, 1)
     # The collector would stop every thread to look through what the run has kept.
     gc.disable()
 
-    def score(at):
-        due, payer, payee, when, is_written, is_new = payments[at]
+    def take():
+        """The next payment, and those after it that are due already."""
+        nonlocal taken
+        with lock:
+            first, end = taken, min(taken + most, len(dues))
+            taken = bisect(dues, time.time() * 1e6, first + 1, end) if first < end else first
+            return slice(first, taken)
+
+    def score(own):
+        due, src, dst, when = dues[own.start], payers[own], payees[own], times[own]
         if (early := due / 1e6 - time.time()) > 0:
             time.sleep(early)
         begun = time.time()
-        if is_written:
-            nodes = {"account": {"ids": [payer], "x": row, "row_time": [when]}} if is_new else None
-            edge = {"src": [payer], "dst": [payee], "time": [when], "edge_attr": attributes}
-            ack = graph.write(nodes=nodes, edges={PAYS: edge})
-            results[at, 6:] = ack.epoch, ack.position
+        if are_written[0]:
+            ids, since = list(compress(src, are_new[own])), list(compress(when, are_new[own]))
+            nodes = {"account": {"ids": ids, "x": rows[: len(ids)], "row_time": since}}
+            edges = {"src": src, "dst": dst, "time": when, "edge_attr": attributes[: len(src)]}
+            ack = graph.write(nodes=nodes if ids else None, edges={PAYS: edges})
+            results[own, 6:] = ack.epoch, ack.position
         acknowledged = time.time()
-        batch = graph.sample_pairs([payer], [payee], [15, 10], due, time=[when], **options)
-        times = [int(it * 1e6) - due for it in (begun, acknowledged, time.time())]
-        results[at, :6], parts[at] = (*times, batch.epoch, 0, batch.stats["calls"]), digests(batch)
+        batch = graph.sample_pairs(src, dst, [15, 10], due, time=when, **options)
+        moments = [int(it * 1e6) for it in (begun, acknowledged, time.time())]
+        parts.append((own, (*moments, batch.epoch), batch.stats["calls"], digests(batch)))
 
     def work(_):
-        while (at := next(numbers)) < len(payments):
+        while (own := take()).start < own.stop:
             try:
-                score(at)
+                score(own)
             except shoal.Error as error:
                 failures.append(error)
 
-    with ThreadPoolExecutor(THREADS) as pool:
-        list(pool.map(work, range(THREADS)))
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(work, range(threads)))
     if failures:
         print("the last failure:", failures[-1], file=sys.stderr)
-    results[list(parts), 4] = list(map(digest, parts.values()))
+    for own, result, calls, each in parts:
+        results[own, :6], results[own.start, 5] = (*result, digest(each), 0), calls
+    results[:, :3] -= np.array(dues)[:, None]
     results.tofile(out)
 
 
@@ -169,7 +185,7 @@ def play(program, seed, case, folder, graph, pairs, servers):
     for at in range(shares):
         files = [f"{folder}/{name}{at}" for name in ("in", "out")]
         payments[at::shares].tofile(files[0])
-        command = [sys.executable, __file__, "normal" if "normal" in words else "high", *files]
+        command = [sys.executable, __file__, "score", case, *files]
         if how == "grpc":
             command = [program, "bench", "scorer", "--cluster", ADDRESSES]
             command += ["--payments", files[0], "--out", files[1]]
@@ -192,7 +208,9 @@ def play(program, seed, case, folder, graph, pairs, servers):
     line, results = f"{case} cores {cores[0]:.1f}+{cores[1]:.1f}", np.full((len(payments), 8), -1)
     for at in range(shares):
         results[at::shares] = np.fromfile(f"{folder}/out{at}", np.int64).reshape(-1, 8)
-    np.hstack([payments, results]).tofile(folder / f"{label}.scores")
+    # Payments that shared a call must be neighbors.
+    order = np.argsort(np.arange(len(payments)) % max(shares, 1), kind="stable")
+    np.hstack([payments, results])[order].tofile(folder / f"{label}.scores")
     if shares:
         failed = results[:, 3] < 0
         # A payment that failed counts as having taken five seconds.
@@ -289,7 +307,7 @@ def main(program, seed, *cases):
 
 
 if __name__ == "__main__":
-    if sys.argv[1] in ("high", "normal"):
-        score_in_python(*sys.argv[1:])
+    if sys.argv[1] == "score":
+        score_in_python(sys.argv[2].split("+"), *sys.argv[3:])
     else:
         sys.exit(int(main(*sys.argv[1:])))

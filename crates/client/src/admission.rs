@@ -54,6 +54,8 @@ struct State {
     deviation_s: f32,
     /// The shape of the last batch that might have been large, and was not.
     small_shape: Option<u64>,
+    /// A hash of the last batch's fanouts and kind, and how many nodes it had for each seed.
+    growth: Option<(u64, usize)>,
     pacing: Pacing,
     /// When the cluster was last seen to work, or the process went on after standing still.
     progress: Option<Instant>,
@@ -131,6 +133,18 @@ impl Admission {
             drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
             deadline.check_interrupted()?;
         }
+    }
+
+    /// Notes the size of a batch. `recipe` is the same for batches that differ only in their seeds.
+    pub fn note_size(&self, recipe: u64, seeds: usize, nodes: usize) {
+        lock(&self.state).growth = nodes.checked_div(seeds).map(|each| (recipe, each));
+    }
+
+    /// The most nodes to expect of a batch, going by the last of its recipe. Few nodes fill their fanouts in every relation,
+    /// so the `bound` alone would have a scorer's handful of pairs wait for a turn among the trainers.
+    pub fn likely_nodes(&self, recipe: u64, seeds: usize, bound: usize) -> usize {
+        let growth = lock(&self.state).growth.filter(|it| it.0 == recipe);
+        growth.map_or(bound, |(_, each)| bound.min(seeds.saturating_mul(each + each / 2)))
     }
 
     /// Whether a batch of about `likely_nodes` counts as large, going by the last of its shape.
@@ -319,6 +333,18 @@ mod tests {
         admission.ramp_up(LARGE_BATCH, &Deadline::new(&call, &Options::default()).patient())?;
         assert!(began.elapsed() >= answered_until);
         Ok(())
+    }
+
+    #[test]
+    fn a_few_seeds_need_no_turn_however_their_number_varies() {
+        let admission = Admission::default();
+        let is_large = |recipe, seeds| {
+            admission.may_be_large(SHAPE, admission.likely_nodes(recipe, seeds, 2500 * seeds))
+        };
+        assert!(is_large(1, 10));
+        admission.note_size(1, 10, 1800);
+        assert!(!is_large(1, 12) && !is_large(1, 64));
+        assert!(is_large(1, 1024) && is_large(2, 12));
     }
 
     #[test]

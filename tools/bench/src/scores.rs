@@ -18,6 +18,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     logs: PathBuf,
     /// All that was scored on the graph. A row has a payment and then its result, as `shoal bench scorer` has them.
+    /// Payments that shared a call are neighbors, and have the same result.
     /// For each file it prints how many answers are wrong, how many there are, and their mean number of nodes.
     #[arg(value_name = "FILE")]
     cases: Vec<PathBuf>,
@@ -44,10 +45,13 @@ pub fn run(Args { logs, cases }: Args) -> Result<()> {
     let cases = cases.iter().map(read).collect::<Result<Vec<_>>>()?;
     let oracle = oracle(Run::read_all(&logs)?, cases.iter().flatten())?;
     for scores in cases {
-        let verdicts: Vec<_> = scores.par_iter().filter_map(|it| judge(&oracle, it)).collect();
-        let wrong = verdicts.iter().filter(|it| it.is_none()).count();
-        let nodes = verdicts.iter().flatten().sum::<usize>() / (verdicts.len() - wrong).max(1);
-        println!("{wrong} {} {nodes}", verdicts.len());
+        let calls = scores.par_chunk_by(|one, other| one.sampled == other.sampled);
+        let verdicts: Vec<_> =
+            calls.filter_map(|it| Some((it.len(), judge(&oracle, it)?))).collect();
+        let all: usize = verdicts.iter().map(|it| it.0).sum();
+        let wrong: usize = verdicts.iter().filter(|it| it.1.is_none()).map(|it| it.0).sum();
+        let nodes = verdicts.iter().filter_map(|it| it.1).sum::<usize>() / (all - wrong).max(1);
+        println!("{wrong} {all} {nodes}");
     }
     Ok(())
 }
@@ -57,36 +61,42 @@ fn oracle<'a>(mut runs: Vec<Run>, scores: impl Iterator<Item = &'a Score>) -> Re
     let streamed = acknowledged(&Vec::from_iter(&mut runs))?;
     let mut own = Vec::from_iter(scores.filter_map(|it| Some((it.written?, it.payment))));
     own.sort_by_key(|((_, position), _)| *position);
-    let (mut own, graph) = (own.into_iter().peekable(), Graph::new(plan.spec)?);
+    let (mut own, graph) = (own.chunk_by(|a, b| a.0 == b.0).peekable(), Graph::new(plan.spec)?);
     let history = typed_history(&graph, plan.timed, plan.dtype, &streamed, |history, next| {
-        while let Some(((epoch, _), payment)) = own.next_if(|((_, position), _)| *position < next) {
-            history.apply(None, epoch, &write_of(payment))?;
+        while let Some(call @ [((epoch, _), _), ..]) = own.next_if(|call| call[0].0.1 < next) {
+            history.apply(None, *epoch, &write_of(call.iter().map(|it| it.1)))?;
         }
         Ok(())
     })?;
     Ok(Oracle::new(history))
 }
 
-fn write_of(Payment { payer, payee, time, is_new, .. }: Payment) -> Write {
-    let (key, time) = (Typed::RELATIONS[0], vec![time]);
-    let (features, row_time) = (vec![("x", ROW.into())], time.clone());
-    let row = WriteNodes { node_type: key[0], ids: vec![payer], features, row_time };
-    let (src, dst, attr) = (vec![payer], vec![payee], ATTRIBUTES.into());
+fn write_of(payments: impl Iterator<Item = Payment> + Clone) -> Write {
+    let (key, new) = (Typed::RELATIONS[0], payments.clone().filter(|it| it.is_new));
+    let (ids, row_time): (Vec<_>, _) = new.map(|it| (it.payer, it.time)).unzip();
+    let features = vec![("x", ROW.repeat(ids.len()))];
+    let rows = Some(WriteNodes { node_type: key[0], ids, features, row_time });
+    let (src, dst, time): (Vec<_>, _, _) =
+        payments.map(|it| (it.payer, it.payee, it.time)).collect();
+    let attr = ATTRIBUTES.repeat(src.len());
     let edges = vec![WriteEdges { key, src, dst, time, attr, ..WriteEdges::default() }];
-    Write { nodes: Vec::from_iter(is_new.then_some(row)), edges, ..Write::default() }
+    Write { nodes: Vec::from_iter(rows.filter(|it| !it.ids.is_empty())), edges, ..Write::default() }
 }
 
-/// If a payment got a sample: its number of nodes, unless it is wrong or lacks the payment's own write.
-fn judge(oracle: &Oracle, Score { payment, written, sampled }: &Score) -> Option<Option<usize>> {
+/// If the payments of one call got a sample: its number of nodes, unless it is wrong or lacks their own write.
+fn judge(oracle: &Oracle, call: &[Score]) -> Option<Option<usize>> {
+    let Score { payment: first, written, sampled } = call.first()?;
     let ((epoch, digest), [payers, _, payees]) = ((*sampled)?, Typed::RELATIONS[0]);
+    let payments = || call.iter().map(|it| it.payment);
+    let seeds = payments().map(|it| (payers, it.payer));
     let request = Request {
-        seeds: vec![(payers, payment.payer), (payees, payment.payee)],
-        input_time: &[payment.time; 2],
+        seeds: seeds.chain(payments().map(|it| (payees, it.payee))).collect(),
+        input_time: &Vec::from_iter(payments().map(|it| it.time)).repeat(2),
         time_window: Some(TIME_WINDOW),
         just_before: true,
-        pairs: Some(1),
+        pairs: Some(call.len()),
         zeros_for_missing: true,
-        ..Request::generated(&[], &FANOUTS, payment.due)
+        ..Request::generated(&[], &FANOUTS, first.due)
     };
     let is_fresh = written.is_none_or(|it| it.0 <= epoch);
     let batch = oracle.sample(epoch, &request).ok();

@@ -103,9 +103,10 @@ impl<'a> Reader<'a> {
         let (mut wanted, kind) =
             (self.having(&sample.groups, wanted), std::mem::discriminant(&sample.subgraphs));
         let (process, seeds) = (Arc::clone(&self.process), sample.seed_count());
-        let shape = (seeds, &sample.fanouts, &sample.groups, kind, sample.induced);
+        let hashing = FixedState::default();
+        let recipe = hashing.hash_one((&sample.fanouts, &sample.groups, kind, sample.induced));
         let (shape, nodes) =
-            (FixedState::default().hash_one(shape), |most| plan.most_nodes(seeds, most));
+            (hashing.hash_one((seeds, recipe)), |most| plan.most_nodes(seeds, most));
         // An epoch that nobody has seen may never come, and other batches must not wait for it.
         let (Wanted::Newest(epoch) | Wanted::Exactly(epoch)) = wanted;
         let (is_seen, options) = (epoch <= self.cluster.seen.mark().epoch, &self.cluster.options);
@@ -120,7 +121,8 @@ impl<'a> Reader<'a> {
         let _first = process.admission.ramp_up(nodes(u32::MAX), &self.deadline)?;
         let mut admitted = process.admission.admit(shape, &self.deadline)?;
         let mut turn = None;
-        let is_large = process.admission.may_be_large(shape, nodes(LIKELY_DEGREE));
+        let likely = process.admission.likely_nodes(recipe, seeds, nodes(LIKELY_DEGREE));
+        let is_large = process.admission.may_be_large(shape, likely);
         if is_large && process.admission.needs_turn() {
             let look_up = |deadline| {
                 let reader = Reader::new(self.cluster, self.workspaces, self.focus, deadline);
@@ -144,6 +146,7 @@ impl<'a> Reader<'a> {
             Ok(batch) => {
                 let nodes = batch.nodes.iter().map(|nodes| nodes.n_id.len()).sum();
                 lock(&process.health).delivered(nodes, admitted.began.elapsed());
+                process.admission.note_size(recipe, seeds, nodes);
                 Some(admitted.delivered(nodes, timeout))
             }
             Err(Error::Unavailable { .. }) => admitted.failed(),
