@@ -83,6 +83,7 @@ in the history, at the commit that its entry names.
 | [convoys](convoys.md) | On wide clusters a process's batches share their calls, and a lone batch takes its rows on several threads. |
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
 | [scoring](scoring.md) | Each priority has its own threads, and small reads and writes share their calls. |
+| [scoring-costs](scoring-costs.md) | A small read is nearly all fixed cost, so a scorer has one shuttle away at a time. |
 | [separate-machines](separate-machines.md) | What 248 machines gave, before and after their voters were relieved. |
 | [tellers](tellers.md) | In a large cluster, one roll call of the voters confirms many batches. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |

@@ -5,20 +5,7 @@
 **The decision.** Leave the order to the kernel. Each priority has its own pool of threads in a server, and a connection moves there after its first call, so a call is never handed from thread to thread.
 Urgent threads, in the server and in the scorer, ask for a time slice of 300 µs and a nice value of -10. Small reads share their calls, and so do small writes.
 
-**The result** is open: [the targets were not measured](../benchmarks/scoring) on a quiet machine.
-
-## Where a payment's time goes
-
-On S, with four cores of a crowded machine, in Python. These are single runs, as p50/p99 in ms. The limit is 20 ms at p99 for all steps together.
-
-| | until a thread begins it | the write | the sample |
-| --- | --- | --- | --- |
-| 200 samples a second | 0.2/5.6 | | 5.1/14.7 |
-| 100 writes a second, each with its sample | 0.4/7.8 | 18/41 | 9.8/27 |
-| the same again | 0.5/10.6 | 28/105 | 13/41 |
-
-So the write comes first, and its fsyncs of 0.4 ms do not explain it. We did not trace its steps. A sample takes twice as long after a write, probably since its replicas must first apply the epoch.
-At these rates a sample makes 6 or 7 calls. Through gRPC the servers spent about 2.6 ms of CPU on each, with the stream's share, and no function stood out. The target allows 1.6 ms for everything, so it depends on full shuttles.
+**The result** is in [benchmarks/scoring](../benchmarks/scoring). What a score costs, and why the targets are hard, is in [scoring-costs.md](scoring-costs.md).
 
 ## Whose threads move
 
@@ -41,17 +28,20 @@ Small reads with the same fanouts and features go as the subgraphs of one batch 
 If a shared batch fails, each read is made again alone, so one unknown node fails no other. A server answers gRPC with the ordinary client (`server/src/samplers.rs`), so its callers share shuttles too.
 
 The prototype answered 3,680 of 10,000 gRPC calls a second, with a p99 of 409 ms. Its caller took the servers in turn, so they had little to share, and it repeated every slow call without limit.
-Now a server's shuttles leave 2 ms apart, so that they fill, and the benchmark's caller limits its repeats. A server also refuses a call that has waited for a quarter of its deadline, so that it does not work on answers that nobody wants.
+Now shuttles [wait to fill](scoring-costs.md#fuller-shuttles), and the benchmark's caller limits its repeats. A server also refuses a call that has waited for a quarter of its deadline, so that it does not work on answers that nobody wants.
 
-Small reads still ask the voters themselves, once for each shuttle. [Tellers](tellers.md) would divide that further, but their roll call can take longer than a score may.
+A shuttle asks the voters once. One of 4,096 nodes or more, which a dozen scores fill, counts as a batch and asks a [teller](tellers.md). Smaller ones do not, since a roll call can take longer than a score may.
+So many processes that each score a little can still overwhelm the voters of a large cluster.
 
 ## Writes share calls, and not commits
 
 A small write of high priority skips the gateway's rounds. In the prototype each then made its own calls, and beside trainers 821 of 1,000 a second got through, with a p99 of 1.7 s.
 Now one call to each server is under way at a time, and takes all that have arrived meanwhile (`server/src/gateway/rounds.rs`). So they share calls, fsyncs and entries of the catalog's log.
 
-Each is still a commit of its own, so the catalog's limit on commits a second stands. Joining several callers' writes into one would lift it, but each has its own key, position and refusal.
-A scorer that needs more writes what it has read from its queue in one call, as [the example](../docs/scoring.md) does.
+Each is still a commit of its own, so the catalog's limit on commits a second stands. That limit bounds its table of recent keys, so only writes without keys could share a commit.
+Joining those in the client was rejected on paper. They would share a position, which is promised to order all writes. `superseded` could not be divided among them, and a `WriteInDoubt` would name a key that none could send again alone.
+A scorer that needs more writes what it has read from its queue in one call, as [the example](../docs/scoring.md) does. Such a write is express up to 256 records.
+At first the bound was 16, and a larger one waited for the stream's rounds, and for the feeds that [set out together](feeds-together.md).
 
 Writes that wait for a slow partition keep at most half of a gateway's places for scoring. And scoring has room of its own ahead of the clock, so a stopped feed's backlog does not get its writes refused.
 
@@ -61,8 +51,9 @@ With `missing="zeros"` the batch is drawn without those seeds, and their empty s
 
 ## Even turns
 
-Under overload, a process whose batch was fast stayed free of [turns](turns.md), and so kept its batches fast while the others queued. A server's reports now say that a batch has waited for a second, and all processes then take turns.
+Under overload, a process whose batch was fast stays free of [turns](turns.md), and so keeps its batches fast while the others queue. We had a server's reports say that a batch had waited for a second, and all processes then took turns (`ec30be13`).
 On a crowded machine, with 160 trainers, the luckiest then got 4 and 9 batches in two runs, where it had got 38, and the median trainer 2 and 1, where it had got none. But 4 and 5 reads ran out of time, where none had.
+**So it was undone,** since a failed batch ends a job and an unfair share does not. We did not find out why they failed.
 
 ## Not done
 

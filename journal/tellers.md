@@ -45,6 +45,6 @@ A teller holds one roll call at a time, for those that were waiting when it bega
 ## What is left
 
 - With a zone *paused*, the simulator still fails 4 reads of 19,109 in two seeds (`tellers-zone-paused`). Its first version failed 21 in one. It never takes silent readers off the map, as the catalog does, so it may be too harsh. No zone was paused on separate machines.
-- Small reads ask the voters themselves, once for each [shuttle](scoring.md#reads-share-a-shuttle), so very many of them would overwhelm the voters as before.
+- Small reads ask the voters themselves, once for each [shuttle](scoring.md#reads-share-a-shuttle) that is not full, so very many of them would overwhelm the voters as before.
   That was measured on 15 servers with one partition and twelve readers. At 10,000 reads of 8 seeds a second, each voter used about five times the CPU of the average reader. With 256 seeds it used no more than they did.
   No read failed, since one machine cannot make enough of them. Sending small reads through tellers would add round trips to every one, and was not tried.

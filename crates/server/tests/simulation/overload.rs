@@ -110,6 +110,26 @@ fn scorers_writes_share_their_calls_and_epochs() {
 }
 
 #[test]
+fn a_scorers_write_of_many_payments_waits_no_more_than_one_of_a_single_payment() {
+    simulate(0, 3, schema(1), async |world| {
+        world.import(None).await;
+        let longest_wait = async |payments| {
+            let mut longest = Duration::ZERO;
+            for number in 0..8 {
+                sleep(SECOND / 2 + SECOND / 100 * number).await;
+                let (write, began) = (world.compose(&vec![(1, 2); payments], &[]), Instant::now());
+                world.write_as(World::SCORER, 0, &write, TIMEOUT).await.unwrap();
+                longest = longest.max(began.elapsed());
+            }
+            longest
+        };
+        let scorer = async { (longest_wait(1).await, longest_wait(200).await) };
+        let (_, (one, many)) = futures::join!(steadily(world, 0, 20), scorer);
+        assert!(many < 2 * one, "{many:?} against {one:?}");
+    });
+}
+
+#[test]
 fn scorers_writes_to_a_slow_partition_leave_room_for_the_others() {
     simulate(0, 6, schema(6), async |world| {
         world.import(None).await;
