@@ -15,6 +15,7 @@ import random
 import re
 import resource
 import shutil
+import statistics
 import struct
 import subprocess
 import time
@@ -149,13 +150,12 @@ class Cluster:
         before = counts()
         time.sleep(seconds := self.options.seconds - 4)
         rates = [round((b - a) / seconds, 1) for a, b in zip(before, counts(), strict=True)]
-        figures[f"{label}: cores of servers, of all; MB/s read"] = rates
         # What is not in a server's budget for rows and lists, it needs for everything else.
         pattern = r"total=(\d+) budget=(\d+) needed=(\d+) used=\d+ of_nodes=(\d+)"
         found = re.findall(pattern, (self.options.out / "server-0.log").read_text())
-        for total, budget, needed, nodes in (map(int, it) for it in found[-1:]):
-            sizes = [round(it / 1e6) for it in (needed, total - budget, nodes)]
-            figures[f"{label}: MB for what is read, for the rest, for its nodes"] = sizes
+        sizes = [(int(it[2]), int(it[0]) - int(it[1]), int(it[3])) for it in found[-9:]]
+        medians = [round(statistics.median(it) / 1e6) for it in zip(*sizes, strict=True)]
+        figures[label] = rates + medians
         load.wait()
 
     def harm(self, label: str, words: str, server: int, wipes: bool) -> float:
@@ -268,11 +268,12 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
                 figures[f"{fault}-{name}: seconds until ready"] = cluster.harm(
                     f"{fault}-{name}", words, server, wipes=fault == "wipe"
                 )
+    later = [it.split(":") for it in options.later.split(",") if it]
     if "ample" in steps:
         cluster.limit(2 * data + (1 << 30))
         time.sleep(3 * options.warm_up)
-        for name, words in sliced.items():
-            cluster.measure(f"ample-{name}", words, figures)
+        for name in dict.fromkeys([*sliced, *(name for _, name in later)]):
+            cluster.measure(f"ample-{name}", SLICES[name], figures)
     if "unread" in steps:
         if "ample" in steps:
             cluster.restart(options.memory << 20)
@@ -281,6 +282,9 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
         figures["seconds to write them"] = round(time.monotonic() - began)
         for name, words in sliced.items():
             cluster.measure(f"unread-{name}", words, figures)
+    for at, (memory, name) in enumerate(later):
+        cluster.restart(int(memory) << 20)
+        cluster.measure(f"later{at}-{memory}-{name}", SLICES[name], figures)
     return figures
 
 
@@ -299,6 +303,7 @@ def main() -> None:
     parser.add_argument("--only-faults", action="store_true", help="skip the runs without one")
     parser.add_argument("--bench", default="", help="more words for `shoal bench`")
     parser.add_argument("--unread", type=float, default=4, help="times the memory, in new rows")
+    parser.add_argument("--later", default="", help="runs after all that, as in 715:sliced-7")
     parser.add_argument("--check-sample", type=int, help="batches of each run, in place of all")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--port", type=int, default=7400)
@@ -332,6 +337,7 @@ def main() -> None:
         print(f"{path.stem}: {speed};", batch, counts, *(it[:60] for it in report["flaws"]))
         if path.stem.startswith(("restart", "wipe")):
             print("  each second:", *batches_each_second(path.with_suffix(".csv")))
+    print("run: cores of servers, of all; MB/s read; MB for what is read, for the rest, for nodes")
     print(figures)
     raise SystemExit(checked.returncode)
 

@@ -74,8 +74,12 @@ class Server:
 
     def report_start(self) -> None:
         seconds = f"{self.started_in:.1f} s and {self.cpu_seconds():.1f} CPU s"
-        peak, floor = (self.count("status", "VmHWM") << 10) / 1e9, self.floor() / 1e9
-        print(f"ready in {seconds}; peak {peak:.2f} GB; {floor:.2f} GB stay", flush=True)
+        peak = (self.count("status", "VmHWM") << 10) / 1e9
+        log = sum(it.stat().st_size for it in self.files("log.*")) / 1e9
+        print(f"ready in {seconds}, with {log:.2f} GB of log; peak {peak:.2f} GB", flush=True)
+
+    def files(self, pattern: str) -> set[Path]:
+        return {it for it in self.data.rglob(pattern) if "earlier" not in it.parts}
 
 
 def ids(numbers: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -162,10 +166,8 @@ def write(server: Server, options: argparse.Namespace) -> None:
             waits.append(time.monotonic() - sent)
         return waits
 
-    def files() -> set[Path]:
-        return {it for it in server.data.rglob("timeline.*") if "earlier" not in it.parts}
-
-    before, cpu, written = files(), server.cpu_seconds(), server.count("io", "write_bytes")
+    before = server.files("timeline.*")
+    cpu, written = server.cpu_seconds(), server.count("io", "write_bytes")
     with ThreadPoolExecutor(WRITERS) as pool:
         waits = np.concatenate(list(pool.map(writer, range(WRITERS))))
     rate = len(waits) * WRITE_EDGES / (time.monotonic() - began)
@@ -173,7 +175,7 @@ def write(server: Server, options: argparse.Namespace) -> None:
         f"{rate:.0f} edges/s; a write takes {np.percentile(waits, [50, 99, 100]).round(3)} s;",
         f"{server.cpu_seconds() - cpu:.0f} CPU s,",
         f"{(server.count('io', 'write_bytes') - written) / 1e9:.1f} GB written;",
-        f"nodes were saved: {files() != before}",
+        f"nodes were saved: {server.files('timeline.*') != before}",
         flush=True,
     )
 
@@ -197,11 +199,16 @@ def main() -> None:
             load(server, options)
         else:
             server.report_start()
+            print(f"{server.floor() / 1e9:.2f} GB stay", flush=True)
             # A server that has been short of memory would go on compacting all that it has.
             server.kill()
             server = Server(options)
+            server.report_start()
             read(server, options)
             write(server, options)
+            server.kill()
+            server = Server(options)
+            server.report_start()
     finally:
         server.kill()
 

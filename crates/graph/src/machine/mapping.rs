@@ -8,6 +8,9 @@ use memmap2::{MmapMut, MmapRaw};
 
 use super::HUGE_PAGE_BYTES;
 
+/// A mapping wastes at most the process's memory divided by this. No price counts that, and a server has hundreds.
+const SPARE_SHARE: u64 = 8192;
+
 /// Bytes that begin as zeros.
 pub(crate) struct Mapping {
     memory: MmapMut,
@@ -15,9 +18,11 @@ pub(crate) struct Mapping {
 }
 
 impl Mapping {
-    /// Maps `len` bytes. The end gets a huge page too if it would fill at least half of one.
+    /// Maps `len` bytes. The end gets a huge page too if it would fill at least half of one, and the process
+    /// can spare the rest.
     pub fn new(len: usize) -> io::Result<Self> {
-        Self::with_huge_pages(len, len + HUGE_PAGE_BYTES / 2)
+        let spare = (shoal_memory::memory_bytes() / SPARE_SHARE).min(HUGE_PAGE_BYTES as u64 / 2);
+        Self::with_huge_pages(len, len + spare as usize)
     }
 
     /// Maps `len` bytes, with as many huge pages as fit in the first `filled`. The rest takes memory only as it is used.

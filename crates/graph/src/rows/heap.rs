@@ -132,11 +132,13 @@ impl Heap {
     /// as unused.
     pub fn end_emptying(&mut self, mut give_back: impl FnMut(Range<u64>)) {
         let is_empty = |chunk: &Chunk| chunk.is_emptying && chunk.freed == chunk.given;
+        // Chunks do not begin with a page, and the kernel fills a huge page again if any of it is left.
+        let is_unused = |chunk: &Chunk| is_empty(chunk) || chunk.given == 0;
         let mut end = 0;
-        for run in self.chunks.chunk_by_mut(|a, b| is_empty(a) == is_empty(b)) {
+        for run in self.chunks.chunk_by_mut(|a, b| is_unused(a) == is_unused(b)) {
             let start = end;
             end += run.len() as u64 * CHUNK;
-            if is_empty(&run[0]) {
+            if run.iter().any(is_empty) {
                 give_back(start..end);
                 run.fill(Chunk::default());
             }
