@@ -7,6 +7,7 @@
 
 use super::Lists;
 use super::count::EntryCount;
+use super::list::Place;
 use super::sealed::shelf::Shelves;
 use crate::machine::prefetch_all;
 use crate::nodes::Nodes;
@@ -88,14 +89,23 @@ impl Expiry {
         }
         let horizon = schema.horizon(epoch, nodes.timeline.last().clock);
         let mut expiry = Self { horizon, ..Self::default() };
-        let all = lists.in_use(nodes.slot_count).map(|(slot, place)| (slot, place.newest()));
-        all.filter(|(_, list)| list.len > 0).for_each(|(slot, list)| {
-            let first = list.count_before(horizon.max(shelves.through(slot)));
-            if first < list.len {
-                expiry.held += list.count(first..list.len, nodes.handle(slot));
-                expiry.note(slot, list.time(first));
+        let of_stripe = |lists: &mut dyn Iterator<Item = (u32, Place)>| {
+            let (mut held, mut oldest) = (EntryCount::default(), Vec::new());
+            for (slot, list) in
+                lists.map(|(slot, it)| (slot, it.newest())).filter(|it| it.1.len > 0)
+            {
+                let first = list.count_before(horizon.max(shelves.through(slot)));
+                if first < list.len {
+                    held += list.count(first..list.len, nodes.handle(slot));
+                    oldest.push((slot, list.time(first)));
+                }
             }
-        });
+            (held, oldest)
+        };
+        for (held, oldest) in lists.survey(nodes.slot_count, of_stripe) {
+            expiry.held += held;
+            oldest.into_iter().for_each(|(slot, time)| expiry.note(slot, time));
+        }
 
         for (slot, neighbor) in
             times.ahead[schema.relation().table].later_than(nodes.timeline.last().clock)

@@ -52,9 +52,9 @@ use std::sync::atomic::Ordering::Acquire;
 use self::list::Place;
 use self::stripe::Stripe;
 use self::tails::{Filled, Tails};
-use crate::Schema;
 use crate::machine::prefetch_all;
 use crate::price::Owed;
+use crate::{Schema, parallel};
 
 /// Between one power of two and the next, the slots fall into `1 << BUCKET_BITS` buckets.
 const BUCKET_BITS: u32 = 6;
@@ -143,10 +143,16 @@ impl Lists {
         })
     }
 
-    /// Those of the first so many `slots` whose lists may have entries, with their places.
-    pub fn in_use(&self, slots: u32) -> impl Iterator<Item = (u32, Place<'_>)> {
-        self.stripes.iter().enumerate().flat_map(move |(index, live)| {
-            let Range { start, end } = self.slots_of(index..index + 1);
+    /// For each stripe in order, what `look` makes of its lists that may have entries, among the first so many `slots`.
+    /// It looks at a few stripes at once, if they are large.
+    pub fn survey<T: Send>(
+        &self,
+        slots: u32,
+        look: impl Fn(&mut dyn Iterator<Item = (u32, Place)>) -> T + Sync,
+    ) -> impl Iterator<Item = T> {
+        let of_stripe = move |&index: &usize| {
+            let (live, Range { start, end }) =
+                (&self.stripes[index], self.slots_of(index..index + 1));
             // A word of the tails' lines is for sixteen nodes.
             let half = |node| {
                 live.tails.line_word(node).map_or(0, |it| it.load(Acquire).min(1) as u32 * 0xffff)
@@ -155,7 +161,14 @@ impl Lists {
                 live.stripe.starts.listed_from(first) | half(first) | half(first + 16) << 16
             };
             let nodes = starts::marked(end.min(slots).saturating_sub(start), bits);
-            nodes.map(move |node| (start + node, live.place(node)))
+            look(&mut nodes.map(move |node| (start + node, live.place(node))))
+        };
+        // A list takes about as long as reading this many bytes.
+        let bytes = 64 * u64::from(slots);
+        let together = parallel::threads_for(bytes);
+        (0..self.stripes.len()).step_by(together).flat_map(move |first| {
+            let stripes = Vec::from_iter((first..self.stripes.len()).take(together));
+            parallel::map(&stripes, bytes, &of_stripe)
         })
     }
 

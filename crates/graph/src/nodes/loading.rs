@@ -1,7 +1,7 @@
 //! Loads a type's nodes from their [files](super::files).
 //!
 //! Some [ranges](super::ranges) may be older than the other files. The replica's log brings those up to the same epoch,
-//! and only then are there [`Nodes`] to which later epochs can be applied.
+//! and only then are there [`Nodes`] to whose slots later epochs can be applied. The directory takes the whole log at once.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -49,18 +49,12 @@ impl Epochs {
 pub(crate) struct LoadingDirectory(Nodes, Epochs);
 
 impl LoadingDirectory {
-    /// As [`Loading::catch_up`], for one of so many `shares` of the pieces.
-    pub fn catch_up(&self, record: &Record, share: usize, shares: usize) {
-        let (Self(nodes, epochs), born) = (self, record.epoch);
-        let lacks = |piece| piece % shares == share && epochs.lacks(piece as u32, born);
-        let (changes, active) = (&record.nodes[nodes.of_type], nodes.first_activity());
-        for &(id, handle) in changes.named.iter().filter(|it| lacks(piece_of(it.0))) {
-            nodes.directory.insert(Life { id, handle, born, active });
-        }
-        if nodes.drops_idle {
-            let ids = changes.active_ids.iter().copied().filter(|it| lacks(piece_of(it.0)));
-            nodes.directory.note_active(&Vec::from_iter(ids));
-        }
+    /// Gives a record to the pieces that lack it, in one of so many `shares`. All lack those after the nodes were `saved`.
+    pub fn catch_up(&self, record: &Record, saved: Epoch, share: usize, shares: usize) {
+        let (Self(nodes, epochs), epoch) = (self, record.epoch);
+        let lacks = |piece| epoch > saved || epochs.lacks(piece as u32, epoch);
+        nodes
+            .apply_to_directory(record, |id| piece_of(id) % shares == share && lacks(piece_of(id)));
     }
 }
 

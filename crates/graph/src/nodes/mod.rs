@@ -56,7 +56,7 @@ use crate::machine::Words;
 use crate::price::Owed;
 use crate::record::Record;
 use crate::retention::Retention;
-use crate::{Epoch, Handle, Owners, PartitionId, Schema, TableId, Time};
+use crate::{Epoch, Handle, NodeId, Owners, PartitionId, Schema, TableId, Time};
 
 /// How many handles ahead the tables are prefetched.
 const AHEAD: usize = 16;
@@ -210,6 +210,25 @@ impl Nodes {
 
     /// Adds what an epoch changed. Only one thread may call this, and only on the newest clone.
     pub fn apply(&mut self, record: &Record, schema: &Schema) {
+        self.apply_to_directory(record, |_| true);
+        self.apply_to_slots(record, schema);
+    }
+
+    /// The part of that for the ids of the directory that pass a test.
+    fn apply_to_directory(&self, record: &Record, is_due: impl Fn(NodeId) -> bool) {
+        let (changes, born, active) =
+            (&record.nodes[self.of_type], record.epoch, self.first_activity());
+        for &(id, handle) in changes.named.iter().filter(|it| is_due(it.0)) {
+            self.directory.insert(Life { id, handle, born, active });
+        }
+        if self.drops_idle {
+            let ids = changes.active_ids.iter().copied().filter(|it| is_due(it.0));
+            self.directory.note_active(&Vec::from_iter(ids));
+        }
+    }
+
+    /// The rest of it.
+    pub fn apply_to_slots(&mut self, record: &Record, schema: &Schema) {
         let (born, mut rows) = (record.epoch, self.timeline.last().nodes);
         let changes = &record.nodes[self.of_type];
         let active = self.first_activity();
@@ -220,11 +239,7 @@ impl Nodes {
         let created = changes.created.iter().zip(&changes.created_at);
         created.for_each(|(&(slot, _), &time)| self.slots.created.set(slot, time));
         changes.created_sooner.iter().for_each(|&(slot, time)| self.create_sooner(slot, time));
-        for &(id, handle) in &changes.named {
-            self.directory.insert(Life { id, handle, born, active });
-        }
         if self.drops_idle {
-            self.directory.note_active(&changes.active_ids);
             self.note_activity(record, schema);
         }
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });

@@ -17,7 +17,9 @@ use crate::disk::log::LogFile;
 use crate::lists::Lists;
 use crate::lists::appender::Appender;
 use crate::lists::expiry::Expiry;
+use crate::lists::list::Place;
 use crate::lists::sealed::cache::PageCache;
+use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::rule::Backlog;
 use crate::lists::sealed::shelf::{Shelf, Shelves};
 use crate::lists::stripe::{Stripe, data_bytes};
@@ -31,7 +33,7 @@ use crate::{Damage, Epoch, Manifest, Schema, StoreError, TableId, Time};
 /// The most threads that load stripes. Each of them reads the whole log, so more would gain little.
 const MOST_SHARES: usize = 8;
 /// The same for the directories.
-const MOST_DIRECTORY_SHARES: usize = 3;
+const MOST_DIRECTORY_SHARES: usize = 6;
 
 /// The nodes of each type, and its tables of times.
 type Types = (Vec<Nodes>, Vec<TimeTables>);
@@ -113,7 +115,17 @@ fn shelves(
 /// At least as many entries as each shelf has unsealed.
 fn backlog(lists: &Lists, nodes: &Nodes, schema: &Schema) -> Backlog {
     let (backlog, slots) = (Backlog::default(), schema.timed.map_or(0, |_| nodes.slot_count));
-    backlog.add(lists.in_use(slots).map(|(slot, place)| (slot, place.newest().len)));
+    let of_stripe = |lists: &mut dyn Iterator<Item = (u32, Place)>| {
+        let mut shelves = Vec::<(u32, u64)>::new();
+        for (slot, place) in lists {
+            match shelves.last_mut().filter(|it| shelf_of(it.0) == shelf_of(slot)) {
+                Some((_, entries)) => *entries += place.newest().len,
+                None => shelves.push((slot, place.newest().len)),
+            }
+        }
+        shelves
+    };
+    backlog.add(lists.survey(slots, of_stripe).flatten());
     backlog
 }
 
@@ -148,7 +160,7 @@ impl<'a> Loader<'a> {
             times.map(|(own, it)| TimeTables::load(self.dir, self.manifest, own, it.slot_count));
         let mut times: Vec<_> = times.collect::<Result<_, _>>()?;
         self.replay(layout.nodes_saved.epoch, |record| {
-            all.iter_mut().for_each(|nodes| nodes.apply(record, schema));
+            all.iter_mut().for_each(|nodes| nodes.apply_to_slots(record, schema));
             times.iter_mut().for_each(|times| times.apply(record, schema));
             true
         })?;
@@ -162,17 +174,16 @@ impl<'a> Loader<'a> {
         Ok((all, times))
     }
 
-    /// Brings all ranges of nodes up to the newest. The slots and each share of the directories have a thread.
+    /// Brings all ranges of slots up to the newest, and the directories up to the checkpoint. The slots and each share of
+    /// the directories have a thread.
     fn catch_up(&self, all: &mut [Loading]) -> Result<(), Damage> {
         let Manifest { schema, layout, .. } = self.manifest;
-        let oldest = layout.node_ranges.iter().map(|range| range.progress.epoch).min();
-        let Some((oldest, saved)) = oldest.zip(Some(layout.nodes_saved.epoch)) else {
-            return Ok(());
-        };
+        let (saved, ranges) = (layout.nodes_saved.epoch, layout.node_ranges.iter());
+        let oldest = ranges.map(|range| range.progress.epoch).min().unwrap_or(saved);
         let directories = Vec::from_iter(all.iter().map(Loading::directory));
         // Each share goes through the whole log.
         let bytes = self.manifest.files_of(Kind::Log).map(|file| file.bytes).sum();
-        let shares = Vec::from_iter(0..parallel::threads_for(bytes).min(MOST_DIRECTORY_SHARES));
+        let shares = Vec::from_iter(0..parallel::threads_for(2 * bytes).min(MOST_DIRECTORY_SHARES));
         let of_slots = || {
             self.replay_up_to(oldest, saved, |record| {
                 all.iter_mut().for_each(|nodes| nodes.catch_up(record, schema));
@@ -180,13 +191,13 @@ impl<'a> Loader<'a> {
             })
         };
         let of_share = |&share: &usize| {
-            self.replay_up_to(oldest, saved, |record| {
-                directories.iter().for_each(|it| it.catch_up(record, share, shares.len()));
+            self.replay(oldest, |record| {
+                directories.iter().for_each(|it| it.catch_up(record, saved, share, shares.len()));
                 true
             })
         };
         let (of_slots, others) =
-            parallel::join(bytes, of_slots, || parallel::map(&shares, bytes, of_share));
+            parallel::join(bytes, of_slots, || parallel::map(&shares, 2 * bytes, of_share));
         others.into_iter().chain([of_slots]).collect()
     }
 

@@ -3,6 +3,7 @@
 //! The keys are read twice: first to count each node's versions, and then to enter them. So each history
 //! gets its pages once.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,9 +20,13 @@ use super::store::{RowStore, open_files};
 use super::version::{Location, Version};
 use crate::disk::folder::{Folder, Kind};
 use crate::narrow::{Estimate, ROWS};
-use crate::{Damage, Epoch, Manifest, StoreError};
+use crate::{Damage, Epoch, Manifest, StoreError, parallel};
 
 const FOREIGN_ROW: &str = "it holds a row that the replica cannot have";
+/// A key takes about as long as reading this many bytes.
+const KEY_WORK_BYTES: u64 = 64;
+/// Each further thread adds this many blocks to those that are read together.
+const BLOCKS_A_THREAD: usize = 16;
 
 impl RowStore {
     /// About the least memory that the index takes once these files are open. It may take several times
@@ -64,10 +69,14 @@ impl RowStore {
         let blocks = counts.chunks(BLOCK_SLOTS as usize).filter(|it| it.iter().any(|&it| it > 1));
         let mut tables = vec![None; counts.len().div_ceil(ROWS)];
         if counts.contains(&1) {
-            for_each_key(&files.current(), is_timed, |_, location, Key { slot, stamp, time }| {
-                if counts.get(slot as usize) == Some(&1) {
-                    let numbers = resting::numbers(slot, stamp, time, location);
-                    tables[slot as usize / ROWS].get_or_insert(Estimate::of(numbers)).add(numbers);
+            let all = |_: &RowFile, block: Range<Location>, keys| Ok(block.zip(keys));
+            for_each_block(&files.current(), is_timed, all, |_, keys| {
+                for (location, Key { slot, stamp, time }) in keys {
+                    if counts.get(slot as usize) == Some(&1) {
+                        let numbers = resting::numbers(slot, stamp, time, location);
+                        let table = &mut tables[slot as usize / ROWS];
+                        table.get_or_insert(Estimate::of(numbers)).add(numbers);
+                    }
                 }
                 Ok(())
             })?;
@@ -89,32 +98,42 @@ impl RowStore {
             self.index.reserve(&mut ledger.heap, slot, count);
             ledger.longest = ledger.longest.max(self.index.length(slot));
         }
-        for file in files.iter() {
-            let mut newest = Epoch::IMPORT;
-            for block in file.blocks().filter(|_| has_keys(file, is_timed)) {
-                let keys = file.keys(block.clone())?;
-                let slots = keys.chunk_by(|a, b| a.slot == b.slot).map(|it| it[0].slot);
-                let slots = Vec::from_iter(slots.filter(|&slot| self.index.is_awake(slot)));
-                self.index.prefetch_histories(slots.iter().copied());
-                let mut resting = Vec::with_capacity(keys.len());
-                for (location, Key { slot, stamp, time }) in block.zip(keys) {
-                    let left = vacant.get_mut(slot as usize);
-                    let left = left.filter(|left| **left > 0 && stamp.epoch() <= ledger.saved);
-                    let left = left.ok_or_else(|| file.damage(FOREIGN_ROW))?;
-                    let version = Version { stamp, time, location: Some(location), frame: None };
-                    match self.index.is_resting(slot) {
-                        true => resting.push((slot, version)),
-                        false => self.index.fill(slot, *left, version),
-                    }
-                    *left -= 1;
-                    newest = newest.max(stamp.epoch());
-                }
-                self.index.resting.set_all(resting.into_iter());
+        let saved = ledger.saved;
+        // The threads that read the keys enter those that rest, and leave the others.
+        let enter = |file: &RowFile, block: Range<Location>, keys: Vec<Key>| {
+            let newest = keys.iter().map(|key| key.stamp.epoch()).fold(Epoch::IMPORT, Ord::max);
+            if newest > saved || keys.iter().any(|key| key.slot >= slots) {
+                return Err(file.damage(FOREIGN_ROW));
             }
+            let version = |(location, Key { slot, stamp, time })| {
+                (slot, Version { stamp, time, location: Some(location), frame: None })
+            };
+            let mut versions = Vec::from_iter(block.zip(keys).map(version));
+            let rests = |it: &mut (u32, Version)| self.index.is_resting(it.0);
+            self.index.resting.set_all(versions.extract_if(.., rests));
+            versions.shrink_to_fit();
+            Ok((newest, versions))
+        };
+        for file in files.iter() {
             let (file, live) = (file.clone(), file.locations.len() as u32);
             ledger.versions += u64::from(live);
-            ledger.files.insert(file.locations.start, FileUse { file, live, newest });
+            ledger
+                .files
+                .insert(file.locations.start, FileUse { file, live, newest: Epoch::IMPORT });
         }
+        for_each_block(&files, is_timed, enter, |file, (newest, versions)| {
+            let slots = versions.chunk_by(|a, b| a.0 == b.0).map(|it| it[0].0);
+            self.index.prefetch_histories(Vec::from_iter(slots).into_iter());
+            for (slot, version) in versions {
+                let left = Some(&mut vacant[slot as usize]).filter(|left| **left > 0);
+                let left = left.ok_or_else(|| file.damage(FOREIGN_ROW))?;
+                self.index.fill(slot, *left, version);
+                *left -= 1;
+            }
+            let usage = ledger.files.get_mut(&file.locations.start).expect("it was just added");
+            usage.newest = usage.newest.max(newest);
+            Ok(())
+        })?;
         drop(vacant);
         let step = self.step();
         for slot in self.index.awake(0..slots) {
@@ -148,16 +167,23 @@ fn has_keys(file: &RowFile, is_timed: bool) -> bool {
     is_timed || file.entry.is(Kind::Versions)
 }
 
-fn for_each_key(
+/// Has some threads read the keys of each block and `prepare` them, and gives the results to `each` in order.
+fn for_each_block<T: Send>(
     files: &[Arc<RowFile>],
     is_timed: bool,
-    mut each: impl FnMut(&RowFile, Location, Key) -> Result<(), Damage>,
+    prepare: impl Fn(&RowFile, Range<Location>, Vec<Key>) -> Result<T, Damage> + Sync,
+    mut each: impl FnMut(&RowFile, T) -> Result<(), Damage>,
 ) -> Result<(), Damage> {
-    for file in files.iter().filter(|file| has_keys(file, is_timed)) {
-        for block in file.blocks() {
-            let mut keys = block.clone().zip(file.keys(block)?);
-            keys.try_for_each(|(location, key)| each(file, location, key))?;
-        }
+    let files = files.iter().filter(|file| has_keys(file, is_timed));
+    let blocks = Vec::from_iter(files.flat_map(|it| it.blocks().map(move |block| (&**it, block))));
+    let bytes = KEY_WORK_BYTES * blocks.iter().map(|it| it.1.len() as u64).sum::<u64>();
+    let threads = parallel::threads_for(bytes);
+    for blocks in blocks.chunks(1 + (threads - 1) * BLOCKS_A_THREAD) {
+        let read = |(file, block): &(&RowFile, Range<Location>)| {
+            prepare(file, block.clone(), file.keys(block.clone())?)
+        };
+        let mut all = blocks.iter().zip(parallel::map(blocks, bytes, read));
+        all.try_for_each(|((file, _), prepared)| each(file, prepared?))?;
     }
     Ok(())
 }
@@ -165,12 +191,14 @@ fn for_each_key(
 /// For each slot, up to the last that has any, how many keys the files have.
 fn count_versions(files: &[Arc<RowFile>], is_timed: bool, nodes: u32) -> Result<Vec<u32>, Damage> {
     let mut counts = Vec::new();
-    for_each_key(files, is_timed, |file, _, Key { slot, .. }| {
-        if slot >= nodes {
+    let slots = |_: &RowFile, _, keys: Vec<Key>| Ok(Vec::from_iter(keys.iter().map(|it| it.slot)));
+    for_each_block(files, is_timed, slots, |file, slots| {
+        let end = slots.iter().max().map_or(0, |&last| last as usize + 1);
+        if end > nodes as usize {
             return Err(file.damage(FOREIGN_ROW));
         }
-        counts.resize(counts.len().max(slot as usize + 1), 0);
-        counts[slot as usize] += 1;
+        counts.resize(counts.len().max(end), 0);
+        slots.into_iter().for_each(|slot| counts[slot as usize] += 1);
         Ok(())
     })?;
     Ok(counts)
