@@ -31,6 +31,7 @@ Two reviews read every edit of an existing test. These points are not repaired:
 - CI no longer upgrades running clusters of formats 8 to 10, and compares the exports of formats 11 and 12 with what 239b0ff6 makes of them.
 - Seeds of the simulation's combinations and of the audit's feeds play other writes than before, since feeds must now give every record a time.
 
-## Left to do after saves by range
+## Saves by range
 
-A review found that `graph/tests/graph/tables.rs` and the simulation's `combinations` now always save by range after a seal or a compaction, so neither reopens straight after that work. They should do so only sometimes.
+A review found that `graph/tests/graph/tables.rs` and the simulation's `combinations` always saved by range after a seal or a compaction, so neither reopened straight after that work.
+Now every seed of both plays as it did before. Then all seeds of the first, and every tenth of the second, play again with saves by range.
