@@ -26,7 +26,7 @@ A small server no longer rounds those up.
 - **The directory goes to a temporary file, and keeps a tag of one byte for each life.** An id that is looked up comes back by itself. So it does not matter that quiet and busy ids share pages.
 - **Ids, times and lives go there in runs of 64 KiB,** whose memory then reads as zeros. A reader looks further only when it finds a zero, so the hot path gained one predictable branch. The sleeping blocks of rows say which runs are quiet, so no read is counted.
 - **That file is no part of the replica.** No format changed, replicas' files stay identical, and nothing in it is a row or a string. If it cannot be read the server stops, as it would without its swap.
-- **What is on disk stays owed.** A start loads all nodes, so writes must not take their room. Only rows and slices get it.
+- **What is on disk still counts for writes.** A start loads all nodes, so writes must not take their room. Only rows and slices get it.
 
 ## Options
 
@@ -60,4 +60,5 @@ Now the directory takes the whole log on up to six threads, and the lists and th
 - **A sweep that went on from the last slot, and not from the start of its block,** judged one block and put another to sleep. Nodes got their imported rows back. An old test caught it before it was released, and three new ones did not.
 - **Excerpts that reached further left no room to be made again,** and a cursor fell to the disk. Such a job now takes only what reads need.
 - **A server that nobody read kept its nodes,** however little memory it had, since nothing was needed. No budget at all now counts as a shortage.
+- **Counting what is on disk as owed, and not as held,** let a small graph fall under the 16 MiB whose writes are never refused.
 - **Memory that had been given back came back,** at 16 MB every ten seconds. The edges of emptied chunks kept huge pages alive, which the kernel filled again.

@@ -50,7 +50,7 @@ def test_a_burst_that_outruns_compaction_is_not_told_that_memory_is_full(servers
 def test_a_write_that_cannot_fit_does_not_wait_for_the_turn_of_another(
     servers: Any, full: tuple[int, ...]
 ) -> None:
-    cluster = limited(servers(3), 300, 300, 300).load(600_000, 1000, 1, "--partitions", 1)
+    cluster = limited(servers(3), 300, 300, 300).load(1_400_000, 1000, 1, "--partitions", 1)
     roomy = next(it for it in cluster.all if it not in full)
     for server in full:
         set_limit(cluster, 60, server)

@@ -387,9 +387,7 @@ impl Nodes {
         let slots = u64::from(self.slot_count);
         let births = if self.drops_idle && self.count < slots { 8 * slots } else { 0 };
         Owed {
-            memory: self.table.owed_bytes()
-                + births.saturating_sub(self.slots.births.bytes())
-                + self.out_bytes(),
+            memory: self.table.owed_bytes() + births.saturating_sub(self.slots.births.bytes()),
             disk: (self.saved_bytes() + time_bytes).saturating_sub(file_bytes),
         }
     }

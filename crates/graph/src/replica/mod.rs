@@ -351,7 +351,8 @@ impl Replica {
             .collect()
     }
 
-    /// An estimate of the memory that it cannot do without: all but the feature rows.
+    /// An estimate of the memory that it cannot do without: all but the feature rows. That includes the tables of
+    /// nodes that are [on the disk](Replica::page_out_nodes) for now.
     pub fn fixed_bytes(&self) -> u64 {
         let state = self.state.load();
         self.settled_bytes()
@@ -379,7 +380,7 @@ impl Replica {
             + state
                 .nodes
                 .iter()
-                .map(|it| it.bytes())
+                .map(|it| it.bytes() + it.out_bytes())
                 .chain(state.times.iter().map(|it| it.bytes()))
                 .sum::<u64>()
                 .saturating_sub(self.leaving_bytes())

@@ -1,6 +1,7 @@
 //! Moves the tables of quiet nodes to the [disk](crate::disk::scratch), while what is being read does not fit in memory.
 //!
-//! Whatever needs one of them later brings it back. The memory stays [owed](Replica::owed), since a start loads them all.
+//! Whatever needs one of them later brings it back. They still count as [fixed](Replica::fixed_bytes), since a start
+//! loads them all.
 
 use std::io;
 use std::ops::Range;

@@ -23,7 +23,7 @@ fn schemas() -> [Schema; 3] {
 }
 
 #[test]
-fn quiet_nodes_take_a_few_bytes_until_they_are_read_and_a_start_is_owed_the_rest() {
+fn quiet_nodes_take_a_few_bytes_until_they_are_read_and_still_count_for_a_start() {
     const NODES: u64 = 200_000;
     for schema in schemas() {
         let mut pair = Pair::new(schema, &[], 1);
@@ -39,7 +39,7 @@ fn quiet_nodes_take_a_few_bytes_until_they_are_read_and_a_start_is_owed_the_rest
         let (quiet, [left, out]) = (taken(), replica.node_memory());
         let most = if replica.schema().drops_idle() { 30 } else { 18 };
         assert!(quiet < most * NODES, "{} bytes a node", quiet / NODES);
-        assert!(replica.owed().memory >= out && (left + out).abs_diff(all) < all / 5);
+        assert!(replica.fixed_bytes() >= left + out && (left + out).abs_diff(all) < all / 5);
 
         replica.limit_row_memory(u64::MAX);
         replica.evict(replica.applied());

@@ -453,6 +453,8 @@ impl Budget {
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
+        // Only rows and slices may have the memory that quiet nodes have left.
+        let spare = spare.saturating_sub(sum(|replica| replica.node_memory()[1]));
         // A large snapshot of the catalog is replaced only as writes go on, so it must not stop them all.
         let owed = sum(|replica| replica.owed().memory) + copies.min(memory.total_bytes / 16);
         // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
