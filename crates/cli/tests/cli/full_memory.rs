@@ -208,14 +208,14 @@ fn a_second_graph_whose_nodes_do_not_fit_is_refused_and_the_first_takes_writes()
         servers.run(&format!("import --graph {name} --partitioner hash {graph}"))
     };
     // Each of its three partitions would fit by itself.
-    let refused = import(&servers, "second", 3_600_000);
+    let refused = import(&servers, "second", 7_000_000);
     let said = String::from_utf8_lossy(&refused.stderr);
     assert!(!refused.status.success() && said.contains("the memory is nearly full"), "{said}");
     servers.write().unwrap();
 
     assert!(servers.run("drop second").status.success());
     eventually("a smaller graph is accepted", || {
-        import(&servers, "third", 900_000).status.success()
+        import(&servers, "third", 1_750_000).status.success()
     });
     servers.write().unwrap();
     servers.assert_every_write_is_read();

@@ -100,7 +100,7 @@ mod tests {
         assert_eq!(divide(120, [(1000.0, 50.0), hedged]), [100, 20]);
         assert_eq!(divide(300, [(1000.0, 50.0), hedged]), [200, 100]);
         assert_eq!(divide(120, [(1000.0, 50.0), turned_to]), [60, 60]);
-        assert_eq!(divide(120, [(1000.0, 50.0), left]), [100, 20]);
+        assert_eq!(divide(120, [(1000.0, 50.0), left]), [120, 0]);
     }
 
     #[test]

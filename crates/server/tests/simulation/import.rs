@@ -208,7 +208,7 @@ fn an_import_that_would_leave_no_memory_for_writes_is_refused() {
     simulate(0, 1, schema(1), async |world| {
         let row = vec![0; world.schema.row_bytes()];
         let built = world.build_with(FIRST, |_, writer| {
-            for id in 0..700_000 {
+            for id in 0..1_360_000 {
                 writer.push_node(NodeId(id), &row).unwrap();
                 writer.push_list(&[]).unwrap();
             }
