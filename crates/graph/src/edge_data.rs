@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use shoal_types::dating::known_at;
+use zerocopy::IntoBytes;
 
 use crate::packed::columns;
 use crate::{Schema, Time};
@@ -91,25 +92,32 @@ impl EdgeData {
         data: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
         schema: &Schema,
     ) {
-        let (width, skipped) =
-            (schema.attr_bytes(), usize::from(schema.edge_ids()) * size_of::<i64>());
+        let [ids, attrs] = [self.ids.len(), self.attrs.len()];
+        self.add_blank_values(data.len(), schema);
+        self.put_values([ids, attrs], data.enumerate(), schema);
+    }
+
+    /// Appends zeros for the ids and attributes of so many edges.
+    pub(crate) fn add_blank_values(&mut self, count: usize, schema: &Schema) {
+        self.ids.resize(self.ids.len() + count * usize::from(schema.edge_ids()), 0);
+        self.attrs.resize(self.attrs.len() + count * schema.attr_bytes(), 0);
+    }
+
+    /// Overwrites ids and attributes with those that some slices begin with. Each slice has a place, which counts from
+    /// these offsets in the two columns.
+    #[inline(always)]
+    pub(crate) fn put_values<'a>(
+        &mut self,
+        [ids, attrs]: [usize; 2],
+        data: impl Iterator<Item = (usize, &'a [u8])> + Clone,
+        schema: &Schema,
+    ) {
+        let skipped = usize::from(schema.edge_ids()) * size_of::<i64>();
         if skipped > 0 {
-            self.ids.extend(
-                data.clone().map(|it| it.first_chunk().copied().map_or(0, i64::from_le_bytes)),
-            );
+            copy_each(self.ids[ids..].as_mut_bytes(), skipped, data.clone());
         }
-        let start = self.attrs.len();
-        self.attrs.resize(start + data.len() * width, 0);
-        let attrs = &mut self.attrs[start..];
-        // For a few floats, a call to copy them would cost more than the copy.
-        match width {
-            0 => {}
-            4 => copy_each(attrs, data, skipped, 4),
-            8 => copy_each(attrs, data, skipped, 8),
-            12 => copy_each(attrs, data, skipped, 12),
-            16 => copy_each(attrs, data, skipped, 16),
-            width => copy_each(attrs, data, skipped, width),
-        }
+        let data = data.map(|(place, bytes)| (place, bytes.get(skipped..).unwrap_or_default()));
+        copy_each(&mut self.attrs[attrs..], schema.attr_bytes(), data);
     }
 
     /// Makes room for exactly so many more entries, if none of them is late.
@@ -156,17 +164,28 @@ impl EdgeData {
     }
 }
 
-/// Fills `to` with `width` bytes of each slice, after its first `skipped`.
+/// Copies the first `width` bytes of each slice to its place in a column of that width, if it has that many.
 #[inline(always)]
-fn copy_each<'a>(
-    to: &mut [u8],
-    from: impl Iterator<Item = &'a [u8]>,
-    skipped: usize,
+pub(crate) fn copy_each<'a>(
+    column: &mut [u8],
     width: usize,
+    from: impl Iterator<Item = (usize, &'a [u8])>,
 ) {
-    for (to, from) in to.chunks_exact_mut(width).zip(from) {
-        if let Some(from) = from.get(skipped..skipped + width) {
-            to.copy_from_slice(from);
+    #[inline(always)]
+    fn copy<'a>(column: &mut [u8], width: usize, from: impl Iterator<Item = (usize, &'a [u8])>) {
+        for (place, bytes) in from {
+            if let Some(bytes) = bytes.get(..width) {
+                column[place * width..][..width].copy_from_slice(bytes);
+            }
         }
+    }
+    // For a few floats, a call to copy them would cost more than the copy.
+    match width {
+        0 => {}
+        4 => copy(column, 4, from),
+        8 => copy(column, 8, from),
+        12 => copy(column, 12, from),
+        16 => copy(column, 16, from),
+        width => copy(column, width, from),
     }
 }

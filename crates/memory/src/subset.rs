@@ -53,6 +53,12 @@ impl<const N: usize> Subset<N> {
         self.len == 0
     }
 
+    /// Its numbers, as they are kept.
+    #[inline(always)]
+    pub fn members(&self) -> &[u16] {
+        &self.members[..self.len]
+    }
+
     /// Its numbers.
     #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = usize> + Clone {

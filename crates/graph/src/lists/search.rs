@@ -160,19 +160,12 @@ impl Glance {
     /// In a list that is longer than this, the guess is likely to miss, so only one entry is read.
     const LONGEST: u64 = 256;
 
-    /// Chooses and prefetches all the entries at these positions, if they are few enough. Otherwise it has none.
+    /// Prefetches the entries at some positions, which are no more than a glance reads.
     #[inline(always)]
-    pub fn whole<'a>(
-        entries: &'a Entries,
-        Range { start, end }: Range<u64>,
-        fetch: &mut Prefetcher<'_, 'a>,
-    ) -> Self {
-        let count = select_unpredictable(end - start <= GLANCE, end - start, 0);
-        Self { first: 0, count }.prefetched(entries, start, fetch)
-    }
-
-    pub fn is_all_of(self, length: u64) -> bool {
-        self.count == length
+    pub fn prefetch<'a>(entries: &'a Entries, positions: Range<u64>, fetch: &mut Prefetcher<'_, 'a>) {
+        let bytes = entries.bytes_of(positions);
+        fetch.add_ends(bytes);
+        fetch.add(bytes.get(LINE_BYTES));
     }
 
     /// Chooses the entries around which a time probably is, and prefetches them.
@@ -189,20 +182,8 @@ impl Glance {
         let guess = (length as i64 as f32 * share) as i64;
         let first = guess.min(length as i64).wrapping_sub(count as i64 / 2);
         let first = first.min((length - count) as i64).max(0) as u64;
-        Self { first, count }.prefetched(entries, start, fetch)
-    }
-
-    #[inline(always)]
-    fn prefetched<'a>(
-        self,
-        entries: &'a Entries,
-        start: u64,
-        fetch: &mut Prefetcher<'_, 'a>,
-    ) -> Self {
-        let bytes = entries.bytes_of(start + self.first..start + self.first + self.count);
-        fetch.add_ends(bytes);
-        fetch.add(bytes.get(LINE_BYTES));
-        self
+        Self::prefetch(entries, start + first..start + first + count, fetch);
+        Self { first, count }
     }
 
     /// Reads them. It gives how many of the list's entries are before the time, and whether that is certain.

@@ -1,16 +1,16 @@
 //! Reads the picks from lists that have sealed entries.
 //!
-//! As in [`picks`](super::picks), every pick is first read as if it were of the usual kind, which here is an entry of a
-//! segment in memory. That takes one short loop for each column of the answer. The other picks have a blank stand-in, and are
-//! put in their places afterwards: those from segments on disk, and those that are not sealed.
+//! The answer's columns first get room for all of a block's picks. Those are then sorted by kind, and each kind is read in
+//! loops of its own and put in its places: the entries of segments in memory, those on disk, and those that are not sealed.
 
-use std::ops::Range;
+use zerocopy::IntoBytes;
 
-use super::picks::{CAPACITY, Picker, Picks};
+use super::picks::{Pick, Picker, Picks};
 use super::wholes::{Whole, Wholes};
+use crate::edge_data::copy_each;
 use crate::lists::sealed::cache::Wanted;
 use crate::lists::sealed::format::Packed;
-use crate::machine::prefetch_all;
+use crate::machine::{Subset, prefetch_all};
 use crate::{Damage, EdgeData, Handle, Schema};
 
 /// One list in this many adds its picks to the heat of their segments.
@@ -33,66 +33,77 @@ struct Columns<'a> {
     neighbors: &'a mut Vec<Handle>,
     edges: Option<&'a mut EdgeData>,
     wants_known_at: bool,
-    /// How many picks of the block they have.
-    filled: usize,
-    /// The picks after those.
-    waiting: Vec<Packed<'a>>,
+    /// How many picks the block has.
+    total: usize,
+    /// Picks from segments in memory that have yet to be read, each with its place.
+    waiting: Vec<(usize, Packed<'a>)>,
     /// The picks from segments on disk, each with its index in its page and its place.
     on_disk: Vec<Wanted<'a, (u32, usize)>>,
     /// The places of the picks that are not sealed.
     unsealed: Vec<usize>,
 }
 
+/// The last `count` values of a column.
+fn last<T>(column: &mut [T], count: usize) -> &mut [T] {
+    let start = column.len() - count;
+    &mut column[start..]
+}
+
 impl Columns<'_> {
-    #[inline(never)]
-    fn fill(&mut self) {
-        prefetch_all(&self.waiting, |Packed { bytes, format }, fetch| {
-            fetch.add_ends(&bytes[..format.stride().max(1)]);
-        });
-        self.neighbors.extend(self.waiting.iter().map(Packed::neighbor));
+    fn begin_block(&mut self, total: usize) {
+        self.total = total;
+        self.neighbors.resize(self.neighbors.len() + total, Handle(0));
         if let Some(edges) = &mut self.edges {
-            edges.times.extend(self.waiting.iter().map(Packed::own_time));
+            edges.times.resize(edges.times.len() + total, 0);
             if self.wants_known_at {
-                edges.known_at.extend(self.waiting.iter().map(Packed::known_at));
+                edges.known_at.resize(edges.known_at.len() + total, 0);
             }
-            edges.extend_values(self.waiting.iter().map(Packed::data), self.schema);
+            edges.add_blank_values(total, self.schema);
         }
-        self.filled += self.waiting.len();
-        self.waiting.clear();
     }
 
-    /// Puts some entries in the place of their stand-ins.
-    fn replace(&mut self, places: &[usize], neighbors: &[Handle], edges: &EdgeData) {
-        fn scatter<T: Copy>(to: &mut [T], filled: usize, places: &[usize], from: &[T]) {
-            let width = from.len() / places.len();
-            let start = to.len() - filled * width;
-            for column in 0..width {
-                let values = from[column..].iter().step_by(width);
-                places
-                    .iter()
-                    .zip(values)
-                    .for_each(|(place, &value)| to[start + place * width + column] = value);
+    #[inline(never)]
+    fn fill(&mut self) {
+        let Self { schema, waiting, total, .. } = self;
+        prefetch_all(&*waiting, |(_, Packed { bytes, format }), fetch| {
+            fetch.add_ends(&bytes[..format.stride()]);
+        });
+        let neighbors = last(self.neighbors, *total);
+        waiting.iter().for_each(|(place, it)| neighbors[*place] = it.neighbor());
+        if let Some(edges) = &mut self.edges {
+            let times = last(&mut edges.times, *total);
+            waiting.iter().for_each(|(place, it)| times[*place] = it.own_time());
+            if self.wants_known_at {
+                let known_at = last(&mut edges.known_at, *total);
+                waiting.iter().for_each(|(place, it)| known_at[*place] = it.known_at());
             }
+            let starts = [
+                edges.ids.len() - *total * usize::from(schema.edge_ids()),
+                edges.attrs.len() - *total * schema.attr_bytes(),
+            ];
+            edges.put_values(starts, waiting.iter().map(|(place, it)| (*place, it.data())), schema);
         }
-        if places.is_empty() {
-            return;
-        }
-        scatter(self.neighbors, self.filled, places, neighbors);
+        waiting.clear();
+    }
+
+    /// Puts some entries in their places.
+    fn put(&mut self, places: &[usize], neighbors: &[Handle], edges: &EdgeData) {
+        let total = self.total;
+        let scatter = |to: &mut [u8], from: &[u8]| {
+            if let Some(width @ 1..) = from.len().checked_div(places.len()) {
+                let from = places.iter().copied().zip(from.chunks_exact(width));
+                copy_each(last(to, total * width), width, from);
+            }
+        };
+        let own = last(self.neighbors, total);
+        places.iter().zip(neighbors).for_each(|(&place, &neighbor)| own[place] = neighbor);
         if let Some(own) = &mut self.edges {
-            scatter(&mut own.times, self.filled, places, &edges.times);
-            scatter(
-                &mut own.known_at,
-                self.filled,
-                places,
-                if self.wants_known_at { edges.known() } else { &[] },
-            );
-            scatter(&mut own.ids, self.filled, places, &edges.ids);
-            scatter::<[u8; 4]>(
-                own.attrs.as_chunks_mut().0,
-                self.filled,
-                places,
-                edges.attrs.as_chunks().0,
-            );
+            scatter(own.times.as_mut_bytes(), edges.times.as_bytes());
+            if self.wants_known_at {
+                scatter(own.known_at.as_mut_bytes(), edges.known().as_bytes());
+            }
+            scatter(own.ids.as_mut_bytes(), edges.ids.as_bytes());
+            scatter(&mut own.attrs, &edges.attrs);
         }
     }
 
@@ -110,7 +121,7 @@ impl Columns<'_> {
                 edge.append_to(&mut edges, self.schema);
             },
         )?;
-        self.replace(&places, &neighbors, &edges);
+        self.put(&places, &neighbors, &edges);
         Ok(())
     }
 }
@@ -122,13 +133,13 @@ impl<'a> Answer<'a> {
         edges: Option<&'a mut EdgeData>,
         wants_known_at: bool,
     ) -> Self {
-        let (filled, waiting, on_disk, unsealed) = Default::default();
+        let (total, waiting, on_disk, unsealed) = Default::default();
         let columns = Columns {
             schema,
             neighbors,
             edges,
             wants_known_at,
-            filled,
+            total,
             waiting,
             on_disk,
             unsealed,
@@ -144,8 +155,9 @@ impl<'a> Answer<'a> {
         pick: impl FnOnce(&mut WholePicks<'_, 'a>),
     ) -> Result<(), Damage> {
         let (Self { columns, unsealed: (neighbors, edges) }, spans) = (self, wholes.spans.found());
+        columns.begin_block(total);
         let expected =
-            spans.iter().map(|it| it.len).sum::<u64>().min(total.min(READ_TOGETHER) as u64);
+            spans.iter().map(|it| it.len).sum::<u64>().min(total as u64);
         let wanted = Some(&mut *edges).filter(|_| columns.edges.is_some());
         let unsealed =
             Picks::new(wholes.lists, wholes.waiting, expected as usize, neighbors, wanted);
@@ -155,20 +167,22 @@ impl<'a> Answer<'a> {
             columns,
             unsealed,
             known_at: Vec::new(),
+            next: 0,
             is_counted,
             outcome: Ok(()),
         };
         pick(&mut picks);
+        assert_eq!(picks.next, total);
         picks.unsealed.read(spans);
         picks.read_sealed(1);
         let WholePicks { known_at, outcome, .. } = picks;
         edges.known_at = known_at;
         let mut places = std::mem::take(&mut columns.unsealed);
-        columns.replace(&places, neighbors, edges);
+        columns.put(&places, neighbors, edges);
         places.clear();
         neighbors.clear();
         edges.clear();
-        (columns.filled, columns.unsealed) = (0, places);
+        columns.unsealed = places;
         outcome
     }
 }
@@ -180,6 +194,8 @@ pub(super) struct WholePicks<'p, 'a> {
     unsealed: Picks<'p>,
     /// When each of those became known, if that is wanted.
     known_at: Vec<crate::Time>,
+    /// The place of the next pick.
+    next: usize,
     /// Whether picks add to the heat of their segments.
     is_counted: bool,
     outcome: Result<(), Damage>,
@@ -191,61 +207,58 @@ impl Picker<Whole> for WholePicks<'_, '_> {
         list.len
     }
 
-    #[inline(always)]
-    fn pick(
-        &mut self,
-        block: &[Whole],
-        at: usize,
-        places: Range<usize>,
-        entry: impl Fn(usize) -> u64,
-    ) {
-        let (Wholes { runs, spans, waiting, .. }, first) = (self.wholes, places.start);
-        let (sealed, locate, noted) =
-            (runs.found[at].len, runs.locator(at), self.columns.unsealed.len());
-        if self.is_counted && at.is_multiple_of(COUNTED) {
-            let entries = (0..places.len()).map(&entry).filter(|&it| it < sealed);
-            entries.for_each(|it| {
-                locate(it).0.stored.count_reads(runs.reader, COUNTED.min(block.len() - at))
-            });
-        }
-        let mut next = first;
-        while next < places.end {
-            let (some, Columns { waiting, on_disk, unsealed, .. }) =
-                (next..places.end.min(next + CAPACITY), &mut *self.columns);
-            next = some.end;
-            for place in some {
-                let entry = entry(place - first);
-                if entry >= sealed {
-                    unsealed.push(place);
-                    waiting.push(Packed::BLANK);
-                    continue;
-                }
-                let (segment, position) = locate(entry);
-                if let Some((bytes, _)) = segment.in_memory(position) {
-                    waiting.push(Packed { bytes, format: &segment.format });
-                } else {
-                    let (page, index) = segment.format.place(position);
-                    on_disk.push(Wanted { segment, page, purpose: (index, place) });
-                    waiting.push(Packed::BLANK);
-                }
-            }
-            if waiting.len() >= READ_TOGETHER {
-                self.read_sealed(MOST_ON_DISK);
-            }
-        }
-        if let places @ [_, ..] = &self.columns.unsealed[noted..] {
-            let span = &spans.found()[block[at].span];
-            let position = |at: usize| span.first + entry(places[at] - first) - sealed;
-            self.unsealed.add(spans.found(), block[at].span, places.len(), position);
-            if self.columns.wants_known_at {
-                self.known_at
-                    .extend((0..places.len()).map(|at| span.known_at(position(at), *waiting)));
-            }
+    fn take(&mut self, block: &[Whole], picks: &[Pick]) {
+        let reaches = &self.wholes.runs.found;
+        for picks in picks.chunks(READ_TOGETHER) {
+            let [sealed, unsealed] =
+                Subset::partition(picks, |it| it.entry() < reaches[it.list()].len);
+            self.take_sealed(block.len(), picks, &sealed);
+            self.take_unsealed(block, picks, &unsealed);
+            self.next += picks.len();
         }
     }
 }
 
 impl WholePicks<'_, '_> {
+    /// Takes `some` of the next picks, from a block of so many `lists`.
+    #[inline(always)]
+    fn take_sealed(&mut self, lists: usize, picks: &[Pick], some: &Subset<READ_TOGETHER>) {
+        let (runs, Columns { waiting, on_disk, .. }) = (&self.wholes.runs, &mut *self.columns);
+        for at in some.iter() {
+            let (list, place) = (picks[at].list(), self.next + at);
+            let (segment, position) = runs.locate(list, picks[at].entry());
+            if self.is_counted && list.is_multiple_of(COUNTED) {
+                segment.stored.count_reads(runs.reader, COUNTED.min(lists - list));
+            }
+            if let Some((bytes, _)) = segment.in_memory(position) {
+                waiting.push((place, Packed { bytes, format: &segment.format }));
+            } else {
+                let (page, index) = segment.format.place(position);
+                on_disk.push(Wanted { segment, page, purpose: (index, place) });
+            }
+        }
+        if waiting.len() >= READ_TOGETHER || on_disk.len() >= MOST_ON_DISK {
+            self.read_sealed(MOST_ON_DISK);
+        }
+    }
+
+    #[inline(always)]
+    fn take_unsealed(&mut self, block: &[Whole], picks: &[Pick], some: &Subset<READ_TOGETHER>) {
+        let (Wholes { runs, spans, waiting, .. }, next) = (self.wholes, self.next);
+        let own = &mut [Pick::default(); READ_TOGETHER][..some.members().len()];
+        for (own, pick) in own.iter_mut().zip(some.iter().map(|at| picks[at])) {
+            *own = Pick::new(block[pick.list()].span, pick.entry() - runs.found[pick.list()].len);
+        }
+        self.columns.unsealed.extend(some.members().iter().map(|&at| next + usize::from(at)));
+        self.unsealed.take(spans.found(), own);
+        if self.columns.wants_known_at {
+            self.known_at.extend(own.iter().map(|pick| {
+                let span = &spans.found()[pick.list()];
+                span.known_at(span.first + pick.entry(), *waiting)
+            }));
+        }
+    }
+
     /// Reads the sealed picks so far. Those on disk wait if they are fewer than `least`.
     #[inline(never)]
     fn read_sealed(&mut self, least: usize) {

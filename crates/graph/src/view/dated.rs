@@ -1,9 +1,7 @@
 //! Drawing from a relation without times as of a time, which sees only the entries that were [known](crate::time::dates).
 
-use std::ops::Range;
-
 use super::View;
-use super::picks::{Picker, Picks};
+use super::picks::{Pick, Picker, Picks};
 use super::spans::Span;
 use crate::time::dates::{FoundAhead, Known};
 use crate::{TableId, Time};
@@ -45,13 +43,8 @@ impl Picker<DatedList<'_>> for DatedPicks<'_, '_> {
         list.len
     }
 
-    fn pick(
-        &mut self,
-        block: &[DatedList],
-        at: usize,
-        places: Range<usize>,
-        entry: impl Fn(usize) -> u64,
-    ) {
-        self.0.add(self.1, at, places.len(), |pick| block[at].entry(entry(pick)).0);
+    fn take(&mut self, block: &[DatedList], picks: &[Pick]) {
+        let stored = |it: &Pick| Pick::new(it.list(), block[it.list()].entry(it.entry()).0);
+        self.0.take(self.1, &Vec::from_iter(picks.iter().map(stored)));
     }
 }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 
 use super::View;
-use super::picks::Picker;
+use super::picks::{Pick, Picker};
 use super::spans::BLOCK;
 use crate::machine::prefetch_all;
 use crate::removed::changes::Pending;
@@ -271,7 +271,7 @@ impl<'a> Gaps<'a> {
     ) {
         let shown = block.iter().map(P::length).zip(self.hidden());
         let shown = Vec::from_iter(shown.map(|(len, hidden)| len - hidden));
-        pick(&shown, &mut Skipping { block, picks, gaps: self, entries: Vec::new() });
+        pick(&shown, &mut Skipping { block, picks, gaps: self, entries: Vec::new(), stored: Vec::new() });
     }
 
     /// Whether the block has no hidden entry.
@@ -366,6 +366,7 @@ pub(super) struct Skipping<'p, L, P> {
     picks: &'p mut P,
     gaps: &'p Gaps<'p>,
     entries: Vec<u64>,
+    stored: Vec<Pick>,
 }
 
 impl<L, P: Picker<L>> Picker<u64> for Skipping<'_, L, P> {
@@ -374,14 +375,18 @@ impl<L, P: Picker<L>> Picker<u64> for Skipping<'_, L, P> {
         *list
     }
 
-    #[inline(always)]
-    fn pick(&mut self, _: &[u64], at: usize, places: Range<usize>, entry: impl Fn(usize) -> u64) {
-        if self.gaps.lacks[at].entries == 0 {
-            return self.picks.pick(self.block, at, places, entry);
+    fn take(&mut self, _: &[u64], picks: &[Pick]) {
+        self.stored.clear();
+        self.stored.extend_from_slice(picks);
+        for own in self.stored.chunk_by_mut(|a, b| a.list() == b.list()) {
+            let at = own[0].list();
+            if self.gaps.lacks[at].entries > 0 {
+                self.entries.clear();
+                self.entries.extend(own.iter().map(|it| it.entry()));
+                self.gaps.locate(at, &mut self.entries);
+                own.iter_mut().zip(&self.entries).for_each(|(it, &entry)| *it = Pick::new(at, entry));
+            }
         }
-        self.entries.clear();
-        self.entries.extend((0..places.len()).map(entry));
-        self.gaps.locate(at, &mut self.entries);
-        self.picks.pick(self.block, at, places, |pick| self.entries[pick]);
+        self.picks.take(self.block, &self.stored);
     }
 }

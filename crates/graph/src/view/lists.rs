@@ -10,7 +10,7 @@ use super::ahead::WaitingEntries;
 use super::answer::Answer;
 use super::dated::DatedPicks;
 use super::gaps::Gaps;
-use super::picks::{Picker, Picks};
+use super::picks::{Pick, Picker, Picks};
 use super::spans::{BLOCK, Spans};
 use super::wholes::Wholes;
 use crate::draw::{self, LANES};
@@ -359,27 +359,19 @@ impl Choice<'_> {
     ) {
         let counts = &self.counts[self.counts.len() - block.len()..];
         match self.take {
-            Take::Uniformly { ref seed, seeds } => {
-                // The compiler reads these with masked loads, which trap at an empty slice's address.
-                let seeds = if seeds.is_empty() { std::slice::from_ref(seed) } else { seeds };
-                let seed_of = |at| seeds.get(first + at).copied().unwrap_or(*seed);
-                let ids = ids_of(nodes, slots, |at| u64::from(counts[at]) < P::length(&block[at]));
-                pick_uniformly((block, &ids), counts, seed_of, picks);
+            Take::Uniformly { seed, seeds } => {
+                let mut long = Subset::<BLOCK>::default();
+                for (at, (list, &count)) in block.iter().zip(counts).enumerate() {
+                    long.add_if(u64::from(count) < P::length(list), at);
+                }
+                let key = |at| (seeds.get(first + at).copied().unwrap_or(seed), nodes.slots.id(slots[at]));
+                prefetch_all(long.iter(), |at, fetch| fetch.add(Some(nodes.slots.id_word(slots[at]))));
+                pick_uniformly((block, counts), (&long, key), picks);
             }
             Take::Last => pick_in_order(block, counts, u64::MAX, picks),
             Take::From(from) => pick_in_order(block, counts, from, picks),
         }
     }
-}
-
-/// The ids of those of a block's slots that are `wanted`. A list that is taken whole needs none, which saves a cache miss.
-#[inline(always)]
-fn ids_of(nodes: &Nodes, slots: &[u32], is_wanted: impl Fn(usize) -> bool) -> [NodeId; BLOCK] {
-    let (mut ids, mut wanted) = ([NodeId(0); BLOCK], Subset::<BLOCK>::default());
-    (0..slots.len()).for_each(|at| wanted.add_if(is_wanted(at), at));
-    prefetch_all(wanted.iter(), |at, fetch| fetch.add(Some(nodes.slots.id_word(slots[at]))));
-    wanted.iter().for_each(|at| ids[at] = nodes.slots.id(slots[at]));
-    ids
 }
 
 /// Picks as many consecutive entries of each list as `counts` says, from a position or as near to it as they fit.
@@ -392,44 +384,54 @@ fn pick_in_order<L, P: Picker<L>>(block: &[L], counts: &[u32], from: u64, picks:
     }
 }
 
-/// Picks a uniform sample of each list, of the size that `counts` says.
+/// Picks a uniform sample of each list, of the size that `counts` says. Those that are not `long` are taken whole. For each
+/// of the others, `key` gives the random seed and its node's id.
 #[inline(never)]
 fn pick_uniformly<L, P: Picker<L>>(
-    (block, node_ids): (&[L], &[NodeId]),
-    counts: &[u32],
-    seed_of: impl Fn(usize) -> u64,
+    (block, counts): (&[L], &[u32]),
+    (long, key): (&Subset<BLOCK>, impl Fn(usize) -> (u64, NodeId)),
     picks: &mut P,
 ) {
-    let (mut side_by_side, mut alone, mut places) = ([[0; LANES]; SMALL_FANOUT], Vec::new(), 0..0);
-    for (first, group) in (0..).step_by(LANES).zip(block.chunks(LANES)) {
-        let counts = &counts[first..][..group.len()];
-        let (mut seeds, mut ids, mut degrees) = ([0; LANES], [0; LANES], [0; LANES]);
-        let (mut fanout, mut longest) = (0, 0);
-        let lists = node_ids[first..].iter().copied().zip(group.iter().map(P::length));
-        let lists = lists.zip(counts).enumerate();
-        for (lane, ((id, len), &count)) in lists.clone() {
-            (seeds[lane], ids[lane]) = (seed_of(first + lane), id.0 as u64);
-            (fanout, longest) = (fanout.max(count as usize), longest.max(len));
-            degrees[lane] = len as u32;
-        }
-        if fanout <= SMALL_FANOUT && longest <= u32::MAX.into() {
-            draw::fill_side_by_side(&seeds, &ids, &degrees, &mut side_by_side[..fanout]);
-            for (lane, &count) in counts.iter().enumerate() {
-                let entry = |pick: usize| side_by_side[pick % SMALL_FANOUT][lane % LANES].into();
-                places = places.end..places.end + count as usize;
-                picks.pick(block, first + lane, places.clone(), entry);
-            }
-            continue;
-        }
-        for (lane, ((id, len), &count)) in lists {
+    let fanout = counts.iter().copied().max().unwrap_or(0) as usize;
+    if fanout > SMALL_FANOUT || long.iter().any(|at| P::length(&block[at]) > u32::MAX.into()) {
+        let (mut drawn, mut places) = (Vec::new(), 0..0);
+        for (at, (list, &count)) in block.iter().zip(counts).enumerate() {
             places = places.end..places.end + count as usize;
-            if u64::from(count) == len {
-                picks.pick(block, first + lane, places.clone(), |pick| pick as u64);
+            if u64::from(count) == P::length(list) {
+                picks.pick(block, at, places.clone(), |pick| pick as u64);
             } else {
-                alone.clear();
-                draw::positions(seeds[lane], id, len, Fanout(count), &mut alone);
-                picks.pick(block, first + lane, places.clone(), |pick| alone[pick]);
+                let (seed, id) = key(at);
+                drawn.clear();
+                draw::positions(seed, id, P::length(list), Fanout(count), &mut drawn);
+                picks.pick(block, at, places.clone(), |pick| drawn[pick]);
             }
+        }
+        return;
+    }
+    // Each list first gets as many picks as any, in order, and the next list overwrites the excess.
+    const TOGETHER: usize = 8;
+    let (total, room) = (counts.iter().sum::<u32>() as usize, fanout.next_multiple_of(TOGETHER));
+    let (mut all, mut starts, mut end) = (vec![Pick::default(); total + room], [0; BLOCK], 0);
+    for (at, (start, &count)) in starts.iter_mut().zip(counts).enumerate() {
+        let own = all[end..][..room].as_chunks_mut::<TOGETHER>().0;
+        for (some, first) in own.iter_mut().zip((0..).step_by(TOGETHER)) {
+            *some = std::array::from_fn(|it| Pick::new(at, (first + it) as u64));
+        }
+        (*start, end) = (end as u32, end + count as usize);
+    }
+    let drawn = &mut [[0; LANES]; SMALL_FANOUT][..fanout];
+    for group in long.members().chunks(LANES) {
+        let (mut seeds, mut ids, mut degrees) = ([0; LANES], [0; LANES], [0; LANES]);
+        for (lane, at) in group.iter().map(|&it| usize::from(it)).enumerate() {
+            let (seed, id) = key(at);
+            (seeds[lane], ids[lane]) = (seed, id.0 as u64);
+            degrees[lane] = P::length(&block[at]) as u32;
+        }
+        draw::fill_side_by_side(&seeds, &ids, &degrees, drawn);
+        for (lane, at) in group.iter().map(|&it| usize::from(it)).enumerate() {
+            let own = all[starts[at] as usize..][..fanout].iter_mut().zip(&*drawn);
+            own.for_each(|(pick, drawn)| *pick = Pick::new(at, drawn[lane % LANES].into()));
         }
     }
+    picks.take(block, &all[..total]);
 }

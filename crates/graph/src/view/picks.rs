@@ -1,9 +1,11 @@
 //! Reads the sampled entries, or *picks*, of a block of lists.
 //!
-//! Whether a sampled entry lies in the stripe or in the list's tail is unpredictable, so a branch on
-//! that would often be mispredicted. Instead, every pick first reads some entry of the stripe, and
-//! those that really lie in tails are corrected afterwards. The picks in tails all read the stripe's
-//! first entry, which therefore stays in the cache.
+//! A block's picks are one flat list, so no loop here runs for a number of turns that depends on a list's length. Most
+//! lists give a different few, and the processor would mispredict the end of each.
+//!
+//! Whether a sampled entry lies in the stripe or in the list's tail is unpredictable too. So every pick first reads
+//! some entry of the stripe, and those that really lie in tails are corrected afterwards. The picks in tails all read
+//! the stripe's first entry, which therefore stays in the cache.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -11,35 +13,59 @@ use std::ops::Range;
 use super::ahead::WaitingEntries;
 use super::spans::Span;
 use crate::lists::entries::Entry;
-use crate::lists::stripe::data_bytes;
+use crate::lists::stripe::{Stripe, data_bytes};
 use crate::lists::tails::Tails;
-use crate::machine::{prefetch, prefetch_all};
+use crate::machine::{Subset, prefetch, prefetch_all};
 use crate::state::ListsState;
 use crate::{EdgeData, Handle, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
 /// cache.
-pub(super) const CAPACITY: usize = 2048;
+pub(super) const CAPACITY: usize = 1024;
 /// How many picks lie between the prefetch of a neighbor and its use.
 const AHEAD: usize = 64;
 
-/// One sampled entry: its index among the picks that wait to be read, the index of its list in the
-/// block, and its position in that list.
+/// One sampled entry: the index of its list in the block, and its number in that list.
 #[derive(Clone, Copy, Default)]
-struct Pick {
-    place: u16,
-    span: u16,
-    position: u64,
+pub(super) struct Pick(u64);
+
+impl Pick {
+    const ENTRY_BITS: u32 = 48;
+
+    #[inline(always)]
+    pub fn new(list: usize, entry: u64) -> Self {
+        Self((list as u64) << Self::ENTRY_BITS | entry)
+    }
+
+    #[inline(always)]
+    pub fn list(self) -> usize {
+        (self.0 >> Self::ENTRY_BITS) as usize
+    }
+
+    #[inline(always)]
+    pub fn entry(self) -> u64 {
+        self.0 % (1 << Self::ENTRY_BITS)
+    }
 }
 
-/// Takes the picks from a block of lists, each of which is an `L`.
+/// Takes the picks from a block of lists, each of which is an `L`. They must come in the order of the answer.
 pub(super) trait Picker<L> {
     /// How many of a list's entries the read may see.
     fn length(list: &L) -> u64;
 
-    /// Picks entries of `block[at]`, for these places among the block's picks. The `i`th is number `entry(i)` of
-    /// those that the read may see.
-    fn pick(&mut self, block: &[L], at: usize, places: Range<usize>, entry: impl Fn(usize) -> u64);
+    /// Takes the next picks. Each counts among the entries that the read may see.
+    fn take(&mut self, block: &[L], picks: &[Pick]);
+
+    /// Takes picks from `block[at]`, for these places among the block's. The `i`th is its entry number `entry(i)`.
+    #[inline(always)]
+    fn pick(&mut self, block: &[L], at: usize, places: Range<usize>, entry: impl Fn(usize) -> u64) {
+        const TOGETHER: usize = 32;
+        for first in (0..places.len()).step_by(TOGETHER) {
+            let some = &mut [Pick::default(); TOGETHER][..TOGETHER.min(places.len() - first)];
+            some.iter_mut().zip(first..).for_each(|(it, pick)| *it = Pick::new(at, entry(pick)));
+            self.take(block, some);
+        }
+    }
 }
 
 impl<'a> Picker<Span<'a>> for Picks<'a> {
@@ -48,16 +74,12 @@ impl<'a> Picker<Span<'a>> for Picks<'a> {
         span.len
     }
 
-    #[inline(always)]
-    fn pick(
-        &mut self,
-        block: &[Span<'a>],
-        at: usize,
-        places: Range<usize>,
-        entry: impl Fn(usize) -> u64,
-    ) {
-        let first = block[at].first;
-        self.add(block, at, places.end - places.start, |pick| first + entry(pick));
+    fn take(&mut self, block: &[Span<'a>], mut picks: &[Pick]) {
+        while let Some(fitting) = picks.split_off(..CAPACITY - self.picks.len()) {
+            self.picks.extend_from_slice(fitting);
+            self.read(block);
+        }
+        self.picks.extend_from_slice(picks);
     }
 }
 
@@ -66,22 +88,34 @@ pub(super) struct Picks<'a> {
     waiting: Option<&'a WaitingEntries<'a>>,
     neighbors: &'a mut Vec<Handle>,
     edges: Option<&'a mut EdgeData>,
-    /// The first `count` say where each pick's entry is, unless that is in a tail.
+    /// Those that wait to be read. A pick's *place* is its index here.
+    picks: Vec<Pick>,
+    /// Where each one's entry is, unless that is in a tail.
     entries: Vec<Entry<'a>>,
-    count: usize,
-    /// The first `noted_count` of these are the picks that need a second look: those in tails, or all
-    /// of them if they `may_be_late`.
-    noted: Vec<Pick>,
-    noted_count: usize,
     wants_values: bool,
     /// Whether times are wanted, and some stripe has late entries.
     may_be_late: bool,
     /// If attributes or edge ids are wanted, the stripe's bytes from those of each pick on.
     values: Vec<&'a [u8]>,
-    /// For each pick in a tail, its index among the waiting picks, and where its entry is.
+    /// For each pick in a tail, its place and where its entry is.
     in_tails: Vec<(u16, &'a Tails, u64)>,
     /// The same for each pick that is ahead of the clock.
     in_runs: Vec<(u16, &'a Handle, &'a Time)>,
+}
+
+/// A pick's span, and its position in the whole list.
+#[inline(always)]
+fn locate<'b, 'a>(block: &'b [Span<'a>], pick: Pick) -> (&'b Span<'a>, u64) {
+    let span = &block[pick.list()];
+    (span, span.first + pick.entry())
+}
+
+/// A pick's stripe, its position there or else 0, and whether it is there.
+#[inline(always)]
+fn in_stripe<'a>(block: &[Span<'a>], pick: Pick) -> (&'a Stripe, u64, bool) {
+    let (Span { list, .. }, position) = locate(block, pick);
+    let is_there = position < list.in_stripe;
+    (list.stripe, select_unpredictable(is_there, list.start + position, 0), is_there)
 }
 
 impl<'a> Picks<'a> {
@@ -93,86 +127,35 @@ impl<'a> Picks<'a> {
         neighbors: &'a mut Vec<Handle>,
         edges: Option<&'a mut EdgeData>,
     ) -> Self {
-        let (edges, room) = (edges.filter(|_| schema.has_edge_data()), expected.clamp(1, CAPACITY));
-        let (entries, noted) = (vec![Entry::NONE; room], vec![Pick::default(); room]);
-        let (wants_values, in_tails) = (edges.is_some() && data_bytes(schema) > 0, Vec::new());
+        let (edges, room) = (edges.filter(|_| schema.has_edge_data()), expected.min(CAPACITY));
+        let wants_values = edges.is_some() && data_bytes(schema) > 0;
         let may_be_late = edges.is_some() && lists.has_late;
         Self {
             schema,
             waiting,
             neighbors,
             edges,
-            entries,
-            count: 0,
-            noted,
-            noted_count: 0,
+            picks: Vec::with_capacity(room),
+            entries: Vec::with_capacity(room),
             wants_values,
             may_be_late,
-            values: Vec::new(),
-            in_tails,
+            values: Vec::with_capacity(if wants_values { room } else { 0 }),
+            in_tails: Vec::new(),
             in_runs: Vec::new(),
         }
-    }
-
-    /// Picks `count` entries of the list of `block[span]`. The `i`th is at `position(i)`.
-    #[inline(always)]
-    pub fn add(
-        &mut self,
-        block: &[Span<'a>],
-        span: usize,
-        count: usize,
-        position: impl Fn(usize) -> u64,
-    ) {
-        let mut done = 0;
-        while self.count + count - done > self.entries.len() {
-            let fit = self.entries.len() - self.count;
-            self.add_fitting(&block[span], span, fit, |at| position(done + at));
-            self.read(block);
-            done += fit;
-        }
-        self.add_fitting(&block[span], span, count - done, |at| position(done + at));
-    }
-
-    #[inline(always)]
-    fn add_fitting(
-        &mut self,
-        Span { list, .. }: &Span<'a>,
-        span: usize,
-        count: usize,
-        position: impl Fn(usize) -> u64,
-    ) {
-        let (entry_at, start, in_stripe) =
-            (list.stripe.entries.finder(), list.start, list.in_stripe);
-        let noted_from = if self.may_be_late { 0 } else { in_stripe };
-        let (noted, mut more) = (&mut self.noted[self.noted_count..][..count], 0);
-        for (at, entry) in self.entries[self.count..][..count].iter_mut().enumerate() {
-            let position = position(at);
-            *entry = entry_at(select_unpredictable(position < in_stripe, start + position, 0));
-            noted[more] = Pick { place: (self.count + at) as u16, span: span as u16, position };
-            more += usize::from(position >= noted_from);
-        }
-        if self.wants_values {
-            let values = |at| {
-                list.stripe.values_from(select_unpredictable(
-                    position(at) < in_stripe,
-                    start + position(at),
-                    0,
-                ))
-            };
-            self.values.extend((0..count).map(values));
-        }
-        self.count += count;
-        self.noted_count += more;
     }
 
     /// Appends the entries that have been picked from this block.
     #[inline(never)]
     pub fn read(&mut self, block: &[Span<'a>]) {
-        let entries = &self.entries[..std::mem::take(&mut self.count)];
-        let noted = &self.noted[..std::mem::take(&mut self.noted_count)];
-        let list_of = |pick: &Pick| &block[usize::from(pick.span)].list;
-        let waiting =
-            |pick: &Pick| block[usize::from(pick.span)].waiting(pick.position, self.waiting);
+        let (picks, entries) = (&self.picks, &mut self.entries);
+        let mut beyond = Subset::<CAPACITY>::default();
+        entries.resize(picks.len(), Entry::NONE);
+        for (place, (entry, &pick)) in entries.iter_mut().zip(picks).enumerate() {
+            let (stripe, position, is_there) = in_stripe(block, pick);
+            *entry = stripe.entries.at(position);
+            beyond.add_if(!is_there, place);
+        }
         let (start, (first, later)) =
             (self.neighbors.len(), entries.split_at(entries.len().min(AHEAD)));
         first.iter().for_each(|entry| prefetch(entry.first_byte()));
@@ -191,17 +174,21 @@ impl<'a> Picks<'a> {
         });
 
         if self.may_be_late {
-            read_own_times(block, noted, times);
+            read_own_times(block, picks, times);
         }
 
         self.in_tails.clear();
         self.in_runs.clear();
-        for pick in noted {
-            let list = list_of(pick);
-            if let Some((run, at)) = waiting(pick) {
-                self.in_runs.push((pick.place, &run.neighbors[at], &run.edges.times[at]));
-            } else if let Some(position) = pick.position.checked_sub(list.in_stripe) {
-                self.in_tails.push((pick.place, list.tail.tails, list.tail.address(position)));
+        for place in beyond.iter() {
+            let (span @ Span { list, .. }, position) = locate(block, picks[place]);
+            match span.waiting(position, self.waiting) {
+                Some((run, at)) => {
+                    self.in_runs.push((place as u16, &run.neighbors[at], &run.edges.times[at]));
+                }
+                None => {
+                    let address = list.tail.address(position - list.in_stripe);
+                    self.in_tails.push((place as u16, list.tail.tails, address));
+                }
             }
         }
         for group in self.in_tails.chunks(CAPACITY / 4) {
@@ -226,24 +213,34 @@ impl<'a> Picks<'a> {
             }
         }
 
+        self.read_values(block, &beyond);
+        self.picks.clear();
+    }
+
+    /// Appends the picks' ids and attributes, given the places of those that are `beyond` their stripes.
+    #[inline(always)]
+    fn read_values(&mut self, block: &[Span<'a>], beyond: &Subset<CAPACITY>) {
         let Some(edges) = self.edges.as_mut().filter(|_| self.wants_values) else { return };
         let (first_id, first_attr, width) =
             (edges.ids.len(), edges.attrs.len(), self.schema.attr_bytes());
-        for group in self.values.chunks(CAPACITY / 4) {
-            prefetch_all(group, |bytes, fetch| fetch.add(bytes.first()));
-            edges.extend_values(group.iter().copied(), self.schema);
+        self.values.resize(self.picks.len(), &[]);
+        for (picks, values) in self.picks.chunks(CAPACITY / 2).zip(self.values.chunks_mut(CAPACITY / 2)) {
+            prefetch_all(picks.iter().zip(&mut *values), |(&pick, values), fetch| {
+                let (stripe, position, _) = in_stripe(block, pick);
+                *values = stripe.values_from(position);
+                fetch.add(values.first());
+            });
+            edges.extend_values(values.iter().copied(), self.schema);
         }
-        self.values.clear();
         let mut one = EdgeData::default();
-        for pick in noted.iter().filter(|pick| pick.position >= list_of(pick).in_stripe) {
-            let (list, place) = (list_of(pick), usize::from(pick.place));
-            match waiting(pick) {
+        for place in beyond.iter() {
+            let (span @ Span { list, .. }, position) = locate(block, self.picks[place]);
+            match span.waiting(position, self.waiting) {
                 Some((run, at)) => one.push_values(&run.edges, at, self.schema),
-                None => list.tail.tails.values(
-                    list.tail.address(pick.position - list.in_stripe),
-                    self.schema,
-                    &mut one,
-                ),
+                None => {
+                    let address = list.tail.address(position - list.in_stripe);
+                    list.tail.tails.values(address, self.schema, &mut one);
+                }
             }
             one.ids.pop().inspect(|&id| edges.ids[first_id + place] = id);
             edges.attrs[first_attr + place * width..][..width].copy_from_slice(&one.attrs);
@@ -256,18 +253,17 @@ impl<'a> Picks<'a> {
 #[inline(never)]
 fn read_own_times(block: &[Span], picks: &[Pick], times: &mut [Time]) {
     let (mut marks, mut late) = (Vec::with_capacity(CAPACITY / 4), Vec::new());
-    for group in picks.chunks(CAPACITY / 4) {
-        for pick in group {
-            let list = &block[usize::from(pick.span)].list;
-            if pick.position < list.in_stripe
-                && let Some(mark) = list.stripe.late.mark(list.start + pick.position)
+    for (first, group) in (0..).step_by(CAPACITY / 4).zip(picks.chunks(CAPACITY / 4)) {
+        for (place, &pick) in (first..).zip(group) {
+            if let (stripe, position, true) = in_stripe(block, pick)
+                && let Some(mark) = stripe.late.mark(position)
             {
-                marks.push((pick.place, mark));
+                marks.push((place, mark));
             }
         }
         prefetch_all(&marks, |(_, mark), fetch| fetch.add(Some(mark.block)));
         late.extend(marks.drain(..).filter_map(|(place, mark)| Some((place, mark.time()?))));
         prefetch_all(&late, |&(_, time), fetch| fetch.add(Some(time)));
-        late.drain(..).for_each(|(at, &time)| times[usize::from(at)] = Time::from_le_bytes(time));
+        late.drain(..).for_each(|(at, &time)| times[at] = Time::from_le_bytes(time));
     }
 }

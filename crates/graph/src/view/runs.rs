@@ -62,6 +62,8 @@ pub(super) struct Runs<'a> {
     newest_horizon: Option<Time>,
     pub found: Vec<Reach<'a>>,
     sums: Vec<u64>,
+    /// How often the most runs that any reach has must be halved to leave one.
+    halvings: u32,
     cuts: Vec<Option<Cut<'a>>>,
     cuttings: Vec<Cutting<'a>>,
     wanted: Vec<Wanted<'a, Option<usize>>>,
@@ -88,8 +90,8 @@ impl<'a> Runs<'a> {
         reader: Reader,
         newest_horizon: Option<Time>,
     ) -> Self {
-        let (found, sums, cuts, cuttings, wanted) = Default::default();
-        Self { shelves, when, reader, newest_horizon, found, sums, cuts, cuttings, wanted }
+        let (found, sums, halvings, cuts, cuttings, wanted) = Default::default();
+        Self { shelves, when, reader, newest_horizon, found, sums, halvings, cuts, cuttings, wanted }
     }
 
     /// Finds the reaches of up to [`BLOCK`] slots. `times` gives the earliest and the latest time for each.
@@ -113,20 +115,19 @@ impl<'a> Runs<'a> {
         if self.cuts.is_empty() { Ok(()) } else { self.leave_cuts() }
     }
 
-    /// Returns a function that gives the segment and the position of each entry of a reach.
+    /// The segment of an entry of a reach, and its position there.
     #[inline(always)]
-    pub fn locator(&self, at: usize) -> impl Fn(u64) -> (&'a Segment, u32) {
+    pub fn locate(&self, at: usize, entry: u64) -> (&'a Segment, u32) {
         let Reach { segments, ends, sums, skipped, .. } = self.found[at];
-        let (sums, segments) = (&self.sums[sums as usize..][..ends.len()], &segments[..ends.len()]);
-        #[inline(always)]
-        move |entry| {
-            let (entry, mut run, mut left) = (entry + skipped, 0, sums.len());
-            while left > 1 {
-                run = select_unpredictable(sums[run + left / 2 - 1] <= entry, run + left / 2, run);
-                left -= left / 2;
-            }
-            (&segments[run], (number(&ends[run]) + entry - sums[run]) as u32)
+        let (sums, entry) = (&self.sums[sums as usize..][..ends.len()], entry + skipped);
+        let (mut run, mut left) = (0, sums.len());
+        // Every entry of the block takes the same number of steps, which the processor can predict.
+        for _ in 0..self.halvings {
+            let later = run + left / 2;
+            run = select_unpredictable(sums[later.saturating_sub(1)] <= entry, later, run);
+            left -= left / 2;
         }
+        (&segments[run], (number(&ends[run]) + entry - sums[run]) as u32)
     }
 
     #[inline(never)]
@@ -197,6 +198,8 @@ impl<'a> Runs<'a> {
             searched[0].add_if((since > segments[0].format.first) & !is_known, at);
             searched[1].add_if(before <= segments[last].format.last, at);
         }
+        let most = self.found.iter().map(|it| it.ends.len()).max().unwrap_or(0);
+        self.halvings = most.next_power_of_two().ilog2();
         self.cuttings.clear();
         for (searched, is_end) in searched.iter().zip([false, true]) {
             self.cuttings.extend(searched.iter().map(|at| {

@@ -3,9 +3,12 @@
 //! That is the list as it was at the view's epoch, cut down to the graph's window or to the time between two
 //! bounds. Each step runs over the whole block, so that the cache misses of all its nodes overlap.
 
+use std::ops::Range;
+
 use super::View;
 use super::ahead::WaitingEntries;
 use crate::lists::Lists;
+use crate::lists::entries::GLANCE;
 use crate::lists::list::{List, Place};
 use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::shelf::Shelves;
@@ -73,6 +76,8 @@ pub(super) struct Spans<'a> {
     records: Vec<&'a TailRecord>,
     found: Vec<Span<'a>>,
     searches: Vec<Search<'a>>,
+    /// For each long list, those for both its ends.
+    glances: Vec<[Glance; 2]>,
 }
 
 impl<'a> Spans<'a> {
@@ -85,7 +90,7 @@ impl<'a> Spans<'a> {
         window: Option<i64>,
     ) -> Result<Self, ReadError> {
         let until = if schema.timed.is_some() { until } else { &[] };
-        let (places, records, found, searches) = Default::default();
+        let (places, records, found, searches, glances) = Default::default();
         let horizon = schema.horizon(view.when.epoch, view.when.clock);
         let spans = Self {
             view,
@@ -99,6 +104,7 @@ impl<'a> Spans<'a> {
             records,
             found,
             searches,
+            glances,
         };
         let has_expired = until.iter().any(|&until| spans.since(until) < horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
@@ -197,44 +203,53 @@ impl<'a> Spans<'a> {
     #[inline(never)]
     fn cut_to_times(&mut self, until: &[Time]) {
         // No entry has the time `Time::MAX`, so it does no harm that adding one saturates.
-        let mut times = [[0; 2]; BLOCK];
-        times
-            .iter_mut()
-            .zip(until)
-            .for_each(|(times, &it)| *times = [self.since(it), it.saturating_add(1)]);
-        let Self { found, searches, .. } = self;
-        let (mut glances, mut counts) = ([[Glance::default(); 2]; BLOCK], [[0; 2]; BLOCK]);
-        let mut long = Subset::<BLOCK>::default();
-        prefetch_all(
-            found.iter().zip(&mut glances).enumerate(),
-            |(at, (Span { list, .. }, glances)), fetch| {
-                let whole = Glance::whole(&list.stripe.entries, list.positions(), fetch);
-                long.add_if(!whole.is_all_of(list.in_stripe), at);
-                *glances = [whole; 2];
-            },
-        );
+        let window = self.window;
+        let times = |at: usize| [since(until[at], window), until[at].saturating_add(1)];
+        let Self { found, searches, glances, .. } = self;
+        let (mut short, mut long) = <(Subset<BLOCK>, Subset<BLOCK>)>::default();
+        for (at, Span { list, .. }) in found.iter().enumerate() {
+            short.add_if((1..=GLANCE).contains(&list.in_stripe), at);
+            long.add_if(list.in_stripe > GLANCE, at);
+        }
+        let of = |at: usize| (&found[at].list.stripe.entries, found[at].list.positions());
+        prefetch_all(short.iter(), |at, fetch| {
+            let (entries, positions) = of(at);
+            Glance::prefetch(entries, positions, fetch);
+        });
+        let mut counts = [[0; 2]; BLOCK];
+        for at in short.iter() {
+            let ((entries, Range { start, end }), [since, before]) = (of(at), times(at));
+            counts[at] = [
+                entries.count_earlier((start, end - start), since),
+                entries.count_earlier((start, end - start), before),
+            ];
+        }
+
+        glances.clear();
         prefetch_all(long.iter(), |at, fetch| {
-            let (entries, positions) = (&found[at].list.stripe.entries, found[at].list.positions());
-            glances[at] =
-                times[at].map(|time| Glance::new(entries, positions.clone(), time, fetch));
+            let ((entries, positions), [since, before]) = (of(at), times(at));
+            let first = Glance::new(entries, positions.clone(), since, fetch);
+            glances.push([first, Glance::new(entries, positions, before, fetch)]);
         });
         let mut doubtful = Subset::<{ 2 * BLOCK }>::default();
-        for (at, Span { list, .. }) in found.iter().enumerate() {
+        for (number, (at, glances)) in long.iter().zip(&*glances).enumerate() {
+            let ((entries, positions), times) = (of(at), times(at));
             for end in 0..2 {
-                let (count, is_certain) =
-                    glances[at][end].read(&list.stripe.entries, list.positions(), times[at][end]);
+                let (count, is_certain) = glances[end].read(entries, positions.clone(), times[end]);
                 counts[at][end] = count;
-                doubtful.add_if(!is_certain, 2 * at + end);
+                doubtful.add_if(!is_certain, 2 * number + end);
             }
         }
-        let doubtful = || doubtful.iter().map(|it| (it / 2, it % 2));
+        let doubtful = || {
+            doubtful.iter().map(|it| (usize::from(long.members()[it / 2]), it % 2, it / 2))
+        };
         searches.clear();
-        searches.extend(doubtful().map(|(at, end)| {
-            let (list, glance) = (&found[at].list, glances[at][end]);
-            glance.go_on(&list.stripe.entries, list.positions(), times[at][end], counts[at][end])
+        searches.extend(doubtful().map(|(at, end, number)| {
+            let (entries, positions) = of(at);
+            glances[number][end].go_on(entries, positions, times(at)[end], counts[at][end])
         }));
         take_steps(searches);
-        for ((at, end), search) in doubtful().zip(&*searches) {
+        for ((at, end, _), search) in doubtful().zip(&*searches) {
             counts[at][end] = search.found() - found[at].list.start;
         }
 
@@ -245,7 +260,7 @@ impl<'a> Spans<'a> {
         prefetch_all(in_tails.iter(), |at, fetch| fetch.add(found[at].list.tail.entry_word(0)));
         for at in in_tails.iter() {
             counts[at] =
-                [0, 1].map(|it| found[at].list.count_in_tail_too(counts[at][it], times[at][it]));
+                [0, 1].map(|it| found[at].list.count_in_tail_too(counts[at][it], times(at)[it]));
         }
         for (span, &[start, end]) in found.iter_mut().zip(&counts) {
             (span.first, span.len) = (start.min(end), end.saturating_sub(start));
@@ -289,8 +304,13 @@ impl<'a> Spans<'a> {
     /// The earliest time that an entry may have, given the latest.
     #[inline(always)]
     pub fn since(&self, until: Time) -> Time {
-        self.window.map_or(Time::MIN, |window| until.saturating_sub(window))
+        since(until, self.window)
     }
+}
+
+#[inline(always)]
+fn since(until: Time, window: Option<i64>) -> Time {
+    window.map_or(Time::MIN, |window| until.saturating_sub(window))
 }
 
 /// Takes the steps of some searches in turn, until none has any left.

@@ -210,22 +210,6 @@ pub(crate) struct Packed<'a> {
 }
 
 impl<'a> Packed<'a> {
-    pub const BLANK: Self = Self {
-        bytes: &[0; 64],
-        format: &Format {
-            first: 0,
-            last: 0,
-            origin: 0,
-            reciprocal: 0,
-            masks: [0; 4],
-            ties: [Epoch(0); 2],
-            page_entries: 0,
-            page_bytes: 0,
-            stride: 0,
-            offsets: [0; 4],
-        },
-    };
-
     #[inline(always)]
     pub fn neighbor(&self) -> Handle {
         Handle(word(self.bytes, 0) & self.format.masks[0])
