@@ -47,6 +47,16 @@ impl Cores {
 
     /// How many threads a batch in flight may have at present.
     pub fn threads(&self) -> usize {
+        (self.spare() / self.batches.load(Relaxed).max(1)).clamp(1, MOST_THREADS)
+    }
+
+    /// How many of the batches in flight can have a core each.
+    pub fn batches_at_once(&self) -> usize {
+        self.spare().min(self.batches.load(Relaxed))
+    }
+
+    /// The cores that this process has lately used, or could have.
+    fn spare(&self) -> usize {
         let mut last = lock(&self.last);
         if last.as_ref().is_none_or(|it| it.at.elapsed() >= LOOK_EVERY) {
             let (at, spare) = (Instant::now(), spare_time());
@@ -56,8 +66,7 @@ impl Cores {
             let allowed = thread::available_parallelism().map_or(1, NonZero::get);
             *last = Some(Look { at, spare, cores: cores.min(allowed) });
         }
-        let cores = last.as_ref().map_or(1, |it| it.cores);
-        (cores / self.batches.load(Relaxed).max(1)).clamp(1, MOST_THREADS)
+        last.as_ref().map_or(1, |it| it.cores)
     }
 }
 

@@ -4,6 +4,8 @@
 //! those, and then has a u16 for each node, which is the number of its subgraph. Without a table, each piece has a column
 //! of seeds and one of times.
 
+use std::ops::Range;
+
 use shoal_types::Time;
 use zerocopy::IntoBytes;
 
@@ -74,36 +76,68 @@ impl<'a> Columns<'a> {
         Ok(Self { per_node, seeds, times })
     }
 
-    /// Takes the columns of a piece of `count` nodes, and replaces `seeds` and `times` with them. `sections` has each
-    /// one's seed and its number of nodes.
-    pub fn take(
-        &self,
-        body: &mut &[u8],
-        (count, sections): (usize, impl Iterator<Item = (u64, usize)>),
-        (seeds, times): (&mut Vec<u64>, &mut Vec<Time>),
-    ) -> Result<(), Malformed> {
-        seeds.clear();
-        times.clear();
+    /// Takes the columns of a piece of `count` nodes.
+    pub fn take(&self, body: &mut &'a [u8], count: usize) -> Result<PieceColumns<'a>, Malformed> {
         if self.per_node.subgraphs == 0 {
-            let sent = take_both(body, self.per_node, count)?;
-            seeds.extend(sent.0.iter().copied().map(u64::from_le_bytes));
-            times.extend(sent.1.iter().copied().map(Time::from_le_bytes));
-            return Ok(());
+            let (seeds, times) = take_both(body, self.per_node, count)?;
+            return Ok(PieceColumns { seeds, times, numbers: None });
         }
-        let mut numbers = take_array(body, count)?;
-        let number = |bytes: &[u8; 2]| usize::from(u16::from_le_bytes(*bytes));
-        if numbers.iter().map(number).max() >= Some(self.per_node.subgraphs as usize) {
+        let numbers = take_array(body, count)?;
+        let most = numbers.iter().copied().map(u16::from_le_bytes).fold(0, u16::max);
+        if u32::from(most) >= self.per_node.subgraphs {
             return Err(Malformed("a subgraph that is not in the table"));
         }
-        if self.per_node.times {
-            times.extend(numbers.iter().map(|it| Time::from_le_bytes(self.times[number(it)])));
-        }
-        for (own, count) in sections.filter(|_| self.per_node.seeds) {
-            let numbers = numbers.split_off(..count).ok_or(Malformed("a section too long"))?;
-            seeds.extend(numbers.iter().map(|it| u64::from_le_bytes(self.seeds[number(it)]) ^ own));
-        }
-        Ok(())
+        Ok(PieceColumns { seeds: self.seeds, times: self.times, numbers: Some(numbers) })
     }
+}
+
+/// The columns of one piece, as they were sent. Spelled out for all its nodes, they would not fit in a core's cache.
+#[derive(Clone, Copy)]
+pub struct PieceColumns<'a> {
+    /// Those of each node or, with `numbers`, of each subgraph.
+    seeds: &'a [[u8; 8]],
+    times: &'a [[u8; 8]],
+    numbers: Option<&'a [[u8; 2]]>,
+}
+
+impl PieceColumns<'_> {
+    /// The seeds of some nodes of a section that has this `seed`. It is empty if the call has none.
+    pub fn seeds(&self, nodes: Range<usize>, seed: u64) -> Vec<u64> {
+        let own = if self.numbers.is_some() { seed } else { 0 };
+        self.spell_out(self.seeds, nodes, |it| u64::from_le_bytes(it) ^ own)
+    }
+
+    /// The times of some nodes. It is empty if the call has none.
+    pub fn times(&self, nodes: Range<usize>) -> Vec<Time> {
+        self.spell_out(self.times, nodes, Time::from_le_bytes)
+    }
+
+    /// Whether any node is read as of an earlier time than this.
+    pub fn has_time_before(&self, time: Time) -> bool {
+        let is_earlier = |it: &[u8; 8]| Time::from_le_bytes(*it) < time;
+        self.times.iter().any(is_earlier)
+            && self
+                .numbers
+                .is_none_or(|all| all.iter().any(|it| is_earlier(&self.times[number(it)])))
+    }
+
+    fn spell_out<T>(
+        &self,
+        column: &[[u8; 8]],
+        nodes: Range<usize>,
+        read: impl Fn([u8; 8]) -> T,
+    ) -> Vec<T> {
+        match self.numbers {
+            _ if column.is_empty() => Vec::new(),
+            Some(numbers) => numbers[nodes].iter().map(|it| read(column[number(it)])).collect(),
+            None => column[nodes].iter().copied().map(read).collect(),
+        }
+    }
+}
+
+#[inline]
+fn number(bytes: &[u8; 2]) -> usize {
+    u16::from_le_bytes(*bytes).into()
 }
 
 type Both<'a> = (&'a [[u8; 8]], &'a [[u8; 8]]);
@@ -127,12 +161,16 @@ mod tests {
         sections: &[(u64, Vec<u32>)],
     ) -> Option<[Vec<u8>; 2]> {
         let (mut seeds, mut times) = (Vec::new(), Vec::new());
-        let sections = sections.iter().map(|it| (it.0, it.1.len()));
-        let nodes = (sections.clone().map(|it| it.1).sum(), sections);
-        Columns::new(&mut body, per_node)
-            .ok()?
-            .take(&mut body, nodes, (&mut seeds, &mut times))
-            .ok()?;
+        let (count, mut nodes) = (sections.iter().map(|it| it.1.len()).sum(), 0..0);
+        let columns = Columns::new(&mut body, per_node).ok()?.take(&mut body, count).ok()?;
+        for (seed, numbers) in sections {
+            nodes = nodes.end..nodes.end + numbers.len();
+            seeds.extend(columns.seeds(nodes.clone(), *seed));
+            times.extend(columns.times(nodes.clone()));
+        }
+        let least = times.iter().copied().min().unwrap_or(Time::MAX);
+        assert!(!columns.has_time_before(least));
+        assert_eq!(columns.has_time_before(least.saturating_add(1)), least < Time::MAX);
         body.is_empty().then(|| [seeds.as_bytes().to_vec(), times.as_bytes().to_vec()])
     }
 

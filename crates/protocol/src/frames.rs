@@ -132,10 +132,13 @@ impl Inbox {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
         }
-        // Read only a little past the frame's end, so that little has to be moved to the front next
-        // time.
+        // Read only a little past a large frame's end, so that little has to be moved to the front next
+        // time. Small frames are read many at once.
         let wanted = match self.lengths()? {
-            Some((head, body)) => (PREFIX_BYTES + head + body).max(self.end) + 512,
+            Some((head, body)) if body > READ_BYTES / 2 => {
+                (PREFIX_BYTES + head + body).max(self.end) + 512
+            }
+            Some((head, _)) => (PREFIX_BYTES + head).max(self.end) + READ_BYTES,
             None => READ_BYTES,
         };
         let room = wanted.min(self.buffer.len().max(2 * self.end + READ_BYTES));

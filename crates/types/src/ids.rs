@@ -70,6 +70,7 @@ impl Epoch {
 
 impl PartitionId {
     /// This partition's place in a table of all of them.
+    #[inline]
     pub fn index(self) -> usize {
         self.0 as usize
     }

@@ -23,9 +23,11 @@ use super::files;
 use super::link::{Link, Listener};
 use crate::process::lock;
 
-/// The most connections to one server. With three, two batches can be receiving rows from it while
+/// The usual limit on connections to one server. With three, two batches can be receiving rows from it while
 /// a third samples there.
 pub const CONNECTIONS_PER_SERVER: usize = 3;
+/// A process that has cores for more large batches than that [may have](Connections::allow_for) up to this many.
+const MOST_PER_SERVER: usize = 8;
 
 /// The connections to every server.
 #[derive(Default)]
@@ -45,6 +47,14 @@ struct State {
     /// Counts the leases that have ended, so that a waiting read cannot miss one.
     leases_ended: u64,
     waiting_reads: usize,
+    /// How many connections to one server are allowed beyond the usual.
+    more: usize,
+}
+
+impl State {
+    fn per_server(&self) -> usize {
+        CONNECTIONS_PER_SERVER + self.more
+    }
 }
 
 #[derive(Default)]
@@ -91,11 +101,12 @@ impl Connections {
     /// extra connection is closed after use.
     pub fn lease(&self, server: ServerId, insist: bool) -> Option<Lease<'_>> {
         let mut state = lock(&self.state);
+        let most = state.per_server();
         if !state.servers.contains_key(&server) {
-            state.max_idle = files::room_for((state.servers.len() + 1) * CONNECTIONS_PER_SERVER);
+            state.max_idle = files::room_for((state.servers.len() + 1) * most);
         }
         let entry = state.servers.entry(server).or_default();
-        if entry.leased >= CONNECTIONS_PER_SERVER && !insist {
+        if entry.leased >= most && !insist {
             return None;
         }
         entry.leased += 1;
@@ -107,10 +118,21 @@ impl Connections {
         Some(Lease { connections: self, server, link, reused, keep: false })
     }
 
+    /// Lets so many large batches each have a call at every server. A batch holds its connections for as long as its
+    /// thread takes to decrypt and place the rows, so with fewer, the other cores would wait.
+    pub fn allow_for(&self, batches: usize) {
+        let mut state = lock(&self.state);
+        let more = batches.min(MOST_PER_SERVER).saturating_sub(CONNECTIONS_PER_SERVER);
+        if std::mem::replace(&mut state.more, more) < more {
+            let wanted = files::room_for(state.servers.len() * state.per_server());
+            state.max_idle = state.max_idle.max(wanted);
+        }
+    }
+
     /// Makes room for the connections to this many servers, and says how many can be kept.
     pub fn capacity(&self, servers: usize) -> usize {
         let mut state = lock(&self.state);
-        state.max_idle = files::room_for(servers * CONNECTIONS_PER_SERVER);
+        state.max_idle = files::room_for(servers * state.per_server());
         state.max_idle
     }
 
@@ -252,14 +274,14 @@ impl Lease<'_> {
 impl Drop for Lease<'_> {
     fn drop(&mut self) {
         let mut state = lock(&self.connections.state);
-        let has_room = state.idle < state.max_idle;
+        let (has_room, most) = (state.idle < state.max_idle, state.per_server());
         let entry = state.servers.entry(self.server).or_default();
         entry.leased -= 1;
         let is_local = entry.local_socket.is_some_and(|(_, process)| process.is_some());
         let wanted = |link: &mut Link| {
             self.keep
                 && has_room
-                && entry.leased + entry.idle.len() < CONNECTIONS_PER_SERVER
+                && entry.leased + entry.idle.len() < most
                 && (link.is_local() || !is_local)
         };
         if let Some(link) = self.link.take_if(wanted) {

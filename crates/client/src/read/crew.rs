@@ -25,7 +25,10 @@ impl Session<'_> {
     fn threads(&self, worthwhile: usize) -> usize {
         match self.cluster.options.always_teamwork {
             true => FORCED_THREADS,
-            false if worthwhile > 1 => worthwhile.min(self.process.cores.threads()),
+            false if worthwhile > 1 => {
+                self.process.connections.allow_for(self.process.cores.batches_at_once());
+                worthwhile.min(self.process.cores.threads())
+            }
             false => 1,
         }
     }

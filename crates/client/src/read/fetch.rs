@@ -20,7 +20,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::filling::{self, AsOf, Filling, Lookout, Want, Workspace};
 use super::session::{Session, Stop};
-use super::tables::{self, Asked};
+use super::tables::{self, Asked, Joined};
 use super::task::{Chunk, Task};
 use crate::batch::TimeRules;
 use crate::buffer::{Buffer, Pool, Writers};
@@ -37,6 +37,7 @@ pub struct Fetcher {
     /// Where the arrays of the present request's result come from.
     pub buffers: Arc<Pool>,
     spaces: Vec<Workspace>,
+    joined: Joined,
 }
 
 impl Fetcher {
@@ -93,7 +94,7 @@ impl Fetcher {
         wants: &[Want],
         rules: TimeRules,
     ) -> Result<Vec<Fetched>, Stop> {
-        let Self { buffers, spaces } = self;
+        let Self { buffers, spaces, joined } = self;
         let mut sections = filling::deal(session, wants, spaces)?;
         let remote = if rules.just_before { Vec::new() } else { session.remote_partitions() };
         let (mut lookouts, mut fetched, halftime) = (Vec::new(), Vec::new(), session.halftime());
@@ -115,7 +116,7 @@ impl Fetcher {
             section.array = array.cloned();
             Filling { want, section, lookout, space, ids, x }
         });
-        let outcome = fill(session, &mut Vec::from_iter(all), rules);
+        let outcome = fill(session, (&mut Vec::from_iter(all), joined), rules);
         let stragglers = std::mem::take(&mut session.stragglers);
         let ended = Vec::from_iter(fetched.iter_mut().map(|it| it.1.filled(stragglers.clone())));
         ended.into_iter().collect::<Result<(), _>>()?;
@@ -133,7 +134,7 @@ impl Fetcher {
 
 fn fill(
     session: &mut Session,
-    all: &mut [Filling<Matrix>],
+    (all, joined): (&mut [Filling<Matrix>], &mut Joined),
     time_rules: TimeRules,
 ) -> Result<(), Stop> {
     filling::reduce(session, all)?;
@@ -150,7 +151,7 @@ fn fill(
         }
     }
     let task = Task { confirm: true, subgraphs, time_rules, ..Task::new(Work::Rows, &[]) };
-    tables::ask(session, &task, &asked, |chunk| {
+    tables::ask(session, &task, (&asked, joined), |chunk| {
         let (ids, x) = outputs[chunk.section];
         scatter(&chunk, &asked[chunk.section], ids, x)
     })?;

@@ -17,7 +17,7 @@ use super::invalidations::Invalidations;
 use super::past_rows::{Past, PastRows};
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
-use super::tables;
+use super::tables::{self, Joined};
 use super::task::{Section, Task};
 use crate::caching::Caching;
 use crate::process::lock;
@@ -250,5 +250,7 @@ fn find_versions(session: &mut Session, all: &mut [Filling<impl Output>]) -> Res
     }
     let (asked, answers): (Vec<_>, Vec<_>) =
         questions.into_iter().map(|(asked, spans)| (asked, Mutex::new(spans))).unzip();
-    tables::ask(session, &task, &asked, |chunk| lock(&answers[chunk.section]).take(chunk))
+    tables::ask(session, &task, (&asked, &mut Joined::default()), |chunk| {
+        lock(&answers[chunk.section]).take(chunk)
+    })
 }

@@ -1,7 +1,5 @@
 //! Asks about the nodes of several tables in one round of calls, with a section for each.
 
-use std::borrow::Cow;
-
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{MAX_ARRAYS, Work};
 use shoal_types::Handle;
@@ -19,11 +17,19 @@ pub struct Asked<'a> {
     pub numbers: &'a [Vec<u32>],
 }
 
+/// Working memory, for the columns of several tables one after another.
+#[derive(Default)]
+pub struct Joined {
+    nodes: Vec<Vec<Handle>>,
+    places: Vec<Vec<u32>>,
+    numbers: Vec<Vec<u32>>,
+}
+
 /// Asks about them all, in tasks `like` this one. A chunk's section is an index into `asked`, and its nodes are counted within that table's.
 pub fn ask(
     session: &mut Session,
     like: &Task,
-    asked: &[Asked],
+    (asked, room): (&[Asked], &mut Joined),
     sink: impl Fn(Chunk) -> Result<(), Malformed> + Sync,
 ) -> Result<(), Stop> {
     for (first, asked) in (0..).step_by(MAX_ARRAYS).zip(asked.chunks(MAX_ARRAYS)) {
@@ -38,19 +44,20 @@ pub fn ask(
             }
         }));
         let work = sections.iter().map(|it| it.work).find(|&it| it != Work::Ids);
-        let nodes = joined(asked.iter().map(|it| it.nodes)).unwrap_or_default();
+        let nodes = joined(asked.iter().map(|it| it.nodes), &mut room.nodes).unwrap_or_default();
         let subgraphs = work.map(|_| like.subgraphs).unwrap_or_default();
-        let numbers =
-            joined(asked.iter().filter(|_| subgraphs.times.is_some()).map(|it| it.numbers));
+        let numbers = asked.iter().filter(|_| subgraphs.times.is_some()).map(|it| it.numbers);
+        let numbers = joined(numbers, &mut room.numbers);
         let is_in_place = sections.iter().any(|it| it.array.is_some());
-        let places = joined(asked.iter().filter(|_| is_in_place).map(|it| it.places));
+        let places = asked.iter().filter(|_| is_in_place).map(|it| it.places);
+        let places = joined(places, &mut room.places);
         let task = Task {
             work: work.unwrap_or(Work::Ids),
-            pieces: &nodes,
+            pieces: nodes,
             sections: &sections,
-            numbers: numbers.as_deref().unwrap_or_default(),
+            numbers: numbers.unwrap_or_default(),
             subgraphs,
-            places: places.as_deref(),
+            places,
             ..*like
         };
         session.shared_round(task, &|chunk| {
@@ -63,14 +70,18 @@ pub fn ask(
 }
 
 /// For each partition, the values of these tables one after another. A lone table's are not copied.
-fn joined<'a, T: Clone + 'a>(
+fn joined<'r, 'a: 'r, T: Copy + 'a>(
     tables: impl Iterator<Item = &'a [Vec<T>]>,
-) -> Option<Cow<'a, [Vec<T>]>> {
+    room: &'r mut Vec<Vec<T>>,
+) -> Option<&'r [Vec<T>]> {
     let tables = Vec::from_iter(tables);
-    let join = |at: usize| Vec::from_iter(tables.iter().map(|it| &it[at][..])).concat();
-    match tables[..] {
-        [] => None,
-        [lone] => Some(Cow::Borrowed(lone)),
-        [first, ..] => Some((0..first.len()).map(join).collect()),
+    if tables.len() <= 1 {
+        return tables.first().copied();
     }
+    room.resize_with(tables[0].len(), Vec::new);
+    for (at, column) in room.iter_mut().enumerate() {
+        column.clear();
+        tables.iter().for_each(|it| column.extend_from_slice(&it[at]));
+    }
+    Some(room)
 }

@@ -162,7 +162,11 @@ impl Glance {
 
     /// Prefetches the entries at some positions, which are no more than a glance reads.
     #[inline(always)]
-    pub fn prefetch<'a>(entries: &'a Entries, positions: Range<u64>, fetch: &mut Prefetcher<'_, 'a>) {
+    pub fn prefetch<'a>(
+        entries: &'a Entries,
+        positions: Range<u64>,
+        fetch: &mut Prefetcher<'_, 'a>,
+    ) {
         let bytes = entries.bytes_of(positions);
         fetch.add_ends(bytes);
         fetch.add(bytes.get(LINE_BYTES));

@@ -30,6 +30,7 @@ impl Created {
     }
 
     /// Whether a node may have been created after a time. This seldom misses the cache.
+    #[inline(always)]
     pub fn may_be_after(&self, slot: u32, time: Time) -> bool {
         self.1.read().get((slot / RUN_SLOTS).into()) as Time ^ Time::MIN > time
     }

@@ -134,16 +134,8 @@ impl<'a> Answer<'a> {
         wants_known_at: bool,
     ) -> Self {
         let (total, waiting, on_disk, unsealed) = Default::default();
-        let columns = Columns {
-            schema,
-            neighbors,
-            edges,
-            wants_known_at,
-            total,
-            waiting,
-            on_disk,
-            unsealed,
-        };
+        let columns =
+            Columns { schema, neighbors, edges, wants_known_at, total, waiting, on_disk, unsealed };
         Self { columns, unsealed: Default::default() }
     }
 
@@ -156,8 +148,7 @@ impl<'a> Answer<'a> {
     ) -> Result<(), Damage> {
         let (Self { columns, unsealed: (neighbors, edges) }, spans) = (self, wholes.spans.found());
         columns.begin_block(total);
-        let expected =
-            spans.iter().map(|it| it.len).sum::<u64>().min(total as u64);
+        let expected = spans.iter().map(|it| it.len).sum::<u64>().min(total as u64);
         let wanted = Some(&mut *edges).filter(|_| columns.edges.is_some());
         let unsealed =
             Picks::new(wholes.lists, wholes.waiting, expected as usize, neighbors, wanted);

@@ -271,7 +271,10 @@ impl<'a> Gaps<'a> {
     ) {
         let shown = block.iter().map(P::length).zip(self.hidden());
         let shown = Vec::from_iter(shown.map(|(len, hidden)| len - hidden));
-        pick(&shown, &mut Skipping { block, picks, gaps: self, entries: Vec::new(), stored: Vec::new() });
+        pick(
+            &shown,
+            &mut Skipping { block, picks, gaps: self, entries: Vec::new(), stored: Vec::new() },
+        );
     }
 
     /// Whether the block has no hidden entry.
@@ -384,7 +387,9 @@ impl<L, P: Picker<L>> Picker<u64> for Skipping<'_, L, P> {
                 self.entries.clear();
                 self.entries.extend(own.iter().map(|it| it.entry()));
                 self.gaps.locate(at, &mut self.entries);
-                own.iter_mut().zip(&self.entries).for_each(|(it, &entry)| *it = Pick::new(at, entry));
+                own.iter_mut()
+                    .zip(&self.entries)
+                    .for_each(|(it, &entry)| *it = Pick::new(at, entry));
             }
         }
         self.picks.take(self.block, &self.stored);

@@ -360,12 +360,18 @@ impl Choice<'_> {
         let counts = &self.counts[self.counts.len() - block.len()..];
         match self.take {
             Take::Uniformly { seed, seeds } => {
+                // The compiler may read these with masked loads, which trap at an empty slice's address.
+                let seeds = if seeds.is_empty() { std::slice::from_ref(&seed) } else { seeds };
                 let mut long = Subset::<BLOCK>::default();
                 for (at, (list, &count)) in block.iter().zip(counts).enumerate() {
                     long.add_if(u64::from(count) < P::length(list), at);
                 }
-                let key = |at| (seeds.get(first + at).copied().unwrap_or(seed), nodes.slots.id(slots[at]));
-                prefetch_all(long.iter(), |at, fetch| fetch.add(Some(nodes.slots.id_word(slots[at]))));
+                let key = |at| {
+                    (seeds.get(first + at).copied().unwrap_or(seed), nodes.slots.id(slots[at]))
+                };
+                prefetch_all(long.iter(), |at, fetch| {
+                    fetch.add(Some(nodes.slots.id_word(slots[at])))
+                });
                 pick_uniformly((block, counts), (&long, key), picks);
             }
             Take::Last => pick_in_order(block, counts, u64::MAX, picks),

@@ -224,7 +224,9 @@ impl<'a> Picks<'a> {
         let (first_id, first_attr, width) =
             (edges.ids.len(), edges.attrs.len(), self.schema.attr_bytes());
         self.values.resize(self.picks.len(), &[]);
-        for (picks, values) in self.picks.chunks(CAPACITY / 2).zip(self.values.chunks_mut(CAPACITY / 2)) {
+        for (picks, values) in
+            self.picks.chunks(CAPACITY / 2).zip(self.values.chunks_mut(CAPACITY / 2))
+        {
             prefetch_all(picks.iter().zip(&mut *values), |(&pick, values), fetch| {
                 let (stripe, position, _) = in_stripe(block, pick);
                 *values = stripe.values_from(position);

@@ -193,9 +193,13 @@ impl View {
 
     /// The indices of the slots whose nodes were created after their times.
     fn unborn(&self, slots: &[u32], times: &[Time]) -> impl Iterator<Item = usize> {
-        let may_be_unborn = self.may_be_unborn();
-        let doubtful = (0..slots.len()).filter(move |&at| may_be_unborn(slots[at], times[at]));
-        doubtful.filter(|&at| self.created_at(slots[at]) > times[at])
+        let (may_be_unborn, mut all) = (self.may_be_unborn(), Vec::new());
+        for (at, (&slot, &time)) in slots.iter().zip(times).enumerate() {
+            if may_be_unborn(slot, time) && self.created_at(slot) > time {
+                all.push(at);
+            }
+        }
+        all.into_iter()
     }
 
     fn stored_rows<'a>(&'a self, nodes: &'a [Handle], as_of: Option<&'a [Time]>) -> Rows<'a> {

@@ -91,7 +91,18 @@ impl<'a> Runs<'a> {
         newest_horizon: Option<Time>,
     ) -> Self {
         let (found, sums, halvings, cuts, cuttings, wanted) = Default::default();
-        Self { shelves, when, reader, newest_horizon, found, sums, halvings, cuts, cuttings, wanted }
+        Self {
+            shelves,
+            when,
+            reader,
+            newest_horizon,
+            found,
+            sums,
+            halvings,
+            cuts,
+            cuttings,
+            wanted,
+        }
     }
 
     /// Finds the reaches of up to [`BLOCK`] slots. `times` gives the earliest and the latest time for each.

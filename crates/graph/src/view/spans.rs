@@ -240,9 +240,8 @@ impl<'a> Spans<'a> {
                 doubtful.add_if(!is_certain, 2 * number + end);
             }
         }
-        let doubtful = || {
-            doubtful.iter().map(|it| (usize::from(long.members()[it / 2]), it % 2, it / 2))
-        };
+        let doubtful =
+            || doubtful.iter().map(|it| (usize::from(long.members()[it / 2]), it % 2, it / 2));
         searches.clear();
         searches.extend(doubtful().map(|(at, end, number)| {
             let (entries, positions) = of(at);

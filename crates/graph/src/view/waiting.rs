@@ -45,6 +45,7 @@ impl View {
         let (created, clock) = (&self.nodes().slots.created, self.when.clock);
         let waiting = self.times().waiting.get(self.nodes().of_type);
         let least = self.least_unborn();
+        #[inline(always)]
         move |slot, time| {
             created.may_be_after(slot, time)
                 || (slot >= least && waiting.is_some_and(|it| it.may_have(slot, clock)))

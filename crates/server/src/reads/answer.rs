@@ -100,7 +100,7 @@ impl Call<'_> {
                 (.., Err(refusal)) => Some(refusal.clone()),
                 (_, Ok((holdings, schema)), _, Ok(sections)) => {
                     sections::divide(sections, count as usize, &mut rest)?;
-                    let Buffers { nodes, places, seeds, times, out, .. } = &mut buffers;
+                    let Buffers { nodes, places, out, .. } = &mut buffers;
                     nodes.clear();
                     let place = (partition, schema.partitions);
                     handles::take_piece(&mut rest, place, count as usize, nodes)?;
@@ -109,8 +109,6 @@ impl Call<'_> {
                         let sent = frames::take_array(&mut rest, count as usize)?;
                         places.extend(sent.iter().map(|place| u32::from_le_bytes(*place)));
                     }
-                    let own = sections.iter().map(|it| (it.work.seed(), it.nodes.len()));
-                    columns.take(&mut rest, (count as usize, own), (seeds, times))?;
                     let piece = Piece {
                         holdings: &**holdings,
                         partition,
@@ -118,8 +116,7 @@ impl Call<'_> {
                         sections,
                         nodes,
                         places,
-                        seeds,
-                        times,
+                        columns: columns.take(&mut rest, count as usize)?,
                     };
                     piece.answer(&mut self, out).await?.err()
                 }

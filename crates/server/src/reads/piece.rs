@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use shoal_graph::{ReadError, Rows, Subgraphs, View};
+use shoal_protocol::columns::PieceColumns;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::packing::Packer;
 use shoal_protocol::reads::{Read, Refusal, Reply, Work};
@@ -29,16 +30,16 @@ pub const EPOCH_WAIT: Duration = Duration::from_millis(250);
 const STRETCH_NODES: usize = 4096;
 /// Once a stretch has lasted this long, it ends rather than wait for the client.
 const STRETCH_TIME: Duration = Duration::from_millis(250);
-/// Chunks are gathered until there is this much to write. One chunk of rows is enough. If the rows go
-/// straight into the client's array, a chunk has only their ids, and the second size applies.
+/// Chunks are gathered while one more like the last would fit in the second size, which the kernel sends in one piece,
+/// and at least until they have the first.
 const FLUSH_BYTES: usize = 28 << 10;
+const FLUSH_MOST_BYTES: usize = 63 << 10;
+/// If the rows go straight into the client's array, a chunk has only their ids, and this size applies.
 pub const FLUSH_IN_PLACE_BYTES: usize = 128 << 10;
-/// Packed chunks are gathered while one more would fit in this, which the kernel sends in one piece.
-const FLUSH_PACKED_BYTES: usize = 63 << 10;
 /// A slow call sends what it has this often, so that its client does not take the server for dead.
 const FLUSH_EVERY: Duration = Duration::from_millis(10);
 
-/// What a call asks of one partition. The columns after `nodes` are as long as that, or empty.
+/// What a call asks of one partition. Its `places` are as many as its `nodes`, or none.
 pub struct Piece<'a> {
     pub holdings: &'a dyn Holdings,
     pub partition: PartitionId,
@@ -46,16 +47,16 @@ pub struct Piece<'a> {
     pub sections: &'a [Section],
     pub nodes: &'a [Handle],
     pub places: &'a [u32],
-    pub seeds: &'a [u64],
-    pub times: &'a [Time],
+    pub columns: PieceColumns<'a>,
 }
 
 /// How far a stretch has got among its rows.
 struct Cursor<'v> {
     /// The section that it has reached, and that section's rows.
     rows: Option<(usize, Rows<'v>)>,
-    /// Where the stretch ends among the piece's nodes.
-    end: usize,
+    /// Which of the piece's nodes the stretch has, and their times if the call has any.
+    nodes: Range<usize>,
+    times: &'v [Time],
 }
 
 /// Why a stretch ended.
@@ -85,7 +86,7 @@ impl Piece<'_> {
         // refused here. A draw checks them against its own relation's window.
         let horizon = view.as_ref().map_or(Time::MIN, View::horizon);
         if !matches!(read.work, Work::RowStarts | Work::Created | Work::Draw { .. })
-            && self.times.iter().any(|&time| time < horizon)
+            && self.columns.has_time_before(horizon)
         {
             return Ok(Err(Refusal::Expired));
         }
@@ -182,7 +183,8 @@ impl Piece<'_> {
         let chunk_nodes = work.chunk_nodes(row_bytes);
         let chunks = if max_edges.is_some() { 1 } else { (STRETCH_NODES / chunk_nodes).max(1) };
         let stretch = *next..self.nodes.len().min(*next + chunks * chunk_nodes);
-        let mut cursor = Cursor { rows: None, end: stretch.end };
+        let times = self.columns.times(stretch.clone());
+        let mut cursor = Cursor { rows: None, nodes: stretch.clone(), times: &times };
         let head = match self.sections.iter().any(|it| it.usual.is_some()) {
             true => Reply::PackedChunk(self.partition),
             false => Reply::Chunk(self.partition),
@@ -208,9 +210,8 @@ impl Piece<'_> {
             };
             let before = out.len();
             let written = frames::try_put(out, &head, put);
-            if matches!(head, Reply::PackedChunk(_)) {
-                flush_bytes =
-                    FLUSH_PACKED_BYTES.saturating_sub(out.len() - before).max(FLUSH_BYTES);
+            if work != Work::RowsInPlace {
+                flush_bytes = FLUSH_MOST_BYTES.saturating_sub(out.len() - before).max(FLUSH_BYTES);
             }
             if let reads @ 1.. = shoal_graph::take_disk_reads() {
                 call.disk_reads += reads;
@@ -257,14 +258,19 @@ impl Piece<'_> {
             if range.is_empty() {
                 continue;
             }
+            let (first, end, times) = (cursor.nodes.start, cursor.nodes.end, cursor.times);
+            let times_of = |own: Range<usize>| {
+                times.get(own.start - first..own.end - first).unwrap_or_default()
+            };
+            let seeds = self.columns.seeds(range.clone(), work.seed());
             cursor.rows.take_if(|it| it.0 != at);
             let (_, rows) = cursor.rows.get_or_insert_with(|| {
-                let own = range.start..nodes.end.min(cursor.end);
+                let own = range.start..nodes.end.min(end);
                 match read.per_node.times {
                     true => (
                         at,
                         views[at]
-                            .rows_as_of(&self.nodes[own.clone()], &self.times[own])
+                            .rows_as_of(&self.nodes[own.clone()], times_of(own))
                             .zeros_before_creation(read.per_node.zeros_before_creation),
                     ),
                     false => (at, views[at].rows(&self.nodes[own])),
@@ -279,8 +285,8 @@ impl Piece<'_> {
                 packer: usual.map(|at| Packer::new(&read.usual_rows[at].1, *dtype)),
                 max_edges,
                 subgraphs: Subgraphs {
-                    seeds: self.seeds.get(range.clone()).unwrap_or_default(),
-                    until: self.times.get(range).unwrap_or_default(),
+                    seeds: &seeds,
+                    until: times_of(range),
                     window: read.per_node.window,
                     last: read.per_node.last && schema.timed.is_some(),
                 },

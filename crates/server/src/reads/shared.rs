@@ -49,10 +49,6 @@ pub struct Buffers {
     /// The nodes of the current piece, and their positions in the client's array.
     pub nodes: Vec<Handle>,
     pub places: Vec<u32>,
-    /// The random seed of each of those nodes' subgraphs, and the time as of which it is read, if the
-    /// call has them.
-    pub seeds: Vec<u64>,
-    pub times: Vec<i64>,
     /// Frames that have not been sent yet.
     pub out: Vec<u8>,
 }
@@ -63,10 +59,8 @@ impl Shared {
     }
 
     pub fn keep_buffers(&self, buffers: Buffers) {
-        let Buffers { body, nodes, places, seeds, times, out } = &buffers;
-        let piece = nodes.capacity() * size_of::<Handle>()
-            + places.capacity() * size_of::<u32>()
-            + (seeds.capacity() + times.capacity()) * size_of::<u64>();
+        let Buffers { body, nodes, places, out } = &buffers;
+        let piece = nodes.capacity() * size_of::<Handle>() + places.capacity() * size_of::<u32>();
         let mut idle = self.idle_buffers.lock();
         if idle.len() < KEPT_BUFFERS && body.capacity() + piece + out.capacity() <= KEPT_BYTES {
             idle.push(buffers);
