@@ -5,18 +5,21 @@ It needs root, and 19 GB of a real disk in FOLDER. Writes go on, and every batch
 
 import argparse
 import contextlib
+import csv
 import ctypes
 import json
 import mmap
 import multiprocessing
 import os
 import random
+import re
 import resource
 import shutil
 import struct
 import subprocess
 import time
 import urllib.request
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -27,6 +30,9 @@ SHUFFLED = "--hops 2 --time-window 30"
 PACED = f"{SHUFFLED} --trainers 1 --edges-per-second 0 --phases waits --throughput 0.4"
 CURSORS = f"{SLICED} 7 --time-cursors 4"
 SLICES = {"sliced-7": f"{SLICED} 7", "sliced-30": f"{SLICED} 30", "cursors": CURSORS}
+TRACED = {"SHOAL_LOG": "info,openraft=off,shoal_server::budget=trace"}
+# A fault comes this long after the warm-up.
+CALM_SECONDS = 4
 STEPS = [*SLICES, "shuffled", "newest", "restart", "wipe", "ample", "unread"]
 
 
@@ -64,7 +70,7 @@ class Cluster:
         enter = f'echo $$ > {self.groups[server].path}/cgroup.procs && exec "$@"'
         command = ["sh", "-c", enter, "-", *self.shoal(f"serve --cluster {self.address} {words}")]
         with (self.options.out / f"server-{server}.log").open("a") as log:
-            self.servers[server] = subprocess.Popen(command, stderr=log)
+            self.servers[server] = subprocess.Popen(command, stderr=log, env=TRACED | os.environ)
 
     def kill(self, server: int) -> None:
         self.servers[server].kill()
@@ -120,6 +126,7 @@ class Cluster:
         words += f" --size H {self.graph} --cluster {self.address} {phases} --sockets-only"
         words += f" --warm-up {self.options.warm_up}s --duration {self.options.seconds}s"
         words += f" --timeout 30s --label {label} --logs {self.folder / 'logs'} --check-later"
+        words += f" {self.options.bench}"
         self.benches.append(subprocess.Popen(self.shoal(f"bench {words}")))
         return self.benches[-1]
 
@@ -143,7 +150,35 @@ class Cluster:
         time.sleep(seconds := self.options.seconds - 4)
         rates = [round((b - a) / seconds, 1) for a, b in zip(before, counts(), strict=True)]
         figures[f"{label}: cores of servers, of all; MB/s read"] = rates
+        # What is not in a server's budget for rows and lists, it needs for everything else.
+        pattern = r"total=(\d+) budget=(\d+) needed=(\d+) used=\d+ of_nodes=(\d+)"
+        found = re.findall(pattern, (self.options.out / "server-0.log").read_text())
+        for total, budget, needed, nodes in (map(int, it) for it in found[-1:]):
+            sizes = [round(it / 1e6) for it in (needed, total - budget, nodes)]
+            figures[f"{label}: MB for what is read, for the rest, for its nodes"] = sizes
         load.wait()
+
+    def harm(self, label: str, words: str, server: int, wipes: bool) -> float:
+        """Kills a server during a benchmark. Returns how long it took to be ready again."""
+        load = self.bench(label, words)
+        time.sleep(self.options.warm_up + CALM_SECONDS)
+        self.kill(server)
+        if wipes:
+            shutil.rmtree(self.folder / str(server))
+        else:
+            time.sleep(self.options.down)
+        self.start(server)
+        seconds = self.wait_until_ready(server)
+        load.wait()
+        return seconds
+
+
+def batches_each_second(timeline: Path) -> list[int]:
+    with timeline.open() as lines:
+        batches = [it for it in csv.DictReader(lines) if it["what"] != "write"]
+    began = min(float(it["due_s"]) for it in batches)
+    done = Counter(int(float(it["done_s"]) - began) for it in batches if it["outcome"] == "ok")
+    return [done[second] for second in range(max(done, default=0))]
 
 
 def random_reads(files: list[int], depth: int = 128, seconds: float = 3) -> float:
@@ -210,7 +245,8 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
     steps = options.steps.split(",")
     sliced = {name: words for name, words in SLICES.items() if name in steps}
     for name, words in sliced.items():
-        cluster.measure(name, words, figures)
+        if not options.only_faults:
+            cluster.measure(name, words, figures)
     if "shuffled" in steps:
         figures["reads/s that the disk can do"] = disk_reads(files)
         load = cluster.bench("shuffled", SHUFFLED)
@@ -228,14 +264,10 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
         paced.wait()
     for server, fault in enumerate(["restart", "wipe"]):
         if fault in steps:
-            load = cluster.bench(fault, f"{SLICED} 7")
-            time.sleep(options.warm_up)
-            cluster.kill(server)
-            if fault == "wipe":
-                shutil.rmtree(cluster.folder / str(server))
-            cluster.start(server)
-            figures[f"seconds until ready after a {fault}"] = cluster.wait_until_ready(server)
-            load.wait()
+            for name, words in sliced.items():
+                figures[f"{fault}-{name}: seconds until ready"] = cluster.harm(
+                    f"{fault}-{name}", words, server, wipes=fault == "wipe"
+                )
     if "ample" in steps:
         cluster.limit(2 * data + (1 << 30))
         time.sleep(3 * options.warm_up)
@@ -263,6 +295,9 @@ def main() -> None:
     parser.add_argument("--divisor", type=int, default=1, help="of the nodes and edges")
     parser.add_argument("--seconds", type=int, default=30, help="for each figure")
     parser.add_argument("--warm-up", type=int, default=10, help="seconds before each")
+    parser.add_argument("--down", type=float, default=5, help="seconds before a restart")
+    parser.add_argument("--only-faults", action="store_true", help="skip the runs without one")
+    parser.add_argument("--bench", default="", help="more words for `shoal bench`")
     parser.add_argument("--unread", type=float, default=4, help="times the memory, in new rows")
     parser.add_argument("--check-sample", type=int, help="batches of each run, in place of all")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
@@ -295,6 +330,8 @@ def main() -> None:
         counts = [report[it] for it in ("batches_checked", "batches_wrong", "read_errors")]
         speed = f"{phase['delivered_per_s']:.2f}, {(phase['wait_ms'] or {}).get('p99', 0):.0f}"
         print(f"{path.stem}: {speed};", batch, counts, *(it[:60] for it in report["flaws"]))
+        if path.stem.startswith(("restart", "wipe")):
+            print("  each second:", *batches_each_second(path.with_suffix(".csv")))
     print(figures)
     raise SystemExit(checked.returncode)
 

@@ -64,8 +64,8 @@ pub(super) struct Plan {
     loading: Vec<Arc<Stored>>,
     /// Those that have been evicted, with their sizes.
     evicted: Vec<(Weak<Loaded>, u64)>,
-    /// What the announced slices could use, what the next could, and what whole segments for both would add.
-    pub announced: [u64; 3],
+    /// What the announced slices could use, what the next could, a few after those, and what whole segments would add.
+    pub announced: [u64; 4],
     /// What the excerpts take, and what is set aside for them.
     pub excerpt_bytes: u64,
     pub excerpt_room: u64,
@@ -92,7 +92,7 @@ impl Plan {
     }
 
     fn has_room_for(&self, bytes: u64, cached: u64) -> bool {
-        let loading: u64 = self.loading.iter().map(|it| it.entry.bytes).sum();
+        let loading: u64 = self.loading.iter().map(|it| it.memory_bytes()).sum();
         let taken = self.memory.used_bytes
             + self.excerpt_bytes
             + self.leaving_bytes()
@@ -181,12 +181,13 @@ impl Replica {
         let focus = bytes(&claims, |it| it.busy_for == Some(Reader::Past));
         let newest_bytes = residency::room_for(newest).min(all_bytes);
         let focus_bytes = if 2 * focus <= all_bytes { residency::room_for(focus) } else { 0 };
-        let (focus_bytes, [now, next, whole]) =
+        let (focus_bytes, [now, next, beyond, whole]) =
             (focus_bytes.min(all_bytes - newest_bytes), plan.announced);
         let tiers = [
             (Tier::Hot, newest_bytes),
             (Tier::Slices, focus_bytes + now),
             (Tier::Next, next),
+            (Tier::Warm, beyond),
             (Tier::Busy, whole),
         ];
         plan.memory = ListMemory {
@@ -201,7 +202,7 @@ impl Replica {
         for whole in claims.iter().flat_map(|it| &it.segment.memory) {
             in_excerpts.remove(&Arc::as_ptr(whole));
         }
-        plan.excerpt_bytes = in_excerpts.values().map(|it| it.bytes().len() as u64).sum();
+        plan.excerpt_bytes = in_excerpts.values().map(|it| it.memory_bytes()).sum();
         self.sealed.cache.is_short.store(limit < all_bytes, Relaxed);
         let for_excerpts =
             if limit < all_bytes { plan.excerpt_room.max(plan.excerpt_bytes) } else { 0 };
@@ -239,7 +240,7 @@ impl Replica {
         let plan = self.sealed.plan.lock();
         let cached = self.sealed.cache.bytes();
         plan.next_job(cached).is_some()
-            || plan.cold.last().is_some_and(|it| plan.has_room_for(it.entry.bytes, cached))
+            || plan.cold.last().is_some_and(|it| plan.has_room_for(it.memory_bytes(), cached))
     }
 
     /// Loads segments until none is cold, or it has read about `bytes`.
@@ -312,7 +313,7 @@ impl Replica {
     ) -> Option<Loading<'_>> {
         let mut plan = self.sealed.plan.lock();
         let chosen = choose(&plan)
-            .filter(|it| plan.has_room_for(it.entry.bytes, self.sealed.cache.bytes()))?;
+            .filter(|it| plan.has_room_for(it.memory_bytes(), self.sealed.cache.bytes()))?;
         plan.cold.retain(|it| it.id != chosen.id);
         plan.loading.push(chosen.clone());
         Some(Loading(&self.sealed.plan, chosen))
@@ -349,9 +350,7 @@ impl Replica {
                     let old = lists.shelves.get(new.layout.number).into_iter();
                     let mut gone = distinct(old.flat_map(|it| it.in_memory()));
                     new.in_memory().for_each(|it| _ = gone.remove(&Arc::as_ptr(it)));
-                    evicted.extend(
-                        gone.values().map(|it| (Arc::downgrade(it), it.bytes().len() as u64)),
-                    );
+                    evicted.extend(gone.values().map(|it| (Arc::downgrade(it), it.memory_bytes())));
                 }
                 self.replace_shelves(lists, new);
             }

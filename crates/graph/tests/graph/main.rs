@@ -15,6 +15,8 @@ mod many_groups;
 mod many_versions;
 mod model;
 mod parity;
+#[cfg(target_os = "linux")]
+mod quiet;
 mod random_histories;
 mod reclaiming;
 mod removing;
@@ -25,4 +27,5 @@ mod sealed_lists;
 mod tables;
 mod upkeep;
 mod waited;
+mod weights;
 mod window;

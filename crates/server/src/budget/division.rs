@@ -3,10 +3,13 @@
 //! Memory goes to data [by how often it is read](shoal_graph::Tier). Clients ask only one replica of a partition for
 //! history that does not fit, so the history of the replicas that are being read comes before that of the others.
 
-use shoal_graph::{Claimant, Wishes, divide_memory};
+use shoal_graph::{Claimant, Tier, Wishes, divide_memory};
 
 /// A replica is being read if it has one in this many of the reads that the busiest has.
 const READ_SHARE: f64 = 5.0;
+/// Or if it has had one in this many of the announced reads that the busiest has had in the last second. When clients
+/// turn to a replica, its disk slows all their reads, so the longer count would take half a minute to show that.
+const LATEST_SHARE: f64 = 2.0;
 
 /// What one replica's rows, or its sealed lists, could use.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,19 +17,41 @@ pub(super) struct Wish {
     pub wishes: Wishes,
     /// How much of its history has been read lately.
     pub demand: f64,
+    /// See [`Replica::latest_announced_reads`](shoal_graph::Replica::latest_announced_reads).
+    pub latest: Option<f64>,
+}
+
+/// The rows and the lists of each replica.
+fn claimants(replicas: &[[Wish; 2]]) -> Vec<Claimant> {
+    let demand = |[rows, lists]: &[Wish; 2]| rows.demand + lists.demand;
+    let most = replicas.iter().map(demand).fold(0.0, f64::max);
+    let most_lately = replicas.iter().filter_map(|it| it[0].latest).fold(0.0, f64::max);
+    Vec::from_iter(replicas.iter().flat_map(|replica| {
+        let is_stray = match replica[0].latest.filter(|_| most_lately > 0.0) {
+            Some(latest) if LATEST_SHARE * latest >= most_lately => false,
+            // Its loaders have gone to another replica.
+            Some(0.0) => true,
+            _ => READ_SHARE * demand(replica) < most,
+        };
+        let has_loaders = replica[0].latest > Some(0.0);
+        replica.iter().zip([false, true]).map(move |(&Wish { wishes, demand, .. }, is_lists)| {
+            Claimant { wishes, is_lists, is_stray, has_loaders, demand }
+        })
+    }))
+}
+
+/// The memory with which all that is read often is in memory.
+pub(super) fn needed(replicas: &[[Wish; 2]]) -> u64 {
+    let of = |Claimant { wishes, is_stray, .. }: Claimant| {
+        wishes[Tier::Hot] + if is_stray { 0 } else { wishes[Tier::Slices] + wishes[Tier::Next] }
+    };
+    claimants(replicas).into_iter().map(of).sum()
 }
 
 /// The limits for the rows and for the lists of each replica. Any surplus goes equally to the rows and the lists
 /// that may grow.
 pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
-    let demand = |[rows, lists]: &[Wish; 2]| rows.demand + lists.demand;
-    let most = replicas.iter().map(demand).fold(0.0, f64::max);
-    let claimants = Vec::from_iter(replicas.iter().flat_map(|replica| {
-        let is_stray = READ_SHARE * demand(replica) < most;
-        replica.iter().zip([false, true]).map(move |(&Wish { wishes, demand }, is_lists)| {
-            Claimant { wishes, is_lists, is_stray, demand }
-        })
-    }));
+    let claimants = claimants(replicas);
     let mut given = divide_memory(budget, &claimants);
     let surplus = budget - given.iter().sum::<u64>();
     let may_grow = |at: &usize| !claimants[*at].is_lists || claimants[*at].wishes.total() > 0;
@@ -37,13 +62,11 @@ pub(super) fn divide(budget: u64, replicas: &[[Wish; 2]]) -> Vec<[u64; 2]> {
 
 #[cfg(test)]
 mod tests {
-    use shoal_graph::Tier;
-
     use super::*;
 
     fn wish(tiers: &[(Tier, u64)], past_bytes: u64, demand: f64) -> Wish {
         let all = past_bytes + tiers.iter().map(|it| it.1).sum::<u64>();
-        Wish { wishes: Wishes::default().with(all, tiers, Tier::Rest), demand }
+        Wish { wishes: Wishes::default().with(all, tiers, Tier::Rest), demand, latest: None }
     }
 
     fn of_rows(budget: u64, rows: [(u64, u64, f64); 3]) -> Vec<u64> {
@@ -60,6 +83,24 @@ mod tests {
         assert_eq!(divide(560), [10, 510, 40]);
         assert_eq!(divide(1560), [510, 1010, 40]);
         assert_eq!(divide(2090), [1020, 1020, 50]);
+    }
+
+    #[test]
+    fn slices_get_memory_as_soon_as_loaders_turn_to_them_and_lose_it_when_they_leave() {
+        let divide = |budget, reads: [(f64, f64); 2]| {
+            let of = |(demand, latest)| Wish {
+                latest: Some(latest),
+                ..wish(&[(Tier::Slices, 100)], 900, demand)
+            };
+            Vec::from_iter(
+                divide(budget, &reads.map(|it| [of(it), Wish::default()])).iter().map(|it| it[0]),
+            )
+        };
+        let (hedged, turned_to, left) = ((5.0, 5.0), (20.0, 40.0), (900.0, 0.0));
+        assert_eq!(divide(120, [(1000.0, 50.0), hedged]), [100, 20]);
+        assert_eq!(divide(300, [(1000.0, 50.0), hedged]), [200, 100]);
+        assert_eq!(divide(120, [(1000.0, 50.0), turned_to]), [60, 60]);
+        assert_eq!(divide(120, [(1000.0, 50.0), left]), [100, 20]);
     }
 
     #[test]

@@ -176,6 +176,10 @@ impl Replicas {
             Request::IsTroubled(question) => {
                 self.reply(self.slot(question.0).is_some_and(|slot| slot.is_troubled()))
             }
+            Request::StandIn(question) => {
+                let slot = self.slot(question.partition).filter(|it| it.has_history_on_disk());
+                self.reply(slot.and_then(|it| it.audience.lock().answer(&question)))
+            }
             Request::HoldLog(HoldLog { partition }) => {
                 self.slot(partition).inspect(|slot| slot.hold_log());
                 self.reply(())
@@ -220,7 +224,9 @@ impl Replicas {
         let slots: Vec<_> = shards.iter().map(|(shard, _)| self.slot(*shard)).collect();
         let ids: usize = shards.iter().map(|(_, ids)| ids.len()).sum();
         let mut replicas = slots.iter().flatten().filter_map(|slot| slot.serving());
-        let is_quick = ids <= INLINE_IDS && !replicas.any(|replica| replica.has_archive());
+        let may_read =
+            |replica: Arc<Replica>| replica.has_archive() || replica.node_memory()[1] > 0;
+        let is_quick = ids <= INLINE_IDS && !replicas.any(may_read);
         let job = move || {
             let shards = slots.into_iter().zip(shards);
             shards.map(|(slot, (_, ids))| locate_in(&*slot?, &ids)).collect()
