@@ -151,6 +151,7 @@ mod tests {
         for threads in [6, 3, 2, 1, 1, 1, 1] {
             batches.push(cores.begin_batch());
             assert_eq!(cores.threads(), threads);
+            assert_eq!(cores.batches_at_once(), batches.len().min(6));
         }
         batches.truncate(2);
         assert_eq!(cores.threads(), 3);

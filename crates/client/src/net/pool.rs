@@ -309,6 +309,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_server_gets_a_connection_for_each_large_batch_that_has_a_core_within_bounds() {
+        let connections = Connections::default();
+        for (batches, expected) in [(0, 3), (5, 5), (200, 8), (2, 3)] {
+            connections.allow_for(batches);
+            let leases = std::iter::from_fn(|| connections.lease(ServerId(1), false));
+            assert_eq!(Vec::from_iter(leases.take(20)).len(), expected);
+        }
+    }
+
+    #[test]
     fn a_late_report_does_not_bring_back_a_name_that_its_server_gave_up() -> io::Result<()> {
         let (connections, server) = (Connections::default(), ServerId(1));
         let socket = LocalSocket::new(std::process::id(), rustix::process::geteuid().as_raw())?;
