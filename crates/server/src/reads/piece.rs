@@ -137,7 +137,8 @@ impl Piece<'_> {
                 End::Refused(refusal) => return Ok(Err(refusal)),
             }
         }
-        if !self.times.is_empty()
+        if read.per_node.times
+            && !self.nodes.is_empty()
             && matches!(read.work, Work::Draw { .. } | Work::Rows | Work::RowsInPlace)
         {
             let copy = |most| self.past_reads(read, most, call.disk_reads - disk_reads);
@@ -159,7 +160,7 @@ impl Piece<'_> {
                 outlook: read.outlook.clone(),
                 disk_reads: disk_reads * nodes.len() as u64 / self.nodes.len() as u64,
                 nodes: self.nodes[nodes.clone()].into(),
-                times: self.times[nodes].into(),
+                times: self.columns.times(nodes),
             })
         };
         self.sections.iter().filter_map(of).collect()
