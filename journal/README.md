@@ -102,6 +102,7 @@ in the history, at the commit that its entry names.
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
 | [feeds-together](feeds-together.md) | Feeds cost the trainers two fifths of their rate, by needless look-ups and an epoch for each write. |
 | [serving-u](serving-u.md) | Where the servers' time goes in a typed and timed batch, what was cut, and what stands in the way. |
+| [flat-picks](flat-picks.md) | A block's picks are one flat list, a trainer's cores get their connections, and what gained nothing in the transport. |
 | [fixed-costs](fixed-costs.md) | Sealing and merging cost in proportion to the entries that they move. |
 | [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |

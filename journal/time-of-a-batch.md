@@ -63,7 +63,7 @@ On a full machine the result is one thread. The hops' answers and the copies fro
 | --- | --- |
 | Splitting the seeds, and joining whole batches | *Reasoned about.* It multiplies the calls, and the labels of the parts interleave, so every array would be copied again. |
 
-One Python trainer gets 19.8 batches a second, and uses 5 of its 8 cores. The servers' 16 cores are about 70% busy with it. We have not found what the two sides then wait for. The three connections to each server are our first guess.
+One Python trainer gets 19.8 batches a second, and uses 5 of its 8 cores. The servers' 16 cores are about 70% busy with it. We guessed that they waited for the three connections to each server, and [more of those](flat-picks.md) gave 24.9.
 
 ## What stands in the way
 
