@@ -75,7 +75,10 @@ impl Replica {
         jobs.reverse();
         let plan = &mut *self.sealed.plan.lock();
         let [beyond, whole] = [beyond, whole].map(|bytes| bytes + bytes / 6);
-        plan.announced = [now + best_margin, next - now, beyond - next, whole - beyond];
+        // A round that joins two excerpts may leave less spent than the one before.
+        let [next, beyond, whole] = [(next, now), (beyond, next), (whole, beyond)]
+            .map(|(after, before)| after.saturating_sub(before));
+        plan.announced = [now + best_margin, next, beyond, whole];
         (plan.jobs, plan.excerpt_room) =
             (jobs, if chosen > 0 { chosen + margin.max(for_making) } else { 0 });
         reads
