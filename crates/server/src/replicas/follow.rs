@@ -188,7 +188,7 @@ impl<'a> Follower<'a> {
             (apply(&replicas, &slot, &replica, &mut unsaved, (&log, &schema), &step), unsaved)
         };
         let result;
-        (result, self.unsaved) = self.replicas.ports.disk.run(job).await;
+        (result, self.unsaved) = self.replicas.prepare(self.slot, job).await;
         match result {
             Ok(Some(Shortage::Busy | Shortage::Rows))
             | Err(ApplyError::Disk(StoreError::InUse)) => {}

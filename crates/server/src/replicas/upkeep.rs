@@ -36,6 +36,22 @@ impl Replicas {
         (moving.to == self.ports.me.server).then_some(moving.since)
     }
 
+    /// Runs a job on a slot's replica. Until a reader or a replica that is being moved here has caught up, no read and
+    /// no write waits for it. So its jobs then run behind the reads.
+    pub(super) async fn prepare<T: Send + 'static>(
+        &self,
+        slot: &Slot,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let is_newcomer = |state: Arc<State>| {
+            self.moving_since(&state, slot).is_some() || self.is_reader(&state, slot.partition)
+        };
+        match slot.serving().is_none() && is_newcomer(self.ports.state()) {
+            true => self.ports.disk.behind_reads(u32::MAX.into(), job).await,
+            false => self.ports.disk.run(job).await,
+        }
+    }
+
     /// If this replica is being moved here, or is a reader, has the catalog move it elsewhere. Call it when the replica
     /// meets an error of this server's disk, since the move might otherwise never end.
     pub(super) fn decline_move(&self, slot: &Slot) {

@@ -99,12 +99,16 @@ pub(in crate::replicas) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slo
                 },
             },
         };
+        let is_reader = replicas.is_reader(&replicas.ports.state(), slot.partition);
+        let turn = if is_reader { Some(replicas.traffic.of_readers.lock().await) } else { None };
         let began = Instant::now();
         let covers =
             |it: Arc<Replica>| replicas.ports.state().log.covers(slot.partition, it.applied());
         let is_behind = slot.replica().is_some_and(|replica| !covers(replica));
         slot.chase.lock().begin_copy(is_behind);
-        if let Err(problem) = copier.replace(at_least).await {
+        let replaced = copier.replace(at_least).await;
+        drop(turn);
+        if let Err(problem) = replaced {
             slot.chase.lock().end();
             slot.note(Some(format!("cannot copy the replica yet: {problem}")));
             sleep((began.elapsed() / 2).clamp(LEAST_REST, LONGEST_REST)).await;
@@ -240,7 +244,7 @@ impl Copier<'_> {
             Ok((Arc::new(replica), dir))
         };
         let warm_until = Instant::now() + WARM_UP;
-        let (replica, dir) = ports.disk.run(self.turn.admit(job).await).await?;
+        let (replica, dir) = self.replicas.prepare(self.slot, self.turn.admit(job).await).await?;
         self.tenancy.note_opened(&replica);
         self.replicas.budget.add(&replica);
         self.replicas.budget.measure(&ports.disk).await;

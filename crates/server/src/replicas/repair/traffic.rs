@@ -7,7 +7,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 /// A copy that lacks fewer bytes is neither urgent nor gives way.
 const LARGE_BYTES: u64 = 16 << 20;
@@ -20,6 +20,8 @@ pub(in crate::replicas) struct Traffic {
     urgent: AtomicUsize,
     /// A permit for each KiB.
     memory: Semaphore,
+    /// Nothing waits for a reader, so those are copied one at a time.
+    pub(super) of_readers: Mutex<()>,
 }
 
 /// One copy's place in the [`Traffic`].
@@ -32,7 +34,11 @@ pub(super) struct Place<'a> {
 impl Traffic {
     pub fn new(memory_bytes: u64) -> Self {
         let bytes = (memory_bytes / MEMORY.0).clamp(FILE_BYTES, MEMORY.1);
-        Self { urgent: 0.into(), memory: Semaphore::new(bytes as usize >> 10) }
+        Self {
+            urgent: 0.into(),
+            of_readers: Mutex::new(()),
+            memory: Semaphore::new(bytes as usize >> 10),
+        }
     }
 
     /// Enters a copy that lacks so many `bytes`.
