@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -23,8 +23,8 @@ const HANDICAP: Duration = Duration::from_secs(10);
 /// Once a batch has waited this long, those that take no turns are asked to.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 
-/// The queue, and how many of its tickets have waited long.
-pub struct Turns(Mutex<Queue>, AtomicUsize);
+/// The queue, how many of its tickets have waited long, and whether reads may have to wait for the disk.
+pub struct Turns(Mutex<Queue>, AtomicUsize, AtomicBool);
 
 struct Queue {
     /// How many turns may be held at once. It is at least 1.
@@ -68,12 +68,21 @@ impl Turns {
                 last_moved: Instant::now(),
             }),
             0.into(),
+            false.into(),
         )
     }
 
     /// Whether some batch has been kept waiting for long. A process that needed no turn so far would starve it.
     pub fn has_queue(&self) -> bool {
         self.1.load(Relaxed) > 0
+    }
+
+    /// Notes whether reads may have to wait for the disk. One batch can keep that busy, however many cores there are. So
+    /// a new job then begins with one turn, and not with so many that all its first batches are late.
+    pub fn note_disk(&self, may_be_read: bool) {
+        if self.2.load(Relaxed) != may_be_read {
+            self.2.store(may_be_read, Relaxed);
+        }
     }
 
     /// Gives one more turn if the queue has stood still. A server calls this while it has nothing to do, since
@@ -88,8 +97,8 @@ impl Turns {
 
     pub fn ask(&self, priority: Priority) -> Ticket<'_> {
         let (mut queue, given) = (self.0.lock(), Arc::<Notify>::default());
-        if queue.held == 0 && queue.last_moved.elapsed() > FORGOTTEN_AFTER {
-            queue.limit = queue.first_limit;
+        if queue.held == 0 && (queue.tickets == 0 || queue.last_moved.elapsed() > FORGOTTEN_AFTER) {
+            queue.limit = if self.2.load(Relaxed) { 1.0 } else { queue.first_limit };
         }
         queue.tickets += 1;
         let above = Priority::High as u32 - priority as u32;
@@ -172,6 +181,17 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[test]
+    fn a_job_that_may_read_the_disk_begins_with_one_turn() {
+        for (may_be_read, given) in [(false, 3), (true, 1)] {
+            let turns = Turns::new(32);
+            turns.note_disk(may_be_read);
+            let mut tickets = [(); 3].map(|()| turns.ask(Priority::Normal));
+            let standings = tickets.iter_mut().map(Ticket::standing);
+            assert_eq!(standings.filter(|it| *it == Standing::Given).count(), given);
+        }
+    }
 
     #[test]
     fn turns_go_in_order_and_pass_over_those_who_leave() {
