@@ -128,12 +128,12 @@ pub enum Goal {
     AnyReplica,
 }
 
-/// Why a read ran out of time, though every partition had its majority.
+/// Why a read ran out of time, if that will pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColdStart {
     /// A server that it still needed has lately said that it is loading its rows.
     OfServers,
-    /// It was a batch, and its process has had none yet. So it had connections to open, and nothing in its cache.
+    /// No majority was missing, and it was its process's first batch, with connections to open and an empty cache.
     OfClient,
 }
 

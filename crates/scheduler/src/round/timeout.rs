@@ -28,7 +28,13 @@ impl Round {
         };
         let (timeout, waited) = (self.terms.limits.timeout, self.terms.waited);
 
-        let partitions = among(&has_no_majority);
+        let (partitions, faulty) = (among(&has_no_majority), among(&has_fault));
+        let is_first = partitions.is_empty() && self.terms.is_batch && cx.health.pace().is_none();
+        let mut needed = lacking.iter().flat_map(|&at| map.answerers(at));
+        self.terms.cold_start = match needed.any(|it| self.is_loading(it, cx)) {
+            true => Some(ColdStart::OfServers),
+            false => is_first.then_some(ColdStart::OfClient),
+        };
         if !partitions.is_empty() {
             let message = format!(
                 "no majority of partition {} answered for epoch {} within {timeout:?} ({}): run \
@@ -39,14 +45,7 @@ impl Round {
             );
             return Error::Unavailable { partitions, message, lack: None };
         }
-        let partitions = among(&has_fault);
-        let mut needed = lacking.iter().flat_map(|&at| map.answerers(at));
-        self.terms.cold_start = match needed.any(|it| self.is_loading(it, cx)) {
-            true => Some(ColdStart::OfServers),
-            false => {
-                (self.terms.is_batch && cx.health.pace().is_none()).then_some(ColdStart::OfClient)
-            }
-        };
+        let partitions = faulty;
         if !partitions.is_empty() {
             let message = format!(
                 "the read did not end within {timeout:?}, of which it waited {waited:.1?} for servers. \
