@@ -58,6 +58,8 @@ in the history, at the commit that its entry names.
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
 | [disk-reads](disk-reads.md) | Draws go in the order of the disk, to one replica, and are hedged late. |
 | [many-nodes](many-nodes.md) | The tables of nodes stay in memory but are packed, load side by side, and are saved by range. |
+| [returning-keeper](returning-keeper.md) | A stand-in gets memory at once, and a server that returns copies what it keeps first, and repeats its peer's reads before it takes the clients back. |
+| [cold-start](cold-start.md) | Loaders wait for servers that are loading their rows, and a job that may read the disk begins with one turn. |
 | [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
 | [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |

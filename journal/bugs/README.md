@@ -18,7 +18,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [graph_backfilled_under_format_11_cannot_change_its_row_step](graph_backfilled_under_format_11_cannot_change_its_row_step.md) | A graph that was backfilled under format 11 cannot change its row step | no |
 | [pin_lacks_nodes_in_a_long_history](pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [large_write_is_refused_late](large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
-| [writes_wait_while_the_leader_loses_packets](writes_wait_while_the_leader_loses_packets.md) | Writes can wait for over three seconds while the leader loses many packets | no |
+| [writes_wait_while_the_leader_loses_packets](writes_wait_while_the_leader_loses_packets.md) | Writes can wait for over three seconds while the leader loses many packets (fixed in part) | no |
 | [damaged_parts_of_every_snapshot_stop_the_catalog](damaged_parts_of_every_snapshot_stop_the_catalog.md) | The catalog waits for good if every member's files are damaged in the same place (fixed in part) | no |
 
 ## Shown impossible

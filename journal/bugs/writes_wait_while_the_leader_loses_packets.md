@@ -1,6 +1,6 @@
 # Writes can wait for over three seconds while the leader loses many packets
 
-**Status:** open
+**Status:** fixed in part
 
 **Found by.** An earlier measurement, of which only a line in the README was left.
 
@@ -24,4 +24,17 @@ The longest wait was 1.14 s if it led, and 0.13 s if not.
 **What failed.** The guess was that TCP's doubling of its delay after each loss makes the long waits. `tcp_thin_linear_timeouts` turns that off, and gained nothing.
 A leader could step down sooner, but a stall of 0.7 s on a busy machine would then cause an election. That was not tried.
 
-**Test.** None, since about one trial in ten shows it, and tests do not assert on speed.
+**Fix.** A leader whose round is late watches the kernel's counts of TCP segments for 0.4 s. If at least four, and one in sixteen, were sent again, it passes on the lead (`catalog/loss.rs`). A machine that is only busy sends nothing again, so it causes no election.
+
+Five servers had a network namespace each, and a third of the leader's packets were dropped each way for 6 s, those of four writers included.
+
+| build | cores | trials | median of the longest waits | longest | trials over 3 s |
+| --- | --- | --- | --- | --- | --- |
+| before | two | 8 | 2.2 s | 4.4 s | 2 |
+| after | two | 6 | 0.8 s | 1.3 s | 0 |
+| before | two, shared with two more clusters | 3 | 3.5 s | 5.4 s | 3 |
+| after | the same at first | 9 | 1.4 s | 4.8 s | 2 |
+
+**What is left.** On the crowded cores the lead passed, but writes stayed slow. Probably the writers kept to the lossy server as their gateway, since they wait three times their usual latency before they try another. Once the lossy server also won the election, with the longest log, and passed on the lead again.
+
+**Test.** A unit test of the counts. No test drops packets, since tests do not assert on speed.
