@@ -60,6 +60,7 @@ in the history, at the commit that its entry names.
 | [many-nodes](many-nodes.md) | The tables of nodes stay in memory but are packed, load side by side, and are saved by range. |
 | [returning-keeper](returning-keeper.md) | A stand-in gets memory at once, and a server that returns copies what it keeps first, and repeats its peer's reads before it takes the clients back. |
 | [cold-start](cold-start.md) | Loaders wait for servers that are loading their rows, and a job that may read the disk begins with one turn. |
+| [quiet-nodes](quiet-nodes.md) | A quiet node keeps a few bytes of the row index, and its id, life and directory entry go to a temporary file. |
 | [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
 | [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
@@ -104,6 +105,7 @@ in the history, at the commit that its entry names.
 | [waiting](waiting.md) | Rows, new nodes and edges without times wait for the clock too, so the graph is the same whichever feed is faster. |
 | [feeds-together](feeds-together.md) | Feeds cost the trainers two fifths of their rate, by needless look-ups and an epoch for each write. |
 | [serving-u](serving-u.md) | Where the servers' time goes in a typed and timed batch, what was cut, and what stands in the way. |
+| [flat-picks](flat-picks.md) | A block's picks are one flat list, a trainer's cores get their connections, and what gained nothing in the transport. |
 | [fixed-costs](fixed-costs.md) | Sealing and merging cost in proportion to the entries that they move. |
 | [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |
