@@ -49,6 +49,9 @@ Writes took 17%, which is one core whatever the rate of batches. No function of 
 | The trainer keeps the room in which it joins its tables' pieces. | Not measured alone. Its page faults had been 0.5%. |
 | Chunks of narrow rows are gathered to 63 KiB, not 28, and read several at a time. | By our count a quarter fewer sends. The gain was within the noise of the trial below. |
 
+A small U8 with feeds and one Python trainer then had a server paused for 200 ms each second, and another killed. No read failed, and all 185 batches were right.
+Its cores were busy, so it kept to three connections. No run has had faults with more.
+
 ## What gained nothing
 
 One build had all these as switches, and changed them at random every 25 or 60 ms. Each figure is the kernel's share of all reading, scaled by the cipher's samples in the same windows.
@@ -81,4 +84,4 @@ Plain loads in place of prefetches moved time into the fetching loop and out of 
 - **Bytes.** The kernel, the cipher and the copies are 28% of U8, and go by its 231 MB. Four fifths of those are rows.
 - **Writes, in a timed M.** With 2 million nodes and the full rate of writes, the servers take 295 ms a batch, against 93 for a plain M. That is why it gained only 1.05, and 1.09 under TLS, against targets of 1.35 and 1.45.
   In a smaller run, writes and upkeep had four fifths of the servers' time, and no function had 4%. They need a cheaper epoch, and no change to reads will do.
-- **Live batches beside a feed that lags** are [as they were](feeds-together.md#live-batches-beside-a-feed-that-lags). They were not measured again.
+- **Live batches beside a feed that lags** are [as they were](feeds-together.md#live-batches-beside-a-feed-that-lags). In `benches/lagging.rs` a draw still costs 1.9 times as much there. The whole job was not measured again.
