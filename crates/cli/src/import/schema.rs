@@ -252,6 +252,7 @@ impl SchemaFile {
             time_unit: shared.time_unit,
             casts: shared.casts,
             description: shared.description.clone(),
+            scratch: shared.scratch.clone(),
             ..Columns::default()
         };
         columns.casts.round = round.unwrap_or(shared.casts.round);

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shoal_partition::Site;
-use shoal_partition::source::Input;
+use shoal_partition::source::{Input, Readings};
 use shoal_protocol::proto::{SurveyReply, WorkerInput};
 
 use super::link::Link;
@@ -138,6 +138,7 @@ impl<'a> Hiring<'a> {
             format: self.survey.format,
             identity: self.site.job.identity().ok_or("only this process has the input")?,
             needed_bytes: self.site.job.least_memory_bytes(),
+            readings: Readings::kept(),
         };
         let job = saved.map(|it| it.job).filter(|&it| it != 0).unwrap_or_else(rand::random);
         let hire = WorkerInput { job, data: encode(&hire).into() };

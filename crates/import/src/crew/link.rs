@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use shoal_protocol::proto::{WorkerInput, WorkerOutput};
@@ -52,8 +52,12 @@ pub(super) enum Event {
 
 impl Inputs {
     pub fn send(&self, request: &Request) {
-        for data in encode(request).chunks(MESSAGE_BYTES) {
-            self.0.send(WorkerInput { data: data.to_vec().into(), ..Default::default() }).ok();
+        self.send_bytes(0, &encode(request).into());
+    }
+
+    fn send_bytes(&self, job: u64, bytes: &Bytes) {
+        for data in bytes.chunks(MESSAGE_BYTES) {
+            self.0.send(WorkerInput { job, data: bytes.slice_ref(data) }).ok();
         }
     }
 }
@@ -66,11 +70,12 @@ impl Link {
     /// Has a worker started, and waits until it has opened the input.
     pub async fn hire(&mut self, cluster: &Cluster<'_>) -> Result<Offer, Error> {
         let (inputs, mut receiver) = mpsc::unbounded_channel();
-        inputs.send(self.hire.clone()).ok();
+        let inputs = Inputs(inputs);
+        inputs.send_bytes(self.hire.job, &self.hire.data);
         let requests = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
         let outputs =
             answer(&self.address, SILENCE, cluster.client(&self.address)?.work(requests)).await?;
-        let mut worker = Connection { inputs: Inputs(inputs), outputs, received: BytesMut::new() };
+        let mut worker = Connection { inputs, outputs, received: BytesMut::new() };
         loop {
             if let Answer::Hired(offer) = worker.next(&self.address).await? {
                 return offer.map_err(Error::Refused).inspect(|_| self.worker = Some(worker));

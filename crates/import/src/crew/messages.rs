@@ -4,6 +4,7 @@ use std::ffi::OsString;
 
 use serde::{Deserialize, Serialize};
 use shoal_partition::Order;
+use shoal_partition::source::Readings;
 
 use crate::Error;
 
@@ -22,6 +23,8 @@ pub(super) struct Hire {
     pub identity: u64,
     /// The least memory that the tasks need.
     pub needed_bytes: u64,
+    /// What the importer has found as it opened the input.
+    pub readings: Readings,
 }
 
 #[derive(Serialize, Deserialize)]

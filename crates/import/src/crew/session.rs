@@ -60,7 +60,8 @@ impl Session {
             }
         });
         let hire = messages.recv().ok().and_then(|it| postcard::from_bytes::<Hire>(&it).ok());
-        let hire = hire.ok_or_else(|| Error::Refused("it runs another release".into()))?;
+        let mut hire = hire.ok_or_else(|| Error::Refused("it runs another release".into()))?;
+        std::mem::take(&mut hire.readings).keep();
         let [needed, spare] = [hire.needed_bytes, loan.memory_bytes].map(ByteSize);
         if spare < needed {
             return Err(Error::Refused(format!(

@@ -10,6 +10,7 @@ mod input;
 mod memory;
 mod names;
 mod place;
+mod readings;
 mod span;
 mod tables;
 
@@ -27,6 +28,7 @@ pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
 pub(crate) use place::Lines;
 pub use place::Place;
+pub use readings::Readings;
 pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{

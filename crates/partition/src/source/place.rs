@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 /// A row of the input.
 #[derive(Clone, Copy, Debug)]
 pub struct Place<'a> {
@@ -35,7 +37,7 @@ impl fmt::Display for Place<'_> {
 }
 
 /// The line on which each row of a text file begins.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Lines {
     /// Each row that does not begin one line after the row before it, and its line.
     jumps: Vec<(u64, u64)>,

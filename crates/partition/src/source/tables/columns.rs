@@ -34,6 +34,8 @@ pub const REMOVED_AT: &str = "shoal_removed_at";
 /// The columns to read, and how.
 #[derive(Clone, Debug)]
 pub struct Columns {
+    /// Where a large table is sorted if opening it takes that. By default it is the temporary folder.
+    pub scratch: Option<std::path::PathBuf>,
     /// The nodes' ids.
     pub id: String,
     /// Whether ids are strings even if all of them look like integers.
@@ -109,6 +111,7 @@ impl GroupColumns {
 impl Default for Columns {
     fn default() -> Self {
         Self {
+            scratch: None,
             id: "id".into(),
             string_ids: false,
             name_bytes: None,

@@ -207,7 +207,9 @@ impl Tables {
     /// Leaves out the rows that became known only after a later row of their node, as the servers do with a write.
     pub fn leave_out_overtaken_rows(&mut self) -> Result<()> {
         if self.nodes.has_known_at && self.nodes.time.is_some() {
-            self.nodes.overtaken = Overtaken::find(self)?;
+            let scratch = self.columns.scratch.clone().unwrap_or_else(std::env::temp_dir);
+            let find = || Overtaken::find(self, &scratch, overtaken::ROWS_AT_ONCE);
+            self.nodes.overtaken = super::readings::once(("overtaken", self.identity()), find)?;
         }
         Ok(())
     }

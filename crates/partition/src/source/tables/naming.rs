@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::ids::{self, whole_number};
 use super::table::{RUN_BYTES, Table};
 use crate::sample::Distinct;
+use crate::source::readings;
 use crate::source::{Names, Place};
 use crate::{Error, Result, threads};
 
@@ -105,7 +106,9 @@ pub(super) fn hold_strings(columns: &[IdColumn<'_>], are_declared: bool) -> Resu
     let declared = || columns.iter().flat_map(|it| it.table.declared_types_of(it.title));
     let are_declared = are_declared
         || (declared().any(|it| *it == DataType::Utf8) && !declared().any(ids::holds_integers));
-    Ok(are_declared || are_strings(&Looks::of(columns)?, columns)?)
+    let question =
+        ("strings", Vec::from_iter(columns.iter().map(|it| (it.table.identity(), it.at))));
+    Ok(are_declared || readings::once(question, || are_strings(&Looks::of(columns)?, columns))?)
 }
 
 /// What the values of some columns of text look like.

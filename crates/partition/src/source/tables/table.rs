@@ -406,7 +406,7 @@ impl TableFile {
     fn open(file: InputFile, key: &str) -> Result<Self> {
         let file = Arc::new(file);
         let format: Box<dyn Format> = match Compression::of_csv(&file.name)? {
-            Some(compression) => Box::new(Csv::open(&file.name, &file.open(), compression, key)?),
+            Some(compression) => Box::new(Csv::open(&file, compression, key)?),
             None => Box::new(Parquet::open(&file.name, &file.open())?),
         };
         Ok(Self { file, format, columns: Vec::new() })

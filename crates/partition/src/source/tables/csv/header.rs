@@ -3,6 +3,7 @@
 //! Nothing is guessed from how often a character occurs. The header is the line that names a column which
 //! the table must have, and the delimiter is the one that sets that name apart.
 
+use serde::{Deserialize, Serialize};
 use shoal_types::is_same_name;
 
 use super::records::{Dialect, Failure, Position, Record, Records};
@@ -12,7 +13,7 @@ const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// How many lines of titles or comments may come before the header.
 const MAX_TITLES: usize = 32;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Header {
     pub dialect: Dialect,
     pub names: Record,

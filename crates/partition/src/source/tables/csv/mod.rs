@@ -19,15 +19,16 @@ use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, BinaryArray, Int64Array, NullArray, RecordBatch, StringArray};
 use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef};
 use parquet::file::reader::{ChunkReader, Length};
+use serde::{Deserialize, Serialize};
 use shoal_types::{TimeUnit, is_same_name};
 
 use self::header::Header;
 use self::records::{Failure, Position, Record, Records};
-use super::files::Reader;
+use super::files::{InputFile, Reader};
 use super::format::{Batches, Format};
 use super::ids::{plain_integer, whole_number};
 use super::times::parse_timestamp;
-use crate::source::Lines;
+use crate::source::{Lines, readings};
 use crate::{Error, Result};
 
 const CHUNK_BYTES: u64 = 4 << 20;
@@ -35,7 +36,7 @@ const CHUNK_BYTES: u64 = 4 << 20;
 const HEADER_BYTES: u64 = 4 << 20;
 
 /// How a CSV file is compressed. A compressed one can be read only from its start, so it is one chunk.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Compression {
     None,
     Gzip,
@@ -73,14 +74,24 @@ impl Compression {
     }
 }
 
+/// The types that a column can have. It is of integers or of booleans if all of its values are, and otherwise of text.
+/// One without any value has the first.
+const KINDS: [DataType; 4] = [DataType::Null, DataType::Int64, DataType::Boolean, DataType::Utf8];
+
 pub(super) struct Csv {
+    schema: SchemaRef,
+    scan: Scan,
+}
+
+/// What reading through a file has shown.
+#[derive(Serialize, Deserialize)]
+struct Scan {
     compression: Compression,
     header: Header,
-    /// A column is of integers or of booleans if all of its values are, and otherwise of text. One
-    /// without any value has the type `Null`.
-    schema: SchemaRef,
+    /// Each column's type, as its position in [`KINDS`].
+    kinds: Vec<usize>,
     /// The columns of integers or booleans that a word has made text of, each with its type until then.
-    spoiled: Vec<(usize, DataType)>,
+    spoiled: Vec<(usize, usize)>,
     /// Why the scan ended early, if it did. The last row then stands for the line at which it did.
     bad_line: Option<String>,
     ends_in_mid_line: bool,
@@ -138,7 +149,18 @@ impl Rows {
 
 impl Csv {
     /// Opens a file whose header names the column `key`.
-    pub fn open(name: &str, reader: &Reader, compression: Compression, key: &str) -> Result<Self> {
+    pub fn open(file: &Arc<InputFile>, compression: Compression, key: &str) -> Result<Self> {
+        let question = ("scan", &file.name, &file.version, key);
+        let scan =
+            readings::once(question, || Scan::of(&file.name, &file.open(), compression, key))?;
+        let field = |(name, &kind): (_, &usize)| Field::new(name, KINDS[kind].clone(), true);
+        let fields = Vec::from_iter(scan.header.titles().zip(&scan.kinds).map(field));
+        Ok(Self { schema: Arc::new(Schema::new(fields)), scan })
+    }
+}
+
+impl Scan {
+    fn of(name: &str, reader: &Reader, compression: Compression, key: &str) -> Result<Self> {
         if key.parse::<f64>().is_ok_and(f64::is_finite) {
             let problem = format!("a first line that has {key} may be a row, and not a header");
             return Err(Error::input(name, problem, "Begin the file with a header of words"));
@@ -146,7 +168,7 @@ impl Csv {
         let scan = |has_escapes| {
             reader.decode(
                 |cause| malformed(&name, cause),
-                || Self::scan(reader, compression, key, has_escapes),
+                || Self::read(reader, compression, key, has_escapes),
             )
         };
         // A file that is valid as standard CSV is always read as that.
@@ -158,7 +180,7 @@ impl Csv {
         Ok(if escaped.sound_rows.is_none_or(|it| it > sound_rows) { escaped } else { standard })
     }
 
-    fn scan(
+    fn read(
         reader: &Reader,
         compression: Compression,
         key: &str,
@@ -203,13 +225,12 @@ impl Csv {
         let sound_rows = sound_rows.or(bad_line.as_ref().map(|_| count));
         let may_have_escapes = rows.records.has_met_escape();
         chunks.push((chunk.0, chunk.1 + u64::from(bad_line.is_some())));
-        let fields = header.titles().zip(kinds).map(|(name, kind)| Field::new(name, kind, true));
-        let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+        let position = |kind| KINDS.iter().position(|it| *it == kind).unwrap_or_default();
         Ok(Self {
             compression,
             header,
-            schema,
-            spoiled,
+            kinds: kinds.into_iter().map(position).collect(),
+            spoiled: spoiled.into_iter().map(|(at, kind)| (at, position(kind))).collect(),
             bad_line,
             ends_in_mid_line,
             sound_rows,
@@ -226,23 +247,23 @@ impl Format for Csv {
     }
 
     fn chunk_rows(&self) -> Vec<u64> {
-        self.chunks.iter().map(|&(_, rows)| rows).collect()
+        self.scan.chunks.iter().map(|&(_, rows)| rows).collect()
     }
 
     fn lines(&self) -> Option<&Lines> {
-        Some(&self.lines)
+        Some(&self.scan.lines)
     }
 
     fn may_be_cut_off(&self) -> bool {
-        self.ends_in_mid_line
+        self.scan.ends_in_mid_line
     }
 
     fn bad_line(&self) -> Option<&str> {
-        self.bad_line.as_deref()
+        self.scan.bad_line.as_deref()
     }
 
     fn unspoiled(&self, at: usize, kind: &DataType, column: &ArrayRef) -> Option<ArrayRef> {
-        self.spoiled.iter().find(|it| it.0 == at && it.1 == *kind)?;
+        self.scan.spoiled.iter().find(|it| it.0 == at && KINDS[it.1] == *kind)?;
         Some(typed(column.as_string_opt()?.clone(), kind))
     }
 
@@ -253,9 +274,10 @@ impl Format for Csv {
         columns: Vec<usize>,
         batch_rows: usize,
     ) -> Result<Batches, String> {
-        let ((start, mut left), schema) = (self.chunks[chunk], Arc::clone(&self.schema));
-        let text = self.compression.text(&reader, start.byte).map_err(|cause| cause.to_string())?;
-        let mut rows = Rows::new(text, &self.header, start);
+        let ((start, mut left), schema) = (self.scan.chunks[chunk], Arc::clone(&self.schema));
+        let text =
+            self.scan.compression.text(&reader, start.byte).map_err(|cause| cause.to_string())?;
+        let mut rows = Rows::new(text, &self.scan.header, start);
         let mut read = move |count| {
             let texts = rows.columns(&columns, count);
             let texts = texts.map_err(|cause| ArrowError::CsvError(cause.to_string()))?;

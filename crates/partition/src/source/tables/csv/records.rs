@@ -6,6 +6,8 @@
 
 use std::io::{self, BufRead};
 
+use serde::{Deserialize, Serialize};
+
 /// A quote that is still open after this much is a mistake, and must not take a large file into memory.
 const MAX_QUOTED_BYTES: usize = 64 << 20;
 /// Snowflake, Hive and MySQL write this for a null. Without quotes, it is read as an empty field.
@@ -23,7 +25,7 @@ pub(super) enum Failure {
 
 /// The fields of one line, or of several if quotes enclose a line break. The spaces around a field are
 /// not part of it.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Record {
     bytes: Vec<u8>,
     ends: Vec<usize>,
@@ -68,7 +70,7 @@ impl Record {
 }
 
 /// How a file sets its fields apart.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Dialect {
     pub delimiter: u8,
     /// Whether a quote within quotes follows a backslash, as Spark writes it. The standard is to double it.
@@ -76,7 +78,7 @@ pub(super) struct Dialect {
 }
 
 /// Where a record begins.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Position {
     pub byte: u64,
     pub line: u64,
