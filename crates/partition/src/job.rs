@@ -12,7 +12,7 @@ use crate::source::{EdgeRun, Input, Names, NodeRun, Source, Table};
 use crate::{Error, Options, Partitioner, Result};
 
 /// Change this with the meaning of any stage or the format of any temporary file.
-const VERSION: u32 = 9;
+const VERSION: u32 = 10;
 /// A table is read in this many slices or more, if it has that many chunks.
 const MIN_SLICES: usize = 64;
 

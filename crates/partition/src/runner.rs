@@ -169,7 +169,9 @@ impl<'a> Runner<'a> {
         let results = Mutex::new(vec![Vec::new(); tasks.len()]);
         let keep = |task, result| results.lock()[(task - tasks.start) as usize] = result;
         self.order((stage, need), &Vec::from_iter(tasks.clone()), &|_| Ok::<_, Error>(()), keep)?;
-        Ok([encode(&tasks.len()), results.into_inner().concat()].concat())
+        let mut all = results.into_inner();
+        all.insert(0, encode(&tasks.len()));
+        Ok(all.concat())
     }
 
     /// See [`Worker::run`].

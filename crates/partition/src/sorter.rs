@@ -6,6 +6,7 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
 
+use rayon::prelude::*;
 use shoal_spill::{Reader, Writer};
 
 use crate::task::Task;
@@ -35,7 +36,8 @@ impl<'a> KeySorter<'a> {
 
     #[cold]
     fn spill(&mut self) -> Result<()> {
-        self.keys.sort_unstable();
+        // This is mostly a hub's task, which is still running when the other cores have nothing left to do.
+        self.keys.par_sort_unstable();
         self.runs.add(self.keys.drain(..).map(u128::to_be_bytes))
     }
 

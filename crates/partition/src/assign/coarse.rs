@@ -179,13 +179,15 @@ pub(crate) fn cut(
     for &(label, _, load) in samples.iter().flat_map(|it| &it.pieces) {
         balance::add(&mut loads[vertex_of(label) as usize], &load.map(f64::from), 1.0);
     }
-    let edges = samples.into_par_iter().flat_map_iter(|it| it.edges);
-    let edges = edges.flat_map_iter(|(from, to, count)| {
-        let (from, to) = (vertex_of(from), vertex_of(to));
-        [(from, to, count), (to, from, count)]
+    // The allocator keeps what is freed here, and METIS has another. So nothing is copied that need not be.
+    let mut edges = Vec::with_capacity(samples.iter().map(|it| it.edges.len()).sum());
+    edges.extend(samples.into_iter().flat_map(|it| it.edges));
+    edges.par_iter_mut().for_each(|(from, to, _)| {
+        let ends = [vertex_of(*from), vertex_of(*to)];
+        (*from, *to) = (ends[0].min(ends[1]), ends[0].max(ends[1]));
     });
-    let coarse = Coarse::new(edges.collect(), vertices.len());
-    let (partitions, positions) = rayon::join(|| coarse.cut(&loads, partitions), || coarse.order());
+    let coarse = Coarse::new(edges, vertices.len());
+    let (partitions, positions) = (coarse.cut(&loads, partitions), coarse.order());
     Verdict::Cut(Cut { vertices, partitions, positions })
 }
 
@@ -220,27 +222,33 @@ struct Coarse {
 }
 
 impl Coarse {
+    /// Each of the `edges` has its lesser vertex first, and a count.
     fn new(mut edges: Vec<(u32, u32, u32)>, vertices: usize) -> Self {
-        let ends = |edge: &(u32, u32, u32)| u64::from(edge.0) << 32 | u64::from(edge.1);
-        edges.par_sort_unstable_by_key(ends);
+        edges.par_sort_unstable_by_key(|edge| u64::from(edge.0) << 32 | u64::from(edge.1));
+        edges.dedup_by(|next, kept| {
+            let is_same = (next.0, next.1) == (kept.0, kept.1);
+            kept.2 += if is_same { next.2 } else { 0 };
+            is_same
+        });
+        let both_ways = |&(a, b, count): &(u32, u32, u32)| [(a as usize, b, count), (b as usize, a, count)];
         let mut volumes = vec![0; vertices];
-        edges.iter().for_each(|&(from, _, count)| volumes[from as usize] += u64::from(count));
+        edges.iter().flat_map(both_ways).for_each(|it| volumes[it.0] += u64::from(it.2));
         let total: u64 = volumes.iter().sum();
-        let mut coarse =
-            Self { starts: vec![0; vertices + 1], neighbors: vec![], edges: vec![], volumes };
-        for same in edges.chunk_by(|a, b| ends(a) == ends(b)) {
-            let ((from, to, _), count) = (same[0], same.iter().map(|it| it.2).sum::<u32>());
-            // Two vertices that have fewer edges than chance would give them do not belong together. Most
-            // pairs are like that, and METIS, which runs on one core, is three times as fast without them.
-            let by_chance = coarse.volumes[from as usize] * coarse.volumes[to as usize] / total;
-            if from != to && u64::from(count) > by_chance {
-                coarse.starts[from as usize + 1] += 1;
-                coarse.neighbors.push(to as Idx);
-                coarse.edges.push(count as Idx);
-            }
+        // Two vertices that have fewer edges than chance would give them do not belong together. Most
+        // pairs are like that, and METIS, which runs on one core, is three times as fast without them.
+        edges.retain(|&(a, b, count)| {
+            a != b && u64::from(count) > volumes[a as usize] * volumes[b as usize] / total
+        });
+        let mut starts = vec![0; vertices + 1];
+        edges.iter().flat_map(both_ways).for_each(|it| starts[it.0 + 1] += 1);
+        (0..vertices).for_each(|vertex| starts[vertex + 1] += starts[vertex]);
+        let (mut ends, [mut neighbors, mut counts]) =
+            (starts.clone(), [(); 2].map(|()| vec![0; 2 * edges.len()]));
+        for (from, to, count) in edges.iter().flat_map(both_ways) {
+            (neighbors[ends[from] as usize], counts[ends[from] as usize]) = (to as Idx, count as Idx);
+            ends[from] += 1;
         }
-        (0..vertices).for_each(|vertex| coarse.starts[vertex + 1] += coarse.starts[vertex]);
-        coarse
+        Self { starts, neighbors, edges: counts, volumes }
     }
 
     fn order(&self) -> Vec<u32> {

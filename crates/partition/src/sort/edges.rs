@@ -19,11 +19,15 @@ use crate::sorter::KeySorter;
 use crate::task::{Set, Task};
 use crate::{Error, Result};
 
+const MAX_CROWDED: usize = 16;
+
 /// What a task says of a slice of edges.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct EdgesRead {
     pub summary: Summary,
     mirroring: Mirroring,
+    /// The few shards that were sent far more ends than the others, as a hub's is, and how many more.
+    pub crowded: Vec<(u32, u64)>,
 }
 
 impl EdgesRead {
@@ -66,7 +70,13 @@ pub(crate) fn read(task: &Task<'_>, relation: usize, shards: &Range<u32>) -> Res
         }
         Ok(())
     })?;
-    file.finish().map(|()| read)
+    let sent = file.finish()?;
+    let mean = sent.iter().sum::<u64>() / shards.len() as u64;
+    let crowded = (0..).zip(sent).filter(|it| it.1 > mean + mean / 2);
+    read.crowded = crowded.map(|(shard, ends)| (shard, ends - mean)).collect();
+    read.crowded.sort_by_key(|it| std::cmp::Reverse(it.1));
+    read.crowded.truncate(MAX_CROWDED);
+    Ok(read)
 }
 
 /// What a shard says of its lists.

@@ -33,6 +33,8 @@ pub(super) struct EndWriter {
     /// For each shard, the words of the ends that are not yet in a frame.
     waiting: Vec<Vec<u64>>,
     frame: Vec<u8>,
+    /// How many ends each shard has been sent.
+    sent: Vec<u64>,
 }
 
 impl EndWriter {
@@ -53,6 +55,7 @@ impl EndWriter {
             frame_words,
             waiting: vec![Vec::new(); all],
             frame: Vec::new(),
+            sent: vec![0; all],
         }
     }
 
@@ -78,7 +81,7 @@ impl EndWriter {
 
     #[cold]
     fn flush(&mut self, shard: usize) {
-        let Self { file, columns, waiting, frame, .. } = self;
+        let Self { file, columns, waiting, frame, sent, .. } = self;
         let (words, columns) = (&mut waiting[shard], *columns);
         let span = |values: &mut dyn Iterator<Item = u64>| {
             let (least, most) =
@@ -89,6 +92,7 @@ impl EndWriter {
         let is_hashed = span(&mut words.iter().step_by(columns).map(|&it| mix(it))).1
             < span(&mut words.iter().step_by(columns).copied()).1;
         words.iter_mut().step_by(columns).filter(|_| is_hashed).for_each(|it| *it = mix(*it));
+        sent[shard] += (words.len() / columns) as u64;
         frame.clear();
         frame.extend(((words.len() / columns) as u16).to_le_bytes());
         frame.push(is_hashed.into());
@@ -105,13 +109,14 @@ impl EndWriter {
         words.clear();
     }
 
-    pub fn finish(mut self) -> Result<()> {
+    /// Returns how many ends each shard was sent.
+    pub fn finish(mut self) -> Result<Vec<u64>> {
         for shard in 0..self.waiting.len() {
             if !self.waiting[shard].is_empty() {
                 self.flush(shard);
             }
         }
-        self.file.finish()
+        self.file.finish().map(|()| self.sent)
     }
 }
 

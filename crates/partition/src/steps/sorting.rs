@@ -71,11 +71,15 @@ impl Findings {
         let passes = runner.once(|it| Ok(bytes.div_ceil(it.room_bytes()?.max(1)).min(4)))?;
         for shards in job.shards.ranges(passes) {
             runner.begin(Step::ReadEdges, slices);
+            runner.sizes = vec![self.needs.neighbors / job.shards.count() as u64; job.shards.count()];
             for relation in relations.clone() {
                 let stage = Stage::ReadEdges { relation, shards: shards.clone() };
                 let read =
                     runner.stage(stage, job.edge_slices(relation).all(), Needs::reading(0))?;
                 EdgesRead::check(job, relation, &read)?;
+                for &(shard, more) in read.iter().flat_map(|it| &it.crowded) {
+                    runner.sizes[shard as usize] += more;
+                }
                 let summaries = Vec::from_iter(read.iter().map(|it| it.summary));
                 match self.edges.get(relation) {
                     None => self.edges.push(summaries),
