@@ -8,6 +8,7 @@
 //! With `--nodes-only` at the end, it balances nodes alone, as KaMinPar does.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::bail;
@@ -16,20 +17,23 @@ use rayon::prelude::*;
 use serde_json::json;
 use shoal_generated::Generated;
 use shoal_partition::source::{Source, Tables};
-use shoal_partition::{Balanced, Options, Plan, Progress, Step};
+use shoal_partition::{Balanced, Options, Plan, Progress, StageTime, Step};
 use shoal_workload::{Graph, Node, Spec};
 
 /// How many edges [`planted_cut`] samples, which is enough to be right to a hundredth of a percent.
 const SAMPLED_EDGES: u64 = 50_000_000;
 
 #[derive(Default)]
-struct Clock(Mutex<Vec<(Step, Instant)>>);
+struct Clock(Mutex<Vec<(Step, Instant)>>, Mutex<BTreeMap<&'static str, usize>>);
 
 impl Progress for Clock {
     fn begin(&self, step: Step, _: u64) {
         self.0.lock().push((step, Instant::now()));
     }
     fn advance(&self, _: u64) {}
+    fn stage_ended(&self, time: StageTime) {
+        *self.1.lock().entry(time.stage).or_default() += 1;
+    }
     fn note(&self, _: &str) {}
 }
 
@@ -72,6 +76,7 @@ fn main() -> anyhow::Result<()> {
         "entries": report.spread(|load| load.entries as f64).map(|ratio| ratio as f32),
         "expected_reads": report.spread(|load| load.expected_reads).map(|ratio| ratio as f32),
         "partitioning_seconds": seconds,
+        "stages": *clock.1.lock(),
     });
     println!("{line}");
     Ok(())
@@ -79,7 +84,8 @@ fn main() -> anyhow::Result<()> {
 
 /// A cut to compare the partitioner's with, which uses the communities (*regions*) that the generator
 /// built into the graph. Whole regions are assigned, largest first, each to the partition that has the
-/// fewest nodes so far. Returns `None` if the graph has no regions.
+/// fewest nodes so far. No balanced cut can reach it if a region is larger than a partition, as from 44 partitions on.
+/// Returns `None` if the graph has no regions.
 fn planted_cut(graph: &Graph, partitions: u32) -> Option<f32> {
     let mut sizes = Vec::new();
     for node in 0..graph.spec().nodes {

@@ -142,6 +142,17 @@ def test_a_string_does_not_pass_for_a_node_that_has_its_hash(shared: Servers) ->
     assert "bad" not in shared.must("graphs")
 
 
+def test_workers_leave_out_the_rows_that_the_importer_has_found_overtaken(shared: Servers) -> None:
+    rows, edges = shared.folder / "known.csv", shared.folder / "known-edges.csv"
+    lines = [f"n{it},{at},{by},{at}" for it in range(900) for at, by in [(1, 1), (9, 9), (5, 20)]]
+    rows.write_text("\n".join(["id,t,known_at,x", *lines, ""]))
+    edges.write_text("src,dst,t\n" + "".join(f"n{it},n{it // 2},30\n" for it in range(900)))
+    options = ["--nodes", rows, "--edges", edges, "--time", "t"]
+    shared.must("import", *options, "--workers", "servers", "--graph", "known")
+    assert shoal.connect(shared.address, graph="known").features(["n7"]).x.tolist() == [[9]]
+    assert_is_as_if_imported_here(shared, "known", options)
+
+
 def test_the_bad_line_of_a_text_file_is_named(shared: Servers) -> None:
     (shared.folder / "nodes.csv").write_text("id\n1\n2\n")
     (shared.folder / "edges.csv").write_text("src,dst\n1,2\n2,3\n")

@@ -5,7 +5,10 @@
 //! the most popular nodes would attract all other nodes. No cluster may outgrow a fraction of a
 //! partition, so that whole clusters can be spread evenly over the partitions.
 //!
-//! Both rules matter only for large clusters, so the clusters' sizes are estimated from a sample of the nodes.
+//! A community may be larger than that. The nodes that its first cluster has no room for would stay in tiny clusters, which
+//! the coarse graph cannot show. So they gather in the full cluster's *annex*, and then in that one's.
+//!
+//! These rules matter only for large clusters, so the clusters' sizes are estimated from a sample of the nodes.
 //! In a graph of over 16 million nodes, several start with the same label. Hardly any two such clusters both survive.
 
 use serde::{Deserialize, Serialize};
@@ -17,8 +20,12 @@ use crate::Result;
 use crate::sort::lists::Lists;
 use crate::task::{Set, Task};
 
-/// A cluster may grow to the size of a partition divided by this.
-const CLUSTERS_PER_PARTITION: u64 = 3;
+/// A cluster may grow to the size of a partition divided by this. METIS cannot pack larger ones evenly, and to even
+/// out its result cuts many edges. See journal/import-cut-at-full-size.md.
+const CLUSTERS_PER_PARTITION: u64 = 6;
+/// A node goes to an annex only from a cluster that has less than this fraction of that size, and only if the node has.
+const SMALL: f32 = 0.1;
+const MAX_ANNEXES: usize = 64;
 /// The resolution parameter of modularity. A value above one gives smaller clusters, which mix fewer
 /// communities. Small clusters do no harm, because METIS puts related ones together afterwards.
 const RESOLUTION: f32 = 4.0;
@@ -77,6 +84,12 @@ impl Round {
             weights,
             large: (0..=u16::MAX).zip(counts).filter(|it| it.1 >= least).collect(),
         }
+    }
+
+    /// The fraction of the graph that is in clusters which are large enough to show in the samples.
+    pub fn gathered(&self) -> f64 {
+        let samples: u64 = self.large.iter().filter(|it| it.1 >= MIN_SAMPLES).map(|it| it.1).sum();
+        (samples * sample_size(&self.weights)) as f64 / self.weights.total_size() as f64
     }
 
     /// Offers each of a shard's nodes one move.
@@ -159,16 +172,23 @@ impl Clusters {
             return home;
         }
         let mut best = (staying, u64::MAX, home);
+        let (mut best_full, has_room) = (best, |label| size_of(label) + size <= self.max_size);
         self.tally.count(&sweep.seen, |label, edges| {
             if edges as f32 >= best.0 && label != home && label != Sweep::ITSELF {
                 let worth = edges as f32 - chance * size_of(label);
                 let lot = (lot ^ u64::from(label)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                if (worth, lot) > (best.0, best.1) && size_of(label) + size <= self.max_size {
-                    best = (worth, lot, label);
+                let best = if has_room(label) { &mut best } else { &mut best_full };
+                if (worth, lot) > (best.0, best.1) {
+                    *best = (worth, lot, label);
                 }
             }
         });
-        best.2
+        if best_full.0 <= best.0 || size_of(best.2).max(size) >= SMALL * self.max_size {
+            return best.2;
+        }
+        let annex = |label: &u32| Some((mix(u64::from(*label) + 1) % CLUSTER_LABELS) as u32);
+        let mut annexes = std::iter::successors(Some(best_full.2), annex).take(MAX_ANNEXES);
+        annexes.find(|&it| it == home || has_room(it)).unwrap_or(best.2)
     }
 
     /// Notes a move. Every shard is a random sample of the graph, so each of the `shards` of this round is likely

@@ -230,7 +230,8 @@ impl Coarse {
             kept.2 += if is_same { next.2 } else { 0 };
             is_same
         });
-        let both_ways = |&(a, b, count): &(u32, u32, u32)| [(a as usize, b, count), (b as usize, a, count)];
+        let both_ways =
+            |&(a, b, count): &(u32, u32, u32)| [(a as usize, b, count), (b as usize, a, count)];
         let mut volumes = vec![0; vertices];
         edges.iter().flat_map(both_ways).for_each(|it| volumes[it.0] += u64::from(it.2));
         let total: u64 = volumes.iter().sum();
@@ -245,7 +246,8 @@ impl Coarse {
         let (mut ends, [mut neighbors, mut counts]) =
             (starts.clone(), [(); 2].map(|()| vec![0; 2 * edges.len()]));
         for (from, to, count) in edges.iter().flat_map(both_ways) {
-            (neighbors[ends[from] as usize], counts[ends[from] as usize]) = (to as Idx, count as Idx);
+            (neighbors[ends[from] as usize], counts[ends[from] as usize]) =
+                (to as Idx, count as Idx);
             ends[from] += 1;
         }
         Self { starts, neighbors, edges: counts, volumes }

@@ -46,3 +46,34 @@ pub(super) fn once<T: Serialize + DeserializeOwned>(
     };
     known.map_or_else(|| read().inspect(keep), Ok)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+
+    use super::*;
+    use crate::source::{Columns, Source, Tables};
+
+    #[test]
+    fn a_file_is_read_through_again_only_if_it_is_another_version() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let path = folder.path().join("edges.csv");
+        let edges = || {
+            let tables = Tables::open_graph(None, &path.to_string_lossy(), Columns::default());
+            tables.map(|it| it.shape().edges)
+        };
+        fs::write(&path, "src,dst\n1,2\n3,4\n")?;
+        Readings::default().keep();
+        assert_eq!(edges()?, 2);
+        decode::<Readings>(&encode(&Readings::kept()))?.keep();
+
+        // Only a process that reads it can tell this from the first.
+        let modified = fs::metadata(&path)?.modified()?;
+        fs::write(&path, "src,dst\n111,222\n")?;
+        File::open(&path)?.set_modified(modified)?;
+        assert_eq!(edges()?, 2);
+        File::open(&path)?.set_modified(modified + std::time::Duration::from_secs(1))?;
+        assert_eq!(edges()?, 1);
+        Ok(())
+    }
+}

@@ -71,7 +71,8 @@ impl Findings {
         let passes = runner.once(|it| Ok(bytes.div_ceil(it.room_bytes()?.max(1)).min(4)))?;
         for shards in job.shards.ranges(passes) {
             runner.begin(Step::ReadEdges, slices);
-            runner.sizes = vec![self.needs.neighbors / job.shards.count() as u64; job.shards.count()];
+            runner.sizes =
+                vec![self.needs.neighbors / job.shards.count() as u64; job.shards.count()];
             for relation in relations.clone() {
                 let stage = Stage::ReadEdges { relation, shards: shards.clone() };
                 let read =
