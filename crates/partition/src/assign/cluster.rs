@@ -6,7 +6,7 @@
 //! partition, so that whole clusters can be spread evenly over the partitions.
 //!
 //! A community may be larger than that. The nodes that its first cluster has no room for would stay in tiny clusters, which
-//! the coarse graph cannot show. So they gather in the full cluster's *annex*, and then in that one's.
+//! the coarse graph of a large input cannot show. So they gather in the full cluster's *annex*, and then in that one's.
 //!
 //! These rules matter only for large clusters, so the clusters' sizes are estimated from a sample of the nodes.
 //! In a graph of over 16 million nodes, several start with the same label. Hardly any two such clusters both survive.
@@ -15,14 +15,15 @@ use serde::{Deserialize, Serialize};
 use shoal_types::mix;
 
 use super::Weights;
+use super::coarse::MAX_PIECES;
 use super::sweep::{CLUSTER_LABELS, CLUSTERS, Sweep};
 use crate::Result;
 use crate::sort::lists::Lists;
 use crate::task::{Set, Task};
 
-/// A cluster may grow to the size of a partition divided by this. METIS cannot pack larger ones evenly, and to even
-/// out its result cuts many edges. See journal/import-cut-at-full-size.md.
-const CLUSTERS_PER_PARTITION: u64 = 6;
+/// A cluster may grow to the size of a partition divided by this. The second is for a graph that
+/// [has annexes](Round::has_annexes), and so no tiny clusters with which METIS could fill the gaps between larger ones.
+const CLUSTERS_PER_PARTITION: [u64; 2] = [3, 6];
 /// A node goes to an annex only from a cluster that has less than this fraction of that size, and only if the node has.
 const SMALL: f32 = 0.1;
 const MAX_ANNEXES: usize = 64;
@@ -33,6 +34,8 @@ const RESOLUTION: f32 = 4.0;
 const MAX_NEIGHBORS: usize = 1024;
 /// How many nodes are sampled to estimate the sizes, each with a chance in proportion to its own size.
 const SAMPLES: u64 = 1 << 17;
+/// See [`Round::is_gathered`].
+const GATHERED: f64 = 0.95;
 /// A cluster that was sampled fewer times counts as empty.
 const MIN_SAMPLES: u64 = 8;
 /// The sizes are kept in a table of this many *cells*, by a hash of the label.
@@ -86,10 +89,17 @@ impl Round {
         }
     }
 
-    /// The fraction of the graph that is in clusters which are large enough to show in the samples.
-    pub fn gathered(&self) -> f64 {
-        let samples: u64 = self.large.iter().filter(|it| it.1 >= MIN_SAMPLES).map(|it| it.1).sum();
-        (samples * sample_size(&self.weights)) as f64 / self.weights.total_size() as f64
+    /// Whether the graph is so large that tiny clusters would be lost. See journal/import-cut-at-full-size.md.
+    fn has_annexes(&self) -> bool {
+        self.weights.nodes > MAX_PIECES
+    }
+
+    /// Whether nearly all of such a graph is in clusters that are large enough to show in the samples.
+    pub fn is_gathered(&self) -> bool {
+        let samples: u64 = self.large.iter().map(|it| it.1).sum();
+        self.has_annexes()
+            && (samples * sample_size(&self.weights)) as f64
+                >= GATHERED * self.weights.total_size() as f64
     }
 
     /// Offers each of a shard's nodes one move.
@@ -97,9 +107,12 @@ impl Round {
         let (lists, weights) = (Lists::load(task)?, &self.weights);
         let mut sweep = Sweep::begin(task, &lists, self.pass, CLUSTERS)?;
         let (total, unit) = (weights.total_size(), sample_size(weights));
+        let per_partition = CLUSTERS_PER_PARTITION[usize::from(self.has_annexes())];
+        let max_size = (total / (task.job.partitions() as u64 * per_partition)) as f32;
         let mut clusters = Clusters {
             sizes: vec![0.0; CELLS],
-            max_size: (total / (task.job.partitions() as u64 * CLUSTERS_PER_PARTITION)) as f32,
+            max_size,
+            small_size: if self.has_annexes() { SMALL * max_size } else { 0.0 },
             chance: RESOLUTION / total as f32,
             tally: Tally::default(),
         };
@@ -156,6 +169,8 @@ struct Clusters {
     /// By cell.
     sizes: Vec<f32>,
     max_size: f32,
+    /// See [`SMALL`].
+    small_size: f32,
     /// The probability that a random edge ends in a cluster, per unit of the cluster's size.
     chance: f32,
     tally: Tally,
@@ -183,7 +198,7 @@ impl Clusters {
                 }
             }
         });
-        if best_full.0 <= best.0 || size_of(best.2).max(size) >= SMALL * self.max_size {
+        if best_full.0 <= best.0 || size_of(best.2).max(size) >= self.small_size {
             return best.2;
         }
         let annex = |label: &u32| Some((mix(u64::from(*label) + 1) % CLUSTER_LABELS) as u32);

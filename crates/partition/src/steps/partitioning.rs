@@ -18,10 +18,9 @@ use crate::{Partitioner, Result, Step};
 /// They are used only to estimate the time left.
 const USUAL_STAGES: [usize; 2] = [16, 4];
 const MAX_CLUSTERING_PASSES: u32 = 8;
-/// Clustering stops after a pass that moves less than this fraction of the nodes. The second is for a large graph of which
-/// [`GATHERED`] is in large clusters. Further passes would only move nodes among the clusters of one community.
+/// Clustering stops after a pass that moves less than this fraction of the nodes. The second is for a graph that
+/// [is gathered](cluster::Round::is_gathered). Further passes would only move nodes among the clusters of one community.
 const CLUSTERED: [f64; 2] = [0.02, 0.12];
-const GATHERED: f64 = 0.95;
 /// Clusters are merged only if at most this fraction of the edges joins two. With more, the graph has no shape to find.
 const MERGEABLE: f64 = 0.6;
 /// Merging stops after a pass that removes less than this fraction of those edges.
@@ -93,8 +92,7 @@ fn cluster(runner: &mut Runner<'_>, weights: Weights, need: Need) -> Result<(u32
             latest.splice(shards.start as usize..shards.end as usize, gathered);
         }
         runner.spent.push(Set::Labels(pass - 1));
-        let is_gathered = weights.neighbors > LARGE
-            && cluster::Round::new(pass, weights, &latest).gathered() >= GATHERED;
+        let is_gathered = cluster::Round::new(pass, weights, &latest).is_gathered();
         let moves = latest.iter().map(|it| it.moves).sum::<u64>() as f64;
         if moves <= CLUSTERED[usize::from(is_gathered)] * weights.nodes as f64 {
             return Ok((pass, latest));
