@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use shoal_types::mix;
 
 use super::Weights;
-use super::coarse::MAX_PIECES;
 use super::sweep::{CLUSTER_LABELS, CLUSTERS, Sweep};
 use crate::Result;
 use crate::sort::lists::Lists;
@@ -27,6 +26,8 @@ const CLUSTERS_PER_PARTITION: [u64; 2] = [3, 6];
 /// A node goes to an annex only from a cluster that has less than this fraction of that size, and only if the node has.
 const SMALL: f32 = 0.1;
 const MAX_ANNEXES: usize = 64;
+/// With fewer nodes, refinement makes up for the tiny clusters that are lost, and the cut is as good or better without annexes.
+const ANNEXES_FROM: u64 = 1 << 23;
 /// The resolution parameter of modularity. A value above one gives smaller clusters, which mix fewer
 /// communities. Small clusters do no harm, because METIS puts related ones together afterwards.
 const RESOLUTION: f32 = 4.0;
@@ -91,7 +92,7 @@ impl Round {
 
     /// Whether the graph is so large that tiny clusters would be lost. See journal/import-cut-at-full-size.md.
     fn has_annexes(&self) -> bool {
-        self.weights.nodes > MAX_PIECES
+        self.weights.nodes > ANNEXES_FROM
     }
 
     /// Whether nearly all of such a graph is in clusters that are large enough to show in the samples.
@@ -124,7 +125,7 @@ impl Round {
             sweep.look(place, shards, MAX_NEIGHBORS);
             let (home, size) = (sweep.labels[place], weights.size(degree));
             let lot = mix((place as u64) << 16 | u64::from(task.number));
-            let best = clusters.choose(&sweep, home, size as f32, lot);
+            let best = clusters.choose(&sweep.seen, (home, sweep.count(home)), size as f32, lot);
             if best != home && !sweep.must_wait(shards, home, best) {
                 clusters.shift(size as f32, sweep.round.len(), home, best);
                 sweep.labels[place] = best;
@@ -177,18 +178,19 @@ struct Clusters {
 }
 
 impl Clusters {
-    /// The best cluster for a node of this `size`, whose neighbors were just seen. `lot` breaks ties.
+    /// The best cluster for a node of this `size`. Of its neighbors' labels that were `seen`, so many are that of its
+    /// `home`. `lot` breaks ties.
     #[inline]
-    fn choose(&mut self, sweep: &Sweep, home: u32, size: f32, lot: u64) -> u32 {
+    fn choose(&mut self, seen: &[u32], (home, at_home): (u32, u32), size: f32, lot: u64) -> u32 {
         let size_of = |label| self.sizes[usize::from(cell(label))];
-        let (at_home, chance) = (sweep.count(home), sweep.seen.len() as f32 * self.chance);
+        let chance = seen.len() as f32 * self.chance;
         let staying = at_home as f32 - chance * (size_of(home) - size).max(0.0);
-        if staying >= (sweep.seen.len() as u32 - at_home) as f32 {
+        if staying >= (seen.len() as u32 - at_home) as f32 {
             return home;
         }
         let mut best = (staying, u64::MAX, home);
         let (mut best_full, has_room) = (best, |label| size_of(label) + size <= self.max_size);
-        self.tally.count(&sweep.seen, |label, edges| {
+        self.tally.count(seen, |label, edges| {
             if edges as f32 >= best.0 && label != home && label != Sweep::ITSELF {
                 let worth = edges as f32 - chance * size_of(label);
                 let lot = (lot ^ u64::from(label)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -249,5 +251,30 @@ impl Tally {
             let (label, count) = std::mem::take(&mut self.slots[usize::from(at)]);
             each(label, count);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_a_full_cluster_has_no_room_for_gather_in_its_annexes() {
+        const FULL: u32 = 1;
+        let (sizes, tally) = (vec![0.0; CELLS], Tally::default());
+        let mut all = Clusters { sizes, max_size: 1000.0, small_size: 100.0, chance: 0.0, tally };
+        all.sizes[usize::from(cell(FULL))] = 1000.0;
+        let chosen = Vec::from_iter((100..300).map(|home| {
+            let label = all.choose(&[FULL, FULL, home], (home, 1), 10.0, home.into());
+            all.shift(10.0, 1, home, label);
+            label
+        }));
+        let annexes = Vec::from_iter(chosen.chunk_by(PartialEq::eq).map(<[u32]>::len));
+        assert_eq!((annexes, chosen.contains(&FULL)), (vec![100, 100], false));
+
+        // One that has most of its edges at home stays, and so does one whose cluster is large enough.
+        assert_eq!(all.choose(&[FULL, 7, 7, 8], (7, 2), 10.0, 0), 7);
+        all.sizes[usize::from(cell(7))] = 500.0;
+        assert_eq!(all.choose(&[FULL, FULL, 7], (7, 1), 10.0, 0), 7);
     }
 }

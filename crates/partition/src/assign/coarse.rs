@@ -28,7 +28,7 @@ const MAX_SAMPLED_EDGES: u64 = 1 << 22;
 /// A shard samples its edges to at least this many others.
 const MIN_SAMPLED_SHARDS: usize = 16;
 /// The shards together report at most about this many pieces of clusters.
-pub(super) const MAX_PIECES: u64 = 1 << 20;
+const MAX_PIECES: u64 = 1 << 20;
 /// What each load adds up to over all vertices, once it is scaled for METIS. METIS takes whole numbers,
 /// and needs their sum to be less than 2^31.
 const TOTAL_WEIGHT: f64 = (1 << 28) as f64;
