@@ -188,8 +188,10 @@ impl<'a> Runner<'a> {
         }
         let displaced = job.outline.input.names().and_then(Names::displaced);
         let displaced = displaced.map(|it| it.clone().into_iter().collect());
+        // An import that starts over finds the files of its last start.
+        let frees_sets = !self.spent.is_empty() || self.holdings.is_empty();
         self.spent.drain(..).for_each(|set| self.holdings.forget(set));
-        let order = Order { holdings: self.holdings.clone(), stage, need, displaced };
+        let order = Order { holdings: self.holdings.clone(), frees_sets, stage, need, displaced };
         let clock = Mutex::new(StageClock::start(order.stage.name(), tasks.len()));
         let holdings = Mutex::new(order.holdings.clone());
         let home = |task| order.holdings.holder(order.stage.own_set()?, task);

@@ -89,6 +89,10 @@ impl Holdings {
         holders[task as usize] = worker.try_into().ok();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn forget(&mut self, set: Set) {
         self.0.remove(&set);
     }
@@ -97,9 +101,10 @@ impl Holdings {
     /// pages takes a while, so this uses all cores. A file that cannot be deleted now goes with the whole folder.
     pub fn tidy(&self, folder: &Path, worker: usize) {
         let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+        let sets = BTreeMap::from_iter(self.0.keys().map(|it| (it.name(), it)));
         let mut spent = Vec::new();
         for subfolder in entries(folder) {
-            let set = self.0.keys().find(|it| subfolder.file_name() == *it.name());
+            let set = subfolder.file_name().to_str().and_then(|it| sets.get(it).copied());
             let is_held = |file: &fs::DirEntry| {
                 let task = file.file_name().to_str().and_then(|it| it.parse().ok());
                 set.zip(task).is_some_and(|(&set, task)| self.holder(set, task) == Some(worker))

@@ -61,6 +61,9 @@ pub(crate) enum Stage {
 pub struct Order {
     /// Where the files of earlier stages are.
     pub(crate) holdings: Holdings,
+    /// Whether sets have been spent since the last stage. To look through all files in every stage would take long in a graph
+    /// with thousands of relations.
+    pub(crate) frees_sets: bool,
     pub(crate) stage: Stage,
     pub(crate) need: Need,
     /// The names that do not get the integer that they claim, once those are known.
@@ -94,10 +97,12 @@ pub struct Shift<'a> {
 }
 
 impl<'a> Worker<'a> {
-    /// Deletes the files that no stage from this `order` on will read here. That includes any which the order's own
+    /// If the `order` frees any sets, deletes all files that no stage from it on will read here. That includes any which the order's own
     /// tasks have written.
     pub fn tidy(self, order: &Order) {
-        order.holdings.tidy(self.folder, self.number.unwrap_or(0));
+        if order.frees_sets {
+            order.holdings.tidy(self.folder, self.number.unwrap_or(0));
+        }
     }
 
     /// Divides the memory among at most so many `tasks` of a stage.
