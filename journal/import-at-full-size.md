@@ -78,6 +78,8 @@ If a machine is lost once a year, one of 255 is lost in 0.7% of imports of 15 mi
 
 ## What stands in the way
 
+Later entries take up [the tail](import-tail.md) and [the cut](import-cut-at-full-size.md).
+
 - **Slow machines.** Shards are dealt by their number, so each stage ends with its slowest worker. Moving shards needs a table of which worker has which file, in the checkpoints and in the orders. That is the next thing to build, and is worth up to 400 s.
 - **Small fetches.** A task asks each of 255 servers for 16 pieces of 5 to 14 kB, twice in a round. One call for all of a worker's tasks would make an eighth of the calls.
 - **Labels are sent whole in every pass.** Sending only the changes should halve those bytes, but the receiver would have to keep the last ones.
