@@ -169,7 +169,9 @@ impl<'a> Runner<'a> {
         let results = Mutex::new(vec![Vec::new(); tasks.len()]);
         let keep = |task, result| results.lock()[(task - tasks.start) as usize] = result;
         self.order((stage, need), &Vec::from_iter(tasks.clone()), &|_| Ok::<_, Error>(()), keep)?;
-        Ok([encode(&tasks.len()), results.into_inner().concat()].concat())
+        let mut all = results.into_inner();
+        all.insert(0, encode(&tasks.len()));
+        Ok(all.concat())
     }
 
     /// See [`Worker::run`].
@@ -186,8 +188,10 @@ impl<'a> Runner<'a> {
         }
         let displaced = job.outline.input.names().and_then(Names::displaced);
         let displaced = displaced.map(|it| it.clone().into_iter().collect());
+        // An import that starts over finds the files of its last start.
+        let frees_sets = !self.spent.is_empty() || self.holdings.is_empty();
         self.spent.drain(..).for_each(|set| self.holdings.forget(set));
-        let order = Order { holdings: self.holdings.clone(), stage, need, displaced };
+        let order = Order { holdings: self.holdings.clone(), frees_sets, stage, need, displaced };
         let clock = Mutex::new(StageClock::start(order.stage.name(), tasks.len()));
         let holdings = Mutex::new(order.holdings.clone());
         let home = |task| order.holdings.holder(order.stage.own_set()?, task);
