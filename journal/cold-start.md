@@ -27,3 +27,14 @@ The errors that were printed all named servers that were loading. Some said that
 | The cluster is unhealthy while servers load | *Reasoned about.* Trainers do not look at that. |
 
 It has not been run again on separate machines.
+
+## Reads that draw from the whole history
+
+[Those missed a deadline of 30 s](../benchmarks/history#shuffled-times-other-readers-and-faults) for the same reason: too many batches shared one disk. On a tenth of H with 280 MiB a server, four trainers read shuffled times for a minute, from a disk that was held to 2,200 reads a second.
+
+| turns at first | batches/s | failed |
+| --- | --- | --- |
+| two on each server | 0.15 | 9 |
+| one | 0.25 | 0 |
+
+At 6,000 reads a second neither failed any. One batch that needs more than its timeout from the disk still fails, and the whole of H was not run again.

@@ -76,3 +76,23 @@ Writes are thus slowed to the pace of compaction. We did not run a starved clust
 | unpaced trainers on one core, for 140 s | 2,022 acknowledged, 726 refusals | 2,745 acknowledged, 534 refusals |
 
 It may help, but the cluster was unhealthy after a minute either way, so it was undone. Where the cores suffice, it is not needed.
+
+### The first verdict
+
+`soak run --history --divisor 20` ran `3dc37959` for the hour, on three cores of a machine with a load of 60 to 195. Each server had 480 MiB and about 1.9 GB of files. No limit was changed, and it was run once. **It failed.**
+
+| turnover | 1 | 2 | 3, with a kill | 4 | 5, with a wipe | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| batches/s | 8.5 | 7.6 | 8.8 | 9.6 | 12.9 | 10.5 |
+| p99, s | 2.9 | 2.8 | 2.6 | 2.6 | 1.8 | 2.1 |
+
+| what must stay within a tenth | range | |
+| --- | --- | --- |
+| memory; disk | −1.5% to +0.6%; −3.7% to +1.6% | met |
+| batches/s; CPU for a node; p99 | −18% to +14%; −15% to +21%; −17% to +13% | **missed** |
+| the status's memory over the kernel's | 1.02 to 1.11 | **missed** |
+
+No read failed, of 34,764, and a random 300 were right. That check took about a minute. The pin gave the same bytes at the end, and after all servers were killed.
+
+The speed rose and did not fall, with batches of the same size. Other work on the machine may be the cause, but that is not shown.
+The status adds the newest rows that are on disk for lack of room to the resident memory. Since [unread rows give way to history](announced-slices.md), those two need not agree on H.

@@ -36,17 +36,20 @@ impl Replicas {
         (moving.to == self.ports.me.server).then_some(moving.since)
     }
 
-    /// Runs a job on a slot's replica. Until a reader or a replica that is being moved here has caught up, no read and
-    /// no write waits for it. So its jobs then run behind the reads.
+    /// Runs a job on a slot's replica. Nobody waits for a reader that has yet to catch up, or for a replica that is
+    /// being moved here from a server that is well and stays. So their jobs run behind the reads.
     pub(super) async fn prepare<T: Send + 'static>(
         &self,
         slot: &Slot,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let is_newcomer = |state: Arc<State>| {
-            self.moving_since(&state, slot).is_some() || self.is_reader(&state, slot.partition)
+        let can_wait = |state: Arc<State>| {
+            let moving = state.placement(slot.partition).and_then(|it| it.moving);
+            let from = moving.filter(|it| it.to == self.ports.me.server).and_then(|it| it.from);
+            from.and_then(|it| state.layout.servers.get(&it)).is_some_and(|it| it.is_available())
+                || self.is_reader(&state, slot.partition)
         };
-        match slot.serving().is_none() && is_newcomer(self.ports.state()) {
+        match slot.serving().is_none() && can_wait(self.ports.state()) {
             true => self.ports.disk.behind_reads(u32::MAX.into(), job).await,
             false => self.ports.disk.run(job).await,
         }
