@@ -1,6 +1,7 @@
 """Erasing nodes. Their rows, attributes and strings are planted, and sought in all files."""
 
 import os
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -197,6 +198,36 @@ def test_a_string_goes_with_its_last_node(start_cluster, options):
 
     graph.write(edges={PAYS: edge}, create_missing=True)
     assert payers() == ["bob", later]
+
+
+def test_a_restore_has_a_string_just_if_it_has_its_node(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    graph = shoal.import_graph(cluster.address, edges={"src": [NAME, "ann"], "dst": ["bob"] * 2})
+    backup = BIN / "shoal", "backup", "--cluster", cluster.address, "--to", tmp_path
+
+    def has_saved(epoch):
+        listed = subprocess.run([*backup[:2], *backup[4:], "--verify"], capture_output=True)
+        return f" to {epoch}".encode() in listed.stdout
+
+    with subprocess.Popen([*backup, "--follow"]) as follower:
+        try:
+            eventually(lambda: has_saved(1))
+            before = graph.write(src=["new"], dst=["bob"], create_missing=True).epoch
+            between = graph.erase(["ann"], wait=False).epoch
+            graph.erase([NAME], wait=False)
+            last = graph.write(src=["last"], dst=["bob"], create_missing=True).epoch
+            eventually(lambda: has_saved(last))
+        finally:
+            follower.kill()
+    payers = {before: {NAME, "ann", "new"}, between: {NAME, "new"}, last: {"new", "last"}}
+    for epoch, expected in payers.items():
+        command("restore", cluster, "--from", tmp_path, "--graph", epoch, "--epoch", epoch)
+        copy = cluster.connect(graph=str(epoch))
+        assert set(copy.names(copy.sample(["bob"], [-1]).n_id[1:])) == expected
+        copy.erase([], timeout=PATIENCE)
+        for name in {NAME, "ann"} - expected:
+            with pytest.raises(shoal.UnknownNode):
+                copy.ids_of([name])
 
 
 @pytest.mark.parametrize("is_directed", [False, True])

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use shoal_catalog::Time;
 use shoal_catalog::backups::{KEY_LIFETIME, Key, Note};
 use shoal_graph::{Epoch, PartitionId, Schema};
 use shoal_protocol::history::HistoryId;
@@ -33,7 +34,9 @@ pub async fn read(store: &Store, epoch: Option<Epoch>) -> Result<(Vec<Plan>, Str
     let (base, (log, mut ends)): (Base, _) =
         (store.get_message(&chain.base.object.name).await?, chain.until(epoch));
     ends[0] = epoch;
-    let mut plans = Vec::new();
+    let (mut plans, mut of_names) = (Vec::new(), Vec::new());
+    // No erasure after `epoch` was committed before the second of these times, or else before the first.
+    let (mut heard, mut left) = (base.graphs[0].page.at, None);
     for (graph, own) in (0..).zip(base.graphs) {
         plans.push(Plan::begin(store, graph, own).await?);
     }
@@ -44,9 +47,22 @@ pub async fn read(store: &Store, epoch: Option<Epoch>) -> Result<(Vec<Plan>, Str
             // The first backups of two graphs may have been begun here at the same moment.
             let graph = section.graph as usize;
             let plan = plans.get_mut(graph).filter(|it| it.history == section.page.through.history);
-            plan.context("the backup's log has pieces of another graph")?
-                .add(section, ends[graph])?;
+            let plan = plan.context("the backup's log has pieces of another graph")?;
+            if graph == 0 {
+                heard = heard.max(section.page.at);
+                left =
+                    left.or(section.page.keys.iter().find(|it| it.epoch() > epoch).map(|it| it.at));
+                plan.add(section, epoch)?;
+            } else {
+                of_names.push(section);
+            }
         }
+    }
+    if let Some(names) = plans.get_mut(1) {
+        // A node that is restored needs its string, although the same piece of the log may erase that later.
+        let last = of_names.iter().find_map(|it| before_erasure(it, left.unwrap_or(heard)));
+        ends[1] = last.filter(|&it| it >= chain.base.stretch.epochs[1].1).unwrap_or(ends[1]);
+        of_names.into_iter().try_for_each(|section| names.add(section, ends[1]))?;
     }
     for (plan, end) in plans.iter_mut().zip(ends) {
         ensure!(plan.note.epoch == end, "the backup's log lacks epoch {}", plan.note.epoch.next());
@@ -55,6 +71,13 @@ pub async fn read(store: &Store, epoch: Option<Epoch>) -> Result<(Vec<Plan>, Str
         plan.note.fit_to_files(horizon, |pin| checkpoints().all(|it| it.keeps(pin)));
     }
     Ok((plans, chain.base.object.name.clone()))
+}
+
+/// The epoch before a section's first erasure after a time.
+fn before_erasure(Section { page, .. }: &Section, after: Time) -> Option<Epoch> {
+    let is_later = |epoch| page.keys.iter().any(|key| key.epoch() == epoch && key.at > after);
+    let erasure = page.notes.iter().find(|it| it.erased() == it.epoch && is_later(it.epoch))?;
+    Some(Epoch(erasure.epoch.0 - 1))
 }
 
 async fn choose(store: &Store, epoch: Option<Epoch>) -> Result<(Chain, Epoch)> {
