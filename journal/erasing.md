@@ -38,6 +38,13 @@ These were reasoned about and not built.
 | Fail every read that an erasure overtakes | Long batches starve. A batch is read again once, and further only if it held one of the nodes. |
 | Flush clients' caches | Every trainer would run cold after each erasure, for bytes that nothing can read. |
 
+## What the first tests found
+
+- A save of the nodes kept the older files of erased nodes, and a restart loaded the oldest. So later erasures were undone. `shoal check --erasures` found it after a power loss.
+- A purge gives a file a later epoch in its name, so nothing may infer from that name when its rows were stored. The loading of sealed rows did.
+- A restore to an epoch before an erasure took the strings from further on in the log, and so lacked the node's. It now stops them before that erasure.
+- A search for eight planted bytes, four of them zeros, once matched a parity file whose own file lacked them. That is probably chance, since parity combines blocks. Plant longer marks.
+
 ## Switches
 
 `wait=False` is off because the files hold the nodes when the call returns. `allow_erased` is off because a replay would silently have other bytes. `shoal check --erasures` is off so that a seed keeps its load and faults.
@@ -47,4 +54,6 @@ These were reasoned about and not built.
 - `shoal check --erasures` erases in a second graph, so the oracle does not model erasures, and no restore is among its faults.
 - `shoal ingest` stops, and must be run again, if a string is erased between its look-up and its write. gRPC's `Write` stores an erased string even for a repeat.
 - A restore to an epoch before an erasure does not erase again.
+- `shoal check --erasures --time --servers 5 --seed 4` failed once on three cores of an overloaded machine. After a server was replaced, reads timed out and the catalog kept electing leaders. No answer was wrong. The cause is not known.
+- While `shoal backup --follow` runs, some erasures take about 30 s in place of 6 s.
 - If two strings collide in 63 bits and the first is erased, the second is no longer found under its id.
