@@ -271,7 +271,7 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
     later = [it.split(":") for it in options.later.split(",") if it]
     if "ample" in steps:
         cluster.limit(2 * data + (1 << 30))
-        time.sleep(3 * options.warm_up)
+        time.sleep(min(3 * options.warm_up, 30))
         for name in dict.fromkeys([*sliced, *(name for _, name in later)]):
             cluster.measure(f"ample-{name}", SLICES[name], figures)
     if "unread" in steps:

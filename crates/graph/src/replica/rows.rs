@@ -87,6 +87,14 @@ impl Replica {
         stores.iter().zip(shares).for_each(|((_, store), share)| store.limit(share + surplus));
     }
 
+    /// Gives every node its place in the index of the rows, if those take at most so many `bytes`. Reads then need one
+    /// look-up less, until memory is short. Call it just after opening.
+    pub fn wake_all_within(&mut self, bytes: u64) {
+        if self.stores().map(|store| store.waking_bytes(u32::MAX.into())).sum::<u64>() <= bytes {
+            self.stores().for_each(|store| store.make_direct());
+        }
+    }
+
     /// Sets how much the index may grow, until the next call, as reads bring the rows of quiet nodes into memory.
     pub fn limit_waking(&self, bytes: u64) {
         let rows = &self.state.load().rows;

@@ -359,6 +359,7 @@ impl Lease {
     #[inline(always)]
     fn heads(&self, slots: &[u32]) -> [Head<'_>; BLOCK] {
         let (index, mut heads) = (&self.store.index, [Head::none(); BLOCK]);
+        index.prefetch_homes(slots);
         heads.iter_mut().zip(slots).for_each(|(head, &slot)| *head = index.head(slot));
         prefetch_all(&heads[..slots.len()], |head, fetch| head.prefetch(fetch));
         heads

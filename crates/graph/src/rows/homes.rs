@@ -4,6 +4,9 @@
 //! its nodes has a row in memory or pages. All the others share home zero, which is never written. So quiet nodes take
 //! a quarter of a byte each here.
 //!
+//! As far as the first blocks have the first homes in order, they are *direct*, and are found without a look-up. With
+//! ample memory all are.
+//!
 //! A reader that has found a row may look for its node's id later. So an unused block is first marked as *drowsy*,
 //! which any write to it undoes, and sleeps only once all the readers of that time have finished. Its home is used
 //! again after the next such wait.
@@ -11,12 +14,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use parking_lot::Mutex;
 
 use super::places::PLACE_BYTES;
-use crate::machine::Words;
+use crate::machine::{Words, prefetch_all};
 
 pub(super) const BLOCK_SLOTS: u32 = 32;
 const BLOCK: u64 = BLOCK_SLOTS as u64;
@@ -32,6 +35,8 @@ pub(super) struct Homes {
     /// The first place of the last home that takes memory.
     last: AtomicU64,
     awake: AtomicU64,
+    /// The slots below this one are in direct blocks.
+    direct: AtomicU64,
     free: Mutex<BTreeSet<u64>>,
 }
 
@@ -55,7 +60,41 @@ impl Homes {
 
     #[inline(always)]
     pub fn find(&self, slot: u32) -> u64 {
+        if u64::from(slot) < self.direct.load(Acquire) {
+            return u64::from(slot) + BLOCK;
+        }
         self.firsts.get(u64::from(slot) / BLOCK) & !(BLOCK - 1) | (u64::from(slot) % BLOCK)
+    }
+
+    /// Prefetches what [`Homes::find`] reads.
+    #[inline(always)]
+    pub fn prefetch(&self, slots: &[u32]) {
+        if self.direct.load(Relaxed) < self.awake.load(Relaxed) * BLOCK {
+            prefetch_all(slots, |&slot, fetch| {
+                fetch.add(self.firsts.word(u64::from(slot) / BLOCK))
+            });
+        }
+    }
+
+    /// Wakes the blocks of so many `slots` and makes them direct, if those that are awake were woken in order and are
+    /// among them. No reader may be about. `shift` must move the contents of some places to later ones, and clear them.
+    pub fn make_direct(&self, slots: u32, shift: impl Fn(Range<u64>, u64)) {
+        let blocks = u64::from(slots).div_ceil(BLOCK);
+        let awake = (0..blocks).map(|it| (it, self.firsts.get(it))).filter(|it| it.1 != 0);
+        if !awake
+            .clone()
+            .map(|it| it.1)
+            .eq((1..=self.last.load(Relaxed) / BLOCK).map(|it| it * BLOCK))
+        {
+            return;
+        }
+        for (block, first) in awake.rev().filter(|&(block, first)| first != (block + 1) * BLOCK) {
+            shift(first..first + BLOCK, (block + 1) * BLOCK);
+        }
+        (0..blocks).for_each(|block| self.firsts.set(block, (block + 1) * BLOCK));
+        self.awake.store(blocks, Relaxed);
+        self.last.store(blocks * BLOCK, Relaxed);
+        self.direct.store(blocks * BLOCK, Release);
     }
 
     pub fn is_awake(&self, slot: u32) -> bool {
@@ -72,6 +111,9 @@ impl Homes {
                 let first = free.unwrap_or_else(|| self.last.fetch_add(BLOCK, Relaxed) + BLOCK);
                 self.firsts.set(block, first);
                 self.awake.fetch_add(1, Relaxed);
+                if self.direct.load(Relaxed) == block * BLOCK && first == (block + 1) * BLOCK {
+                    self.direct.store(first, Release);
+                }
             }
             first if first & DROWSY != 0 => self.firsts.set(block, first ^ DROWSY),
             _ => {}
@@ -89,6 +131,7 @@ impl Homes {
     pub fn sleep(&self, slot: u32) -> Option<Range<u64>> {
         let block = u64::from(slot) / BLOCK;
         let first = Some(self.firsts.get(block)).filter(|first| first & DROWSY != 0)? ^ DROWSY;
+        self.direct.fetch_min(block * BLOCK, Release);
         self.firsts.set(block, 0);
         self.awake.fetch_sub(1, Relaxed);
         Some(first..first + BLOCK)
@@ -108,6 +151,7 @@ impl Homes {
         let new = free.first().copied().filter(|&new| is_high && new < first)?;
         free.remove(&new);
         copy(first..first + BLOCK, new);
+        self.direct.fetch_min(block * BLOCK, Release);
         self.firsts.set(block, new);
         Some(first..first + BLOCK)
     }

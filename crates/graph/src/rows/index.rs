@@ -254,20 +254,39 @@ impl Index {
 
     /// See [`Homes::move_down`].
     pub fn move_down(&self, slot: u32) -> Option<Range<u64>> {
-        self.homes.move_down(slot, |old, new| {
-            for (from, to) in old.zip(new..) {
-                (0..2).for_each(|it| self.heads.set(2 * to + it, self.heads.get(2 * from + it)));
-                self.roots.set(to, self.roots.get(from));
-            }
-        })
+        self.homes.move_down(slot, |old, new| self.copy(old, new))
+    }
+
+    /// See [`Homes::make_direct`].
+    pub fn make_direct(&self, slots: u32) {
+        let shift = |old: Range<u64>, new| {
+            self.copy(old.clone(), new);
+            old.for_each(|place| self.clear(place));
+        };
+        self.homes().inspect(|homes| homes.make_direct(slots, shift));
+    }
+
+    fn copy(&self, places: Range<u64>, to: u64) {
+        for (from, to) in places.zip(to..) {
+            (0..2).for_each(|it| self.heads.set(2 * to + it, self.heads.get(2 * from + it)));
+            self.roots.set(to, self.roots.get(from));
+        }
+    }
+
+    fn clear(&self, place: u64) {
+        (0..2).for_each(|word| self.heads.set(2 * place + word, 0));
+        self.roots.set(place, 0);
+    }
+
+    /// Prefetches where some slots are.
+    #[inline(always)]
+    pub fn prefetch_homes(&self, slots: &[u32]) {
+        self.homes.prefetch(slots);
     }
 
     /// Frees homes that blocks have left, once no reader can be in them.
     pub fn free_homes(&self, homes: &[Range<u64>]) {
-        for place in homes.iter().cloned().flatten() {
-            (0..2).for_each(|word| self.heads.set(2 * place + word, 0));
-            self.roots.set(place, 0);
-        }
+        homes.iter().cloned().flatten().for_each(|place| self.clear(place));
         let unused = self.homes.free(homes.iter().cloned());
         if !unused.is_empty() {
             self.heads.give_back(2 * unused.start..u64::MAX);

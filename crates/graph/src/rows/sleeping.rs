@@ -56,6 +56,16 @@ impl RowStore {
         rows.min(sleeping) * Homes::HOME_BYTES + resting * self.index.record_bytes()
     }
 
+    /// Makes all blocks direct, unless it has a reader. The caller must see to it that none begins meanwhile.
+    pub fn make_direct(&self) {
+        let ledger = &mut *self.ledger.lock();
+        let generations = ledger.garbage.end_generation(&self.generation);
+        self.recycle(ledger);
+        if ledger.garbage.has_passed(generations) {
+            self.index.make_direct(ledger.nodes);
+        }
+    }
+
     /// Whether none of these slots has a row in memory or several versions, as far as it can tell.
     pub fn is_asleep(&self, slots: Range<u32>) -> bool {
         self.index.homes().is_none() || self.index.awake(slots).next().is_none()

@@ -108,6 +108,8 @@ fn a_squeezed_replica_answers_as_the_model_does_and_writes_the_files_of_its_peer
             }
             if number == 7 {
                 pair.replica = Replica::open(pair.dir.path()).unwrap();
+                pair.replica.wake_all_within(u64::MAX);
+                pair.check(epoch);
             }
         }
         assert!(was_out > 16_000 * 12, "{was_out}");
@@ -118,6 +120,7 @@ fn a_squeezed_replica_answers_as_the_model_does_and_writes_the_files_of_its_peer
 fn rows_keep_their_ids_while_their_nodes_fall_asleep_wake_and_move() {
     for schema in schemas() {
         let mut pair = Pair::new(schema, &vec![1; 12_000], 5);
+        pair.replica.wake_all_within(u64::MAX);
         for _ in 0..4 {
             pair.write(500, 6000, 0);
         }

@@ -42,6 +42,8 @@ use crate::replicas::origin::{self, Origin};
 use crate::replicas::slot::Slot;
 use crate::replicas::staging::{Staging, Trust, import_digest};
 
+/// A replica wakes all its nodes as it opens, if that takes no more than the free memory divided by this.
+const WAKING_SHARE: u64 = 32;
 /// After a failed attempt the server rests for half as long as the attempt took, within these bounds.
 const LEAST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(10);
@@ -234,6 +236,7 @@ impl Copier<'_> {
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
             let mut replica = Replica::open(&dir)?;
+            replica.wake_all_within(disk.memory().available_bytes.unwrap_or(0) / WAKING_SHARE);
             replica.ask_before_merging(move |room| budget.grant_merge(&*disk, room));
             replica.retain(horizon, &pinned);
             origin::note(&replica.checkpoint(), &state);
