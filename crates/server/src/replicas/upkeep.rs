@@ -36,6 +36,25 @@ impl Replicas {
         (moving.to == self.ports.me.server).then_some(moving.since)
     }
 
+    /// Runs a job on a slot's replica. Nobody waits for a reader that has yet to catch up, or for a replica that is
+    /// being moved here from a server that is well and stays. So their jobs run behind the reads.
+    pub(super) async fn prepare<T: Send + 'static>(
+        &self,
+        slot: &Slot,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let can_wait = |state: Arc<State>| {
+            let moving = state.placement(slot.partition).and_then(|it| it.moving);
+            let from = moving.filter(|it| it.to == self.ports.me.server).and_then(|it| it.from);
+            from.and_then(|it| state.layout.servers.get(&it)).is_some_and(|it| it.is_available())
+                || self.is_reader(&state, slot.partition)
+        };
+        match slot.serving().is_none() && can_wait(self.ports.state()) {
+            true => self.ports.disk.behind_reads(u32::MAX.into(), job).await,
+            false => self.ports.disk.run(job).await,
+        }
+    }
+
     /// If this replica is being moved here, or is a reader, has the catalog move it elsewhere. Call it when the replica
     /// meets an error of this server's disk, since the move might otherwise never end.
     pub(super) fn decline_move(&self, slot: &Slot) {
