@@ -13,8 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::hidden::{Hidden, Which};
-use super::holes::Holes;
-use super::tree::{LEAF, Node, levels};
+use super::holes::{Holes, TREES};
+use super::tree::{LEAF, Node, levels, rank};
+use crate::Epoch;
 use crate::lists::weights::Units;
 
 /// The weights of one list's holes, as the last two reads that needed others found them. So a pin and the newest
@@ -32,8 +33,8 @@ pub(crate) struct HoleWeights {
     starts: Sums,
     /// For each hole and then for the end, the weight of the holes before it.
     before: Sums,
-    /// For each cell of the [tree](super::tree), the weight of the holes that it counts.
-    cells: OnceLock<Sums>,
+    /// For each [tree](super::tree), its first epoch, and for each cell the weight of the holes that it counts.
+    cells: [OnceLock<(Epoch, Sums)>; TREES],
 }
 
 /// Numbers that count as used memory until they are dropped.
@@ -59,7 +60,9 @@ impl Drop for Sums {
 impl Kept {
     pub(super) fn forget_if_damaged(&self) {
         let is_damaged = |it: &mut Arc<HoleWeights>| {
-            let mut all = [&it.starts, &it.before].into_iter().chain(it.cells.get());
+            let mut all = [&it.starts, &it.before]
+                .into_iter()
+                .chain(it.cells.iter().filter_map(|it| Some(&it.get()?.1)));
             all.any(|it| xxh3_64(it.all.as_bytes()) != it.checksum)
         };
         self.0.lock().iter_mut().for_each(|it| drop(it.take_if(is_damaged)));
@@ -85,7 +88,7 @@ impl HoleWeights {
         starts.resize(holes, Units::MAX);
         before.resize(holes + 1, sum);
         let [starts, before] = [starts, before].map(|it| Sums::new(it, used));
-        Self { covers, files, starts, before, cells: OnceLock::new() }
+        Self { covers, files, starts, before, cells: Default::default() }
     }
 
     #[inline(always)]
@@ -94,10 +97,10 @@ impl HoleWeights {
     }
 
     /// Level by level, from the root down.
-    fn cells(&self, holes: &Holes) -> &[Units] {
+    fn cells(&self, holes: &Holes, epoch: Epoch) -> &[Units] {
         let make = || {
             let mut members = Vec::from_iter(0..holes.len());
-            members.sort_by_key(|&at| holes.hides_from(at));
+            members.sort_by_key(|&at| rank(holes, at, epoch));
             let mut cells = Vec::with_capacity(levels(holes.len()) as usize * holes.len());
             for half in (0..levels(holes.len())).rev().map(|height| LEAF << height) {
                 for node in members.chunks_mut(2 * half) {
@@ -109,9 +112,10 @@ impl HoleWeights {
                     node.sort_by_key(|at| at & half);
                 }
             }
-            Sums::new(cells, &self.before.used)
+            (epoch, Sums::new(cells, &self.before.used))
         };
-        &self.cells.get_or_init(make).all
+        let own = self.cells.iter().map(|it| it.get_or_init(make)).find(|it| it.0 == epoch);
+        &own.expect("there are as many as trees").1.all
     }
 }
 
@@ -125,6 +129,11 @@ pub(crate) struct Weighed<'a> {
 }
 
 impl<'a> Hidden<'a> {
+    /// Whether [`Hidden::weigh`] can take them. Otherwise a read must go through them one by one.
+    pub fn can_be_weighed(&self) -> bool {
+        self.holes.weights().is_some() && !matches!(self.which, Which::SomeOfFew)
+    }
+
     /// Weighs those among some `holes`, of which the first has this `start` in its range. It calls `read` unless their
     /// weights are known from these `files`.
     pub fn weigh<E>(
@@ -190,7 +199,9 @@ impl Weighed<'_> {
             return (low..low + 1, before[low]);
         };
         let (mut node, mut passed) = (Node::root(hidden), 0);
-        for (level, cells) in tree.levels().zip(self.weights.cells(holes).chunks(holes.len())) {
+        for (level, cells) in
+            tree.levels().zip(self.weights.cells(holes, tree.epochs.start).chunks(holes.len()))
+        {
             let Node { first, hidden } = node;
             let left = if hidden > 0 { cells[first + hidden - 1] } else { 0 };
             level.step(&mut node, |middle, _| goes_right(middle, passed + left));

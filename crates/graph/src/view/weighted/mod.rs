@@ -68,6 +68,20 @@ impl View {
         draw: Draw,
         counts: &mut Vec<u32>,
         neighbors: &mut Vec<Handle>,
+        mut edges: Option<&mut EdgeData>,
+    ) -> Result<(), ReadError> {
+        let first = neighbors.len();
+        self.draw_stored_by_weight(nodes, draw, counts, neighbors, edges.as_deref_mut())?;
+        self.blank_entries(first, neighbors, edges);
+        Ok(())
+    }
+
+    fn draw_stored_by_weight(
+        &self,
+        nodes: &[Handle],
+        draw: Draw,
+        counts: &mut Vec<u32>,
+        neighbors: &mut Vec<Handle>,
         edges: Option<&mut EdgeData>,
     ) -> Result<(), ReadError> {
         let has_weights = |it: &&crate::state::ListsState| it.schema.relation().weight.is_some();
@@ -190,7 +204,7 @@ impl Drawer<'_> {
             let Some((gap, marked)) = gaps.filter(|_| picks > 0).map(|it| it.of(at)) else {
                 continue;
             };
-            let many = gap.filter(|it| it.hidden.holes.weights().is_some());
+            let many = gap.filter(|it| it.hidden.can_be_weighed());
             let few = gap.filter(|_| many.is_none()).into_iter().flat_map(|it| it.hidden_from(0));
             numbers.clear();
             numbers.extend(few.map(|it| it.0).chain(marked));
