@@ -13,8 +13,11 @@ With 3 million edges it refused all later writes, also after a restart. A contai
 A hole for a run of entries would not help, since edges between one pair are not next to each other. Pricing by the lists' lengths needs no reading, but would refuse one removal from a hub.
 The entries that a removal ahead of the clock has marked are owed their holes' memory too.
 
+**Review.** A tester sent 200 such removals at once. Writes that share a call were refused for good, for the sum of their needs, so these now go alone.
+And some were acknowledged and never applied, which stopped all reads until the limit was raised. Parts share their passing memory, as if applied in turn, but an epoch's removals are worked out together. So all of a match's memory now counts as lasting.
+
 A removal with `e_id` still counts as one edge. Counting those would read a hub's history before every chargeback is acknowledged.
 
-**Test.** `test_a_removal_is_admitted_by_the_edges_that_it_takes` in `test_budget.py`.
+**Test.** `test_a_removal_is_admitted_by_the_edges_that_it_takes` and the test after it, in `test_budget.py`.
 
 **Cost.** A removal without `e_id` goes through its lists three times in place of once, unless they have fewer than 4,096 entries in all.

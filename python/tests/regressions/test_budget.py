@@ -120,6 +120,23 @@ def test_a_removal_is_admitted_by_the_edges_that_it_takes(servers, times):
     assert_within(cluster, 400)
 
 
+def test_removals_that_arrive_together_are_each_admitted_and_then_applied(servers):
+    cluster, pairs, each = limited(servers(1), 400), 4000, np.arange(2_000_000)
+    table = {"src": each % pairs, "dst": each % pairs + pairs}
+    shoal.import_graph(cluster.address, None, table, partitions=1)
+    graph = cluster.connect()
+
+    def remove(src):
+        return is_acknowledged(graph, remove={"src": src, "dst": src + pairs}, timeout=10)
+
+    writes = np.arange(pairs).reshape(200, -1)
+    with ThreadPoolExecutor(len(writes)) as pool:
+        acknowledged = writes[list(pool.map(remove, writes))].ravel()
+    assert len(acknowledged)
+    assert not graph.degree(acknowledged).any()
+    assert_within(cluster, 400)
+
+
 @pytest.mark.isolated
 def test_a_write_that_its_replicas_could_not_save_is_refused(servers):
     cluster = servers(3)

@@ -262,8 +262,16 @@ impl Part {
     }
 
     /// Whether an encoded part removes any edge.
-    pub fn removes(bytes: &[u8]) -> bool {
+    pub(crate) fn removes(bytes: &[u8]) -> bool {
         Self::outline(bytes).any(|it| matches!(it.1, Outline::Removals(_)))
+    }
+
+    /// Whether an encoded part has a removal without an `e_id`, which takes all edges between its ends.
+    pub fn may_remove_many(bytes: &[u8]) -> bool {
+        let removing = Self::removes(bytes).then(|| Self::decode(bytes).ok()).flatten();
+        removing.is_some_and(|part| {
+            part.lists.values().flat_map(|it| &it.removals).any(|it| it.e_id.is_none())
+        })
     }
 
     /// Counts the items of an encoded part, without checking or copying any.

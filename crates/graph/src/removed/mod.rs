@@ -80,8 +80,8 @@ pub(crate) struct Removed {
 impl Removed {
     /// The most that a removal costs if it finds one entry.
     pub const COST: Cost = Cost::new(640, 160, 160);
-    /// The same for each further entry.
-    pub const MATCH_COST: Cost = Cost::new(200, 160, 100);
+    /// The same for each further entry. None of it counts as passing, since all of an epoch's removals are worked out at once.
+    pub const MATCH_COST: Cost = Cost::new(360, 0, 100);
     /// The memory of an item in one of its ordered sets, besides the item.
     const ITEM_OVERHEAD: usize = 24;
 

@@ -171,7 +171,7 @@ impl Manifest {
 }
 
 impl Replica {
-    /// What an [encoded part](Part::encode) would cost this replica. It blocks if the part [removes](Part::removes) edges.
+    /// What an [encoded part](Part::encode) would cost this replica. It blocks if the part [may remove many](Part::may_remove_many) edges.
     pub fn cost_of(&self, part: &[u8]) -> Cost {
         let state = self.state.load_full();
         let written_nodes = state.nodes.iter().map(|it| it.slot_count).max().unwrap_or(0).into();

@@ -25,6 +25,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use shoal_graph::Part;
 use shoal_protocol::ServerId;
 use shoal_types::GraphId;
 use tokio::sync::oneshot;
@@ -70,6 +71,10 @@ pub(super) trait Shared: Question + Send + Sized + 'static {
     const COMES_IN_WAVES: bool = false;
     /// Roughly how large it is.
     fn bytes(&self) -> usize;
+    /// Whether it may get the answer to other questions too.
+    fn can_join(&self) -> bool {
+        self.bytes() <= SMALL_BYTES
+    }
     /// Adds another question to this one, and returns how many items of the answer will be that one's.
     fn join(&mut self, other: Self) -> usize;
     /// Splits off the last `items` of a combined answer, which belong to the question that was merged
@@ -119,6 +124,12 @@ impl Shared for Store {
 
     fn bytes(&self) -> usize {
         self.parts.iter().map(|(_, part)| part.bytes().len()).sum()
+    }
+
+    /// A few bytes that remove many edges may be refused for the memory that they need.
+    fn can_join(&self) -> bool {
+        self.bytes() <= SMALL_BYTES
+            && !self.parts.iter().any(|(_, part)| Part::may_remove_many(part.bytes()))
     }
 
     fn join(&mut self, other: Self) -> usize {
@@ -301,11 +312,12 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
                     why: Shortage::Busy.into(),
                 })?);
         }
-        if express::is_on() && bytes <= SMALL_BYTES {
+        let can_join = question.can_join();
+        if express::is_on() && can_join {
             return answer_of(to, self.ask_express(graph, to, question)).await;
         }
         let is_alone = self.is_alone();
-        if (is_alone && !self.traffic.is_wide.load(Ordering::Relaxed)) || bytes > SMALL_BYTES {
+        if (is_alone && !self.traffic.is_wide.load(Ordering::Relaxed)) || !can_join {
             // This future is large and seldom needed, and a write has one of its own for each server.
             return Box::pin(self.replicas.ask(graph, to, question)).await;
         }

@@ -135,7 +135,8 @@ impl Replicas {
     async fn costs(&self, parts: Vec<(PartName, SealedPart)>) -> Vec<Cost> {
         let Some(schema) = self.ports.state().schema().cloned() else { return Vec::new() };
         let bytes: usize = parts.iter().map(|(_, part)| part.bytes().len()).sum();
-        let is_quick = bytes <= INLINE_BYTES && !parts.iter().any(|it| Part::removes(it.1.bytes()));
+        let is_quick =
+            bytes <= INLINE_BYTES && !parts.iter().any(|it| Part::may_remove_many(it.1.bytes()));
         let replicas = Vec::from_iter(parts.iter().map(|(name, _)| self.serving(name.partition)));
         let job = move || {
             let costs = parts.iter().zip(replicas).map(|((_, part), replica)| match replica {
