@@ -44,7 +44,9 @@ fn documented_right(method: &str) -> Right {
         ("Graph", "Resolve" | "Describe" | "Sample" | "Features") | ("Admin", "Status") => {
             Right::Read
         }
-        ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules") => Right::Admin,
+        ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules" | "Erase" | "AwaitErasure") => {
+            Right::Admin
+        }
         ("Graph", _) => Right::Write,
         ("Admin" | "Backup" | "Import", _) => Right::Admin,
         _ => Right::Server,
@@ -146,6 +148,7 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
         sections: Vec::new(),
         knows_rule_changes: true,
         outlook: None,
+        erased: Default::default(),
         changes_since: vec![],
         usual_rows: Vec::new(),
         urgency: Default::default(),

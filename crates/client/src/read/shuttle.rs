@@ -253,6 +253,7 @@ impl Reader<'_> {
             subgraphs,
             induced: _,
             weight_attr,
+            allow_erased: _,
             zeros_for_missing,
         } = sample;
         let shape = Shape {

@@ -19,7 +19,7 @@ use super::life::Life;
 use super::piece::Piece;
 use crate::disk::scratch::Scratch;
 use crate::machine::prefetch_all;
-use crate::{Epoch, NodeId, Time, mix};
+use crate::{Epoch, Handle, NodeId, Time, mix};
 
 /// The tables of written nodes are split into this many *pieces*, each with its own lock, so that nobody waits long
 /// while one grows or is saved.
@@ -92,6 +92,18 @@ impl Directory {
             }
             lives.drain(..).for_each(&mut each);
         }
+    }
+
+    /// The last life of an id that was written, and had begun by an epoch.
+    pub fn written(&self, id: NodeId, epoch: Epoch) -> Option<Life> {
+        self.pieces[piece_of(id)].read().get(id, epoch)
+    }
+
+    /// The handle of each life that an id has had up to an epoch, as far as those are remembered.
+    pub fn handles_of(&self, id: NodeId, epoch: Epoch) -> impl Iterator<Item = Handle> {
+        let earlier = move |it: &Life| self.written(id, Epoch(it.born.0 - 1));
+        let written = std::iter::successors(self.written(id, epoch), earlier);
+        written.map(|it| it.handle).chain(self.imported.get(id))
     }
 
     /// Gives a piece its lives, before it has any. Those of one id must be oldest first.
