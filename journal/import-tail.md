@@ -32,6 +32,7 @@ What took thought:
 - **A stage does not wait for the loser.** That is called off, and its worker says when it is ready for the next stage. Until then the others take its share.
 - **Deleting follows the table.** An order used to list the sets to delete, which a worker that misses a stage would never hear. Now a worker deletes what the table does not give it. That also clears away the losers' files.
   The first version did so before every stage, with a search for each folder's set. With 400 relations that was cubic, and a test ran out of its ten minutes.
+  Such an import of 400 tiny relations still takes 4.6 to 6.4 s of CPU, where it took 2.5 to 3.0, since the table is saved after each stage.
 - **Two builders must not upload one partition,** since each would spoil the other's offsets. The first to have built it gets leave to deliver.
 - **The first bad row must still be the one that is named.** After a failure, the tasks with lower numbers run to their end.
 - **Disk.** No worker takes on more than 1.5 times its share while the others can work, since the import plans with two thirds of the disk.
