@@ -220,3 +220,49 @@ impl Replica {
         state.schema.horizon(epoch, state.timeline().clock_by(epoch))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::folder::{FileSet, Kind};
+    use crate::{Dtype, GraphId, Handle, NodeId, PartitionId, Schema, SegmentWriter, Timed};
+
+    #[test]
+    fn a_step_that_was_purged_later_still_loses_the_rows_of_a_slots_earlier_node() {
+        let timed = Some(Timed { first_clock: 100, ..Timed::default() });
+        let schema = Schema { timed, ..Schema::plain(GraphId(1), 1, 1, Dtype::Float32) };
+        let dir = tempfile::tempdir().unwrap();
+        let mut writer = SegmentWriter::create(dir.path(), &schema, PartitionId(0)).unwrap();
+        for id in 0..200_000 {
+            writer.push_node_versions(NodeId(id), (0..8).map(|time| (time, &[1; 4][..]))).unwrap();
+            writer.push_list(&[]).unwrap();
+        }
+        let mut manifest = writer.finish().unwrap();
+        manifest.install(dir.path()).unwrap();
+        let replica = Replica::open(dir.path()).unwrap();
+        let store = replica.stores().next().unwrap();
+
+        // Node 1 is erased after slot 0 has passed to another node.
+        let next_set = &mut || FileSet { epoch: Epoch(9), ..replica.saver.lock().next_files() };
+        let mut blanked = Vec::new();
+        for file in Vec::from_iter(manifest.files_of(Kind::Sealed).cloned()) {
+            let is_erased = |id, _| id == NodeId(1);
+            let new = store.blank(
+                (&file, Kind::Sealed),
+                (&|_| true, &is_erased),
+                next_set,
+                &mut manifest,
+                &mut |_| (),
+            );
+            blanked.extend(new.unwrap());
+        }
+        assert!(!blanked.is_empty());
+        let steps = store.relist(&blanked, next_set, &mut manifest).unwrap();
+        store.adopt_blanked(blanked, steps);
+        store.forget_earlier_nodes([(0, Epoch(5))].into_iter());
+
+        let view = replica.view(Epoch::IMPORT).unwrap();
+        let has_row = |node| view.rows_as_of(&[Handle(node)], &[3]).for_each(1, |_, _| ()).is_ok();
+        assert_eq!([0, 2].map(has_row), [false, true]);
+    }
+}

@@ -78,8 +78,7 @@ impl RowStore {
         let (_work, sealed, mut frames) = (self.past.work.lock(), self.sealed(), Vec::new());
         for &(slot, born) in births {
             for step in sealed.steps_of(slot, 0) {
-                let sealed_at = sealed.steps[step].files.first().map(|it| it.entry.set().epoch);
-                if sealed_at.is_none_or(|epoch| epoch < born) {
+                if sealed.steps[step].sealed_at.is_none_or(|epoch| epoch < born) {
                     sealed.forget(step, slot);
                     let keys = sealed.steps[step].keys_after(slot, Time::MIN);
                     frames.extend(keys.filter_map(|key| sealed.tables[step].remove(key)));

@@ -94,6 +94,8 @@ pub(in crate::rows) struct SealedStep {
     pub slots: Bitmap,
     pub span: Option<Span>,
     pub files: Vec<Arc<RowFile>>,
+    /// The epoch at which it was sealed, unless its files are gone. Those of its rows may have been written again since.
+    pub sealed_at: Option<Epoch>,
     /// A sample of the recent reads as of the times that lead to this step first.
     pub reads: AtomicU32,
 }
@@ -142,14 +144,15 @@ impl SealedStep {
         if span.is_none() && end != slots.count() {
             return Err(wrong().into());
         }
-        Ok(Self { listed: listed.clone(), slots, span, files, reads: 0.into() })
+        let sealed_at = Some(bitmap.set().epoch);
+        Ok(Self { listed: listed.clone(), slots, span, files, sealed_at, reads: 0.into() })
     }
 
     /// What takes its place once its files are gone.
     pub fn emptied(&self) -> Self {
         let listed = Listed { files: Vec::new(), ..self.listed };
         let (slots, span, files, reads) = Default::default();
-        Self { listed, slots, span, files, reads }
+        Self { listed, slots, span, files, sealed_at: None, reads }
     }
 
     pub fn is_empty(&self) -> bool {
