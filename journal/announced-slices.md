@@ -49,7 +49,7 @@ The changes were not run apart. What a server asks for shows their parts, for th
 
 ## Where the time goes on the whole of H
 
-[The results](../benchmarks/history#slice-by-slice) are single runs. For four cursors, with eight batches in flight on 32 cores:
+These are single runs of `0b5eb34f`. [Later ones](quiet-nodes.md) did better. For four cursors, with eight batches in flight on 32 cores:
 
 | | batches/s | servers' CPU ms a batch | trainers' and writers' | MB/s from the disk |
 | --- | --- | --- | --- | --- |

@@ -22,7 +22,7 @@ A small server no longer rounds those up.
 
 - **A node whose one version is only on disk *rests*.** Its stamp, time and location are differences from those of its 255 neighbors (`narrow.rs`). That is per node, and needs no shortage and no disk.
   A row that comes into memory wakes its node, so hot rows are found exactly as before.
-- **Heads and roots exist only for blocks of 32 slots that are in use.** That costs a read one more look-up, in a table of 8 bytes a block. A block falls asleep in two steps, so that a reader who has found a row still finds its id.
+- **Heads and roots exist only for blocks of 32 slots that are in use.** With ample memory they all are, in order, and otherwise a read takes one more look-up. A block falls asleep in two steps, so that a reader who has found a row still finds its id.
 - **The directory goes to a temporary file, and keeps a tag of one byte for each life.** An id that is looked up comes back by itself. So it does not matter that quiet and busy ids share pages.
 - **Ids, times and lives go there in runs of 64 KiB,** whose memory then reads as zeros. A reader looks further only when it finds a zero, so the hot path gained one predictable branch. The sleeping blocks of rows say which runs are quiet, so no read is counted.
 - **That file is no part of the replica.** No format changed, replicas' files stay identical, and nothing in it is a row or a string. If it cannot be read the server stops, as it would without its swap.
@@ -49,16 +49,27 @@ A sixth of H at 330 MiB had between half and all of its slices' memory, and a fi
 
 The fall cannot be flat. A draw visits a list in proportion to its length, so every byte of a slice is about equally busy, and a missing tenth costs 10,000 reads a batch. Rows still come first: the coldest are read twice as often for each byte.
 
+With room for 72% of its lists, a sixth of H went from 1.75 batches a second to 3.0, and from 1.2 s of CPU for each to 0.57. Those are single runs at a load of 170, and the four changes were not run apart.
+[On all of H](../benchmarks/history#slice-by-slice), three quarters of the memory still give only an eighth of the rate.
+
 ## The start
 
 With a log, one thread applied it to the directory, the slots and the tables of times, and then one thread for each relation walked all its lists twice.
-Now the directory takes the whole log on up to six threads, and the lists and the keys of the rows are read on up to eight.
+Now the directory takes the whole log on up to six threads, and the lists and the keys of the rows are read on up to eight. For 10 million nodes and 264 MB of log, the longest chain fell from 6.0 CPU s to 3.4.
 
 ## Wrong guesses, and what failed
 
+- **That the look-up of a block would cost a nanosecond or two.** It missed the cache and did not overlap with others, which cost 37 ns a row and 17% of a server's time for narrow rows. Hence the direct blocks, and a prefetch for the others.
 - **That the plan's 90 bytes were all of it.** The catalog took as much as the row index.
 - **A sweep that went on from the last slot, and not from the start of its block,** judged one block and put another to sleep. Nodes got their imported rows back. An old test caught it before it was released, and three new ones did not.
 - **Excerpts that reached further left no room to be made again,** and a cursor fell to the disk. Such a job now takes only what reads need.
 - **A server that nobody read kept its nodes,** however little memory it had, since nothing was needed. No budget at all now counts as a shortage.
 - **Counting what is on disk as owed, and not as held,** let a small graph fall under the 16 MiB whose writes are never refused.
 - **Memory that had been given back came back,** at 16 MB every ten seconds. The edges of emptied chunks kept huge pages alive, which the kernel filled again.
+
+## What stands in the way
+
+- **Scattered activity.** One busy node keeps the heads of 32 slots, and the ids and lives of 8,192. After writes to 4% of 10 million nodes, only the directory left memory. Written nodes go quiet together, but imported ones do not.
+- **A start still loads every node,** so their room cannot go to writes, and a restart grows with the nodes and the log. What is left of its longest chain is the former activity and the tables of times.
+- **The lists are now most of a node.** In the benchmark they take 36 bytes a node. In the plan of 180 days, the least memory is still 400 bytes a node, mostly for the indexes of sealed data and for entries that are yet to be sealed.
+- **Imported strings** of a graph without `--drop-idle` gain only what any node with a row does, and that import's directory stays in memory.

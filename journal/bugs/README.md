@@ -331,6 +331,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [one_quick_disk_gets_writes_refused_with_four_groups](one_quick_disk_gets_writes_refused_with_four_groups.md) | With four written groups, one quick disk got writes refused | no |
 | [one_ranks_own_loader_gives_every_rank_all_seeds](one_ranks_own_loader_gives_every_rank_all_seeds.md) | One rank's own loader gave every rank all the seeds | no |
 | [period_column_becomes_bare_ordinals](period_column_becomes_bare_ordinals.md) | A column of periods became bare ordinals | no |
+| [purge_gave_a_reused_slot_its_earlier_rows](purge_gave_a_reused_slot_its_earlier_rows.md) | After a purge and a restart, a new node had the sealed rows of a dropped one | no |
 | [pyg_loader_fails_after_a_long_pause](pyg_loader_fails_after_a_long_pause.md) | PyG's loader failed after a long pause | no |
 | [pyg_workers_miss_a_write_of_their_parent](pyg_workers_miss_a_write_of_their_parent.md) | PyG's workers missed a write of their parent | no |
 | [rank_that_starts_half_a_minute_late_repeats_seeds](rank_that_starts_half_a_minute_late_repeats_seeds.md) | A rank that started half a minute late repeated seeds | no |
