@@ -29,7 +29,8 @@
 
 - Reads from a cold server fill the disk that should be loading its slices. Loading should go first. Not tried.
 - A stand-in counts as read for three seconds after a piece has ended. Batches that come every four probably end a rehearsal early.
-- `shoal check --long-history --seed 2` passed on two cores with a large share of them, at a load of about 170. With an ordinary share, at a load of 156 to 279, its drain again took over 60 s, and reads missed their 3 s too. Drained replicas then still caught up behind the reads, and that run was not repeated.
+- `shoal check --long-history --seed 2` passed on two cores with a large share of them, at a load of about 170. With an ordinary share, at a load of 156 to 279, its drain again took over 60 s, and reads missed their 3 s too. Drained replicas then still caught up behind the reads.
+  Without that, at a load of 97 to 160, every drain ended in time, but the check **failed** on 102 late or failed calls, and a write stalled for 23 s. Leaders stepped down over twenty times for want of answers, probably for lack of CPU.
 
 ## Options
 

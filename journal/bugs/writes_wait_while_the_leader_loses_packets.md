@@ -32,6 +32,7 @@ Five servers had a network namespace each, and a third of the leader's packets w
 | --- | --- | --- | --- | --- | --- |
 | before | two | 8 | 2.2 s | 4.4 s | 2 |
 | after | two | 6 | 0.8 s | 1.3 s | 0 |
+| after, with all later changes | three | 8 | 1.1 s | 1.7 s | 0 |
 | before | two, shared with two more clusters | 3 | 3.5 s | 5.4 s | 3 |
 | after | the same at first | 9 | 1.4 s | 4.8 s | 2 |
 
