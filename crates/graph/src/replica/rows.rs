@@ -87,6 +87,14 @@ impl Replica {
         stores.iter().zip(shares).for_each(|((_, store), share)| store.limit(share + surplus));
     }
 
+    /// Gives every node its place in the index of the rows, if those take at most so many `bytes`. Reads then need one
+    /// look-up less, until memory is short. Call it just after opening.
+    pub fn wake_all_within(&mut self, bytes: u64) {
+        if self.stores().map(|store| store.waking_bytes(u32::MAX.into())).sum::<u64>() <= bytes {
+            self.stores().for_each(|store| store.make_direct());
+        }
+    }
+
     /// Sets how much the index may grow, until the next call, as reads bring the rows of quiet nodes into memory.
     pub fn limit_waking(&self, bytes: u64) {
         let rows = &self.state.load().rows;
@@ -191,8 +199,10 @@ impl Replica {
                 RowJob::Seal { through, is_span } => {
                     // A row may yet be written with the time of the clock.
                     let through = through.min(timeline.last().clock.saturating_sub(1));
+                    let erased = &order.times[rows.of_type].erased;
+                    let is_erased = &|id, stored| erased.has_id(id, stored..=order.epoch);
                     let seal = |own: &mut _| {
-                        store.seal((through, is_span, horizon_at), next_set, own, pace)
+                        store.seal((through, is_span, horizon_at), is_erased, next_set, own, pace)
                     };
                     sealed.push((store, manifest.change(&rows.schema, seal)?));
                 }
