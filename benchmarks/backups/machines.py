@@ -19,7 +19,10 @@ __all__ = ["Servers", "eventually", "running_s3"]
 
 
 class Servers:
-    """The first `carriers` get `--backup-to`. With `cores_each`, the command has the next cores."""
+    """The first `carriers` get `--backup-to`. With `cores_each`, the command has the next cores.
+
+    Less than one core is a quota in a control group, which needs root and the groups' version 1.
+    """
 
     def __init__(
         self,
@@ -29,7 +32,7 @@ class Servers:
         *options: str,
         backup_to: str = "",
         carriers: int | None = None,
-        cores_each: int = 0,
+        cores_each: float = 0,
     ) -> None:
         self.shoal, self.folder, self.options, self.cores_each = shoal, folder, options, cores_each
         self.places = [
@@ -39,6 +42,12 @@ class Servers:
         self.addresses = [f"127.0.0.1:{first + at}" for at in range(count)]
         self.address = ",".join(self.addresses)
         folder.mkdir(parents=True)
+        names = [f"shoal-backups-{first}-{at}" for at in range(count + 1) if 0 < cores_each < 1]
+        self.groups = [Path("/sys/fs/cgroup/cpu", it) for it in names]
+        for group in self.groups:
+            group.mkdir()
+            (group / "cpu.cfs_period_us").write_text("20000")
+            (group / "cpu.cfs_quota_us").write_text(str(int(20000 * cores_each)))
         self.processes = [self.start(at) for at in range(count)]
 
     def __enter__(self) -> "Servers":
@@ -52,6 +61,9 @@ class Servers:
 
     def __exit__(self, *_: object) -> None:
         self.kill()
+        for group in self.groups:
+            eventually(lambda group=group: not (group / "tasks").read_text())
+            group.rmdir()
         shutil.rmtree(self.folder)
 
     def kill(self) -> None:
@@ -61,7 +73,9 @@ class Servers:
             process.wait()
 
     def pinned(self, at: int) -> list[str]:
-        cores = sorted(os.sched_getaffinity(0))[at * self.cores_each :][: self.cores_each]
+        if self.groups:
+            return ["sh", "-c", f'echo $$ > {self.groups[at]}/cgroup.procs && exec "$@"', "-"]
+        cores = sorted(os.sched_getaffinity(0))[at * int(self.cores_each) :][: int(self.cores_each)]
         return ["taskset", "-c", ",".join(map(str, cores))] if cores else []
 
     def start(self, at: int) -> subprocess.Popen[bytes]:

@@ -37,7 +37,7 @@ def main() -> None:
     parser.add_argument("shoal", help="the `shoal` program")
     parser.add_argument("folder", help="for the servers and the store, with five times the graph")
     parser.add_argument("--graph", default="--nodes 3000000 --edges 30000000 --dim 256")
-    parser.add_argument("--cores-each", type=int, default=3)
+    parser.add_argument("--cores-each", type=float, default=3)
     parser.add_argument("--s3", action="store_true", help="in place of a shared folder")
     parser.add_argument("cases", nargs="*", default=list(CASES))
     options = parser.parse_intermixed_args()
