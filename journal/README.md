@@ -58,6 +58,8 @@ in the history, at the commit that its entry names.
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
 | [disk-reads](disk-reads.md) | Draws go in the order of the disk, to one replica, and are hedged late. |
 | [many-nodes](many-nodes.md) | The tables of nodes stay in memory but are packed, load side by side, and are saved by range. |
+| [returning-keeper](returning-keeper.md) | A stand-in gets memory at once, and a server that returns copies what it keeps first, and repeats its peer's reads before it takes the clients back. |
+| [cold-start](cold-start.md) | Loaders wait for servers that are loading their rows, and a job that may read the disk begins with one turn. |
 | [quiet-nodes](quiet-nodes.md) | A quiet node keeps a few bytes of the row index, and its id, life and directory entry go to a temporary file. |
 | [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
 | [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
@@ -84,6 +86,7 @@ in the history, at the commit that its entry names.
 | [convoys](convoys.md) | On wide clusters a process's batches share their calls, and a lone batch takes its rows on several threads. |
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
 | [scoring](scoring.md) | Each priority has its own threads, and small reads and writes share their calls. |
+| [scoring-costs](scoring-costs.md) | A small read is nearly all fixed cost, so a scorer has one shuttle away at a time. |
 | [separate-machines](separate-machines.md) | What 248 machines gave, before and after their voters were relieved. |
 | [tellers](tellers.md) | In a large cluster, one roll call of the voters confirms many batches. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
@@ -127,6 +130,8 @@ in the history, at the commit that its entry names.
 | [feature-groups](feature-groups.md) | Groups that are added to a live graph, cost nothing until written, and can be given their past. |
 | [staged-import](staged-import.md) | An import is stages of tasks on shards of the nodes, so that the servers' machines can share it. |
 | [import-at-full-size](import-at-full-size.md) | String ids are spread over the shards too, and where the time of importing 40 billion edges goes. |
+| [import-tail](import-tail.md) | Any worker of an import can take or repeat a task, so a slow machine holds nobody up. |
+| [import-cut-at-full-size](import-cut-at-full-size.md) | Why 255 partitions cut more edges, and how large graphs are clustered. |
 | [typed-import](typed-import.md) | Types and groups on the way in and out: one partitioning, a table for each group, and one form of batch in Python. |
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |

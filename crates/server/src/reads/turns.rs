@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -19,7 +20,8 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// How much later a batch counts as having asked, for each priority above its own.
 const HANDICAP: Duration = Duration::from_secs(10);
 
-pub struct Turns(Mutex<Queue>);
+/// The queue, and whether reads may have to wait for the disk.
+pub struct Turns(Mutex<Queue>, AtomicBool);
 
 struct Queue {
     /// How many turns may be held at once. It is at least 1.
@@ -50,15 +52,26 @@ impl Default for Turns {
 
 impl Turns {
     fn new(limit: usize) -> Self {
-        Self(Mutex::new(Queue {
-            limit: limit as f32,
-            first_limit: limit as f32,
-            held: 0,
-            waiting: BTreeMap::new(),
-            tickets: 0,
-            delivered: 0,
-            last_moved: Instant::now(),
-        }))
+        Self(
+            Mutex::new(Queue {
+                limit: limit as f32,
+                first_limit: limit as f32,
+                held: 0,
+                waiting: BTreeMap::new(),
+                tickets: 0,
+                delivered: 0,
+                last_moved: Instant::now(),
+            }),
+            false.into(),
+        )
+    }
+
+    /// Notes whether reads may have to wait for the disk. One batch can keep that busy, however many cores there are. So
+    /// a new job then begins with one turn, and not with so many that all its first batches are late.
+    pub fn note_disk(&self, may_be_read: bool) {
+        if self.1.load(Relaxed) != may_be_read {
+            self.1.store(may_be_read, Relaxed);
+        }
     }
 
     /// Gives one more turn if the queue has stood still. A server calls this while it has nothing to do, since
@@ -73,8 +86,8 @@ impl Turns {
 
     pub fn ask(&self, priority: Priority) -> Ticket<'_> {
         let (mut queue, given) = (self.0.lock(), Arc::<Notify>::default());
-        if queue.held == 0 && queue.last_moved.elapsed() > FORGOTTEN_AFTER {
-            queue.limit = queue.first_limit;
+        if queue.held == 0 && (queue.tickets == 0 || queue.last_moved.elapsed() > FORGOTTEN_AFTER) {
+            queue.limit = if self.1.load(Relaxed) { 1.0 } else { queue.first_limit };
         }
         queue.tickets += 1;
         let above = Priority::High as u32 - priority as u32;
@@ -144,6 +157,17 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[test]
+    fn a_job_that_may_read_the_disk_begins_with_one_turn() {
+        for (may_be_read, given) in [(false, 3), (true, 1)] {
+            let turns = Turns::new(32);
+            turns.note_disk(may_be_read);
+            let mut tickets = [(); 3].map(|()| turns.ask(Priority::Normal));
+            let standings = tickets.iter_mut().map(Ticket::standing);
+            assert_eq!(standings.filter(|it| *it == Standing::Given).count(), given);
+        }
+    }
 
     #[test]
     fn turns_go_in_order_and_pass_over_those_who_leave() {
