@@ -55,10 +55,19 @@ Reading the code for that found five ways to lose more than ten seconds beside a
 That last rule first allowed one *object* at a time. A seed of the test then failed on an overloaded machine: the log was back a second after the store, but the first base took over 50 s for a few hundred small files.
 The store was slow to answer, and not short of bandwidth. The same run showed that workers with the priority of compaction missed most of the log's deadlines, so the command carried it after all. They now have that of reads.
 
-Turning the library's retries off would have mended only half of the first, and a short timeout would fail a store that is merely slow. A restart still lists the log's own pieces, which is 44 requests after a day.
+The second uploads had a cost that we missed at first. At 96,000 edges a second on an overloaded machine, the store was slow after its restart, and the backup was 29 s behind at the end. Every upload was late, so each
+worker sent it twice, and the command stood in for every worker and did the same: up to four times the bytes, for a store that could not take them once. Now a large upload is repeated only if the store answers a trifle quickly,
+and the command stands in only for a worker that is silent or behind the others. The same seed then caught up 6.5 s after the store's return, but missed the bound later, when the machine starved the store.
+The load differed between the two runs, so they do not prove the cause. **A run at the full load on a quiet machine is still owed.**
+
+Turning the library's retries off would have mended only half of the first, and a short timeout would fail a store that is merely slow.
 A worker whose shared folder hangs still holds up a base, since it goes on saying that it lives.
 
 A share for each server, through the import's workers, is built but not adopted, since it has had no independent test and no measurement. `git diff f45a7461 3580a4a1` is that change.
+
+[The benchmark](../benchmarks/backups) has the speed. A backup scales while the servers' CPUs are the limit. On 24 real cores it takes 1.5 s, and its CPU time nearly triples, which we put down to one kernel allocating all the pages.
+A restore cannot reach four times: with `S` for receiving and opening a copy and `W` for a worker's download, the ratio is at most `8(S + W) / (3S + W)`, and `W` is at most `S`. That allows 4.0 at best, with no fixed cost, and we measured 2.4 to 3.1.
+The same holds for links, since each of eight servers must receive three eighths of the graph. The next steps would be to move a worker's files into its own server's folder instead of uploading them, and to return once a majority has each partition.
 
 ## The catalog's share
 
@@ -125,7 +134,11 @@ Its first failure was the test's own: it took a new connection's snapshot for th
 
 ## A wrong guess: sealed files are stored once
 
-These figures are the first version's. `git show 76a730e9:benchmarks/backups/README.md` has its last run on H, which has not been repeated: a day's upload was 2.2 times the growth,
+A base every day uploaded 3.9 times what H wrote, though only 11 of 28 were taken in time. Of a day's 79 MB, the log was 22, unsealed versions of rows 19, segments 14, the replicas' own logs 8 and sealed rows 7.
+Segments are stored more than once because a new one absorbs the incomplete ones before it. Weekly bases gave 2.5, so that is now the default, and the rule of size decides for a busy graph.
+The price is a longer replay, and a longer log to list at a restart, which is why that is now listed in up to 64 stretches at once. A short `--keep` keeps bases frequent, since a backup expires base by base.
+
+The following figures are the first version's. `git show 76a730e9:benchmarks/backups/README.md` has its last run on H, which has not been repeated: a day's upload was 2.2 times the growth,
 trainers kept 98% of their rate, a backup ran at 593 MB/s and a restore at 231.
 
 On a tenth of H, on a busy machine, a day's log took 13 MB while one copy of the graph grew by 5 MB. The base after it took 207 MB more, of which 192 MB were sealed files: a third of the graph.
