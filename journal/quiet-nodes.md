@@ -60,6 +60,7 @@ Now the directory takes the whole log on up to six threads, and the lists and th
 ## Wrong guesses, and what failed
 
 - **That the look-up of a block would cost a nanosecond or two.** It missed the cache and did not overlap with others, which cost 37 ns a row and 17% of a server's time for narrow rows. Hence the direct blocks, and a prefetch for the others.
+  With them, 41 alternating rounds on 3 million nodes took 1.03 times the CPU of the build before any of this (quartiles 0.98 and 1.07), with other changes to reads in between.
 - **That the plan's 90 bytes were all of it.** The catalog took as much as the row index.
 - **A sweep that went on from the last slot, and not from the start of its block,** judged one block and put another to sleep. Nodes got their imported rows back. An old test caught it before it was released, and three new ones did not.
 - **Excerpts that reached further left no room to be made again,** and a cursor fell to the disk. Such a job now takes only what reads need.
