@@ -139,6 +139,7 @@ pub fn batch(py: Python, batch: TypedBatch) -> PyResult<Bound<PyDict>> {
     fields.set_item(&words(py).seed, batch.seed)?;
     fields.set_item(&words(py).stats, stats(py, &batch.stats)?)?;
     fields.set_item(&words(py).lag, seconds(batch.lag))?;
+    fields.set_item(&words(py).erased, batch.erased)?;
     Ok(fields)
 }
 

@@ -15,6 +15,7 @@ from_dictionary! {
         groups: Vec<u32>,
         induced: bool,
         weight_attr: Option<String>,
+        allow_erased: bool,
         disjoint: bool,
         time_window: Option<i64>,
         last: bool,
@@ -41,6 +42,7 @@ impl Sampling {
             groups: self.groups.iter().copied().map(TableId).collect(),
             induced: self.induced,
             weight_attr: self.weight_attr.clone(),
+            allow_erased: self.allow_erased,
             disjoint: self.disjoint,
             time_rules: TimeRules {
                 window: self.time_window,

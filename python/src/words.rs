@@ -21,5 +21,5 @@ macro_rules! words {
 words![
     version typestr shape data nodes edges epoch seed stats lag n_id features assemblies batch
     num_sampled_nodes edge_index time edge_attr e_id num_sampled_edges calls bytes_sent
-    bytes_received rows_from_cache disk_reads hedges refetches i8 u1
+    bytes_received rows_from_cache disk_reads hedges refetches erased i8 u1
 ];

@@ -132,6 +132,28 @@ impl State {
         slots - self.vacant + self.archive.nodes
     }
 
+    /// How many nodes of each type exist at the epoch `applied`.
+    pub fn existing_nodes(&self) -> impl Iterator<Item = u64> {
+        let both = self.nodes.iter().zip(self.erased_nodes(self.applied));
+        both.map(|(nodes, erased)| nodes.count + self.archive.nodes - erased)
+    }
+
+    /// For each type, how many of the nodes that it counts had been erased by a recent epoch.
+    pub fn erased_nodes(&self, epoch: Epoch) -> impl Iterator<Item = u64> {
+        self.nodes.iter().zip(&self.times).map(move |(nodes, times)| {
+            let (erased, when, mut slots) =
+                (&times.erased, nodes.when(self.applied, &self.schema), Vec::new());
+            let counts = |&&node: &&Handle| {
+                erased.had(node, epoch)
+                    && (!nodes.drops_idle || nodes.find(&[node], &when, &mut slots).is_ok())
+            };
+            match nodes.drops_idle || epoch < erased.last {
+                true => erased.own().iter().filter(counts).count() as u64,
+                false => erased.own().len() as u64,
+            }
+        })
+    }
+
     /// The start of a relation's window at the epoch `applied`.
     pub fn horizon_of(&self, lists: &ListsState) -> Time {
         lists.schema.horizon(self.applied, self.timeline().last().clock)

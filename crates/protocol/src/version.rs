@@ -71,6 +71,8 @@ impl Level {
     pub const REMOVALS: Self = Self(1);
     /// A relation can have a weight.
     pub const WEIGHTS: Self = Self(1);
+    /// Nodes can be erased.
+    pub const ERASURES: Self = Self(1);
     /// Nodes are saved by range.
     pub const NODE_RANGES: Self = Self(1);
     /// Handles may have 40 bits.

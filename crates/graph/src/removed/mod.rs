@@ -80,8 +80,8 @@ pub(crate) struct Removed {
 impl Removed {
     /// The most that a removal costs if it finds one entry.
     pub const COST: Cost = Cost::new(640, 160, 160);
-    /// The same for each further entry.
-    pub const MATCH_COST: Cost = Cost::new(200, 160, 100);
+    /// The same for each further entry. None of it counts as passing, since all of an epoch's removals are worked out at once.
+    pub const MATCH_COST: Cost = Cost::new(360, 0, 100);
     /// The memory of an item in one of its ordered sets, besides the item.
     const ITEM_OVERHEAD: usize = 24;
 
@@ -94,6 +94,9 @@ impl Removed {
             table.change(new, |old, new| {
                 let mut all = Vec::from_iter(old.into_iter().flat_map(Holes::iter).chain(new));
                 all.sort_by_key(|it| it.position);
+                all.dedup_by(|new, old| {
+                    (new.position == old.position).then(|| old.absorb(*new)).is_some()
+                });
                 Holes::new(&all, is_timed)
             });
         }
@@ -110,6 +113,14 @@ impl Removed {
             self.count += EntryCount { entries, self_loops };
         }
         self.next_position = self.next_position.max(*next_position);
+    }
+
+    /// Forgets the pending removals whose ends `are_erased`.
+    pub fn forget_pending(&mut self, are_erased: impl Fn((NodeId, NodeId)) -> bool) {
+        for it in Vec::from_iter(self.pending.iter().filter(|it| are_erased(it.ends)).copied()) {
+            self.pending.remove(&it);
+            self.checksum ^= digest(&it);
+        }
     }
 
     /// Stops counting the entries that have left the window.
@@ -168,7 +179,7 @@ impl Removed {
         let latest_horizon = schema.next_horizon(clock);
         if latest_horizon > Time::MIN {
             self.by_time.sweep(is_whole, |holes| {
-                let is_needed = |it: &Hole| it.place.0 >= horizon(first_from(it.removed));
+                let is_needed = |it: &Hole| it.place.0 >= horizon(first_from(it.first_epoch()));
                 let expired = holes.iter().take(holes.count_before(latest_horizon));
                 (!expired.clone().all(|it| is_needed(&it)))
                     .then(|| Holes::new(&Vec::from_iter(holes.iter().filter(is_needed)), true))

@@ -147,7 +147,7 @@ impl Manifest {
             + self.interleaving_bytes()
             + 3 * self.bytes_of(&[Kind::Ahead])
             + self.bytes_of(&[Kind::Former, Kind::RowTimes, Kind::Runs, Kind::Sums, Kind::Waiting])
-            + 2 * self.bytes_of(&[Kind::Dates])
+            + 2 * self.bytes_of(&[Kind::Dates, Kind::Erased])
             + archive
             + log
     }
@@ -171,7 +171,7 @@ impl Manifest {
 }
 
 impl Replica {
-    /// What an [encoded part](Part::encode) would cost this replica. It blocks if the part [removes](Part::removes) edges.
+    /// What an [encoded part](Part::encode) would cost this replica. It blocks if the part [may remove many](Part::may_remove_many) edges.
     pub fn cost_of(&self, part: &[u8]) -> Cost {
         let state = self.state.load_full();
         let written_nodes = state.nodes.iter().map(|it| it.slot_count).max().unwrap_or(0).into();

@@ -41,9 +41,11 @@
 //! | `sleeping` | giving back the places of quiet nodes |
 //! | `past` | the same for sealed rows |
 //! | `sealing` | sealing steps, and deleting those that have left the window |
+//! | `blanking` | writing files again without their erased rows |
 //! | `compaction` | checkpoints, dropping expired versions, and rewriting sparse files |
 
 mod arena;
+mod blanking;
 mod cold;
 mod compaction;
 mod file;
@@ -76,6 +78,7 @@ mod sleeping;
 mod store;
 mod version;
 
+pub(crate) use blanking::IsErased;
 pub(crate) use gather::{Gathered, Unstored, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;

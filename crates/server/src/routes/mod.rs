@@ -7,6 +7,7 @@
 mod addressee;
 mod backup;
 mod catalog;
+mod erasing;
 mod features;
 mod graph;
 mod guard;
