@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -11,7 +12,7 @@ use shoal_catalog::EpochRecord;
 use shoal_catalog::backups::Page;
 use shoal_graph::{GraphId, PartitionId};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::crew::{Source, Task};
 use crate::objects::{BASES, Bundle, LOG, LogPiece, Section, Stretch};
@@ -22,8 +23,10 @@ use crate::session::Session;
 const PERIOD: Duration = Duration::from_secs(2);
 /// The parts of this many pieces may be on their way to the store at once.
 const PIECES_AT_ONCE: usize = 3;
-/// If a worker has not stored its parts of a piece by now, the command copies them too.
+/// If a worker has not stored its parts of a piece by now, the command copies them too, once the worker has been silent
+/// for as long or half of the others are done. If all are late the store is slow, and more uploads would only harm.
 const HEDGE: Duration = Duration::from_secs(2);
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
 
 /// The pages of one piece, each with its graph's place in the base.
 type Pages = Vec<(usize, Page)>;
@@ -74,7 +77,13 @@ impl Session<'_> {
                 let server = servers.iter().find(|it| self.crew.has(it)).cloned();
                 shares.entry(server).or_default().push((partition, servers));
             }
-            let shares = shares.into_iter().map(|it| self.copy_share(id, it, &records, revision));
+            let (half, done) = (shares.len() / 2, AtomicUsize::new(0));
+            let are_others_done = || done.load(Relaxed) >= half;
+            let shares = shares.into_iter().map(async |it| {
+                let bundles = self.copy_share(id, it, &records, revision, &are_others_done).await;
+                done.fetch_add(1, Relaxed);
+                bundles
+            });
             let bundles = try_join_all(shares).await?.into_iter().flatten().collect();
             Ok(Section { graph: graph as u32, page, bundles })
         };
@@ -88,6 +97,7 @@ impl Session<'_> {
         (server, sources): (Option<String>, Vec<Source>),
         records: &[Arc<EpochRecord>],
         revision: u64,
+        are_others_done: &dyn Fn() -> bool,
     ) -> Result<Vec<Bundle>> {
         let partitions = Vec::from_iter(sources.iter().map(|&(partition, _)| partition));
         let here = self.copier.copy_parts((graph, &partitions), records, revision);
@@ -96,16 +106,25 @@ impl Session<'_> {
             let records =
                 records.iter().filter_map(|it| narrowed(it, &partitions)).map(Arc::new).collect();
             let task = Task::Parts { graph, sources, records, revision };
-            let bundles: Vec<Bundle> = self.crew.run(&[server], &task).await?;
+            let bundles: Vec<Bundle> = self.crew.run(std::slice::from_ref(&server), &task).await?;
             // A shared folder may no longer be mounted on that server.
             let checks = bundles.iter().map(|it| self.store.may_have(&it.name));
             join_all(checks).await.into_iter().all(|it| it).then_some(bundles)
         };
         let mut there = std::pin::pin!(there);
-        match timeout(HEDGE, &mut there).await {
-            Ok(Some(bundles)) => Ok(bundles),
-            Ok(None) => here.await,
-            Err(_) => {
+        let is_late = async {
+            sleep(HEDGE).await;
+            while self.crew.has_heard(&server, HEDGE) && !are_others_done() {
+                sleep(LOOK_AGAIN).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            bundles = &mut there => match bundles {
+                Some(bundles) => Ok(bundles),
+                None => here.await,
+            },
+            () = is_late => {
                 tokio::select! { Some(bundles) = there => Ok(bundles), bundles = here => bundles }
             }
         }

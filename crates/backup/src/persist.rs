@@ -73,10 +73,12 @@ pub async fn ask_any<T, F: Future<Output = Result<T, Status>>>(
 }
 
 /// Repeats a call to a store until it succeeds, or fails after `patience`. If it is `due` within some time, a second
-/// call runs beside it from then on, and is begun afresh each time that has passed. The first may merely be slow.
-pub async fn insist<T, F: Future<Output = Result<T>>>(
+/// call runs beside it from then on, and is begun afresh each time that has passed. The first may merely be slow,
+/// so the second is made only while the store `has_time`. Otherwise it would add to an overload.
+pub async fn insist<T, F: Future<Output = Result<T>>, G: Future<Output = bool>>(
     patience: Duration,
     due: Option<Duration>,
+    has_time: impl Fn() -> G,
     call: impl Fn() -> F,
 ) -> Result<T> {
     let began = Instant::now();
@@ -93,6 +95,9 @@ pub async fn insist<T, F: Future<Output = Result<T>>>(
         let mut turn = pin!(sleep(due));
         loop {
             turn.as_mut().await;
+            while !has_time().await {
+                sleep(RETRY).await;
+            }
             turn.set(sleep(due));
             if let Ok(Ok(answer)) = timeout(due, call()).await {
                 return Ok(answer);
@@ -104,6 +109,9 @@ pub async fn insist<T, F: Future<Output = Result<T>>>(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::future::ready;
+
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
@@ -153,17 +161,28 @@ mod tests {
         for tenths in 0..300 {
             let back = Instant::now() + SECOND * tenths / 10;
             let call = || async { if Instant::now() < back { pending().await } else { Ok(()) } };
-            insist(PATIENCE, Some(SECOND), call).await.unwrap();
+            insist(PATIENCE, Some(SECOND), || ready(true), call).await.unwrap();
             assert!(back.elapsed() <= SECOND, "{tenths}: {:?}", back.elapsed());
         }
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_busy_store_is_sent_nothing_twice() {
+        let calls = Cell::new(0);
+        let slow = || async {
+            sleep(20 * SECOND * (calls.replace(calls.get() + 1) + 1)).await;
+            Ok(())
+        };
+        insist(PATIENCE, Some(SECOND), || ready(false), slow).await.unwrap();
+        assert_eq!(calls.get(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_slow_store_succeeds_and_a_broken_one_fails() {
         let slow = || async { timeout(20 * SECOND, pending::<()>()).await.or(Ok(())) };
-        insist(SECOND, Some(SECOND), slow).await.unwrap();
+        insist(SECOND, Some(SECOND), || ready(true), slow).await.unwrap();
         let (began, broken) = (Instant::now(), || async { Err::<(), _>(anyhow!("full")) });
-        assert!(insist(PATIENCE, Some(SECOND), broken).await.is_err());
+        assert!(insist(PATIENCE, Some(SECOND), || ready(true), broken).await.is_err());
         assert_eq!(began.elapsed(), PATIENCE);
     }
 }

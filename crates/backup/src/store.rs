@@ -17,9 +17,10 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use shoal_wire::Wire;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::objects::{pack, unpack};
+use crate::objects::{BASES, pack, unpack};
 use crate::persist::insist;
 use crate::precedence::Precedence;
 
@@ -29,6 +30,9 @@ const UNFINISHED: &str = "unfinished";
 const ABANDONED: Duration = Duration::from_secs(3600);
 /// A call for the log is due after a second, and after the time that its bytes take at this rate.
 const LOG_BYTES_PER_S: f64 = 4e6;
+/// Unless it is this small, it is repeated only if the store answers a trifle this quickly.
+const SMALL_BYTES: usize = 64 << 10;
+const QUICK: Duration = Duration::from_millis(400);
 
 /// An object that is missing or damaged.
 #[derive(Debug, thiserror::Error)]
@@ -281,7 +285,12 @@ impl Store {
     ) -> Result<T> {
         // A call to a folder cannot be called off, so each further one would keep a thread.
         let due = Duration::from_secs_f64(1.0 + bytes as f64 / LOG_BYTES_PER_S);
-        insist(self.patience, (self.is_for_log && self.folder.is_none()).then_some(due), call).await
+        let due = (self.is_for_log && self.folder.is_none()).then_some(due);
+        let has_time = || async {
+            let any = BASES.into();
+            bytes < SMALL_BYTES || timeout(QUICK, self.objects.head(&any)).await.is_ok()
+        };
+        insist(self.patience, due, has_time, call).await
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use bytes::{Bytes, BytesMut};
@@ -25,6 +25,7 @@ struct Call {
     inputs: mpsc::UnboundedSender<WorkerInput>,
     /// Who waits for the reply to each task.
     waiting: HashMap<u64, oneshot::Sender<Done>>,
+    heard_at: Instant,
 }
 
 /// The worker ends when this is dropped.
@@ -41,7 +42,11 @@ impl Link {
         inputs.send(WorkerInput::default()).ok();
         let requests = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
         let outputs = cluster.client(address)?.work(requests).await?.into_inner();
-        let call = Arc::new(Mutex::new(Some(Call { inputs, waiting: HashMap::new() })));
+        let call = Arc::new(Mutex::new(Some(Call {
+            inputs,
+            waiting: HashMap::new(),
+            heard_at: Instant::now(),
+        })));
         let (shared, mut listener) = (call.clone(), JoinSet::new());
         listener.spawn(async move {
             listen(outputs, &shared).await;
@@ -54,13 +59,18 @@ impl Link {
         self.call.lock().is_some()
     }
 
+    /// Whether the worker has spoken within this time.
+    pub fn has_spoken(&self, within: Duration) -> bool {
+        self.call.lock().as_ref().is_some_and(|it| it.heard_at.elapsed() < within)
+    }
+
     /// Returns the task's result, and how many bytes it moved to or from the store.
     pub async fn run<T: Wire>(&self, task: &Task) -> Result<(T, u64)> {
         let (number, (sender, reply)) = (rand::random::<u64>().max(1), oneshot::channel());
         let message = frame(&(number, task.clone()));
         {
             let mut call = self.call.lock();
-            let Call { inputs, waiting } = call.as_mut().context("its worker has ended")?;
+            let Call { inputs, waiting, .. } = call.as_mut().context("its worker has ended")?;
             waiting.insert(number, sender);
             for data in message.chunks(MESSAGE_BYTES).map(Bytes::copy_from_slice) {
                 inputs.send(WorkerInput { data, ..Default::default() }).ok();
@@ -79,6 +89,7 @@ async fn listen(mut outputs: Streaming<WorkerOutput>, call: &Mutex<Option<Call>>
         received.extend_from_slice(
             &tokio::time::timeout(SILENCE, outputs.message()).await.ok()?.ok()??.data,
         );
+        call.lock().as_mut()?.heard_at = Instant::now();
         while let Some((number, reply)) = unframe::<Reply>(&mut received).ok()? {
             if let Some(waiter) = call.lock().as_mut()?.waiting.remove(&number) {
                 waiter.send(reply).ok();

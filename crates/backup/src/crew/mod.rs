@@ -122,6 +122,11 @@ impl<'a> Crew<'a> {
         self.members.lock().get(address).is_some_and(|it| it.link.is_alive())
     }
 
+    /// Whether that worker has spoken within this time.
+    pub fn has_heard(&self, address: &str, within: Duration) -> bool {
+        self.members.lock().get(address).is_some_and(|it| it.link.has_spoken(within))
+    }
+
     /// Has a task done by the first worker that has room for it. That is on one of the `near` servers, unless none of
     /// those can do it. `None` means that the caller must.
     pub async fn run<T: Wire>(&self, near: &[String], task: &Task) -> Option<T> {
