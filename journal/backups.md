@@ -56,7 +56,7 @@ That last rule first allowed one *object* at a time. A seed of the test then fai
 The store was slow to answer, and not short of bandwidth. The same run showed that workers with the priority of compaction missed most of the log's deadlines, so the command carried it after all. They now have that of reads.
 
 The second uploads had a cost that we missed at first. At 96,000 edges a second on an overloaded machine, the store was slow after its restart, and the backup was 29 s behind at the end. Every upload was late, so each
-worker sent it twice, and the command stood in for every worker and did the same: up to four times the bytes, for a store that could not take them once. In 33ae19b7, which is **not adopted yet**, a large upload is repeated only if the store answers a trifle quickly,
+worker sent it twice, and the command stood in for every worker and did the same: up to four times the bytes, for a store that could not take them once. Since 33ae19b7, a large upload is repeated only if the store answers a trifle quickly,
 and the command stands in only for a worker that is silent or behind the others. With it the same seed caught up 6.5 s after the store's return, but missed the bound later, when the machine starved the store.
 The load differed between the two runs, so they do not prove the cause. **A run at the full load on a quiet machine is still owed.**
 
