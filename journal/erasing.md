@@ -55,5 +55,6 @@ These were reasoned about and not built.
 - `shoal ingest` stops, and must be run again, if a string is erased between its look-up and its write. gRPC's `Write` stores an erased string even for a repeat.
 - A restore to an epoch before an erasure does not erase again.
 - `shoal check --erasures --time --servers 5 --seed 4` failed once on three cores of an overloaded machine. After a server was replaced, reads timed out and the catalog kept electing leaders. No answer was wrong. The cause is not known.
+- Hiding one hub of two million edges took a server past its limit of 400 MB. A large erasure that runs out of memory stops halfway.
 - While `shoal backup --follow` runs, some erasures take about 30 s in place of 6 s.
 - If two strings collide in 63 bits and the first is erased, the second is no longer found under its id.

@@ -109,7 +109,7 @@ impl Gateway {
         order: &Order,
         deadline: Instant,
     ) -> Result<(Epoch, u64), Error> {
-        let mut losses = super::losses::Losses::default();
+        let (mut losses, mut has_hidden) = (super::losses::Losses::default(), false);
         let recall =
             Command::Recall { key: Digest::of(order.key.as_bytes()), contents: order.contents };
         let (epoch, found) = loop {
@@ -119,8 +119,17 @@ impl Gateway {
                 self.ports().catalog.propose(recall.clone(), deadline).await?
             {
                 break (epoch, self.found_by(epoch, deadline).await?);
-            } else if let Some(outcome) = self.try_to_erase(order, schema, deadline).await? {
-                break outcome;
+            }
+            match self.try_to_erase((order, &mut has_hidden), schema, deadline).await {
+                Ok(Some(outcome)) => break outcome,
+                Ok(None) => {}
+                Err(error @ Error::Unavailable { .. }) if has_hidden => {
+                    let cause = format!(
+                        "some of the nodes' edges are gone already, and the next step failed ({error})"
+                    );
+                    return Err(Error::change_in_doubt(cause, "Erase the same nodes again"));
+                }
+                Err(error) => return Err(error),
             }
             losses.note(began, deadline)?;
         };
@@ -138,10 +147,11 @@ impl Gateway {
             .map_or(0, |it| it.found))
     }
 
-    /// It gives `None` if a write or another erasure has changed which nodes the ids have.
+    /// It gives `None` if a write or another erasure has changed which nodes the ids have. It notes whether it
+    /// `has_hidden` any edges.
     async fn try_to_erase(
         &self,
-        order: &Order,
+        (order, has_hidden): (&Order, &mut bool),
         schema: Schema,
         deadline: Instant,
     ) -> Result<Option<(Epoch, u64)>, Error> {
@@ -199,6 +209,7 @@ impl Gateway {
                 {
                     return Ok(None);
                 }
+                *has_hidden = true;
             }
         }
 
