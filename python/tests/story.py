@@ -106,7 +106,7 @@ class Story:
             edges={PAYS: pays, USES: {"src": ["a0"], "dst": [0]}, TICKS: {"src": [0], "dst": [0]}},
             time="t",
             edge_attr={PAYS: ["sum"]},
-            weight="sum" if self.remover else None,
+            **({"weight": "sum"} if self.remover else {}),
             window={PAYS: WINDOW},
             drop_idle=self.drops_idle,
             row_step=5,
