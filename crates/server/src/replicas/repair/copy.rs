@@ -240,7 +240,7 @@ impl Copier<'_> {
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
             let mut replica = Replica::open(&dir)?;
-            replica.wake_all_within(disk.memory().available_bytes.unwrap_or(0) / WAKING_SHARE);
+            replica.wake_all_within(budget.headroom.free_memory() / WAKING_SHARE);
             replica.ask_before_merging(move |room| budget.grant_merge(&*disk, room));
             replica.retain(horizon, &pinned);
             origin::note(&replica.checkpoint(), &state);
