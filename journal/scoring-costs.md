@@ -4,7 +4,7 @@
 
 **The decision.** Nearly all of a small read's cost is fixed, so share it more: a scorer has one shuttle away at a time, unless that is late. Reads through gRPC that name a new epoch now share shuttles too.
 
-**The result** is in [benchmarks/scoring](../benchmarks/scoring).
+**The result.** [The targets are still missed](../benchmarks/scoring), and the gains on S [did not show on M](#what-came-of-it).
 
 ## The limit
 
@@ -52,10 +52,10 @@ The first and the third together, with 32 threads on S and four crowded cores, t
 | find | change | what it gained |
 | --- | --- | --- |
 | A gRPC read with a `min_epoch` that its server's client had not read yet took no shuttle. If the server had not heard of the epoch either, it first made a round to ask. After a write that is nearly every read. | The server waits up to 20 ms for the epoch, and vouches for it. | Not measured by itself. Before it, a read after a write woke 20 times as many sampling threads as there were samples |
-| A caller that takes the servers in turn gives each an eighth as much to share. | The manual says to keep to few. | At 500 a second on S, 1.1 cores for sampling and reading, against 1.4 |
+| A caller that takes the servers in turn gives each an eighth as much to share. | The benchmark's callers keep to one each. | At 500 a second on S, 1.1 cores for sampling and reading, against 1.4 |
 | Four pairs may have 20,000 nodes, and only a call with as many seeds as the last was known to be small. So a consumer's calls queued for [turns](turns.md), behind the trainers' batches. | The estimate goes by the last call's nodes for each seed. | Found by reading |
 | A batch made 200 Python strings, and a view of each array. | The strings are made once, and NumPy is told the type. | 79 µs to 67 for Python's share, in a hot loop |
-| Python's threads wake on whichever core is idle, and the interpreter's data follows them. | The manual says to give a process one core. | 0.54, 0.64 and 0.52 ms a sample to 0.43, 0.48 and 0.29 |
+| Python's threads wake on whichever core is idle, and the interpreter's data follows them. | The benchmark can give a process one core. | 0.54, 0.64 and 0.52 ms a sample to 0.43, 0.48 and 0.29 |
 | The benchmark's own hash let go of the GIL 27 times for each sample. | It uses the oracle's digest. | Not measured by itself. It inflates Python's figures above |
 
 ## A write's steps
@@ -66,7 +66,7 @@ With timers in the servers, on S with eight servers, four crowded cores and file
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 0.1/4 | 0.8/7 | 1.7/8 | 3.8/17 | 2.5/11 | 0.0/3 | 11.8/38 | 9.3/31 |
 
-So no step waits for a timer or a disk. The time is a chain of about twenty wake-ups, and it doubles when the cores are busy: the same build took 6.6 ms at a quieter moment.
+With no disk to wait for, the time is a chain of about twenty wake-ups, and it doubles when the cores are busy: the same build took 6.6 ms at a quieter moment.
 And the writes make the cores busy themselves. An epoch wakes about 100 threads, since five members log it, eight mirrors hear of it and 24 replicas each apply it on another thread.
 From the two rates above, an epoch costs about 7 ms of CPU, and a write 4 ms, mostly for its calls to seven servers. A run of these timers on M was lost to an error in its script.
 
@@ -79,6 +79,26 @@ On M the gateway also prepared the stream's writes, of 116 kB each and six to a 
 | A nice value of -20 for urgent threads, in place of -10. | Beside four busy loops on each core, p99 was 13 ms, against 16 and 13. |
 | Express stores leave only every 3 ms, so that more share a call. | By the costs above it would save 2 cores at 1,000 writes a second, for 1.5 ms more. On crowded cores it made a fifth fewer syncs, and was no faster. It was not run on quiet ones. |
 | Small epochs are applied on the runtime's thread. | Reasoned about. It would halve an epoch's wake-ups, but applying may wait for a disk, and would then stop the heartbeats. |
+
+## What came of it
+
+One run on M, on another machine of the same kind, and with a changed benchmark. So no difference is proved.
+
+| 1,000 a second, p50/p99 in ms | before | after |
+| --- | --- | --- |
+| Python | 6.5/33, on 5.4 cores | 6.9/17, on 4.6 |
+| gRPC | 4.5/13, on 7.1 cores | 8.8/41, on 5.6 |
+| Python, and gRPC, with a paused server | 8.4/29 and 5.0/15 | 26/129 and 14/215 |
+| a write and its sample, in Python and through gRPC | 24/98 and 126/264 | 174/337 and 45/102 |
+| trainers alone, in batches/s | 20.2 | 8.6 |
+
+The trainers use none of this, so the machine was slower, or the cluster was behind, or another change has cost them. But **the changes may have lengthened the tail:** with one shuttle away, a late call holds up every read.
+The benchmark's gRPC callers now also keep to the paused server, and its Python writers have 96 threads where they had 256. Run both builds alternately before anything else, and try `spread`.
+
+**A wrong guess:** that busy cores would fill the shuttles by themselves. Far behind, a sample still made 4.4 to 5 calls. Probably the Python processes were short of cores, so their reads trickled in, and the servers spent those cores on nearly empty shuttles.
+A shuttle may have to wait for riders even when none is away.
+
+**Another:** that fsync does not explain a write. An idle disk's does not. But eight servers share this one with the stream, and its p99 was 9 to 147 ms during the runs. A write needs two in a row.
 
 ## What stands in the way
 
