@@ -9,6 +9,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [erasing_a_hub_outgrows_memory](erasing_a_hub_outgrows_memory.md) | Erasing a hub takes a server past its memory | no |
 | [copy_counts_fewer_superseded_rows](copy_counts_fewer_superseded_rows.md) | A copy does not count a hidden row that its original leaves out | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |

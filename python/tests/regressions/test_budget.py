@@ -137,6 +137,16 @@ def test_removals_that_arrive_together_are_each_admitted_and_then_applied(server
     assert_within(cluster, 400)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="hiding a hub's edges is not priced in full")
+def test_erasing_a_hub_stays_within_the_memory(servers):
+    cluster, each = limited(servers(1), 400), np.arange(2_000_000)
+    table = {"src": each * 0, "dst": each % 100_003 + 1, "e": each}
+    shoal.import_graph(cluster.address, None, table, edge_id="e", partitions=1, partitioner="hash")
+    with suppress(shoal.Unavailable, shoal.WriteInDoubt):
+        cluster.connect().erase([0], timeout=30)
+    assert_within(cluster, 400)
+
+
 @pytest.mark.isolated
 def test_a_write_that_its_replicas_could_not_save_is_refused(servers):
     cluster = servers(3)
