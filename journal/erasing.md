@@ -43,6 +43,7 @@ These were reasoned about and not built.
 - A save of the nodes kept the older files of erased nodes, and a restart loaded the oldest. So later erasures were undone. `shoal check --erasures` found it after a power loss.
 - A purge gives a file a later epoch in its name, so nothing may infer from that name when its rows were stored. The loading of sealed rows did.
 - A restore to an epoch before an erasure took the strings from further on in the log, and so lacked the node's. It now stops them before that erasure.
+- A new file of the log absorbs small earlier ones, and so carried erased edges past the end of a purge. It now absorbs none until the purge has had them deleted.
 - A search for eight planted bytes, four of them zeros, once matched a parity file whose own file lacked them. That is probably chance, since parity combines blocks. Plant longer marks.
 
 ## Switches

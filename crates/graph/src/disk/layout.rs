@@ -60,13 +60,15 @@ pub(crate) struct Purge {
     pub done: Epoch,
     /// What that is to become.
     pub target: Epoch,
+    /// The epoch at which that purge began. A file of the log that is named for a later one has nothing from before.
+    pub begun: Epoch,
     /// The files before these have been checked. So have those with the serial numbers that it has `made` itself.
     pub next: FileSetName,
     pub made: Vec<u64>,
     /// No file that is written from these on has anything that was erased up to `done`.
     pub ended: FileSetName,
 }
-shoal_wire::message! { Purge { 1: done, 2: target, 3: next, 4: made, 5: ended } }
+shoal_wire::message! { Purge { 1: done, 2: target, 3: next, 4: made, 5: ended, 9: begun } }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NodesLayout {

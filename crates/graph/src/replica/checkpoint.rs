@@ -62,7 +62,8 @@ impl Replica {
         let (set, archive) = (saver.next_files(), state.archive.clone());
         let groups = state.rows.clone();
         drop(state);
-        save_log(&unsaved, &set, &mut manifest.files, pacer)?;
+        let absorbs = !manifest.is_purging_log();
+        save_log(&unsaved, &set, (&mut manifest.files, absorbs), pacer)?;
         archive.save((&set, &|row| order.has_erased_row(row)), &mut manifest, &mut |bytes| {
             pacer.add(bytes)
         })?;
@@ -119,13 +120,13 @@ impl Replica {
 fn save_log(
     unsaved: &[Arc<Record>],
     set: &FileSet,
-    files: &mut Vec<FileEntry>,
+    (files, absorbs): (&mut Vec<FileEntry>, bool),
     pacer: &mut Pacer,
 ) -> Result<(), StoreError> {
     let mut file = set.create(Kind::Log);
     // A record takes about a third less on disk than in memory.
     let bytes = unsaved.iter().map(|record| record.bytes() * 2 / 3).sum();
-    for small in take_small(files, Kind::Log, bytes) {
+    for small in take_small(files, Kind::Log, if absorbs { bytes } else { 0 }) {
         small.read(&set.folder.dir, &mut |piece| file.write(piece))?;
         pacer.add(small.bytes as usize);
     }

@@ -114,16 +114,25 @@ impl Manifest {
         self.next_to_purge().0.iter().map(|it| it.bytes).sum()
     }
 
+    /// Whether a purge is waiting for files of the log to be deleted. A later file must then not absorb them.
+    pub(in crate::replica) fn is_purging_log(&self) -> bool {
+        self.layout
+            .purge
+            .as_ref()
+            .is_some_and(|it| it.done < it.target && self.layout.oldest().epoch < it.begun)
+    }
+
     /// The other work that the running purge needs first.
     fn before_purging(&self, target: Epoch) -> Option<Work> {
+        let begun = self.layout.purge.as_ref().map_or(target, |it| it.begun.max(target));
         let stripe = self.layout.lists.iter().find_map(|(table, lists)| {
-            let (stripe, _) = lists.stripes.iter().find(|it| it.1.epoch < target)?;
+            let (stripe, _) = lists.stripes.iter().find(|it| it.1.epoch < begun)?;
             Some(Work::Stripes { table, slot: stripe.first })
         });
         let has_older =
             |cure| self.files.iter().any(|it| Cure::of_file(it) == cure && it.set().epoch < target);
         stripe
-            .or((self.layout.oldest().epoch < target || has_older(Cure::SaveNodes))
+            .or((self.layout.oldest().epoch < begun || has_older(Cure::SaveNodes))
                 .then_some(Work::Nodes))
             .or(has_older(Cure::MergeStrings).then_some(Work::Strings))
     }
@@ -185,7 +194,12 @@ impl Replica {
         let mut manifest = self.manifest_after(order);
         let mut purge = manifest.layout.purge.clone().unwrap_or_default();
         if purge.done == purge.target && (purge.done.next()..=order.epoch).contains(&through) {
-            purge = Purge { target: through, next: FileSetName::default(), ..purge };
+            purge = Purge {
+                target: through,
+                begun: order.epoch,
+                next: FileSetName::default(),
+                ..purge
+            };
             manifest.layout.purge = Some(purge.clone());
         }
         if purge.done == purge.target || manifest.before_purging(purge.target).is_some() {
