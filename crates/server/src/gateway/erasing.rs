@@ -74,7 +74,7 @@ impl Gateway {
         let order =
             Order { table: nodes.table, ids, are_named: nodes.names.is_some(), key, contents };
         let (epoch, found) = self.carry_out(&order, deadline).await?;
-        self.erase_strings_through(epoch, deadline).await?;
+        self.erase_strings_through(epoch, deadline).await.map_err(halfway)?;
         Ok((epoch, found))
     }
 
@@ -118,20 +118,15 @@ impl Gateway {
             if let Outcome::Committed(Ack { epoch, .. }) =
                 self.ports().catalog.propose(recall.clone(), deadline).await?
             {
-                break (epoch, self.found_by(epoch, deadline).await?);
+                break (epoch, self.found_by(epoch, deadline).await.map_err(halfway)?);
             }
             match self.try_to_erase((order, &mut has_hidden), schema, deadline).await {
                 Ok(Some(outcome)) => break outcome,
                 Ok(None) => {}
-                Err(error @ Error::Unavailable { .. }) if has_hidden => {
-                    let cause = format!(
-                        "some of the nodes' edges are gone already, and the next step failed ({error})"
-                    );
-                    return Err(Error::change_in_doubt(cause, "Erase the same nodes again"));
-                }
+                Err(error) if has_hidden => return Err(halfway(error)),
                 Err(error) => return Err(error),
             }
-            losses.note(began, deadline)?;
+            losses.note(began, deadline).map_err(|it| if has_hidden { halfway(it) } else { it })?;
         };
         self.await_majorities(epoch, deadline).await.map(|()| (epoch, found))
     }
@@ -236,7 +231,9 @@ impl Gateway {
             .commit_step((order, order.key.clone()), (&schema, &mut erased), &split, deadline)
             .await?
         {
-            Some(ack) => Ok(Some((ack.epoch, self.found_by(ack.epoch, deadline).await?))),
+            Some(ack) => {
+                Ok(Some((ack.epoch, self.found_by(ack.epoch, deadline).await.map_err(halfway)?)))
+            }
             None => Ok(None),
         }
     }
@@ -381,6 +378,18 @@ impl Gateway {
         let layout = &self.ports().state_where(is_over).await.layout;
         Ok(layout.unpurged(epoch).filter_map(|id| layout.address(id)).map(str::to_owned).collect())
     }
+}
+
+/// The error for an erasure of which some steps have been committed.
+fn halfway(error: Error) -> Error {
+    if !matches!(error, Error::Unavailable { .. }) {
+        return error;
+    }
+    let cause = error.to_string().replace("nothing was written", "it was refused");
+    Error::change_in_doubt(
+        format!("part of the erasure is done, and its next step failed ({cause})"),
+        "Erase the same nodes again",
+    )
 }
 
 /// The parts of one step. Only the last has one for every partition.
