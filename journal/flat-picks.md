@@ -85,3 +85,14 @@ Plain loads in place of prefetches moved time into the fetching loop and out of 
 - **Writes, in a timed M.** With 2 million nodes and the full rate of writes, the servers take 295 ms a batch, against 93 for a plain M. That is why it gained only 1.05, and 1.09 under TLS, against targets of 1.35 and 1.45.
   In a smaller run, writes and upkeep had four fifths of the servers' time, and no function had 4%. They need a cheaper epoch, and no change to reads will do.
 - **Live batches beside a feed that lags** are [as they were](feeds-together.md#live-batches-beside-a-feed-that-lags). In `benches/lagging.rs` a draw still costs 1.9 times as much there. The whole job was not measured again.
+
+## The comparison with the last release
+
+c32ce017 against c140fc05, Zen 3, cores 0-15, seed 70913, case.sh's options, alternating, 30 s after 10 s. 40 random batches checked in each run, none wrong. The third M and feeds runs of c140fc05 were skipped for time.
+
+| | c32ce017 /s | c140fc05 /s | CPU ms, before; after | p99 ms, before; after |
+| --- | --- | --- | --- | --- |
+| M | 118.9, 96.9, 108.4 | 112.5, 126.7 | 122, 150, 133; 128, 114 | 332, 436, 379; 371, 312 |
+| U8 (1.36) | 17.2, 15.9, 18.6 | 23.4, 20.3, 23.5 | 894, 971, 826; 653, 754, 648 | 1347, 1476, 1192; 989, 1070, 944 |
+| U8-home (1.65, 122 of 239 MB) | as U8 | 28.5, 27.5, 29.6 | 530, 548, 509 | 851, 835, 770 |
+| U8-feeds (0.82, 0.91 of U8) | not run | 19.2, 18.5 | 790, 822 | 1420, 1411 |
