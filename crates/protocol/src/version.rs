@@ -85,8 +85,10 @@ impl Level {
     pub const REHEARSALS: Self = Self(1);
     /// A small catalog soon forgets most of a burst of new nodes.
     pub const SHORT_BURSTS: Self = Self(1);
+    /// Types of node and relations can be added to a live graph.
+    pub const ADDED_TYPES: Self = Self(2);
     /// The level of this release.
-    const SUPPORTED: Self = Self(1);
+    const SUPPORTED: Self = Self(2);
 
     /// The level of this program.
     pub fn own() -> Self {
