@@ -7,7 +7,9 @@ import sys
 import sysconfig
 from pathlib import Path
 
-from .errors import Error
+from .errors import Error, InvalidArgument, Unauthorized, Unavailable
+
+ERRORS: dict[str, type[Error]] = {"unavailable": Unavailable, "unauthorized": Unauthorized}
 
 
 def program() -> str:
@@ -19,6 +21,17 @@ def program() -> str:
             "the `shoal` command was not found: install the package again, or add it to PATH"
         )
     return found
+
+
+def environment(token: str | None, tls_ca: str | os.PathLike[str] | None) -> dict[str, str]:
+    """This process's environment, with what gives the command access to a cluster."""
+    access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
+    return os.environ | {name: os.fspath(it) for name, it in access.items() if it}
+
+
+def failure(report: dict[str, str], stderr: str) -> Error:
+    """The error for a command that failed, given the JSON that it printed."""
+    return ERRORS.get(report.get("error", ""), InvalidArgument)(error_message(stderr))
 
 
 def error_message(stderr: str) -> str:

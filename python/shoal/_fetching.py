@@ -80,6 +80,9 @@ class Fetcher:
     ) -> None:
         self._inputs, self._sampling, self._dtype = inputs, sampling, dtype
         self._features, self.groups = features, self._by_name(groups)
+        # Types that are added after this epoch stay out of its batches, whose model is built.
+        self._grown = inputs.graph._schema.grown
+        inputs.graph._told_epoch = max(inputs.graph._told_epoch, self._grown)
         self.has_own_buffers = False  # Whether no other read may get the memory of its batches.
         self.device_cache_bytes: int | None = None  # With a size, its rows come `Scattered`.
         self.depth, self.retry_for = depth, retry_for
@@ -125,7 +128,8 @@ class Fetcher:
     def has_gained_groups(self, fetched: Groups, epoch: int) -> bool:
         """Takes up a group that a batch lacks, as when another type of node has got an `x`."""
         graph = self._inputs.graph
-        if is_short := graph._lacks_groups([*fetched.values()], self._features, None, epoch):
+        groups = [*fetched.values()]
+        if is_short := graph._lacks_groups(groups, self._features, None, epoch, self._grown):
             self.follow_groups(fetched)
         return is_short
 
@@ -134,7 +138,7 @@ class Fetcher:
         graph = self._inputs.graph
         with suppress(Error):
             graph._refresh(REFRESH_SECONDS)
-        schema = graph._schema
+        schema = graph._schema.until(self._grown)
         newest = self._by_name(schema.choose(self._features, graph._epoch))
         for (of, name), old in refused.items():
             old.check_successor(schema.node_types[of].group(name, graph._epoch), "loader")
@@ -147,11 +151,12 @@ class Fetcher:
     def new_queue(self) -> _native.Loader:
         graph = self._inputs.graph
         tables = [it.table for it in self.groups.values() if it.dim > 0]
-        # A copy in another process has a connection of its own, which may lack a newer group.
-        if any(table not in graph._schema.groups for table in tables):
+        # A copy in another process has a connection of its own, which may lack a newer table.
+        schema = graph._schema
+        if schema.grown < self._grown or any(table not in schema.groups for table in tables):
             graph._refresh(self._sampling["timeout"])
         queue = _native.Loader(self._source, self._sampling | {"groups": tables})
-        queue.advance_to(self.min_epoch)
+        queue.advance_to(max(self.min_epoch, self._grown))
         return queue
 
     def expect(self, queue: _native.Loader, positions: Ids) -> None:
@@ -175,7 +180,7 @@ class Fetcher:
             # A state with a newer epoch may have been loaded since the queue was made.
             queue.advance_to(self.min_epoch)
             try:
-                fields = inputs.graph._hand_over(queue.take(), self._dtype)
+                fields = inputs.graph._hand_over(queue.take(), self._dtype, self._grown)
                 break
             except UnknownNode as error:
                 known = (

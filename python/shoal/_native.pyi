@@ -90,6 +90,14 @@ class Client:
         dtype: str,
         timeout: float | None,
     ) -> int: ...
+    def add_node_type(
+        self,
+        name: str,
+        x: tuple[tuple[int, list[str]], str],
+        name_bytes: int | None,
+        timeout: float | None,
+    ) -> int: ...
+    def add_edge_type(self, relation: dict[str, Any], timeout: float | None) -> int: ...
     def change_rules(
         self,
         windows: list[tuple[int, int]],

@@ -3,7 +3,8 @@
 A graph without types has one node type, called "", and one relation, called `("", "", "")`.
 """
 
-from collections.abc import Iterable, Mapping
+import copy
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 from . import _checks
@@ -61,6 +62,7 @@ class NodeType(NamedTuple):
     name: str
     has_names: bool
     imported_nodes: int
+    first_epoch: int
     groups: list[Group]
     """With those that have been dropped."""
 
@@ -92,6 +94,8 @@ class Relation(NamedTuple):
     is_reverse: bool
     widths: list[int]
     weight: str | None
+    added: int | None
+    """Its first epoch, if it was added to the live graph or to the one that this is a copy of."""
 
     def attributes(self) -> Group:
         """Its attributes, as if they were a group of features."""
@@ -101,16 +105,49 @@ class Relation(NamedTuple):
 
 
 class Schema:
-    """What `_native.Client.schema` says of the tables."""
+    """What `_native.Client.schema` says of the tables.
 
-    def __init__(self, fields: Mapping[str, Any]) -> None:
+    With an `epoch`, it leaves out the types and the relations that were added later.
+    """
+
+    def __init__(self, fields: Mapping[str, Any], epoch: int | None = None) -> None:
+        self._fields = fields
+        self._ask: Callable[[], Schema] | None = None
         types = [NodeType(*it[:-1], [*map(Group._make, it[-1])]) for it in fields["node_types"]]  # type: ignore[call-arg]
+        relations = [*map(Relation._make, fields["relations"])]
+        if epoch is not None:
+            types = [it for it in types if it.first_epoch <= epoch]
+            relations = [it for it in relations if (it.added or 0) <= epoch]
         self.node_types = {it.name: it for it in types}
-        self.relations = {it.key: it for it in map(Relation._make, fields["relations"])}
+        self.relations = {it.key: it for it in relations}
+        # The last epoch that added any of those, or else the import's.
+        self.grown: int = max([types[-1].first_epoch, *(it.added or 0 for it in relations)])
+        self._earlier: dict[int, Schema] = {}
         self.groups = {group.table: group for it in types for group in it.groups}
         self.version: int = fields["version"]
         self._default: list[Group] | None = None
         self.is_typed = "" not in self.node_types
+
+    def until(self, epoch: int | None) -> "Schema":
+        """The same, without the types and the relations that were added after an epoch."""
+        if epoch is None or epoch >= self.grown:
+            return self
+        if epoch not in self._earlier:
+            self._earlier[epoch] = Schema(self._fields, epoch)
+        return self._earlier[epoch]
+
+    def unasked(self, epoch: int, tables: list[int]) -> set[str | EdgeType]:
+        """What was added after an epoch, and after all the types and relations in `tables`."""
+        firsts = {it.table: it.first_epoch for it in self.node_types.values()}
+        firsts |= {it.table: it.added or 0 for it in self.relations.values()}
+        known = self.until(max([epoch, *(firsts[it] for it in tables)]))
+        return {*self.node_types, *self.relations} - {*known.node_types, *known.relations}
+
+    def asking(self, newest: Callable[[], "Schema"]) -> "Schema":
+        """The same, which looks in the `newest` for a name that it lacks, as one just added."""
+        own = copy.copy(self)
+        own._ask = newest
+        return own
 
     def by_type(self, values: Mapping[Any, Any]) -> Any:
         """A value for each type or relation, or the only one in a graph without types."""
@@ -123,6 +160,8 @@ class Schema:
             return self.node_types[key]
         if not self.is_typed:
             raise InvalidArgument(f"there is no node type {name!r}: this graph has no types")
+        if key != "" and self._ask:
+            return self._ask().node_type(name)
         problem = "no node type is named" if key == "" else f"there is no node type {name!r}"
         raise InvalidArgument(f"{problem}: this graph has {list(self.node_types)}")
 
@@ -141,10 +180,14 @@ class Schema:
             found = [
                 it for it in self.relations.values() if key in (it.key, it.key[::2], it.key[1])
             ]
+            # A short name goes on meaning what it did before a relation was added.
+            found = [it for it in found if it.added == found[0].added]
             if len(found) == 1:
                 return found[0]
             if found:
                 raise InvalidArgument(f"{key!r} may be any of {[it.key for it in found]}: choose")
+            if self._ask:
+                return self._ask().relation(key)
             if key[::-1] in self.relations:
                 raise InvalidArgument(
                     f"the edge type {key!r} is backwards: this graph has {key[::-1]!r}"
@@ -171,7 +214,7 @@ class Schema:
         """The table of each relation that is sampled, with its fanout at each hop."""
         if not isinstance(value, Mapping):
             fanouts = _checks.fanouts(value)
-            return [(it.table, fanouts) for it in self.relations.values()]
+            return [(it.table, fanouts) for it in self.relations.values() if it.added is None]
         given = [(self.relation(key), _checks.fanouts(own)) for key, own in value.items()]
         if len({len(fanouts) for _, fanouts in given}) > 1:
             hops = {relation.key: len(fanouts) for relation, fanouts in given}
@@ -208,7 +251,7 @@ class Schema:
         Half of a window leaves the other half for the seeds' times. See journal/typed-import.md.
         """
         sampled = {table for table, own in fanouts if any(own) and self.is_typed}
-        own = zip(self.relations.values(), windows, strict=True)
+        own = zip(self.relations.values(), windows, strict=False)
         return min(
             (window // 2 for it, window in own if it.table in sampled and window is not None),
             default=None,
@@ -227,7 +270,8 @@ class Schema:
         if isinstance(value, Mapping) and self.is_typed:
             value = {of: [*it] if isinstance(it, Mapping) else it for of, it in value.items()}
             own = [(self.node_type(name), names) for name, names in value.items()]
-            return [it for of, names in own if of in types for it in self.choose(names, epoch, of)]
+            own = [(of, names) for of, names in own if only is None or of.name == only.name]
+            return [it for of, names in own for it in self.choose(names, epoch, of)]
         if isinstance(value, str) or not isinstance(value, Iterable):
             if not isinstance(value, str):
                 return _default_groups(types, epoch) if _checks.flag("features", value) else []

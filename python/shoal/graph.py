@@ -8,12 +8,13 @@ import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from multiprocessing.reduction import ForkingPickler
+from time import monotonic
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _native, _times
+from . import _additions, _checks, _native, _times
 from ._names import Names
 from ._schema import Schema
 from ._writes import Sections
@@ -24,6 +25,8 @@ from .results import Ack, Erasure
 
 # `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
 REPR_SECONDS = 0.5
+# `node_types` and `edge_types` ask the cluster at most this often, and far less if it is down.
+LISTING_PAUSE_SECONDS = 1.0
 # Part of the refusal of a key that a write with other bytes has used.
 KEY_REUSED = "for a write with other contents"
 # Part of the refusal of a write whose string was erased after it had been stored.
@@ -127,12 +130,10 @@ class Graph(Reader):
         self._client = _native.Client(settings, min_epoch, saved)
         self._source = self._client.source()
         schema = self._client.schema()
-        self._last_schema, self._epoch = Schema(schema), None
+        self._names, self._names_of, self._epoch = Names(self._client, False), {}, None
+        self._last_schema = self._learn(Schema(schema))
         types, relations = self._schema.node_types.values(), self._schema.relations.values()
-        self._names = Names(self._client, any(it.has_names for it in types))
-        self._names_of = {
-            it.name: Names(self._client, it.has_names, it.name, self._names) for it in types
-        }
+        self._told_epoch, self._lists_again_at = self._schema.grown, 0.0
         self._told_columns = {
             (of.name, it.name): it.columns for of in types for it in of.groups_at(None).values()
         } | (told_columns or {})
@@ -141,6 +142,19 @@ class Graph(Reader):
         self._has_zone = schema["has_zone"]
         self.num_partitions = schema["partitions"]
         self.directed = all(it.is_directed and not it.is_reverse for it in relations)
+
+    def _listed(self) -> Schema:
+        """Reads bring word of added types, but this connection may have made none for long."""
+        if monotonic() >= self._lists_again_at:
+            pause = LISTING_PAUSE_SECONDS
+            try:
+                self._refresh(REPR_SECONDS)
+            except Error:
+                pause *= 30
+            self._lists_again_at = monotonic() + pause
+        schema = self._schema
+        self._told_epoch = schema.grown
+        return schema
 
     @property
     def num_nodes(self) -> int:
@@ -354,6 +368,76 @@ class Graph(Reader):
             names.catch_up(deadline)
         return erasure
 
+    def add_node_type(
+        self,
+        name: str,
+        dim: int | None = None,
+        dtype: Any = "float32",
+        *,
+        columns: Sequence[str] | None = None,
+        string_ids: bool = False,
+        name_bytes: int | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Adds a type of node, for good, to a graph with types. Returns its first epoch.
+
+        It needs the admin token.
+
+        Args:
+            name: What reads and writes call it.
+            dim, dtype, columns: Its group `x`, as for `add_features`. By default it has none.
+            string_ids: Whether its ids are strings.
+            name_bytes: The most bytes in such an id. All types share one limit, which the first
+                sets. The default is 64.
+            timeout: Seconds, in place of the connection's.
+        """
+        name, timeout = _checks.text("name", name), _checks.seconds("timeout", timeout)
+        shape = _additions.shape(0 if dim is None and not columns else dim, columns, 0)
+        x = shape, _checks.dtype(dtype, _checks.STORED_DTYPES) or "float32"
+        name_bytes = _additions.name_bytes(string_ids, name_bytes)
+        if name_bytes is not None:
+            self._refresh(timeout)
+            if not any(it.has_names for it in self._schema.node_types.values()):
+                _additions.make_table_of_strings(self._settings, name, name_bytes)
+        epoch = self._client.add_node_type(name, x, name_bytes, timeout)
+        self._told_epoch = max(self._told_epoch, epoch)
+        return epoch
+
+    def add_edge_type(
+        self,
+        edge_type: tuple[str, str, str],
+        *,
+        edge_attr: Sequence[str] | int | None = None,
+        edge_id: bool | str = False,
+        window: Any = None,
+        directed: bool = False,
+        repeats: str = "keep",
+        weight: str | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Adds a relation, for good, between two of the graph's types. Returns its first epoch.
+
+        It is sampled only by fanouts that name it, and has times if the graph has. It needs the
+        admin token.
+
+        Args:
+            edge_type: The type of `src`, a name, and the type of `dst`.
+            edge_attr: A name for each attribute of its edges, or only how many there are.
+            edge_id: Whether each edge has an `e_id`.
+            window: How long its edges are kept, such as `"30d"`. By default it is the graph's
+                longest window, and for ever if any relation with times has none.
+            directed, repeats, weight: As for `import_graph`.
+            timeout: Seconds, in place of the connection's.
+        """
+        relation = _additions.relation(edge_type, edge_attr, edge_id, directed, repeats, weight)
+        if window is not None and not self._has_time:
+            raise InvalidArgument("this graph has no times, so its relations can have no window")
+        span = None if window is None else _times.span("window", window, self.time_unit)
+        timeout = _checks.seconds("timeout", timeout)
+        epoch = self._client.add_edge_type(relation | {"window": span}, timeout)
+        self._told_epoch = max(self._told_epoch, epoch)
+        return epoch
+
     def add_features(
         self,
         name: str,
@@ -375,13 +459,11 @@ class Graph(Reader):
             node_type: On a graph with types, the type that gets it.
             timeout: Seconds, in place of the connection's.
         """
-        names = [_checks.text("each of columns", it) for it in columns or ()]
-        if isinstance(columns, str) or (names and dim not in (None, len(names))):
-            raise InvalidArgument(f"columns must have a name for each value, but is {columns!r}")
+        dim, names = _additions.shape(dim, columns, 1)
         epoch = self._client.add_features(
             self._schema.node_type(node_type).name,
             _checks.text("name", name),
-            (len(names) or _checks.integer("dim", dim, 1, _checks.MAX_INT32), names),
+            (dim, names),
             _checks.dtype(dtype, _checks.STORED_DTYPES) or "float32",
             _checks.seconds("timeout", timeout),
         )
@@ -420,6 +502,7 @@ class Graph(Reader):
         if isinstance(window, Mapping):
             given = [(self._schema.relation(key), own) for key, own in window.items()]
         else:
+            self._refresh(_checks.seconds("timeout", timeout))
             relations = list(self._schema.relations.values())
             given = [(it, window) for it in [it for it in relations if it.has_time] or relations]
         return self._client.change_rules(
@@ -529,7 +612,7 @@ class Graph(Reader):
         except Error:
             size = ""
         shape = f"dim={self.dim}, dtype={self.dtype!r}, directed={self.directed}"
-        shape = f"node_types={self.node_types}" if self._schema.is_typed else shape
+        shape = f"node_types={[*self._schema.node_types]}" if self._schema.is_typed else shape
         return f"Graph({self._settings['addresses']!r}, {size}{shape})"
 
 
@@ -553,7 +636,8 @@ class Snapshot(Reader, Stamped):
         self._source, self._names = snapshot.source(), graph._names
         self.epoch, self.graph = snapshot.epoch(), graph
         self._epoch, self._client, self._names_of = self.epoch, graph._client, graph._names_of
-        self._last_schema, self._communities = graph._schema, graph._communities
+        self._last_schema, self._communities = self._learn(graph._schema), graph._communities
+        self._told_epoch = self.epoch
         self._has_time, self.time_unit = graph._has_time, graph.time_unit
         self._has_zone = graph._has_zone
 

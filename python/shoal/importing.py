@@ -19,7 +19,6 @@ from .graph import Graph, connect
 T = TypeVar("T")
 ByType: TypeAlias = T | Mapping[Any, T]
 
-ERRORS: dict[str, type[Error]] = {"unavailable": Unavailable, "unauthorized": Unauthorized}
 # The options that name columns.
 COLUMNS = ["id", "features", "group", "src", "dst", "time", "edge_attr", "edge_id"]
 # Those among them that the command splits at commas.
@@ -210,8 +209,7 @@ def _run(
     if isinstance(addresses, list | tuple):
         addresses = ",".join(addresses)
     options = options | {"cluster": _checks.text("addresses", addresses), "json": True}
-    access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
-    environment = os.environ | {name: os.fspath(it) for name, it in access.items() if it}
+    environment = _command.environment(token, tls_ca)
     command = [_command.program(), subcommand, *_flags(options)]
     done = subprocess.run(command, capture_output=True, text=True, env=environment)
     said = re.sub(re.escape(folder + os.sep) + r"(table-\d+(, |(?=:)))?", "", done.stderr)
@@ -220,7 +218,7 @@ def _run(
         raise Error(f"`shoal {subcommand}` ended with status {done.returncode}: {said}")
     report = json.loads(done.stdout or "{}")
     if done.returncode != 0:
-        raise ERRORS.get(report.get("error"), InvalidArgument)(_command.error_message(said))
+        raise _command.failure(report, said)
     for line in said.splitlines():
         if line.startswith("note: "):
             log.warning(line.removeprefix("note: "))

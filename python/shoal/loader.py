@@ -280,5 +280,6 @@ def _default_time_window(
     """By the windows of a snapshot's epoch, or of the newest."""
     if not graph._schema.is_typed:
         return None
+    graph._client.advance_to(graph._schema.grown)
     snapshot = graph if isinstance(graph, Snapshot) else graph.snapshot(timeout=timeout)
     return graph._schema.default_time_window(fanouts, graph._client.rules(snapshot.epoch)[1])

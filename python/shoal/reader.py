@@ -56,6 +56,8 @@ class Reader:
     _names_of: dict[str, Names]
     _source: _native.Source
     _last_schema: Schema
+    _told_epoch: int
+    """The program knows of the types and the relations that were added up to this epoch."""
     _told_columns: dict[tuple[str, str], list[str]]
     """The columns of each group, by its type and name, as the program last learned them."""
 
@@ -64,18 +66,36 @@ class Reader:
         """The newest schema that the client has heard of. It covers every epoch that was read."""
         schema = self._last_schema
         if fields := self._client.schema_after(schema.version):
-            schema = self._last_schema = Schema(fields)
+            schema = self._last_schema = self._learn(Schema(fields))
         return schema
+
+    def _learn(self, schema: Schema) -> Schema:
+        """Takes up a schema. A snapshot's has only the types of its own epoch."""
+        # This holds no reader, which would then stay connected until garbage is collected.
+        client, names, names_of, epoch = self._client, self._names, self._names_of, self._epoch
+
+        def with_names(schema: Schema) -> Schema:
+            for it in schema.node_types.values():
+                if it.name not in names_of:
+                    names.exist |= it.has_names
+                    names_of[it.name] = Names(client, it.has_names, it.name, names)
+            return schema.until(epoch)
+
+        return with_names(schema).asking(lambda: with_names(Schema(client.newest_schema(None))))
 
     @property
     def node_types(self) -> list[str]:
         """The types of node. A graph without types has none."""
-        return list(self._schema.node_types) if self._schema.is_typed else []
+        return list(self._listed().node_types) if self._schema.is_typed else []
 
     @property
     def edge_types(self) -> list[EdgeType]:
         """The relations, each followed by its reverse if it has one."""
-        return list(self._schema.relations) if self._schema.is_typed else []
+        return list(self._listed().relations) if self._schema.is_typed else []
+
+    def _listed(self) -> Schema:
+        """The schema whose types the program is about to be told of."""
+        return self._schema
 
     @property
     def dim(self) -> Any:
@@ -173,7 +193,7 @@ class Reader:
             seeds: The ids to start from, or `(type, ids)`, or a dict of ids by type. They may
                 repeat only if each has its own subgraph.
             fanouts: How many neighbors each node draws at each hop; -1 for all. A list holds for
-                each relation. A dict by edge type samples only the relations that it names.
+                each imported relation. A dict by edge type samples only the relations that it names.
             seed: Fixes the draw. Random if left out; the batch says which it was.
             input_time: A time for each seed, or one for all. Each seed then gets a subgraph of its
                 own, in which no edge or row is later than that time.
@@ -261,8 +281,8 @@ class Reader:
         )
         how |= {"just_before": time is not None, "weight_attr": weight_attr}
         if time is not None and time_window is None:
-            windows = self._client.rules(self._epoch)[1]
             sampled = self._schema.fanouts(fanouts)
+            windows = self._client.rules(self._epoch)[1]
             how["time_window"] = self._schema.default_time_window(sampled, windows)
         draw = self._drawing(how, fanouts, seed, features, dtype, sampler, missing, deadline)
 
@@ -410,6 +430,9 @@ class Reader:
                 return source.sample(lists, times, seed, how | own, has_zeros)
 
             fields = self._hand_over(self._with_groups(features, None, read, deadline), dtype)
+            if (schema := self._schema).grown > self._told_epoch:
+                named = [it for it, _ in (*lists, *how["fanouts"])]
+                fields["_unasked"] = schema.unasked(self._told_epoch, named)
             if absent := fields.pop("missing"):
                 fields["_missing"] = absent
                 for of, ids in seeds:
@@ -481,7 +504,7 @@ class Reader:
             self._client.reach(epoch, mark, deadline.left())
 
     def _by_relation(self, values: list[int | None]) -> Any:
-        return self._schema.by_type(dict(zip(self._schema.relations, values, strict=True)))
+        return self._schema.by_type(dict(zip(self._schema.relations, values, strict=False)))
 
     def _of_x(self, read: Callable[[Group], Any], default: Any) -> Any:
         xs = {
@@ -495,7 +518,7 @@ class Reader:
         return self._schema.by_type({key: read(it) for key, it in self._schema.relations.items()})
 
     def _refresh(self, timeout: float | None) -> None:
-        """Learns of the groups that have been added or dropped since the schema was last read."""
+        """Learns of the tables that have been added or dropped since the schema was last read."""
         self._client.newest_schema(timeout)
 
     def _with_groups(
@@ -535,10 +558,18 @@ class Reader:
             groups = choose()
 
     def _lacks_groups(
-        self, groups: list[Group], features: Any, node_type: str | None, epoch: int | None
+        self,
+        groups: list[Group],
+        features: Any,
+        node_type: str | None,
+        epoch: int | None,
+        grown: int | None = None,
     ) -> bool:
-        """Whether a read of these groups at `epoch` must be made again, with the present groups."""
-        schema = self._schema
+        """Whether a read of these groups at `epoch` must be made again, with the present groups.
+
+        Types that were added after the epoch `grown` do not count.
+        """
+        schema = self._schema.until(grown)
         is_behind = self._epoch is None and epoch is not None and epoch < schema.version
         if is_behind and schema.adds_to(groups, features, epoch, node_type):
             # The group may have been dropped since, so the next read must come after that.
@@ -573,9 +604,14 @@ class Reader:
     def _as_of(self, name: str, value: Any, count: int) -> _times.Times:
         return _times.as_of(name, value, count, self.time_unit, self._has_zone, self._source)
 
-    def _hand_over(self, fields: dict[str, Any], dtype: str | None) -> dict[str, Any]:
-        """Wraps a batch's buffers in NumPy arrays, without copying them, and names its parts."""
-        schema, fields["history"] = self._schema, self.history
+    def _hand_over(
+        self, fields: dict[str, Any], dtype: str | None, grown: int | None = None
+    ) -> dict[str, Any]:
+        """Wraps a batch's buffers in NumPy arrays, without copying them, and names its parts.
+
+        Those are the first of the schema's, as far as its epoch has them, or the epoch `grown`.
+        """
+        schema, fields["history"] = self._schema.until(grown), self.history
         for parts, names in (fields["nodes"], NODE_INTEGERS), (fields["edges"], EDGE_INTEGERS):
             for part in parts:
                 for name in names:
@@ -586,11 +622,11 @@ class Reader:
                 part["features"] = self._scattered(part["features"], plans, dtype)
             else:
                 part["features"] = self._rows(part["features"], len(part["n_id"]), dtype)
-        for part, relation in zip(fields["edges"], schema.relations.values(), strict=True):
+        for part, relation in zip(fields["edges"], schema.relations.values(), strict=False):
             if part["edge_attr"] is not None:
                 part["edge_attr"] = view(part["edge_attr"], np.float32).reshape(-1, relation.dim)
-        fields["nodes"] = dict(zip(schema.node_types, fields["nodes"], strict=True))
-        fields["edges"] = dict(zip(schema.relations, fields["edges"], strict=True))
+        fields["nodes"] = dict(zip(schema.node_types, fields["nodes"], strict=False))
+        fields["edges"] = dict(zip(schema.relations, fields["edges"], strict=False))
         return fields
 
     def _scattered(

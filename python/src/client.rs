@@ -9,14 +9,14 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyDict;
 use shoal_client::{At, Bookmark, Call, Epoch, Error, Options, PartitionId, TypedSample};
-use shoal_types::{Column, ColumnSet, Dtype, TableId};
+use shoal_types::{Dtype, TableId};
 
 use crate::call::{self, call, duration};
 use crate::fields::from_dictionary;
 use crate::names::Names;
 use crate::results::{self, Buffer};
 use crate::sampling::{self, Sampling, Seeds};
-use crate::{schema, write};
+use crate::{additions, schema, write};
 
 /// Concurrent writers overtake each other, so a write's times are often a little behind the graph's
 /// clock. Being behind by up to this much gives no `LateWarning`.
@@ -127,13 +127,31 @@ impl Client {
         dtype: &str,
         timeout: Option<f64>,
     ) -> PyResult<u64> {
-        let (dtype, (dim, names)) = (parse_dtype(dtype)?, columns);
-        let columns = match names.is_empty() {
-            true => ColumnSet::unnamed(dim),
-            false => ColumnSet::of(names.into_iter().map(|name| Column { name, width: 1 })),
-        };
+        let (dtype, columns) = (parse_dtype(dtype)?, additions::column_set(columns));
         call(py, timeout, |call| self.0.add_features(node_type, name, columns, dtype, call))
             .map(|it| it.0)
+    }
+
+    fn add_node_type(
+        &self,
+        py: Python,
+        name: &str,
+        x: (additions::Columns, String),
+        name_bytes: Option<u32>,
+        timeout: Option<f64>,
+    ) -> PyResult<u64> {
+        let x = (&additions::column_set(x.0), parse_dtype(&x.1)?);
+        call(py, timeout, |call| self.0.add_node_type(name, x, name_bytes, call)).map(|it| it.0)
+    }
+
+    fn add_edge_type(
+        &self,
+        py: Python,
+        relation: additions::Relation,
+        timeout: Option<f64>,
+    ) -> PyResult<u64> {
+        let relation = relation.into();
+        call(py, timeout, |call| self.0.add_edge_type(&relation, call)).map(|it| it.0)
     }
 
     fn drop_features(
@@ -302,7 +320,7 @@ impl Client {
     }
 
     fn names(&self, py: Python, timeout: Option<f64>) -> PyResult<Names> {
-        let types = &self.0.schema().node_types;
+        let types = self.0.known_schema().node_types;
         let table = types.iter().find(|it| it.names.is_some()).unwrap_or(&types[0]).table;
         call(py, timeout, |call| self.0.table(table)?.connect_to_names(call)).map(Names)
     }

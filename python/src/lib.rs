@@ -4,6 +4,7 @@
 //! returned buffers in arrays, so this code depends on neither NumPy's ABI nor PyTorch's. Input is
 //! passed as `bytes`, which no other thread can change while a call runs without the GIL.
 
+mod additions;
 mod assembly;
 mod balance;
 mod call;

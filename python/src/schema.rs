@@ -9,7 +9,7 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
         let groups = Vec::from_iter(
             it.groups.iter().filter(|it| it.shown != Some(Group::NOT_YET)).map(group),
         );
-        (it.table.0, &it.name, it.names.is_some(), it.imported_nodes, groups)
+        (it.table.0, &it.name, it.names.is_some(), it.imported_nodes, it.first_epoch().0, groups)
     });
     let relations = schema.relations.iter().map(|it| {
         let timed = schema.only(it.table).and_then(|own| own.timed);
@@ -25,6 +25,7 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
             it.reverse_of.is_some(),
             widths(&it.attributes),
             it.weight.as_ref().map(|it| &it.name),
+            it.added.map(|it| it.epoch.0),
         )
     });
     let (fields, timed) = (PyDict::new(py), schema.timed);

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use shoal_catalog::backups::{Page, PageRequest, Saved};
 use shoal_catalog::{Command, Outcome, Time};
 use shoal_graph::{Epoch, GraphId};
@@ -62,8 +62,12 @@ pub enum Event {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the backup fell behind, and the servers no longer have the writes that it lacks")]
-pub(crate) struct Gap;
+pub(crate) enum Gap {
+    #[error("the backup fell behind, and the servers no longer have the writes that it lacks")]
+    Writes,
+    #[error("the graph has got its first type with string ids, so the backup needs a new base")]
+    Strings,
+}
 
 /// How far the log in the store reaches.
 #[derive(Clone, Default)]
@@ -143,7 +147,8 @@ impl Session<'_> {
         self.graphs = pages.iter().map(graph_of).collect::<Result<_>>()?;
         let partitions = pages.iter().map(|it| Ok(whole_note(it)?.1.partitions));
         self.partitions = partitions.collect::<Result<_>>()?;
-        let mut last = earlier.and_then(|it| it.1).filter(|_| self.options.follow);
+        let last = earlier.and_then(|it| it.1).filter(|it| it.0.graphs.len() == pages.len());
+        let mut last = last.filter(|_| self.options.follow);
         let marks = self.stored.borrow().marks.clone();
         for (graph, mark) in
             marks.into_iter().enumerate().take(if last.is_some() { usize::MAX } else { 0 })
@@ -251,6 +256,7 @@ impl Session<'_> {
             };
             self.stored.subscribe().wait_for(is_due).await?;
             pages = self.whole_pages().await?;
+            ensure!(pages.len() == self.graphs.len(), Gap::Strings);
         }
     }
 
@@ -264,8 +270,10 @@ impl Session<'_> {
             if self.graphs.is_empty()
                 && graph_of(&self.page(0, None, seen(0)).await?)? != graph_of(&pages[0])?
             {
-                bail!(Gap);
+                bail!(Gap::Writes);
             }
+            let [own, table] = [whole_note(&pages[0])?, whole_note(&pages[1])?].map(|it| it.1.names());
+            ensure!(own == table, Refused("the graph has been renamed: run this again".into()));
         }
         Ok(pages)
     }
@@ -292,10 +300,12 @@ impl Session<'_> {
             Outcome::Page(page)
                 if page.notes.iter().all(|it| Versions::own().contains(it.format()) && it.level() <= Level::own()) =>
             {
+                let has_strings = page.notes.iter().any(|it| it.schema().is_some_and(|it| it.names().is_some()));
+                ensure!(!(has_strings && after.is_some() && self.graphs.len() == 1), Gap::Strings);
                 Ok(*page)
             }
             Outcome::Page(_) => bail!(Refused("back up with the servers' release of Shoal".into())),
-            _ => bail!(Gap),
+            _ => bail!(Gap::Writes),
         }
     }
 }

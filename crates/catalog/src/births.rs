@@ -21,6 +21,11 @@ impl Register {
         Self { rows: (0..types).flat_map(of_type).collect() }
     }
 
+    /// Begins the records for the types that have been added.
+    pub fn grow(&mut self, schema: &Schema) {
+        self.rows.resize(schema.node_types.len() * schema.partitions as usize, 0);
+    }
+
     /// The inverse of [`Register::counts`].
     pub fn of_counts(counts: impl Iterator<Item = u64>) -> Self {
         Self { rows: counts.collect() }

@@ -345,6 +345,13 @@ pub enum Command {
         /// As in [`Command::Unpin`].
         known_version: Option<u64>,
     },
+    /// Adds a type of node or a relation, in a new epoch. It is answered with [`Outcome::Group`].
+    AddType {
+        /// What to add.
+        addition: shoal_types::Addition,
+        /// As in [`Command::Pin`].
+        nonce: u64,
+    },
     /// Changes the window or the row step, in a new epoch. It is answered with [`Outcome::Rules`].
     ChangeRules {
         /// What to change.
@@ -399,6 +406,7 @@ shoal_wire::oneof! {
         52: ReadClock, 53: PauseFeeds, 54: Stalled { 1: bookmark, 2: at },
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce, 5: known_version },
         71: ChangeRules { 1: change, 2: nonce, 3: known_version }, 72: NoteBackfill(1: it),
+        300: AddType { 1: addition, 2: nonce },
         250: ReadPage(1: it), 251: ReadKeys(1: it), 252: Resume(1: it),
         280: Purge(1: it), 281: Purged { 1: by, 2: epoch }, 282: Unnamed(1: it),
     }

@@ -68,17 +68,22 @@ pub struct Args {
     json: bool,
 }
 
+/// Says what kind of failure a client's was, so that a program knows whether to try again.
+pub fn failure(error: &anyhow::Error) -> serde_json::Value {
+    let kind = match error.downcast_ref() {
+        Some(Error::Unavailable { .. } | Error::WriteInDoubt { .. } | Error::ChangeInDoubt(_)) => {
+            "unavailable"
+        }
+        Some(Error::Unauthorized(_)) => "unauthorized",
+        _ => "invalid",
+    };
+    serde_json::json!({"error": kind})
+}
+
 pub fn run(args: Args) -> Result<()> {
     let imported = import(&args).inspect_err(|error| {
-        let kind = match error.downcast_ref() {
-            Some(
-                Error::Unavailable { .. } | Error::WriteInDoubt { .. } | Error::ChangeInDoubt(_),
-            ) => "unavailable",
-            Some(Error::Unauthorized(_)) => "unauthorized",
-            _ => "invalid",
-        };
         if args.json {
-            println!("{}", serde_json::json!({"error": kind}));
+            println!("{}", failure(error));
         }
     });
     match imported? {

@@ -8,6 +8,7 @@
 #[macro_use]
 extern crate anstream;
 
+mod add_type;
 mod backup;
 mod bookmarks;
 mod clock;
@@ -71,6 +72,8 @@ enum Command {
     /// Carry a share of a backup or a restore. Only a server starts this.
     #[command(hide = true)]
     BackupWorker(import_worker::Args),
+    /// Give a live graph a new type of node, or a new relation.
+    AddType(add_type::Args),
     /// Give a live graph a new group of features, with its past.
     ImportFeatures(import_features::Args),
     /// Stream files or standard input into a live graph, each record exactly once.
@@ -123,6 +126,7 @@ impl Command {
             Self::Import(args) => import::run(*args),
             Self::BackupWorker(args) => import_worker::run_for_backup(args),
             Self::ImportWorker(args) => import_worker::run(args),
+            Self::AddType(args) => add_type::run(args),
             Self::ImportFeatures(args) => import_features::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Backup(args) => backup::run(args),

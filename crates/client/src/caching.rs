@@ -156,14 +156,15 @@ impl Caches {
 
 /// Whether an added group goes without a cache, since its hits would not repay emptying the other groups' caches.
 fn is_narrow(group: &Group, schema: &Schema) -> bool {
-    let imported = schema.groups().filter(|(_, it)| it.added.is_none());
+    let imported = schema.groups().filter(|(of, it)| of.added.is_none() && it.added.is_none());
     let widest = imported.map(|(_, it)| it.row_bytes()).max().unwrap_or(0);
     group.row_bytes() <= (widest / 8).max(NARROW_BYTES)
 }
 
 /// The imported size of each group that `counts`.
 fn sizes(schema: &Schema, counts: impl Fn(&Group) -> bool) -> BTreeMap<TableId, u64> {
-    let groups = schema.groups().filter(|(_, it)| counts(it));
+    // An added type has no such size, and must not change the others' shares, which would empty their caches.
+    let groups = schema.groups().filter(|(nodes, it)| nodes.added.is_none() && counts(it));
     groups
         .map(|(nodes, it)| (it.table, nodes.imported_nodes.max(1) * it.row_bytes() as u64))
         .collect()

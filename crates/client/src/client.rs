@@ -133,7 +133,7 @@ impl Client {
         self.focus.read_as(self.schema().dtype())
     }
 
-    /// The shape of the graph when the client connected. [`Client::known_schema`] has later groups too.
+    /// The shape of the graph when the client connected. [`Client::known_schema`] has later tables too.
     pub fn schema(&self) -> &Schema {
         &self.focus.schema
     }
@@ -228,7 +228,8 @@ impl Client {
     /// Says which seeds of a type the next few dozen batches will have. On a graph of many partitions they are
     /// then looked up together. It makes no call, and no result depends on it.
     pub fn expect_seeds(&self, nodes: TableId, ids: impl Iterator<Item = i64>) {
-        let is_type = self.cluster.schema.node_types.iter().any(|it| it.table == nodes);
+        // A read of an epoch before an addition could not look up the new type's.
+        let is_type = self.cluster.schema.node_types.iter().any(|it| it.table == nodes && it.added.is_none());
         if is_type && self.cluster.is_wide() {
             lock(&self.cluster.process.get().known_seeds).expect(nodes, ids);
         }
@@ -307,7 +308,7 @@ impl Client {
         };
         let soon = deadline.within(SECOND_LOOK);
         let nodes =
-            self.cluster.schema.type_named(&node_type).map_err(Error::InvalidArgument)?.table;
+            self.known_schema().type_named(&node_type).map_err(Error::InvalidArgument)?.table;
         let look = |newest| reader(soon).handles_of(&[(nodes, &ids)], Wanted::Newest(newest));
         match self.cluster.resolve(None, soon).and_then(look) {
             Ok(found) => self

@@ -38,7 +38,7 @@ const WIDE: usize = 96;
 /// One graph on one cluster.
 pub struct Cluster {
     pub options: Options,
-    /// The schema when the client connected, and the newest that it has heard of. Only their groups and rules can differ.
+    /// The schema when the client connected, and the newest that it has heard of. Only their tables and rules can differ.
     pub schema: Schema,
     pub newest_schema: ArcSwap<Schema>,
     pub dialer: Dialer,

@@ -2,7 +2,7 @@
 
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, proto};
-use shoal_types::{Column, ColumnSet, Dtype, Epoch, Schema, Time};
+use shoal_types::{ColumnSet, Dtype, Epoch, Schema, Time};
 
 use crate::write::random;
 use crate::{Call, Client, Write, WriteNodes};
@@ -86,13 +86,12 @@ impl Client {
         past: Option<Order<'_>>,
         call: &Call,
     ) -> Result<proto::ChangeFeaturesReply, Error> {
-        let column = |it: &Column| proto::Column { name: it.name.clone(), width: it.width };
         let request = |known_version| proto::AddFeaturesRequest {
             node_type: node_type.into(),
             name: name.into(),
             dim: columns.dim(),
             dtype: dtype.to_string(),
-            columns: columns.named().iter().map(column).collect(),
+            columns: crate::additions::columns_of(&columns),
             nonce: getrandom::u64().ok(),
             hidden: past.is_some(),
             known_version,
@@ -128,7 +127,7 @@ impl Client {
         Ok(self.note_change(reply.epoch, &reply.schema, call))
     }
 
-    /// The whole schema, with every group that was added or dropped before this call. It needs the catalog.
+    /// The whole schema, with every table that was added or dropped before this call. It needs the catalog.
     pub fn newest_schema(&self, call: &Call) -> Result<Schema, Error> {
         let reply = self.ask_to_describe(proto::DescribeRequest { skip_counts: true }, call)?;
         let schema = shoal_wire::decode(&reply.schema)
@@ -142,7 +141,7 @@ impl Client {
         self.cluster.newest_schema.load().changed()
     }
 
-    /// The whole schema, with the changes to its groups that this connection has heard of. Reads bring those.
+    /// The whole schema, with the changes to its tables that this connection has heard of. Reads bring those.
     pub fn known_schema(&self) -> Schema {
         Schema::clone(&self.cluster.newest_schema.load())
     }

@@ -47,7 +47,7 @@ impl Focus {
         if let Some(group) = self.table.and_then(|table| whole.group_of(table)) {
             return Ok(group.table);
         }
-        let nodes = whole.type_of(self.nodes()?).expect("types never change");
+        let nodes = whole.type_of(self.nodes()?).expect("types are never dropped");
         nodes.group_named(Group::DEFAULT).map(|it| it.table).map_err(Error::InvalidArgument)
     }
 

@@ -256,7 +256,7 @@ impl Client {
         let ends = ends.chain(write.src).chain(write.dst).filter(|id| !given.contains(id));
         let ends = Vec::from_iter(ends.copied().collect::<BTreeSet<_>>());
         let call = Call { timeout: Some(deadline.left()), ..Call::default() };
-        let nodes = self.table(self.cluster.schema.type_named(node_type).ok()?.table).ok()?;
+        let nodes = self.table(self.known_schema().type_named(node_type).ok()?.table).ok()?;
         nodes.owner(&ends, &call).err().filter(|error| matches!(error, Error::UnknownNode { .. }))
     }
 

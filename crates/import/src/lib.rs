@@ -98,6 +98,11 @@ pub fn import_with_progress<'a>(
     if weights.any(|it| !it.is_empty()) && Level::from_proto(survey.level) < Level::WEIGHTS {
         return Err(Error::Refused(Level::WEIGHTS.refuse("a graph with weights")));
     }
+    if input.relations.iter().any(|it| it.options.is_added)
+        && Level::from_proto(survey.level) < Level::ADDED_TYPES
+    {
+        return Err(Error::Refused(Level::ADDED_TYPES.refuse("a graph with added types")));
+    }
     if survey.committed {
         progress.note(
             "the cluster holds a graph of this name already: checking whether it is this one",

@@ -35,6 +35,9 @@ impl Contents {
             let options =
                 (it.directed, it.repeats, columns(&it.attributes), it.edge_ids, it.is_untimed);
             all.add(format!("the options of {}", title(schema, it)), (options, it.window));
+            if it.added.is_some() {
+                all.add(format!("whether {} were added", title(schema, it)), true);
+            }
             if let Some(weight) = &it.weight {
                 all.add(format!("the weight of {}", title(schema, it)), weight.to_string());
             }

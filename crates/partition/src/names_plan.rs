@@ -2,7 +2,7 @@
 
 use shoal_graph::SegmentWriter;
 use shoal_types::names::NameTable;
-use shoal_types::{Dtype, GraphId, PartitionId, Schema};
+use shoal_types::{GraphId, PartitionId, Schema};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::budget::Need;
@@ -40,11 +40,7 @@ impl NamesPlan<'_> {
 
     /// The table's shape, under the id that a cluster has given it.
     pub fn schema(&self, graph: GraphId) -> Schema {
-        let mut schema =
-            Schema::plain(graph, self.partitions, self.table.width / 4, Dtype::Float32);
-        let nodes = schema.type_mut(schema.node_types[0].table);
-        (nodes.names, nodes.imported_nodes) = (Some(self.table), self.names);
-        schema
+        self.table.schema(graph, self.partitions, self.names)
     }
 
     /// See [`Plan::fingerprint`](crate::Plan::fingerprint).

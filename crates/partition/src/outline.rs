@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use shoal_types::names::NameTable;
 use shoal_types::{
-    ColumnSet, Dtype, Epoch, GraphId, Group, Relation, Repeats, Schema, Timed, Weight,
+    Added, ColumnSet, Dtype, Epoch, GraphId, Group, Relation, Repeats, Schema, Timed, Weight,
 };
 
 use crate::source::{EdgeColumns, Features, Input, Names, RelationInput, Source};
@@ -95,6 +95,7 @@ impl<'a> Outline<'a> {
                 window: window.flatten().filter(|&own| Some(own) != longest),
                 is_untimed: schema.timed.is_some() && !columns.time,
                 began_with_removals: columns.removed_at,
+                added: relation.options.is_added.then_some(Added::TO_THE_ORIGINAL),
                 ..Relation::new(source, relation.key[1], target)
             });
             if is_typed && !is_directed {

@@ -16,6 +16,7 @@ pub mod history;
 pub mod limits;
 mod local_socket;
 mod map;
+mod named_types;
 mod names;
 pub mod packing;
 pub mod priority;

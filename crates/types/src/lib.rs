@@ -3,6 +3,7 @@
 //! This crate does no I/O and depends on no other part of Shoal. Because these types live here, the
 //! client does not have to depend on the storage engine.
 
+mod additions;
 mod casts;
 mod column_names;
 pub mod dating;
@@ -21,6 +22,7 @@ mod tables;
 mod time;
 mod weights;
 
+pub use additions::{Added, Addition, NewNodeType, NewRelation};
 pub use casts::{Casts, Given, Unfit, integer_in};
 pub use column_names::{ColumnMatch, is_same_name};
 pub use dtype::{Dtype, float8_bits, float8_value};

@@ -9,6 +9,8 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::{Dtype, GraphId, Schema};
+
 /// Fills a row after the name. No UTF-8 text contains this byte.
 pub const PADDING: u8 = 0xff;
 
@@ -23,6 +25,17 @@ pub struct NameTable {
 shoal_wire::message! { NameTable { 1: digest, 2: width } }
 
 impl NameTable {
+    /// The width of a table whose names are no longer, unless the user chooses another.
+    pub const USUAL_WIDTH: u32 = 64;
+    /// The most that the user may choose.
+    pub const MAX_WIDTH: u32 = 4096;
+
+    /// The schema of the graph that it is, if that is imported with so many `names`.
+    pub fn schema(self, graph: GraphId, partitions: u32, names: u64) -> Schema {
+        Schema::plain(graph, partitions, self.width / 4, Dtype::Float32)
+            .with_node_type(|it| (it.names, it.imported_nodes) = (Some(self), names))
+    }
+
     /// Appends the row for a name, which must fit.
     pub fn push_row(self, name: &str, rows: &mut Vec<u8>) {
         let end = rows.len() + self.width as usize;

@@ -54,7 +54,8 @@ impl FormerRules {
     fn window(&self, at: usize, table: TableId, after: Option<i64>) -> Option<i64> {
         match &self.differences {
             Some(all) => all.iter().find(|it| it.0 == table).map_or(after, |it| it.1),
-            None => self.windows[at],
+            // A relation that was added after the change has always had its first window.
+            None => self.windows.get(at).copied().unwrap_or(after),
         }
     }
 
@@ -324,10 +325,11 @@ impl Schema {
     }
 
     pub(crate) fn are_former_rules_sound(&self) -> bool {
+        let older = |epoch: Epoch| self.counts_at(Epoch(epoch.0.saturating_sub(1)))[1];
         let fits = |it: &FormerRules| {
             self.timed.is_some()
                 && it.timed.row_step > 0
-                && (it.differences.is_some() || it.windows.len() >= self.relations.len())
+                && (it.differences.is_some() || older(it.epoch) <= it.windows.len())
         };
         self.former_rules.iter().all(fits)
             && self.former_rules.is_sorted_by(|a, b| a.epoch <= b.epoch && a.step_end <= b.step_end)

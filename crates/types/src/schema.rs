@@ -1,4 +1,4 @@
-//! What an import fixes for the life of a graph.
+//! The shape of a graph.
 
 use std::sync::{Arc, LazyLock};
 

@@ -24,6 +24,7 @@ impl Schema {
         let fits = |it: &Relation| it.weight.iter().all(|own| own.index < it.attributes.dim());
         require(self.relations.iter().all(fits), "a weight is not among the attributes")?;
         require(self.are_former_rules_sound(), "the changes to its rules make no sense")?;
+        require(self.are_additions_sound(), "its added types make no sense")?;
         self.check_times()
     }
 

@@ -32,6 +32,7 @@ impl Schema {
             imported_nodes: 0,
             groups: Vec::new(),
             time_column: None,
+            added: None,
         };
         Arc::make_mut(&mut self.node_types).push(nodes);
         table
@@ -149,10 +150,10 @@ impl Schema {
         salt(&[source, name, target])
     }
 
-    /// The schema as it was at an epoch, before any later change to its groups or its rules.
+    /// The schema as it was at an epoch, before any later change to its tables or its rules.
     #[must_use]
     pub fn at(&self, epoch: Epoch) -> Self {
-        let mut schema = self.clone();
+        let mut schema = self.clone().without_later_types(epoch);
         schema.undo_rule_changes(epoch);
         for nodes in Arc::make_mut(&mut schema.node_types) {
             nodes.groups.retain(|group| group.added <= Some(epoch));
@@ -164,11 +165,11 @@ impl Schema {
         schema
     }
 
-    /// The last epoch that changed a group or the rules. It serves as the schema's version.
+    /// The last epoch that changed a table or the rules. It serves as the schema's version.
     pub fn changed(&self) -> Epoch {
         let changes = self.groups().flat_map(|(_, it)| [it.added, it.shown, it.dropped]).flatten();
         let changes = changes.filter(|&epoch| epoch != Group::NOT_YET).chain(self.rules_changed());
-        changes.max().unwrap_or(Epoch::IMPORT)
+        changes.fold(self.grown(), Epoch::max)
     }
 
     /// The graph as one table sees it, so that code which deals with one table needs no other.

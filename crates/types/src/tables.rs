@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shoal_wire::{Malformed, Wire};
 
 use crate::names::NameTable;
-use crate::{Dtype, Epoch, NodeId, Weight};
+use crate::{Added, Dtype, Epoch, NodeId, Weight};
 
 /// A table's number in its graph's schema. Tables of all kinds share one sequence, and no number is
 /// used twice. Parts, log records and manifests tag their sections with it.
@@ -57,6 +57,9 @@ pub struct NodeType {
     /// The column that its nodes' times were imported from. From format version 15 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_column: Option<String>,
+    /// Set if it was added to the live graph.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added: Option<Added>,
 }
 
 impl NodeType {
@@ -120,7 +123,7 @@ pub struct Group {
     pub columns: ColumnSet,
     /// The type of each feature.
     pub dtype: Dtype,
-    /// The first epoch that has it, unless the import made it.
+    /// The first epoch that has it, unless it is as old as its type.
     #[serde(default)]
     pub added: Option<Epoch>,
     /// The first epoch that no longer has it.
@@ -222,6 +225,9 @@ pub struct Relation {
     /// The attribute by which its edges can be drawn.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weight: Option<Weight>,
+    /// Set if it was added to the live graph, or to the one that this is a copy of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added: Option<Added>,
 }
 
 impl Relation {
@@ -245,6 +251,7 @@ impl Relation {
             began_with_removals: false,
             weight: None,
             time_column: None,
+            added: None,
         }
     }
 
@@ -319,7 +326,7 @@ impl ColumnSet {
 shoal_wire::newtype! { TableId(u32) }
 shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
 shoal_wire::message! {
-    NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups, 210: time_column }
+    NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups, 210: time_column, 1300: added }
     Group {
         1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped, 7: shown, 8: columns_digest,
         9: is_filled_in_order, 210: time_column
@@ -327,7 +334,7 @@ shoal_wire::message! {
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
         9: window, 10: reverse_of, 11: is_untimed, 210: time_column,
-        270: began_with_removals, 1290: weight,
+        270: began_with_removals, 1290: weight, 1300: added,
     }
     Column { 1: name, 2: width }
     ColumnSet { 1: dim, 2: named }

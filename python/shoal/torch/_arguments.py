@@ -79,4 +79,8 @@ def fanouts(given: Any, graph: Graph | Snapshot) -> Any:
     """The fanouts as a list or a dict, even if they were given as PyG's `NumNeighbors`."""
     if not isinstance(given, NumNeighbors):
         return given
-    return given.get_values(graph.edge_types or None)
+    named = given.values if isinstance(given.values, dict) else {}
+    relations = graph._schema.relations if graph._schema.is_typed else {}
+    keys = [key for key, it in relations.items() if it.added is None]
+    keys += [it.to_tuple() for it in named if it.to_tuple() not in keys]
+    return given.get_values(keys or None)

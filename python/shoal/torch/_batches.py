@@ -33,6 +33,10 @@ def to_data(batch: Loaded, local: Local | None, is_induced: bool) -> Local:
     As in PyG, the result has the class of the user's own `Data`, and its private attributes.
     """
     nodes, edges = batch._parts()
+    # A running scorer's model knows nothing of the empty types that have been added since.
+    if unasked := vars(batch).get("_unasked"):
+        nodes = {name: it for name, it in nodes.items() if name not in unasked}
+        edges = {key: it for key, it in edges.items() if key not in unasked}
     data = (Data if "" in nodes else HeteroData)() if local is None else copy.copy(local)
     for own in data.stores:
         for name in list(own.keys()):

@@ -157,7 +157,7 @@ _plain_inference = BasicGNN.inference
 def _inference(self: Any, loader: Any, *args: Any, **kwargs: Any) -> Any:
     if not isinstance(loader, NeighborLoader):
         return _plain_inference(self, loader, *args, **kwargs)
-    if loader.graph.node_types:
+    if loader.graph._schema.is_typed:
         raise InvalidArgument("PyG's inference knows no types: call the model on each batch")
     if len(loader._loader.fanouts) != 1:
         raise InvalidArgument("inference goes layer by layer: pass one fanout, such as [-1]")

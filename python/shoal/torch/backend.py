@@ -193,6 +193,7 @@ class NeighborSampler(CheckedSampler):
         self._is_of_a_worker = torch.utils.data.get_worker_info() is not None
         SAMPLERS.add(self)
         graph._schema.fanouts(num_neighbors)
+        self._grown = graph._schema.grown  # Types that are added later stay out of its batches.
         is_by_type = isinstance(num_neighbors, Mapping)
         self.num_neighbors = num_neighbors if is_by_type else _checks.fanouts(num_neighbors)
         given = negatives if isinstance(negatives, Mapping) else {None: negatives}
@@ -263,7 +264,12 @@ class NeighborSampler(CheckedSampler):
         found = {name: _pairs.distinct(_checks.ids("seeds", ids)) for name, ids in seeds.items()}
         distinct = {name: ids for name, (ids, _) in found.items()}
         batch = self._reader(seeds).sample(distinct, self.num_neighbors, seed, features=False)
-        nodes, edges = ({key: vars(it) for key, it in parts.items()} for parts in batch._parts())
+        schema = self.graph._schema
+        later = schema.unasked(self._grown, [schema.node_types[name].table for name in seeds])
+        nodes, edges = (
+            {key: vars(it) for key, it in parts.items() if key not in later}
+            for parts in batch._parts()
+        )
         fields = {"nodes": nodes, "edges": edges}
         for name, (_, places) in found.items():
             fields = _seeds.repeat_seeds(fields, name, places)

@@ -501,6 +501,7 @@ ROUTES = {
     "Graph/AbandonFeatures": ("write", SMALL),
     "Graph/DropFeatures": ("admin", SMALL),
     "Graph/ChangeRules": ("admin", 80 << 10),
+    **dict.fromkeys(["Graph/AddNodeType", "Graph/AddEdgeType"], ("admin", 80 << 10)),
     "Graph/Erase": ("admin", 80 << 10),
     "Graph/AwaitErasure": ("admin", SMALL),
     "Graph/Write": ("write", 256 * MIB),

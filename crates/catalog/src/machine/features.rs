@@ -29,6 +29,11 @@ impl Catalog {
         {
             return Err(Refusal::Invalid(Level::WEIGHTS.refuse("a graph with weights")));
         }
+        let has_additions =
+            schema.grown() > Epoch::IMPORT || schema.relations.iter().any(|it| it.added.is_some());
+        if has_additions && !self.state.layout.has(Level::ADDED_TYPES) {
+            return Err(Refusal::Invalid(Level::ADDED_TYPES.refuse("a graph with added types")));
+        }
         Ok(())
     }
 

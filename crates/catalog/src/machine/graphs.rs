@@ -15,7 +15,7 @@ use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{DEFAULT_GRAPH, MAX_GRAPHS, check_graph_name};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_types::names::NameTable;
-use shoal_types::{GraphId, Schema};
+use shoal_types::{Addition, GraphId, Schema};
 
 use super::inheriting::Inheritance;
 use super::{Catalog, invalid};
@@ -190,6 +190,10 @@ impl Catalogs {
                     verdicts[at] = invalid(
                         "the graph's string ids were dropped during its import; run it again",
                     );
+                }
+                Order::Command(Some(graph), command) if self.lacks_names_for(graph, &command) => {
+                    verdicts[at] =
+                        invalid("the graph's table of string ids is gone: add the type again");
                 }
                 Order::Command(graph, command) => {
                     if let Some((places, commands)) =
@@ -374,11 +378,18 @@ impl Catalogs {
     /// That one can still be dropped before the main import begins. This says whether an unfinished
     /// import has lost its strings in that way.
     fn lacks_names(&self, id: GraphId) -> bool {
-        let layout = &self.root.state.layout;
         let unfinished = self.graphs.get(&id).filter(|graph| graph.require_graph().is_err());
-        let Some(table) = unfinished.and_then(name_table) else {
-            return false;
-        };
+        unfinished.and_then(name_table).is_some_and(|table| self.lacks_table(id, table))
+    }
+
+    /// The same for a command that adds a type with string ids.
+    fn lacks_names_for(&self, id: GraphId, command: &Command) -> bool {
+        matches!(command, Command::AddType { addition: Addition::NodeType(nodes), .. }
+            if nodes.names.is_some_and(|table| self.lacks_table(id, table)))
+    }
+
+    fn lacks_table(&self, id: GraphId, table: NameTable) -> bool {
+        let layout = &self.root.state.layout;
         let holds_table =
             |it: &Catalog| it.require_graph().is_ok() && name_table(it) == Some(table);
         layout.names.iter().any(|(name, &named)| {
@@ -500,6 +511,7 @@ fn is_change((command, verdict): (&Command, &Verdict)) -> bool {
             | Command::MoveClock { .. }
             | Command::SetFeeds { .. }
             | Command::ChangeRules { .. }
+            | Command::AddType { .. }
             | Command::ChangeFeatures { .. } => true,
             _ => false,
         }

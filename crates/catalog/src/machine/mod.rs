@@ -4,8 +4,9 @@
 //! that have taken too long to commit. Then its commands run, with the commits last, so that they are
 //! checked against any restart of a server or move of a replica in the same entry. The accepted commits
 //! form the next epoch. An entry makes no epoch unless it commits a write, moves the graph's clock or
-//! changes its groups of features.
+//! changes its schema.
 
+mod additions;
 mod backups;
 mod clock;
 mod commits;
@@ -166,6 +167,11 @@ impl Catalog {
                 );
             }
         }
+        for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
+            if let Command::AddType { addition, nonce } = command {
+                *verdict = self.once(*nonce, |this| this.add_type(addition, record.epoch));
+            }
+        }
         let has_changed =
             |schema: &Schema| record.epoch > Epoch::IMPORT && schema.changed() == record.epoch;
         if !record.writes.is_empty()
@@ -291,6 +297,7 @@ impl Catalog {
             | Command::MoveClock(_)
             | Command::Stalled { .. }
             | Command::ChangeRules { .. }
+            | Command::AddType { .. }
             | Command::ChangeFeatures { .. } => Ok(Outcome::Done),
         }
     }

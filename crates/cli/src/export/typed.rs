@@ -155,6 +155,7 @@ pub fn schema_file(schema: &Schema, parts: &[Part<'_>]) -> String {
                 lines.extend(
                     (relation.repeats == Repeats::Merge).then(|| line("repeats", "merge".into())),
                 );
+                lines.extend(relation.added.map(|_| line("added", true.into())));
                 "[[edges]]".into()
             }
         };

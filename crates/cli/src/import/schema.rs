@@ -59,6 +59,8 @@ struct Edges {
     directed: Option<bool>,
     repeats: Option<Repeats>,
     weight: Option<String>,
+    #[serde(default)]
+    added: bool,
     round: Option<bool>,
     fill_nulls: Option<f64>,
 }
@@ -175,6 +177,7 @@ impl SchemaFile {
                 repeats: own.repeats,
                 weight: own.weight.clone(),
                 window,
+                is_added: own.added,
             };
             let is_timeless = own.timeless || timeless.iter().any(|it| own.is_called(it));
             ensure!(

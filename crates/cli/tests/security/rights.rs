@@ -44,7 +44,7 @@ fn documented_right(method: &str) -> Right {
         ("Graph", "Resolve" | "Describe" | "Sample" | "Features") | ("Admin", "Status") => {
             Right::Read
         }
-        ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules" | "Erase" | "AwaitErasure") => {
+        ("Graph", "MoveClock" | "DropFeatures" | "AddNodeType" | "AddEdgeType" | "ChangeRules" | "Erase" | "AwaitErasure") => {
             Right::Admin
         }
         ("Graph", _) => Right::Write,

@@ -33,8 +33,10 @@ impl Client {
         request: &SampleRequest,
         call: &Call,
     ) -> Result<SampleReply, Error> {
-        let (schema, rules) = (&self.cluster.schema, time_rules(request)?);
-        let fanouts = fanouts(request, schema).map_err(InvalidArgument)?;
+        let (rules, deadline) = (time_rules(request)?, self.deadline(call));
+        let schema = self.schema_that(|it| request.has_types_of(it), deadline)?;
+        let fanouts = fanouts(request, &schema).map_err(InvalidArgument)?;
+        let call = &deadline.rest();
         let seed = request.seed.unwrap_or_else(|| fastrand::u64(..));
         self.answer(
             request,
@@ -64,6 +66,7 @@ impl Client {
                     zeros_for_missing,
                 };
                 let batch = source.sample_typed(&sample, call)?;
+                let schema = self.known_schema();
                 let types = sampled.iter().flat_map(|it| std::iter::repeat_n(it.0, it.1.len()));
                 let missing =
                     types.zip(batch.missing.iter().copied().chain(std::iter::repeat(false)));
@@ -200,6 +203,7 @@ impl Client {
                 return Err(InvalidArgument(format!("missing is {other:?}: give raise or zeros")));
             }
         };
+        self.schema_that(|it| request.has_types_of(it), deadline)?;
         let source = &self.source_for(request, deadline)?;
         source.check_unit("input_time", &request.input_time, &deadline.rest())?;
         let (mut seeds, mut guesses) = self.seeds_of(&lists, zeros_for_missing, deadline)?;
@@ -370,7 +374,7 @@ fn fanouts<'a>(
     schema: &Schema,
 ) -> Result<Vec<(TableId, &'a [i32])>, String> {
     if request.relation_fanouts.is_empty() {
-        return Ok(schema.relations.iter().map(|it| (it.table, &request.fanouts[..])).collect());
+        return Ok(schema.imported_relations().map(|it| (it.table, &request.fanouts[..])).collect());
     }
     let mut all = Vec::new();
     for it in &request.relation_fanouts {
@@ -392,7 +396,8 @@ fn groups(
     let find = |of: &NodeType, name: &str| {
         epoch.map_or_else(|| of.group_named(name), |it| of.group_at(name, it)).map(|it| it.table)
     };
-    let (types, mut all) = (schema.node_types.iter(), Vec::new());
+    let count = schema.counts_at(epoch.unwrap_or(Epoch(u64::MAX)))[0];
+    let (types, mut all) = (schema.node_types[..count].iter(), Vec::new());
     match (request.no_features, request.features.is_empty()) {
         (true, false) => return Err("give either features or no_features".into()),
         (false, true) => {

@@ -5,7 +5,7 @@ use shoal_protocol::Error;
 use shoal_protocol::Error::InvalidArgument;
 use shoal_protocol::proto::{NodeIds, WriteRequest};
 use shoal_types::names::candidate;
-use shoal_types::{NodeType, TableId};
+use shoal_types::{NodeType, Schema, TableId};
 
 use crate::options::Deadline;
 use crate::{Call, Client, Names};
@@ -23,7 +23,8 @@ impl Client {
         may_be_missing: bool,
         deadline: Deadline,
     ) -> Result<(Vec<(TableId, Vec<i64>)>, Vec<usize>), Error> {
-        let types = lists.iter().map(|it| self.type_of(&it.r#type, &it.ids, &it.names));
+        let schema = &self.known_schema();
+        let types = lists.iter().map(|it| type_of(schema, &it.r#type, &it.ids, &it.names));
         let types: Vec<_> = types.try_collect()?;
         let names = Vec::from_iter(lists.iter().flat_map(|it| &it.names).map(String::as_str));
         let found = match names.is_empty() {
@@ -50,6 +51,7 @@ impl Client {
     /// Puts integers in place of a write's strings. Those of the nodes that it may create are given ids for good.
     pub fn number_strings(&self, write: &mut WriteRequest, call: &Call) -> Result<(), Error> {
         let (deadline, creates) = (self.deadline(call), write.create_missing);
+        let schema = &self.schema_that(|it| write.has_types_of(it), deadline)?;
         // Each list's type, integers and strings, and whether it may create nodes.
         let mut lists = vec![
             ("", &mut write.ids, &mut write.names, true),
@@ -64,7 +66,7 @@ impl Client {
             lists.push((&it.dst_type, &mut it.dst, &mut it.dst_names, creates));
         }
         lists.retain(|it| !it.1.is_empty() || !it.2.is_empty());
-        let types: Vec<_> = lists.iter().map(|it| self.type_of(it.0, it.1, it.2)).try_collect()?;
+        let types: Vec<_> = lists.iter().map(|it| type_of(schema, it.0, it.1, it.2)).try_collect()?;
         let table = self.table_of_names(deadline)?;
 
         let creating = || lists.iter().zip(&types).filter(|(it, of)| it.3 && of.names.is_some());
@@ -94,7 +96,7 @@ impl Client {
                 (&it.dst_type, &mut it.dst, &mut it.dst_names),
             ];
             for (of, ids, names) in ends.into_iter().filter(|it| !it.2.is_empty()) {
-                self.type_of(of, ids, names)?;
+                type_of(schema, of, ids, names)?;
                 let strings = Vec::from_iter(names.iter().map(String::as_str));
                 *ids = table.ids_to_be(&strings, &deadline.rest())?;
                 *names = Vec::new();
@@ -121,9 +123,39 @@ impl Client {
         }
     }
 
+    /// The ids of strings that must have one. Callers take an unknown node as final, so the catalog has the last word.
+    fn known_ids(
+        &self,
+        of: &NodeType,
+        names: &[String],
+        deadline: Deadline,
+    ) -> Result<Vec<i64>, Error> {
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        let ids = self.table_of_names(deadline)?.ids(&names, &deadline.rest())?;
+        let unknown = names.iter().zip(&ids).filter(|it| it.1.is_none());
+        match Vec::from_iter(unknown.map(|it| candidate(it.0, 0))) {
+            unknown if unknown.is_empty() => Ok(ids.into_iter().flatten().collect()),
+            unknown => Err(Error::unknown(unknown).of_type(&self.known_schema(), of.table)),
+        }
+    }
+
+    fn table_of_names(&self, deadline: Deadline) -> Result<&Names, Error> {
+        if let Some(names) = self.names.get() {
+            return Ok(names);
+        }
+        let types = self.known_schema().node_types;
+        let nodes = types.iter().find(|it| it.names.is_some()).unwrap_or(&types[0]).table;
+        // The table keeps a client, which must not keep the table.
+        let mut client = self.table(nodes)?.with_memory(usize::MAX);
+        client.names = Default::default();
+        let names = client.connect_to_names(&deadline.rest())?;
+        Ok(self.names.get_or_init(|| names))
+    }
+}
+
     /// The type of a list of nodes, if they are given as it allows.
-    fn type_of(&self, name: &str, ids: &[i64], names: &[String]) -> Result<&NodeType, Error> {
-        let of = self.cluster.schema.type_named(name).map_err(InvalidArgument)?;
+    fn type_of<'a>(schema: &'a Schema, name: &str, ids: &[i64], names: &[String]) -> Result<&'a NodeType, Error> {
+        let of = schema.type_named(name).map_err(InvalidArgument)?;
         match (ids.is_empty(), names.first()) {
             (_, Some(_)) if of.names.is_none() => {
                 let (of, shown) = (of.description(), names.iter().take(SHOWN).format(", "));
@@ -138,32 +170,3 @@ impl Client {
         }
     }
 
-    /// The ids of strings that must have one. Callers take an unknown node as final, so the catalog has the last word.
-    fn known_ids(
-        &self,
-        of: &NodeType,
-        names: &[String],
-        deadline: Deadline,
-    ) -> Result<Vec<i64>, Error> {
-        let names = Vec::from_iter(names.iter().map(String::as_str));
-        let ids = self.table_of_names(deadline)?.ids(&names, &deadline.rest())?;
-        let unknown = names.iter().zip(&ids).filter(|it| it.1.is_none());
-        match Vec::from_iter(unknown.map(|it| candidate(it.0, 0))) {
-            unknown if unknown.is_empty() => Ok(ids.into_iter().flatten().collect()),
-            unknown => Err(Error::unknown(unknown).of_type(&self.cluster.schema, of.table)),
-        }
-    }
-
-    fn table_of_names(&self, deadline: Deadline) -> Result<&Names, Error> {
-        if let Some(names) = self.names.get() {
-            return Ok(names);
-        }
-        let types = &self.cluster.schema.node_types;
-        let nodes = types.iter().find(|it| it.names.is_some()).unwrap_or(&types[0]).table;
-        // The table keeps a client, which must not keep the table.
-        let mut client = self.table(nodes)?.with_memory(usize::MAX);
-        client.names = Default::default();
-        let names = client.connect_to_names(&deadline.rest())?;
-        Ok(self.names.get_or_init(|| names))
-    }
-}

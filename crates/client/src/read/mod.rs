@@ -18,6 +18,7 @@
 //! calls. The calling thread does all of it, unless a [`crew`] shares the work, a [`convoy`] brings it some answers, or a [`shuttle`] all. The
 //! `shoal-scheduler` crate decides which replicas are asked, and at which epoch.
 
+mod additions;
 mod buckets;
 mod convoy;
 mod crew;

@@ -10,6 +10,7 @@ use shoal_protocol::{Error, Priority};
 use shoal_scheduler::{ColdStart, Next, Wanted};
 use shoal_types::{Epoch, Group, Handle, PartitionId, TableId, Time};
 
+use super::additions;
 use super::depot::Role;
 use super::device::DeviceCaches;
 use super::erased::Spares;
@@ -120,6 +121,18 @@ impl<'a> Reader<'a> {
     }
 
     pub fn sample(mut self, sample: &TypedSample, wanted: Wanted) -> Result<TypedBatch, Error> {
+        let Self { cluster, workspaces, focus, deadline, may_spare, .. } = self;
+        let wanted = additions::having(sample.tables(), wanted, &cluster.newest_schema.load())?;
+        loop {
+            let mut batch = self.sample_once(sample, wanted)?;
+            if batch.fit_to_epoch(&cluster.newest_schema.load()) {
+                return Ok(batch);
+            }
+            self = Self { may_spare, ..Self::new(cluster, workspaces, focus, deadline) };
+        }
+    }
+
+    fn sample_once(mut self, sample: &TypedSample, wanted: Wanted) -> Result<TypedBatch, Error> {
         let (cluster, workspaces, focus, deadline) =
             (self.cluster, self.workspaces, self.focus, self.deadline);
         if sample.allow_erased && matches!(wanted, Wanted::Exactly(_)) {
@@ -351,6 +364,8 @@ impl<'a> Reader<'a> {
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
         tried: &mut Tried,
     ) -> Result<T, Error> {
+        let named = ids.iter().map(|it| it.0).chain(self.focus.table);
+        let wanted = additions::having(named, wanted, &self.cluster.newest_schema.load())?;
         let workspaces = self.workspaces.idle.get();
         let mut scratch = lock(&workspaces).pop().unwrap_or_default();
         scratch.fetcher.buffers = match &self.workspaces.own_buffers {

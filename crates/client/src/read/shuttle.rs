@@ -311,7 +311,7 @@ impl Reader<'_> {
         let reader = Reader::new(self.cluster, self.workspaces, &focus, for_trip(&self.deadline));
         let whole =
             reader.read(&all.seeds, trip.wanted, |steps| steps.sample_all(&all, plan, &reads));
-        let (schema, pool) = (&self.cluster.schema, &self.process.buffers);
+        let (schema, pool) = (&self.cluster.newest_schema.load_full(), &self.process.buffers);
         match whole.and_then(|it| split(it, (&reads, shape.are_disjoint), schema, pool)) {
             Ok(mut batches) => {
                 trip.end(batches.drain(1..));

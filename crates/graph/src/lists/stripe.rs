@@ -108,7 +108,12 @@ impl Stripe {
         let load = |kind| Loaded::read_telling(dir, layout.files.find(kind, files), filled);
         let mut past = Past::new(load(Kind::PastStarts)?, load(Kind::PastDegrees)?);
         let late = Late::new(load(Kind::LateMarks)?, load(Kind::LateTimes)?);
-        let (starts, neighbors) = (load(Kind::Starts)?, load(Kind::Neighbors)?);
+        let starts = match layout.files.find(Kind::Starts, files) {
+            // The first stripe of an added relation has no files and no lists.
+            None => Loaded::filled(size_of::<u64>(), |_| ()).map_err(StoreError::at(dir))?,
+            Some(_) => load(Kind::Starts)?,
+        };
+        let neighbors = load(Kind::Neighbors)?;
         let (times, data, members) =
             (load(Kind::EdgeTimes)?, load(Kind::EdgeData)?, load(Kind::Members)?);
         let (width, data_bytes) = (usize::from(layout.width), data_bytes(schema));

@@ -11,7 +11,7 @@ use super::directory::{Directory, PIECES, piece_of};
 use super::imported::ImportedDirectory;
 use super::life::Life;
 use super::ranges::{NodeRange, Portion, portions};
-use super::timeline::Timeline;
+use super::timeline::{Moment, Timeline};
 use crate::disk::folder::{FileEntry, Kind};
 use crate::disk::items::items;
 use crate::disk::loaded::Loaded;
@@ -97,7 +97,11 @@ impl Loading {
     /// Reads the files.
     pub fn new(dir: &Path, manifest: &Manifest, own: &NodeType) -> Result<Self, StoreError> {
         let load = |kind| Loaded::read(dir, manifest.file_in(own.table, kind));
-        let moments = postcard::from_bytes(load(Kind::Timeline)?.bytes()).ok();
+        let moments = match own.added.filter(|_| manifest.file_in(own.table, Kind::Timeline).is_none()) {
+            // No epoch that has an added type has an earlier clock.
+            Some(added) => Some(vec![Moment { epoch: Epoch::IMPORT, clock: added.clock, nodes: 0 }]),
+            None => postcard::from_bytes(load(Kind::Timeline)?.bytes()).ok(),
+        };
         let (layout, schema) = (manifest.layout.nodes[own.table], &manifest.schema);
         let mut nodes = Nodes {
             of_type: own.table,

@@ -101,6 +101,21 @@ pub(crate) fn all(layout: &Layout, schema: &Schema) -> Vec<Portion> {
     tables.flat_map(|table| all_of(table, layout, schema)).collect()
 }
 
+/// Lists the ranges of a type that has just been added, if the layout lists any.
+pub(crate) fn add_empty(layout: &mut Layout, table: TableId) {
+    if !layout.node_ranges.is_empty() {
+        layout.node_ranges.extend([false, true].map(|is_directory| NodeRange {
+            table,
+            is_directory,
+            first: 0,
+            files_first: 0,
+            files: Vec::new(),
+            progress: layout.nodes_saved,
+            dropped_before: layout.dropped_before,
+        }));
+    }
+}
+
 /// Each of these ranges with what it covers.
 pub(crate) fn portions<'a>(
     ranges: &'a [NodeRange],

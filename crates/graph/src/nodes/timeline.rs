@@ -43,8 +43,9 @@ impl Timeline {
         *self.moments.back().expect("a timeline is never empty")
     }
 
-    /// Adds a later moment, unless nothing has changed.
-    pub fn push(&mut self, moment: Moment) {
+    /// Adds a later moment, unless nothing has changed. The log may have earlier clocks than an added type begins with.
+    pub fn push(&mut self, mut moment: Moment) {
+        moment.clock = moment.clock.max(self.last().clock);
         if (Moment { epoch: moment.epoch, ..self.last() }) != moment {
             self.moments.push_back(moment);
             self.checksum ^= moment.digest();

@@ -54,6 +54,7 @@ impl Replica {
     ) -> Result<(), ApplyError> {
         self.make_room(epoch)?;
         let mut applier = self.applier.lock();
+        self.grow(&mut applier, epoch)?;
         let state = self.state.load_full();
         let mut draft = Draft::new(&state, &applier.free, epoch, clock);
         draft.require(epoch > state.applied, || {
@@ -105,7 +106,7 @@ impl Replica {
         let is_logged = !record.is_empty() || record.clock > state.timeline().last().clock;
         let frozen = applier.frozen.upgrade();
         for (at, nodes) in nodes.iter_mut().enumerate() {
-            frozen.iter().for_each(|frozen| frozen[at].note(nodes, &record, schema));
+            frozen.iter().filter_map(|it| it.get(at)).for_each(|it| it.note(nodes, &record, schema));
             nodes.apply(&record, schema);
             nodes.recount(created(nodes.of_type), epoch, schema);
         }

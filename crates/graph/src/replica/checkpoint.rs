@@ -45,8 +45,9 @@ impl Replica {
             return Ok(());
         }
         (manifest.epoch, manifest.save) = (epoch, mark);
-        let (state, layout) = (self.state.load_full(), &mut manifest.layout);
-        manifest.schema = state.schema.at(epoch);
+        let (state, grown) = (self.state.load_full(), manifest.schema.grown());
+        manifest.take_schema(state.schema.at(epoch));
+        let (has_grown, layout) = (manifest.schema.grown() > grown, &mut manifest.layout);
         // Peers may or may not have heard yet that the catalog has forgotten these.
         manifest.schema.groups_mut().for_each(Group::forget_names);
         (layout.logged, layout.kept) = (order.logged, kept.clone());
@@ -110,6 +111,9 @@ impl Replica {
             }
             state.rows.retain(|rows| !gone.contains(&rows.table()));
             state.readable = readable;
+            if has_grown {
+                state.layout = Arc::new(self.manifest.load().layout.clone());
+            }
             self.adopt_waited(state, waited);
             state.archive.adopt(archive_files, epoch);
         });

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::Replica;
 use super::load::own_schema;
+use super::{Applier, Replica};
 use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Folder;
 use crate::lists::expiry::Expiry;
@@ -12,43 +12,57 @@ use crate::parallel;
 use crate::pile::Pile;
 use crate::retention::Retention;
 use crate::rows::RowStore;
-use crate::state::RowsState;
+use crate::state::{RowsState, State};
 use crate::{Epoch, Group, Manifest, Schema, StoreError, TableId};
 
 impl Replica {
-    /// Takes note of changes to the groups and to the rules for times. Call it before applying such an epoch. It
+    /// Takes note of changes to the tables and to the rules for times. Call it before applying such an epoch. It
     /// may be long before, since the schema says which epochs have each change.
     pub fn learn(&self, schema: &Schema) -> Result<(), StoreError> {
-        if schema.changed() <= self.state.load().schema.changed() {
+        let is_known = |own: &Schema| schema.changed() <= own.changed();
+        if is_known(&self.state.load().schema) {
             return Ok(());
         }
         let mut applier = self.applier.lock();
-        let (old, manifest) =
-            (self.state.load_full(), ByGroup::new(Manifest::clone(&self.manifest.load())));
-        let is_new = |table: &TableId| old.schema.group_of(*table).is_none();
-        let new = schema.groups().map(|(_, group)| group.table).filter(is_new);
-        let new = new.map(|table| open(&self.folder, &manifest, schema, table));
-        let new: Vec<_> = new.collect::<Result<_, _>>()?;
-        for (lists, (appender, expiry)) in old.lists.iter().zip(&mut applier.lists) {
-            if expiry.is_none() {
-                let (own, of_type) = own_schema(schema, lists.table());
-                *expiry = Expiry::new(
-                    &appender.lists,
-                    &lists.shelves,
-                    (&old.nodes[of_type], &old.times[of_type]),
-                    &own,
-                    old.applied,
-                );
-            }
+        if applier.learned.as_ref().is_some_and(is_known) {
+            return Ok(());
         }
-        old.rows.iter().for_each(|rows| rows.store.learn(schema));
-        self.publish(&mut applier, |state| {
-            state.lists.iter_mut().for_each(|it| it.schema = own_schema(schema, it.table()).0);
-            state.schema = schema.clone();
-            state.rows.extend(new);
-            put_in_order(&mut state.rows);
-            state.rows.iter_mut().for_each(|it| it.schema = own_schema(schema, it.table()).0);
-        });
+        let reached = self.applied().max(self.state.load().schema.grown());
+        self.take_tables(&mut applier, &schema.clone().without_later_types(reached))?;
+        applier.learned = (schema.grown() > reached).then(|| schema.clone());
+        Ok(())
+    }
+
+    /// Takes a later schema, and opens the tables that it adds.
+    pub(super) fn take_tables(
+        &self,
+        applier: &mut Applier,
+        schema: &Schema,
+    ) -> Result<(), StoreError> {
+        let mut new = State::clone(&self.state.load());
+        let mut manifest = Manifest::clone(&self.manifest.load());
+        manifest.take_schema(schema.clone());
+        let appenders = self.open_additions(&manifest, &mut new)?;
+        let manifest = ByGroup::new(manifest);
+        let is_new = |table: &TableId| new.schema.group_of(*table).is_none();
+        let groups = schema.groups().map(|(_, group)| group.table).filter(is_new);
+        let groups = groups.map(|table| open(&self.folder, &manifest, schema, table));
+        let groups: Vec<_> = groups.collect::<Result<_, _>>()?;
+        applier.add_tables(new.nodes.len(), appenders);
+        for (lists, (appender, expiry)) in new.lists.iter_mut().zip(&mut applier.lists) {
+            let (own, of_type) = own_schema(schema, lists.table());
+            if expiry.is_none() {
+                let nodes = (&new.nodes[of_type], &new.times[of_type]);
+                *expiry = Expiry::new(&appender.lists, &lists.shelves, nodes, &own, new.applied);
+            }
+            lists.schema = own;
+        }
+        new.rows.iter().for_each(|rows| rows.store.learn(schema));
+        new.schema = schema.clone();
+        new.rows.extend(groups);
+        put_in_order(&mut new.rows);
+        new.rows.iter_mut().for_each(|it| it.schema = own_schema(schema, it.table()).0);
+        self.publish(applier, |state| *state = new);
         Ok(())
     }
 
@@ -99,7 +113,7 @@ pub(super) fn open_all(folder: &Folder, manifest: &Manifest) -> Result<Vec<RowsS
 }
 
 /// A checkpoint numbers its files in the order of the groups, so that order must not depend on when a replica was
-/// opened or learned of them. Those of the import come first, and then the others as they were added.
+/// opened or learned of them. Those that are as old as their types come first, and then the others as they were added.
 fn put_in_order(groups: &mut [RowsState]) {
     groups.sort_by_key(|it| it.schema.group().added.map(|epoch| (epoch, it.table())));
 }

@@ -166,7 +166,7 @@ impl Replica {
         let mut manifest = self.manifest_after(order);
         let runs = slots.iter().filter_map(|(&table, &slot)| self.run_of(order, table, slot));
         let (unchanged, runs): (Vec<_>, Vec<_>) =
-            runs.partition(|it| it.is_unchanged(&self.schema));
+            runs.partition(|it| it.is_unchanged(&manifest.schema));
         for Run { table, stripes, .. } in unchanged {
             manifest.layout.lists[table].stripes[stripes.start].1 = order.progress();
         }
@@ -212,8 +212,8 @@ impl Replica {
         let readable = Readable::new(kept, &nodes.timeline, &schema);
         let (progress, shelves) = (order.progress(), shelves.without_memory());
         let stripes = self.schedule(|it| it.run_from(at, slot));
-        let blanks =
-            erasing::blanks(&order.times, (schema.relation(), &self.schema), &readable.epochs);
+        let whole = &self.present_schema();
+        let blanks = erasing::blanks(&order.times, (schema.relation(), whole), &readable.epochs);
         let is_older = |it: &(_, Progress)| it.1.epoch < blanks.last();
         let has_erasures =
             self.manifest.load().layout.lists[table].stripes[stripes.clone()].iter().any(is_older)
@@ -280,7 +280,7 @@ impl Replica {
         let mut writer = ListsWriter::new(plan(), old[0].stripe.layout.first, &work.next_files())?;
         let plan = plan();
         let mut merge = Merge::new(progress.epoch, &plan, readable, shelves);
-        merge.blanks = source.blanks(&self.schema, readable);
+        merge.blanks = source.blanks(&self.present_schema(), readable);
         for index in run {
             merge.add(&lists.stripes[index], source.end_of(index), &mut writer, work)?;
         }

@@ -7,6 +7,7 @@
 //! Nothing applied is durable here until a checkpoint. So whoever applies parts keeps them until
 //! [`Replica::checkpointed`] has passed them, and applies them again after a restart.
 
+mod additions;
 mod alone;
 mod apply;
 mod archive;
@@ -76,6 +77,7 @@ use crate::{
 
 /// One copy of one partition. Share it between threads.
 pub struct Replica {
+    /// As it was opened. Only the state has the tables that were added since.
     schema: Schema,
     partition: PartitionId,
     folder: Folder,
@@ -122,6 +124,8 @@ struct Applier {
     frozen: Weak<Vec<Frozen>>,
     /// For each type.
     free: Vec<FreeSlots>,
+    /// The newest schema, while it has types or relations that only later epochs add.
+    learned: Option<Schema>,
 }
 
 struct FreeSlots {
@@ -272,6 +276,7 @@ impl Replica {
                 unordered_rows_digest: 0,
                 frozen: Weak::new(),
                 free,
+                learned: None,
             }),
             saver: Mutex::new(Saver::new(folder)),
             orders: Mutex::default(),
@@ -295,9 +300,14 @@ impl Replica {
         Ok(replica)
     }
 
-    /// The graph's schema when the replica was opened. Only its groups and rules can have changed since.
+    /// The graph's schema when the replica was opened. Its tables and rules can have changed since.
     pub fn schema(&self) -> &Schema {
         &self.schema
+    }
+
+    /// The schema with the tables that it has now.
+    pub fn present_schema(&self) -> Schema {
+        self.state.load().schema.clone()
     }
 
     /// Which partition this is a copy of.

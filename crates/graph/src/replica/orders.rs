@@ -81,6 +81,9 @@ impl Replica {
         let mut applier = self.applier.lock();
         applier.release_freed();
         let state = self.state.load();
+        // An epoch that could not be applied may have left its new tables.
+        let [types, relations] = state.schema.counts_at(state.applied);
+        let (nodes, lists) = (&state.nodes[..types], &state.lists[..relations]);
         let order = Pending {
             number,
             epoch: state.applied,
@@ -90,11 +93,11 @@ impl Replica {
             work,
             is_saved: false,
             logged: state.logged,
-            entries: state.lists.iter().map(|it| it.entries).collect(),
-            nodes: state.nodes.clone(),
-            times: state.times.clone(),
-            frozen: Arc::new(state.nodes.iter().map(|_| Frozen::default()).collect()),
-            filled: state.lists.iter().map(|it| it.filled.to_vec()).collect(),
+            entries: lists.iter().map(|it| it.entries).collect(),
+            nodes: nodes.to_vec(),
+            times: state.times[..types].to_vec(),
+            frozen: Arc::new(nodes.iter().map(|_| Frozen::default()).collect()),
+            filled: lists.iter().map(|it| it.filled.to_vec()).collect(),
             unsaved_bytes: std::mem::take(&mut applier.unordered_bytes),
             unsaved_rows_digest: std::mem::take(&mut applier.unordered_rows_digest),
         };

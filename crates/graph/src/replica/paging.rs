@@ -37,7 +37,7 @@ impl Replica {
             }
             Ok(goes_on())
         };
-        for at in 0..self.schema.node_types.len() {
+        for at in 0..self.present_schema().node_types.len() {
             let state = self.state.load_full();
             let groups = state.rows.iter().filter(|rows| rows.of_type == at);
             let (nodes, stores) =

@@ -64,7 +64,7 @@ impl Round {
                     Some(work) if left > 0 => (Some(work), Stage::Shelves { left: left - 1 }),
                     _ => (None, Stage::Stripes { at: 0, slot: 0 }),
                 },
-                Stage::Stripes { at, slot } => match replica.schema.relations.get(at) {
+                Stage::Stripes { at, slot } => match replica.present_schema().relations.get(at) {
                     None => (None, Stage::Nodes),
                     Some(relation) => {
                         let next = replica.schedule(|schedule| schedule.slot_after(at, slot));

@@ -165,8 +165,8 @@ impl Replica {
 
     /// The groups that the last checkpoint has.
     pub(super) fn saved_groups(&self) -> Vec<RowsState> {
-        let (mut groups, saved) = (self.state.load().rows.clone(), self.checkpointed());
-        groups.retain(|rows| rows.schema.group().added <= Some(saved));
+        let (mut groups, saved) = (self.state.load().rows.clone(), self.manifest.load());
+        groups.retain(|rows| saved.schema.group_of(rows.table()).is_some());
         groups
     }
 

@@ -82,13 +82,13 @@ impl Replica {
     pub fn scrub_memory(&self, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
         self.stores().try_for_each(|store| store.scrub(pace))?;
         self.state.load_full().archive.scrub_memory()?;
-        for at in 0..self.schema.node_types.len() {
+        for at in 0..self.present_schema().node_types.len() {
             let nodes = self.state.load().nodes[at].clone();
             self.check_nodes(&nodes, pace)?;
             self.check_times(&self.state.load_full().times[at])?;
         }
         self.sealed.cache.scrub(pace);
-        (0..self.schema.relations.len()).try_for_each(|at| self.scrub_lists(at, pace))
+        (0..self.present_schema().relations.len()).try_for_each(|at| self.scrub_lists(at, pace))
     }
 
     fn scrub_lists(&self, relation: usize, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {

@@ -76,7 +76,8 @@ impl View {
     /// A view of a type, a group or a relation, at the same epoch. It is `None` if the epoch has no such table.
     pub fn of(&self, table: TableId) -> Result<Option<Self>, ViewError> {
         let (state, epoch) = (&self.state, self.when.epoch);
-        let is_there = state.schema.group_of(table).is_none_or(|group| group.is_in(epoch));
+        let is_there = state.schema.group_of(table).is_none_or(|group| group.is_in(epoch))
+            && (state.schema.grown() <= epoch || state.schema.first_epoch_of(table) <= epoch);
         let of_type = state.schema.type_index(table).filter(|_| is_there);
         let (relation, group) = (state.lists_index(table), state.rows_index(table));
         of_type

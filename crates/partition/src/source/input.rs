@@ -52,6 +52,8 @@ pub struct RelationOptions {
     pub weight: Option<String>,
     /// How far back from the clock its edges are kept.
     pub window: Option<Span>,
+    /// Whether it counts as [added](shoal_types::Relation::added), and so is sampled only by name.
+    pub is_added: bool,
 }
 
 impl<'a> From<&'a dyn Source> for Input<'a> {

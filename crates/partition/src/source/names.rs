@@ -13,8 +13,8 @@ use crate::{Error, Result};
 
 /// The smallest default and the largest allowed width, in bytes, of a row in the table of names. A row
 /// holds one name.
-const MIN_WIDTH: u32 = 64;
-const MAX_WIDTH: u32 = 4096;
+const MIN_WIDTH: u32 = shoal_types::names::NameTable::USUAL_WIDTH;
+const MAX_WIDTH: u32 = shoal_types::names::NameTable::MAX_WIDTH;
 
 /// The rules by which the string ids of an import get their integers. All types share them.
 pub struct Names {

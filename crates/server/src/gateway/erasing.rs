@@ -61,7 +61,7 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<(Epoch, u64), Error> {
         self.require_level(Level::ERASURES, "erasing", deadline).await?;
-        let schema = self.schema(false, deadline).await?;
+        let schema = self.schema(true, deadline).await?;
         let nodes = schema.type_named(node_type).map_err(Error::InvalidArgument)?;
         if self.ports().catalog.named_graph().is_some() {
             return Err(Error::InvalidArgument(super::HOLDS_NAMES.into()));

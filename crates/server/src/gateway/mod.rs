@@ -288,7 +288,7 @@ impl Gateway {
         let admission = async {
             let ticket = self.queue.enter(call, bytes, self.free_memory()).await?;
             let mut schema = self.schema(false, deadline).await?;
-            if !runs::has_features(&request, &schema) {
+            if !(request.has_types_of(&schema) && runs::has_features(&request, &schema)) {
                 schema = self.schema(true, deadline).await?;
             }
             // This asks only for the memory to finish reading the write, so that a full server can still
@@ -436,7 +436,7 @@ impl Gateway {
         })
     }
 
-    /// The graph's schema. Unless `is_newest`, it may lack the latest changes to the groups of features.
+    /// The graph's schema. Unless `is_newest`, it may lack the latest changes to the tables.
     async fn schema(&self, is_newest: bool, deadline: Instant) -> Result<Schema, Error> {
         let mut state = self.ports().state();
         if is_newest || state.newest() < Epoch::IMPORT {

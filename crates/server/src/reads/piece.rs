@@ -183,6 +183,8 @@ impl Piece<'_> {
         let rules = map.schema.as_ref().and_then(Schema::rules_changed);
         if map.lineage.mark(epoch).branch != claim.branch
             || view.applied() < call.read.erased
+            // A batch has the types of its epoch, so the client must have been sent them too.
+            || map.schema.as_ref().is_some_and(|it| (self.schema.grown().next()..=epoch).contains(&it.grown()))
             || (rules != self.schema.rules_changed() && matches!(work, Work::Created | Work::Clock))
         {
             return Err(Refusal::Behind);

@@ -257,7 +257,7 @@ fn repeat(replica: &Replica, read: &PastRead, first: usize) -> Result<(), ReadEr
     let stretch = first..read.nodes.len().min(first + STRETCH_NODES);
     let view = replica.view(replica.applied()).ok().and_then(|it| it.of(read.table).ok()?);
     let (Some(view), Some(times)) = (view, read.times.get(stretch.clone())) else { return Ok(()) };
-    let (nodes, schema) = (&read.nodes[stretch], replica.schema());
+    let (nodes, schema) = (&read.nodes[stretch], replica.present_schema());
     match read.fanout {
         Some(Fanout(fanout)) if schema.relation_of(read.table).is_some() => {
             let seeds = Vec::from_iter((first as u64..).take(nodes.len()));

@@ -211,6 +211,7 @@ fn undo_commits(
                         | Command::SetFeeds { .. }
                         | Command::ChangeFeatures { .. }
                         | Command::ChangeRules { .. }
+                        | Command::AddType { .. }
                         | Command::Stalled { .. }
                         | Command::Retry { .. }
                         | Command::Purged { .. }

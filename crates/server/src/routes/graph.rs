@@ -20,6 +20,7 @@ use shoal_protocol::proto::{
     SetFeedsReply, SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply,
     WithdrawRequest, WriteReply, WriteRequest,
 };
+use shoal_protocol::proto::{AddEdgeTypeRequest, AddNodeTypeRequest};
 use shoal_protocol::proto::{AwaitErasureReply, AwaitErasureRequest, EraseReply, EraseRequest};
 use shoal_protocol::proto::{FeaturesReply, FeaturesRequest, SampleReply, SampleRequest};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
@@ -301,6 +302,22 @@ impl Graph for Server {
     ) -> Result<Response<AwaitErasureReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
         Ok(Response::new(self.await_purge(graph, request.into_inner(), deadline).await?))
+    }
+
+    async fn add_node_type(
+        &self,
+        request: Request<AddNodeTypeRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        self.add_nodes(graph, request.into_inner(), deadline).await.map(Response::new)
+    }
+
+    async fn add_edge_type(
+        &self,
+        request: Request<AddEdgeTypeRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        self.add_relation(graph, request.into_inner(), deadline).await.map(Response::new)
     }
 
     async fn change_rules(

@@ -4,6 +4,7 @@
 //! start. So are `shoal status` and the monitoring pages, which an operator needs when a server fails
 //! to start. The calls that touch replicas answer "unavailable" until the server has started.
 
+mod additions;
 mod addressee;
 mod backup;
 mod catalog;

@@ -66,6 +66,8 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Graph/ShowFeatures", Write, Small),
     route("/shoal.v1.Graph/AbandonFeatures", Write, Small),
     route("/shoal.v1.Graph/DropFeatures", Admin, Small),
+    route("/shoal.v1.Graph/AddNodeType", Admin, List),
+    route("/shoal.v1.Graph/AddEdgeType", Admin, List),
     route("/shoal.v1.Graph/ChangeRules", Admin, List),
     route("/shoal.v1.Graph/Erase", Admin, List),
     route("/shoal.v1.Graph/AwaitErasure", Admin, Small),
