@@ -132,6 +132,7 @@ in the history, at the commit that its entry names.
 | [import-at-full-size](import-at-full-size.md) | String ids are spread over the shards too, and where the time of importing 40 billion edges goes. |
 | [import-tail](import-tail.md) | Any worker of an import can take or repeat a task, so a slow machine holds nobody up. |
 | [import-cut-at-full-size](import-cut-at-full-size.md) | Why 255 partitions cut more edges, and how large graphs are clustered. |
+| [added-types](added-types.md) | Types and relations that are added to a live graph, and what a running job sees of them. |
 | [typed-import](typed-import.md) | Types and groups on the way in and out: one partitioning, a table for each group, and one form of batch in Python. |
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |

@@ -1,15 +1,15 @@
 #!/bin/bash
-# M with types and without, on cores 0 to 15: run.sh plain|typed
+# M with types and without, on cores 0 to 15: run.sh plain|typed|add
 #
 # Run `make build .venv/.test .venv/.torch` first. It imports the graph, runs the main job with the write load, and then one
-# Python trainer. `plain` also measures groups of features. Each result is a line of JSON. SIZE=S is a rehearsal.
+# Python trainer. `plain` also measures groups of features. `add` only adds types under load. Each result is a line of JSON. SIZE=S is a rehearsal.
 set -euo pipefail
 variant=$1 here=$(dirname "$0") size=${SIZE:-M} seed=${SEED:-48} port=${PORT:-7400}
 bin=${BIN:-$here/../../.venv/bin} python=$here/../../.venv/bin/python cluster=127.0.0.1:$port
 case $variant in
 plain) import=() bench=() ;;
-typed) import=(--with-types) bench=(--typed) ;;
-*) echo "usage: run.sh plain|typed" >&2 && exit 2 ;;
+typed | add) import=(--with-types) bench=(--typed) ;;
+*) echo "usage: run.sh plain|typed|add" >&2 && exit 2 ;;
 esac
 if [ "$size" = M ]; then nodes=5000000 servers=8; else nodes=200000 servers=5; fi
 pinned() { taskset -c "${CORES:-0-15}" "$@"; }
@@ -19,6 +19,10 @@ trap '"$bin/shoal" down --dir "$folder/cluster" >&2; rm -r "$folder"' EXIT
 pinned "$bin/shoal" up --dir "$folder/cluster" --servers $servers --port "$port" >&2
 "$bin/shoal" import --cluster "$cluster" --generate payments --nodes $nodes --edges $((20 * nodes)) --dim 64 \
     --seed "$seed" "${import[@]}" >&2
+if [ "$variant" = add ]; then
+    pinned "$python" "$here/add.py" "$cluster"
+    exit
+fi
 pinned "$bin/shoal" bench --cluster "$cluster" --logs "$folder/logs" --check-later --size "$size" --seed "$seed" \
     --phases throughput --warm-up 8s --duration "${DURATION:-20s}" --label "$variant" "${bench[@]}" >&2
 pinned "$python" "$here/trainer.py" "$cluster"

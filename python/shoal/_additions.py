@@ -45,7 +45,7 @@ def relation(
     else:
         attributes = _checks.integer("edge_attr", names or 0, 0, _checks.MAX_INT32), []
     return {
-        "key": [_checks.text("each name of an edge type", it) for it in key],
+        "key": tuple(_checks.text("each name of an edge type", it) for it in key),
         "attributes": attributes,
         # An import takes the name of a column here.
         "edge_ids": bool(edge_id) if isinstance(edge_id, str) else _checks.flag("edge_id", edge_id),

@@ -18,7 +18,7 @@ pub fn column_set((dim, names): Columns) -> ColumnSet {
 from_dictionary! {
     /// A relation that is to be added.
     pub struct Relation {
-        key: [String; 3],
+        key: (String, String, String),
         attributes: Columns,
         edge_ids: bool,
         window: Option<i64>,
@@ -33,6 +33,14 @@ impl From<Relation> for NewRelation {
         Relation { key, attributes, edge_ids, window, directed, merges_repeats, weight }: Relation,
     ) -> Self {
         let repeats = if merges_repeats { Repeats::Merge } else { Repeats::Keep };
-        Self { key, attributes: column_set(attributes), edge_ids, window, directed, repeats, weight }
+        Self {
+            key,
+            attributes: column_set(attributes),
+            edge_ids,
+            window,
+            directed,
+            repeats,
+            weight,
+        }
     }
 }

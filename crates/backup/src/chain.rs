@@ -101,7 +101,8 @@ impl Chain {
 /// Moves `ends` past a piece of the log, unless there is a gap before it. So there is if the graph has got its first
 /// string ids, whose table the base lacks.
 fn advance(ends: &mut [Epoch], piece: &Stretch) -> bool {
-    let follows = piece.epochs.len() == ends.len() && piece.epochs.iter().zip(&*ends).all(|(own, &end)| own.0 <= end);
+    let follows = piece.epochs.len() == ends.len()
+        && piece.epochs.iter().zip(&*ends).all(|(own, &end)| own.0 <= end);
     if follows {
         ends.iter_mut().zip(&piece.epochs).for_each(|(end, own)| *end = own.1.max(*end));
     }

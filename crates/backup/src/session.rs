@@ -272,7 +272,8 @@ impl Session<'_> {
             {
                 bail!(Gap::Writes);
             }
-            let [own, table] = [whole_note(&pages[0])?, whole_note(&pages[1])?].map(|it| it.1.names());
+            let [own, table] =
+                [whole_note(&pages[0])?, whole_note(&pages[1])?].map(|it| it.1.names());
             ensure!(own == table, Refused("the graph has been renamed: run this again".into()));
         }
         Ok(pages)

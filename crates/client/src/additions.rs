@@ -34,14 +34,15 @@ impl Client {
             name_bytes,
             nonce: getrandom::u64().ok(),
         };
-        let send = async |mut graph: GraphClient<Channel>, request| graph.add_node_type(request).await;
+        let send =
+            async |mut graph: GraphClient<Channel>, request| graph.add_node_type(request).await;
         let reply = self.cluster.change(self.ready_to_add(call)?, request, REMEDY, send)?;
         Ok(self.note_change(reply.epoch, &reply.schema, call))
     }
 
     /// Adds a relation. Returns the first epoch that has it.
     pub fn add_edge_type(&self, relation: &NewRelation, call: &Call) -> Result<Epoch, Error> {
-        let [src_type, name, dst_type] = relation.key.clone();
+        let (src_type, name, dst_type) = relation.key.clone();
         let request = proto::AddEdgeTypeRequest {
             src_type,
             relation: name,
@@ -55,7 +56,8 @@ impl Client {
             weight: relation.weight.clone(),
             nonce: getrandom::u64().ok(),
         };
-        let send = async |mut graph: GraphClient<Channel>, request| graph.add_edge_type(request).await;
+        let send =
+            async |mut graph: GraphClient<Channel>, request| graph.add_edge_type(request).await;
         let reply = self.cluster.change(self.ready_to_add(call)?, request, REMEDY, send)?;
         Ok(self.note_change(reply.epoch, &reply.schema, call))
     }

@@ -229,7 +229,8 @@ impl Client {
     /// then looked up together. It makes no call, and no result depends on it.
     pub fn expect_seeds(&self, nodes: TableId, ids: impl Iterator<Item = i64>) {
         // A read of an epoch before an addition could not look up the new type's.
-        let is_type = self.cluster.schema.node_types.iter().any(|it| it.table == nodes && it.added.is_none());
+        let is_type =
+            self.cluster.schema.node_types.iter().any(|it| it.table == nodes && it.added.is_none());
         if is_type && self.cluster.is_wide() {
             lock(&self.cluster.process.get().known_seeds).expect(nodes, ids);
         }

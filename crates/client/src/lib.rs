@@ -32,8 +32,8 @@
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
 
-pub mod additions;
-mod admin;
+mod additions;
+pub mod admin;
 mod admission;
 mod announcing;
 mod batch;

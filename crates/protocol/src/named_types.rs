@@ -21,7 +21,10 @@ impl WriteRequest {
                         && has(&it.src_near_type)
                         && has(&it.dst_near_type)
                 })
-                && self.remove.iter().all(|it| has_relation([&it.src_type, &it.relation, &it.dst_type])))
+                && self
+                    .remove
+                    .iter()
+                    .all(|it| has_relation([&it.src_type, &it.relation, &it.dst_type])))
     }
 }
 

@@ -53,7 +53,7 @@ pub struct NewNodeType {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewRelation {
     /// Its [three names](Schema::triple).
-    pub key: [String; 3],
+    pub key: (String, String, String),
     /// The attributes of each edge.
     pub attributes: ColumnSet,
     /// Whether each edge has an id of the user's.
@@ -103,7 +103,9 @@ impl Schema {
         latest: Time,
     ) -> Result<(Self, TableId), String> {
         if !self.is_typed() {
-            return Err("this graph has no types, so none can be added: import it with types".into());
+            return Err(
+                "this graph has no types, so none can be added: import it with types".into()
+            );
         }
         let (new, table) = match addition {
             Addition::NodeType(nodes) => self.with_new_node_type(nodes, added),
@@ -112,7 +114,11 @@ impl Schema {
         new.check().map(|()| (new, table))
     }
 
-    fn with_new_node_type(&self, own: &NewNodeType, added: Added) -> Result<(Self, TableId), String> {
+    fn with_new_node_type(
+        &self,
+        own: &NewNodeType,
+        added: Added,
+    ) -> Result<(Self, TableId), String> {
         if self.type_named(&own.name).is_ok() {
             return Err(format!("the graph has the node type {:?} already", own.name));
         } else if own.names.zip(self.names()).is_some_and(|(new, old)| new != old) {
@@ -135,7 +141,7 @@ impl Schema {
         added: Added,
         latest: Time,
     ) -> Result<(Self, TableId), String> {
-        let key @ (source, name, target) = own.key.each_ref().map(String::as_str).into();
+        let key @ (source, name, target) = (&*own.key.0, &*own.key.1, &*own.key.2);
         let (source, target) = (self.type_named(source)?.table, self.type_named(target)?.table);
         let has_data = self.timed.is_some() || own.edge_ids || own.attributes.dim() > 0;
         if self.relation_named(key).is_ok() {
@@ -148,8 +154,9 @@ impl Schema {
             return Err("edges with times, attributes or ids differ, and cannot be merged".into());
         }
         let weight = own.weight.as_ref().map(|it| {
-            Weight::among(&own.attributes, it)
-                .ok_or_else(|| format!("the weight must be an attribute, and the edges have no {it:?}"))
+            Weight::among(&own.attributes, it).ok_or_else(|| {
+                format!("the weight must be an attribute, and the edges have no {it:?}")
+            })
         });
         let longest = self.timed.and_then(|it| it.window);
         let relation = Relation {
@@ -192,7 +199,8 @@ impl Schema {
     #[inline]
     pub fn grown(&self) -> Epoch {
         let (nodes, relation) = (self.node_types.last(), self.relations.last());
-        first_epoch(nodes.and_then(|it| it.added)).max(first_epoch(relation.and_then(|it| it.added)))
+        first_epoch(nodes.and_then(|it| it.added))
+            .max(first_epoch(relation.and_then(|it| it.added)))
     }
 
     /// How many of its types, and how many of its relations, an epoch has.

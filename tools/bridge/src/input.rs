@@ -50,6 +50,7 @@ impl Tables {
             self.nodes.iter().fold(Input::default(), |input, it| input.with_nodes(it.0, &it.1));
         input.relations.extend(self.edges.iter().map(|(relation, edges)| {
             let options = RelationOptions {
+                is_added: false,
                 directed: Some(relation.directed),
                 repeats: relation.merge.then_some(Repeats::Merge),
                 weight: None,

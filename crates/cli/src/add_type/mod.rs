@@ -7,7 +7,8 @@ use shoal_client::{Call, Client, Options};
 use shoal_import::source::Span;
 use shoal_types::names::NameTable;
 use shoal_types::{
-    Added, Addition, Column, ColumnSet, Dtype, Epoch, NewNodeType, NewRelation, Repeats, Schema, Time,
+    Added, Addition, Column, ColumnSet, Dtype, Epoch, NewNodeType, NewRelation, Repeats, Schema,
+    Time,
 };
 
 use crate::cluster::{Cluster, GraphName};
@@ -95,27 +96,36 @@ pub fn run(args: Args) -> Result<()> {
 
 fn add(Args { cluster, graph, nodes, edges }: Args) -> Result<()> {
     let (addresses, graph, call) = (&cluster.addresses, graph.name(), Call::default());
-    let client = Client::connect(addresses, Options { graph: graph.clone(), ..Options::default() })?;
+    let client =
+        Client::connect(addresses, Options { graph: graph.clone(), ..Options::default() })?;
     let schema = client.newest_schema(&call)?;
     let Some(name) = nodes.node_type else {
         let relation = edges.relation(&schema)?;
         let epoch = client.add_edge_type(&relation, &call)?;
-        println!("Added the relation {:?} in epoch {epoch}.", relation.key.join(","));
+        println!("Added the relation {:?} in epoch {epoch}.", relation.key);
         println!("It is sampled only by fanouts that name it.");
         return Ok(());
     };
     let columns = nodes.dim.map_or_else(|| named(nodes.features), ColumnSet::unnamed);
-    let new = NewNodeType { name, columns, dtype: nodes.dtype.unwrap_or(Dtype::Float32), names: None };
+    let new =
+        NewNodeType { name, columns, dtype: nodes.dtype.unwrap_or(Dtype::Float32), names: None };
     if nodes.string_ids && schema.names().is_none() {
         // What would be refused anyway must leave no table behind.
         let last = Added { epoch: Epoch(u64::MAX), clock: Time::MIN };
-        schema.with_addition(&Addition::NodeType(new.clone()), last, Time::MIN).map_err(|it| anyhow!(it))?;
+        schema
+            .with_addition(&Addition::NodeType(new.clone()), last, Time::MIN)
+            .map_err(|it| anyhow!(it))?;
         client.check_additions(&call)?;
-        names::import(addresses, (&graph, &schema), nodes.name_bytes.unwrap_or(NameTable::USUAL_WIDTH))?;
+        names::import(
+            addresses,
+            (&graph, &schema),
+            nodes.name_bytes.unwrap_or(NameTable::USUAL_WIDTH),
+        )?;
     }
     if !nodes.prepare {
         let name_bytes = nodes.string_ids.then(|| nodes.name_bytes.unwrap_or(0));
-        let epoch = client.add_node_type(&new.name, (&new.columns, new.dtype), name_bytes, &call)?;
+        let epoch =
+            client.add_node_type(&new.name, (&new.columns, new.dtype), name_bytes, &call)?;
         println!("Added the node type {:?} in epoch {epoch}.", new.name);
     }
     Ok(())
@@ -124,19 +134,25 @@ fn add(Args { cluster, graph, nodes, edges }: Args) -> Result<()> {
 impl EdgeArgs {
     fn relation(self, schema: &Schema) -> Result<NewRelation> {
         let names = Vec::from_iter(self.edge_type.unwrap_or_default().split(',').map(String::from));
-        let key = names.try_into().ok().context("--edge-type takes three names, as in account,uses,device")?;
+        let key = <[_; 3]>::try_from(names)
+            .ok()
+            .context("--edge-type takes three names, as in account,uses,device")?;
         ensure!(
             self.window.is_none() || schema.timed.is_some(),
             "this graph has no times, so its relations can have no window"
         );
         let unit = schema.timed.and_then(|it| it.unit);
         Ok(NewRelation {
-            key,
+            key: key.into(),
             attributes: named(self.edge_attr),
             edge_ids: self.edge_id,
             window: self.window.map(|it| it.in_unit("--window", unit, 1)).transpose()?,
             directed: self.directed,
-            repeats: if self.repeats.as_deref() == Some("merge") { Repeats::Merge } else { Repeats::Keep },
+            repeats: if self.repeats.as_deref() == Some("merge") {
+                Repeats::Merge
+            } else {
+                Repeats::Keep
+            },
             weight: self.weight,
         })
     }

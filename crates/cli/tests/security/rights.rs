@@ -44,9 +44,11 @@ fn documented_right(method: &str) -> Right {
         ("Graph", "Resolve" | "Describe" | "Sample" | "Features") | ("Admin", "Status") => {
             Right::Read
         }
-        ("Graph", "MoveClock" | "DropFeatures" | "AddNodeType" | "AddEdgeType" | "ChangeRules" | "Erase" | "AwaitErasure") => {
-            Right::Admin
-        }
+        (
+            "Graph",
+            "MoveClock" | "DropFeatures" | "AddNodeType" | "AddEdgeType" | "ChangeRules" | "Erase"
+            | "AwaitErasure",
+        ) => Right::Admin,
         ("Graph", _) => Right::Write,
         ("Admin" | "Backup" | "Import", _) => Right::Admin,
         _ => Right::Server,

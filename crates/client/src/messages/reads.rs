@@ -374,7 +374,10 @@ fn fanouts<'a>(
     schema: &Schema,
 ) -> Result<Vec<(TableId, &'a [i32])>, String> {
     if request.relation_fanouts.is_empty() {
-        return Ok(schema.imported_relations().map(|it| (it.table, &request.fanouts[..])).collect());
+        return Ok(schema
+            .imported_relations()
+            .map(|it| (it.table, &request.fanouts[..]))
+            .collect());
     }
     let mut all = Vec::new();
     for it in &request.relation_fanouts {

@@ -66,7 +66,8 @@ impl Client {
             lists.push((&it.dst_type, &mut it.dst, &mut it.dst_names, creates));
         }
         lists.retain(|it| !it.1.is_empty() || !it.2.is_empty());
-        let types: Vec<_> = lists.iter().map(|it| type_of(schema, it.0, it.1, it.2)).try_collect()?;
+        let types: Vec<_> =
+            lists.iter().map(|it| type_of(schema, it.0, it.1, it.2)).try_collect()?;
         let table = self.table_of_names(deadline)?;
 
         let creating = || lists.iter().zip(&types).filter(|(it, of)| it.3 && of.names.is_some());
@@ -153,20 +154,24 @@ impl Client {
     }
 }
 
-    /// The type of a list of nodes, if they are given as it allows.
-    fn type_of<'a>(schema: &'a Schema, name: &str, ids: &[i64], names: &[String]) -> Result<&'a NodeType, Error> {
-        let of = schema.type_named(name).map_err(InvalidArgument)?;
-        match (ids.is_empty(), names.first()) {
-            (_, Some(_)) if of.names.is_none() => {
-                let (of, shown) = (of.description(), names.iter().take(SHOWN).format(", "));
-                Err(InvalidArgument(format!(
-                    "{of} has integer ids, and was given the strings {shown:?}"
-                )))
-            }
-            (false, Some(_)) => {
-                Err(InvalidArgument("give either integers or strings in each list".into()))
-            }
-            _ => Ok(of),
+/// The type of a list of nodes, if they are given as it allows.
+fn type_of<'a>(
+    schema: &'a Schema,
+    name: &str,
+    ids: &[i64],
+    names: &[String],
+) -> Result<&'a NodeType, Error> {
+    let of = schema.type_named(name).map_err(InvalidArgument)?;
+    match (ids.is_empty(), names.first()) {
+        (_, Some(_)) if of.names.is_none() => {
+            let (of, shown) = (of.description(), names.iter().take(SHOWN).format(", "));
+            Err(InvalidArgument(format!(
+                "{of} has integer ids, and was given the strings {shown:?}"
+            )))
         }
+        (false, Some(_)) => {
+            Err(InvalidArgument("give either integers or strings in each list".into()))
+        }
+        _ => Ok(of),
     }
-
+}

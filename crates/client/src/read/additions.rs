@@ -38,7 +38,8 @@ pub fn having(
 impl TypedSample<'_> {
     /// The tables that it names.
     pub(super) fn tables(&self) -> impl Iterator<Item = TableId> {
-        let (seeds, fanouts) = (self.seeds.iter().map(|it| it.0), self.fanouts.iter().map(|it| it.0));
+        let (seeds, fanouts) =
+            (self.seeds.iter().map(|it| it.0), self.fanouts.iter().map(|it| it.0));
         seeds.chain(fanouts).chain(self.groups.iter().copied())
     }
 }

@@ -97,11 +97,14 @@ impl Loading {
     /// Reads the files.
     pub fn new(dir: &Path, manifest: &Manifest, own: &NodeType) -> Result<Self, StoreError> {
         let load = |kind| Loaded::read(dir, manifest.file_in(own.table, kind));
-        let moments = match own.added.filter(|_| manifest.file_in(own.table, Kind::Timeline).is_none()) {
-            // No epoch that has an added type has an earlier clock.
-            Some(added) => Some(vec![Moment { epoch: Epoch::IMPORT, clock: added.clock, nodes: 0 }]),
-            None => postcard::from_bytes(load(Kind::Timeline)?.bytes()).ok(),
-        };
+        let moments =
+            match own.added.filter(|_| manifest.file_in(own.table, Kind::Timeline).is_none()) {
+                // No epoch that has an added type has an earlier clock.
+                Some(added) => {
+                    Some(vec![Moment { epoch: Epoch::IMPORT, clock: added.clock, nodes: 0 }])
+                }
+                None => postcard::from_bytes(load(Kind::Timeline)?.bytes()).ok(),
+            };
         let (layout, schema) = (manifest.layout.nodes[own.table], &manifest.schema);
         let mut nodes = Nodes {
             of_type: own.table,

@@ -74,7 +74,8 @@ impl Replica {
         for relation in schema.relations.iter().skip(state.lists.len()) {
             let (own, of_type) = own_schema(schema, relation.table);
             let (stripe, _) = &manifest.layout.lists[relation.table].stripes[0];
-            let appender = Appender::new(&own, vec![Stripe::load(dir, &own, stripe, &[], &|_| ())?], None);
+            let appender =
+                Appender::new(&own, vec![Stripe::load(dir, &own, stripe, &[], &|_| ())?], None);
             state.lists.push(ListsState {
                 schema: own,
                 of_type,

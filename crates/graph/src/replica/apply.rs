@@ -106,7 +106,10 @@ impl Replica {
         let is_logged = !record.is_empty() || record.clock > state.timeline().last().clock;
         let frozen = applier.frozen.upgrade();
         for (at, nodes) in nodes.iter_mut().enumerate() {
-            frozen.iter().filter_map(|it| it.get(at)).for_each(|it| it.note(nodes, &record, schema));
+            frozen
+                .iter()
+                .filter_map(|it| it.get(at))
+                .for_each(|it| it.note(nodes, &record, schema));
             nodes.apply(&record, schema);
             nodes.recount(created(nodes.of_type), epoch, schema);
         }

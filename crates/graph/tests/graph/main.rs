@@ -1,6 +1,7 @@
 //! The crate through its public interface, mostly against a plain model of a partition.
 #![allow(clippy::unwrap_used)]
 
+mod added_types;
 mod archive;
 mod carried;
 mod concurrency;

@@ -12,7 +12,7 @@ const STEP: Time = 4;
 const WINDOW: Time = 60;
 
 /// Accounts with two groups, and devices with none. `pays` has a short window, and `uses` no times.
-fn typed_schema(drop_idle: bool) -> Schema {
+pub fn typed_schema(drop_idle: bool) -> Schema {
     let mut schema = Schema::empty(GraphId(1), 1);
     let [account, device] = ["account", "device"].map(|name| schema.add_node_type(name));
     schema.add_group(account, "x", ColumnSet::unnamed(1), Dtype::Float32);
@@ -35,7 +35,7 @@ fn typed_schema(drop_idle: bool) -> Schema {
     Schema { timed: Some(timed), ..schema }
 }
 
-fn empty_replica(schema: &Schema) -> (Replica, TempDir) {
+pub fn empty_replica(schema: &Schema) -> (Replica, TempDir) {
     let dir = TempDir::new().unwrap();
     let writer = SegmentWriter::with_stripes_of(512, dir.path(), schema, PartitionId(0)).unwrap();
     writer.finish().unwrap().install(dir.path()).unwrap();
@@ -49,10 +49,10 @@ fn nodes_of(view: &View) -> Vec<Handle> {
 }
 
 /// For each group and node, the time and the first byte of each row that was written.
-type Written = BTreeMap<(TableId, Handle), Vec<(Time, u8)>>;
+pub type Written = BTreeMap<(TableId, Handle), Vec<(Time, u8)>>;
 
 /// A part in which each type gets a node, and random tables get rows and edges, all at the time `now`.
-fn random_part(
+pub fn random_part(
     schema: &Schema,
     view: &View,
     now: Time,
@@ -60,8 +60,8 @@ fn random_part(
     written: &mut Written,
 ) -> Part {
     let (mut part, mut alive) = (Part::default(), BTreeMap::new());
-    let new = Handle(view.epoch().0 - 1);
     for own in schema.node_types.iter() {
+        let new = Handle(view.epoch().0 - own.first_epoch().0);
         part.nodes[own.table].created.push(NodeId(new.0 as i64));
         let nodes = [nodes_of(&view.of(own.table).unwrap().unwrap()), vec![new]].concat();
         let groups = own.live_groups().map(|it| (it.table, it.row_bytes()));
@@ -99,7 +99,7 @@ fn random_part(
 }
 
 /// All that a view of any table gives.
-fn contents(any: &View, schema: &Schema) -> Vec<String> {
+pub fn contents(any: &View, schema: &Schema) -> Vec<String> {
     let of_table = |table| {
         let Some(view) = any.of(table).unwrap() else { return format!("no table {table}") };
         let (nodes, mut rows, mut created) = (nodes_of(&view), Vec::new(), Vec::new());

@@ -21,11 +21,12 @@ impl Server {
         AddNodeTypeRequest { name, dim, dtype, columns, name_bytes, nonce }: AddNodeTypeRequest,
         deadline: Instant,
     ) -> Result<ChangeFeaturesReply, Status> {
-        let (columns, dtype) = shape(dim, if dtype.is_empty() { "float32" } else { &dtype }, columns)?;
+        let (columns, dtype) =
+            shape(dim, if dtype.is_empty() { "float32" } else { &dtype }, columns)?;
         self.require_additions(graph, deadline).await?;
         let names = name_bytes.map(|bytes| self.table_of_names(graph, bytes)).transpose()?;
         let addition = Addition::NodeType(NewNodeType { name, columns, dtype, names });
-        self.add(graph, addition, nonce, deadline).await
+        self.propose_addition(graph, addition, nonce, deadline).await
     }
 
     pub(super) async fn add_relation(
@@ -35,7 +36,7 @@ impl Server {
         deadline: Instant,
     ) -> Result<ChangeFeaturesReply, Status> {
         let relation = NewRelation {
-            key: [request.src_type, request.relation, request.dst_type],
+            key: (request.src_type, request.relation, request.dst_type),
             attributes: shape(request.edge_dim, "float32", request.columns)?.0,
             edge_ids: request.edge_ids,
             window: request.window,
@@ -44,13 +45,20 @@ impl Server {
             weight: request.weight,
         };
         self.require_additions(graph, deadline).await?;
-        self.add(graph, Addition::Relation(relation), request.nonce, deadline).await
+        self.propose_addition(graph, Addition::Relation(relation), request.nonce, deadline).await
     }
 
     /// Brings the mirror up to date, and refuses while a member of the catalog might not be able to read the command.
     async fn require_additions(&self, graph: GraphId, deadline: Instant) -> Result<(), Error> {
         self.started()?;
-        match self.proposer.for_graph(graph).newest_state(deadline).await?.layout.has(Level::ADDED_TYPES) {
+        match self
+            .proposer
+            .for_graph(graph)
+            .newest_state(deadline)
+            .await?
+            .layout
+            .has(Level::ADDED_TYPES)
+        {
             true => Ok(()),
             false => Err(Error::InvalidArgument(Level::ADDED_TYPES.refuse("adding a type"))),
         }
@@ -61,19 +69,21 @@ impl Server {
         let name = format!("{COMPANION_PREFIX}{}", self.mirror.name_of(graph).unwrap_or_default());
         let id = self.mirror.state().layout.names.get(&name).copied();
         let state = id.and_then(|it| self.mirror.graph(it)).map(|it| it.state());
-        let table = state.filter(|it| it.newest() >= Epoch::IMPORT).and_then(|it| it.schema()?.names());
+        let table =
+            state.filter(|it| it.newest() >= Epoch::IMPORT).and_then(|it| it.schema()?.names());
         match table {
             Some(table) if table.width >= bytes => Ok(table),
             Some(NameTable { width, .. }) => Err(Error::InvalidArgument(format!(
                 "all types share one table of string ids, which takes up to {width} bytes for each, and not {bytes}"
             ))),
             None => Err(Error::InvalidArgument(
-                "the graph has no table of string ids yet: add this type with `shoal add-type`".into(),
+                "the graph has no table of string ids yet: add this type with `shoal add-type`"
+                    .into(),
             )),
         }
     }
 
-    async fn add(
+    async fn propose_addition(
         &self,
         graph: GraphId,
         addition: Addition,

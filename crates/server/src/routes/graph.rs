@@ -12,6 +12,7 @@ use shoal_protocol::limits::{
     DEFAULT_GRAPH, GATEWAY_HEADER, MAP_HEADER, MAX_FEEDS, MAX_NAME_BYTES,
 };
 use shoal_protocol::proto::graph_server::Graph;
+use shoal_protocol::proto::{AddEdgeTypeRequest, AddNodeTypeRequest};
 use shoal_protocol::proto::{
     AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, ChangeRulesReply,
     ChangeRulesRequest, DescribeReply, DescribeRequest, DropFeaturesRequest, ListBookmarksReply,
@@ -20,7 +21,6 @@ use shoal_protocol::proto::{
     SetFeedsReply, SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply,
     WithdrawRequest, WriteReply, WriteRequest,
 };
-use shoal_protocol::proto::{AddEdgeTypeRequest, AddNodeTypeRequest};
 use shoal_protocol::proto::{AwaitErasureReply, AwaitErasureRequest, EraseReply, EraseRequest};
 use shoal_protocol::proto::{FeaturesReply, FeaturesRequest, SampleReply, SampleRequest};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};

@@ -3,7 +3,10 @@
 use rand::Rng;
 use rand::seq::SliceRandom;
 use shoal_protocol::proto::{Edges, Features, Nodes, WriteRequest};
-use shoal_types::{ColumnSet, Dtype, GraphId, Relation, Repeats, Schema, TableId, Timed};
+use shoal_types::{
+    Addition, ColumnSet, Dtype, GraphId, NewNodeType, NewRelation, Relation, Repeats, Schema,
+    TableId, Timed,
+};
 
 use super::super::draw::Dice;
 use super::super::model::Graph;
@@ -57,6 +60,29 @@ fn schema(dice: &mut Dice) -> Schema {
         }
     }
     schema
+}
+
+/// A type or a relation that a schema can be given.
+pub fn addition(dice: &mut Dice, schema: &Schema, name: String) -> Addition {
+    if dice.chance(40) {
+        let (columns, dtype) = shape(dice);
+        let columns = if dice.chance(70) { columns } else { ColumnSet::default() };
+        return Addition::NodeType(NewNodeType { name, columns, dtype, names: None });
+    }
+    let count = schema.node_types.len();
+    let places = [dice.below(count), dice.pick(&[0, count - 1])];
+    let [source, target] = places.map(|at| schema.node_types[at].name.clone());
+    let merges = schema.timed.is_none() && dice.chance(50);
+    let longest = schema.timed.map(|it| it.window.unwrap_or(10));
+    Addition::Relation(NewRelation {
+        key: (source, name, target),
+        attributes: ColumnSet::unnamed(if merges { 0 } else { dice.pick(&[0, 2]) }),
+        edge_ids: !merges && dice.chance(50),
+        window: longest.and_then(|it| dice.pick(&[None, Some(1), Some(3), Some(it)])),
+        directed: dice.chance(30),
+        repeats: if merges { Repeats::Merge } else { Repeats::Keep },
+        weight: None,
+    })
 }
 
 /// A graph that has nodes, and no edges.

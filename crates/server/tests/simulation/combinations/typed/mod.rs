@@ -1,4 +1,4 @@
-//! The same steps on graphs with types, whose groups of features are added and dropped between them.
+//! The same steps on graphs with types, whose tables are added and dropped between them.
 
 mod draw;
 mod model;
@@ -36,9 +36,34 @@ fn every_write_of_types_and_groups_is_applied_and_read_as_the_model_has_it() {
     });
 }
 
+#[test]
+fn so_is_every_write_to_the_types_and_relations_that_are_added() {
+    for_each_seed_and_save(|seed, by_range| {
+        let mut dice = Dice(StdRng::seed_from_u64(seed));
+        let (graph, servers) = (draw::import(&mut dice), dice.pick(&[1, 3]));
+        simulate(seed, servers, graph.base.schema.clone(), async |world| {
+            let mut run = Run::import(world, graph, dice, draw::write, by_range).await;
+            for step in 0..STEPS / 3 {
+                match run.dice.below(100) {
+                    0..8 => run.add_type(step).await,
+                    8..11 => run.add_or_drop_group().await,
+                    _ => run.step().await,
+                }
+            }
+            run.check().await;
+        });
+    });
+}
+
 impl Run<Typed> {
+    async fn add_type(&mut self, number: usize) {
+        let graph = self.graph().clone();
+        let addition = draw::addition(&mut self.dice, &graph.base.schema, format!("n{number}"));
+        self.change(graph, Command::AddType { addition, nonce: self.world.state().revision }).await;
+    }
+
     async fn add_or_drop_group(&mut self) {
-        let mut graph = self.graph().clone();
+        let graph = self.graph().clone();
         let nodes =
             &graph.base.schema.node_types[self.dice.below(graph.base.schema.node_types.len())];
         let name = self.dice.pick(&draw::GROUPS);
@@ -49,6 +74,10 @@ impl Run<Typed> {
             shape.map_or(GroupChange::Drop, |(columns, dtype)| GroupChange::Add(columns, dtype));
         let command =
             Command::ChangeFeatures { node_type, name, change, nonce, known_version: None };
+        self.change(graph, command).await;
+    }
+
+    async fn change(&mut self, mut graph: Typed, command: Command) {
         self.world.note(format_args!("{command:?}"));
         self.world.decide(command).await.unwrap();
         let state = self.world.state();
