@@ -58,7 +58,9 @@ def add(name: str, string_ids: bool) -> dict[str, float]:
 
 
 with ThreadPoolExecutor(TRAINERS + 1) as pool:
-    jobs = [pool.submit(repeat, step, seed) for seed, step in enumerate([write] + [sample] * TRAINERS)]
+    jobs = [
+        pool.submit(repeat, step, seed) for seed, step in enumerate([write] + [sample] * TRAINERS)
+    ]
     try:
         for number, kind in enumerate(["integers", "first strings", "strings", "integers"]):
             time.sleep(PAUSE_SECONDS)

@@ -13,7 +13,7 @@ from typing import Any, TypeAlias, TypeVar
 from . import _checks, _command, _schema_file, _times
 from ._schema_file import Options, word
 from ._tables import objects_in, write
-from .errors import Error, InvalidArgument, Unauthorized, Unavailable, warn
+from .errors import Error, InvalidArgument, warn
 from .graph import Graph, connect
 
 T = TypeVar("T")

@@ -193,7 +193,7 @@ class Reader:
             seeds: The ids to start from, or `(type, ids)`, or a dict of ids by type. They may
                 repeat only if each has its own subgraph.
             fanouts: How many neighbors each node draws at each hop; -1 for all. A list holds for
-                each imported relation. A dict by edge type samples only the relations that it names.
+                each imported relation. A dict by edge type samples only those that it names.
             seed: Fixes the draw. Random if left out; the batch says which it was.
             input_time: A time for each seed, or one for all. Each seed then gets a subgraph of its
                 own, in which no edge or row is later than that time.

@@ -30,7 +30,9 @@ NAMES = (f"added-{it}" for it in itertools.count())
 
 def imported(cluster: Cluster, name: str | None = None, **options: Any) -> shoal.Graph:
     name, options = name or next(NAMES), {"time": "ts", "partitions": 2} | options
-    shoal.import_graph(cluster.address, {"account": ACCOUNTS}, {PAYS: PAYMENTS}, name=name, **options)
+    shoal.import_graph(
+        cluster.address, {"account": ACCOUNTS}, {PAYS: PAYMENTS}, name=name, **options
+    )
     return cluster.connect(graph=name)
 
 
@@ -108,7 +110,9 @@ class Twins:
     def add(self, key: Any) -> None:
         if key == USES:
             self.operator.add_node_type("device", 3, "float16", string_ids=True)
-            self.operator.add_edge_type(key, edge_attr=["trust"], weight="trust", edge_id=True, window=25)
+            self.operator.add_edge_type(
+                key, edge_attr=["trust"], weight="trust", edge_id=True, window=25
+            )
         elif key == HOLDS:
             command(self.cluster, "default", "add-type", "--node-type", "card")
             command(self.cluster, "default", "add-type", "--edge-type", ",".join(key), "--directed")
@@ -133,7 +137,7 @@ class Twins:
                 at = edges[USES]["time"]
                 edges[USES] |= {"edge_attr": self.random.random(2, np.float32), "e_id": at}
                 rows = self.random.random((2, 3)).astype(np.float16)
-                nodes["device"] = {"ids": self.ids("device", 2), "x": rows, "row_time": at[1]}
+                nodes["device"] = {"ids": self.ids("device", 2), "x": rows, "row_time": at[0]}
                 if self.has_risk:
                     nodes["device"]["features"] = {"risk": np.float32(rows[:, :1])}
                 ends = {"src": self.ids("account", 6), "dst": self.ids("device", 6)}
@@ -141,7 +145,9 @@ class Twins:
             count = self.writes[feed] = self.writes[feed] + 1
             mark = feed, str(count - 1) if count > 1 else "", str(count)
             for graph in self.live, self.twin:
-                graph.write(nodes=nodes, edges=edges, remove=remove, bookmark=mark, create_missing=True)
+                graph.write(
+                    nodes=nodes, edges=edges, remove=remove, bookmark=mark, create_missing=True
+                )
 
     def compare(self) -> list[Any]:
         seen = observe(newest(self.live), self.keys)
@@ -151,12 +157,13 @@ class Twins:
 
 def wipe(cluster: Cluster, server: int) -> None:
     eventually(lambda: has_ended(cluster.servers[server]["pid"]))
-    shutil.rmtree(cluster.folder / f"data-{server}")
+    shutil.rmtree(cluster.servers[server]["data"])
 
 
 def have_the_same_files(cluster: Cluster) -> bool:
     with suppress(FileNotFoundError):
-        found = (sorted(it.glob("graphs/*/replicas/*/*/manifest")) for it in cluster.folder.glob("data-*"))
+        folders = (Path(it["data"]) for it in cluster.servers)
+        found = (sorted(it.glob("graphs/*/replicas/*/[0-9]*/manifest")) for it in folders)
         (manifests, *others) = {tuple(map(Path.read_bytes, own)) for own in found}
         return bool(manifests) and not others
     return False
@@ -172,7 +179,9 @@ def test_tables_that_are_added_under_faults_are_as_if_imported_empty(
     live, random, pinned = twins.live, twins.random, {}
 
     def train() -> list[Any]:
-        loader = shoal.Loader(reader, [3, 2], ("account", range(12)), batch_size=6, skip_unknown=True)
+        loader = shoal.Loader(
+            reader, [3, 2], ("account", range(12)), batch_size=6, skip_unknown=True
+        )
         batches = []
         while not stop.wait(0.1):
             batches += list(loader)
@@ -185,7 +194,11 @@ def test_tables_that_are_added_under_faults_are_as_if_imported_empty(
             for step, at in enumerate(random.permutation(3)):
                 twins.write()
                 pin = newest(live).pin(f"before-{step}")
-                pinned[f"before-{step}"] = twins.keys, twins.compare(), contents(pin.sample(("account", []), [2]))
+                pinned[f"before-{step}"] = (
+                    twins.keys,
+                    twins.compare(),
+                    contents(pin.sample(("account", []), [2])),
+                )
                 away = int(random.integers(3))
                 cluster.kill(away)
                 twins.add([USES, LIKES, HOLDS][at])
@@ -206,7 +219,10 @@ def test_tables_that_are_added_under_faults_are_as_if_imported_empty(
         seen = twins.compare()
         wait_for_backup(cluster, newest(live).epoch)
 
-    assert (live.node_types[:2], sorted(live.edge_types)) == (["account", "merchant"], sorted(twins.keys))
+    assert (live.node_types[:2], sorted(live.edge_types)) == (
+        ["account", "merchant"],
+        sorted(twins.keys),
+    )
     assert (live.window, live.horizon) == (twins.twin.window, twins.twin.horizon)
     assert live.feature_names == twins.twin.feature_names
     assert {(*it.nodes, *it.edges) for it in batches} == {("account", "merchant", PAYS, PAID)}
@@ -229,6 +245,8 @@ def test_tables_that_are_added_under_faults_are_as_if_imported_empty(
         assert list(batch.edges) == live.edge_types
 
     for graph in live, twins.twin:
+        # An erasure would wait for the slower feed.
+        graph.set_feeds([])
         assert graph.erase(("device", [f"phone-{it}" for it in range(4)]), wait=False).found
         assert graph.erase(("account", [0, 1]), wait=False).found
     twins.write()
@@ -258,7 +276,10 @@ def test_a_connection_that_has_not_heard_finds_the_new_tables(shared: Cluster, c
     batch = sampler.sample(("account", [1]), {USED: [-1]}, 1, min_epoch=epoch)
     assert sampler.names(("device", batch["device"].n_id)) == ["tablet", "phone"]
     assert (batch["device"].x.tolist(), batch[USED].time.tolist()) == ([[0], [7]], [30, 31])
-    fanouts = [edge | {"src_type": "device", "relation": "rev_uses", "dst_type": "account", "fanouts": [-1]}]
+    fanouts = [
+        edge
+        | {"src_type": "device", "relation": "rev_uses", "dst_type": "account", "fanouts": [-1]}
+    ]
     asked = {"seeds": [account], "seed": 1, "min_epoch": epoch}
     reply = call(shared.address, "Sample", header, relation_fanouts=fanouts, **asked)
     assert parts_of_reply(reply) == parts(sampler, batch)
@@ -268,7 +289,9 @@ def test_a_connection_that_has_not_heard_finds_the_new_tables(shared: Cluster, c
     assert parts_of_reply(replay) == parts_of_reply(before)
     assert lister.edge_types == [PAYS, PAID, USES, USED]
     assert counter.degree(("device", ["phone"]), "uses").tolist() == [1]
-    pair = scorer.sample_pairs([1], ["phone"], {USED: [2]}, time=32, edge_type=USES, min_epoch=epoch)
+    pair = scorer.sample_pairs(
+        [1], ["phone"], {USED: [2]}, time=32, edge_type=USES, min_epoch=epoch
+    )
     assert pair[USED].time.tolist() == [30, 31]
 
     assert (pin.node_types, pin.window) == (["account", "merchant"], {PAYS: None, PAID: None})
@@ -277,7 +300,9 @@ def test_a_connection_that_has_not_heard_finds_the_new_tables(shared: Cluster, c
     with pytest.raises(shoal.InvalidArgument, match="no node type"):
         graph.snapshot(1).features(("device", ["phone"]))
     with pytest.raises(Exception, match=f"added in epoch {first + 1}"):
-        call(shared.address, "Sample", header, seeds=[account], relation_fanouts=fanouts, epoch=first)
+        call(
+            shared.address, "Sample", header, seeds=[account], relation_fanouts=fanouts, epoch=first
+        )
     assert eraser.erase(("device", ["phone"]), wait=False).found == 1
 
 
@@ -287,7 +312,9 @@ def test_running_jobs_keep_their_tables(shared: Cluster) -> None:
 
     graph = imported(shared)
     job, seeds = connect_again(shared, graph), ("account", range(12))
-    loaders = [NeighborLoader(job, [2, 2], input_nodes=seeds, batch_size=4, seed=1) for _ in range(2)]
+    loaders = [
+        NeighborLoader(job, [2, 2], input_nodes=seeds, batch_size=4, seed=1) for _ in range(2)
+    ]
     expected, running = list(loaders[0]), iter(loaders[1])
     batches = [next(running)]
     graph.add_node_type("device", 4)
@@ -303,11 +330,23 @@ def test_running_jobs_keep_their_tables(shared: Cluster) -> None:
     assert later.metadata() == (job.node_types, job.edge_types)
 
 
-def test_an_ingest_fills_them_and_a_longer_window_is_the_graphs(shared: Cluster, tmp_path: Path) -> None:
+def test_an_ingest_fills_them_and_a_longer_window_is_the_graphs(
+    shared: Cluster, tmp_path: Path
+) -> None:
     graph = imported(shared, window=30)
     graph.set_window(40)
     command(shared, graph, "add-type", "--node-type", "device", "--features", "age", "--string-ids")
-    command(shared, graph, "add-type", "--edge-type", ",".join(USES), "--edge-attr", "trust", "--window", 90)
+    command(
+        shared,
+        graph,
+        "add-type",
+        "--edge-type",
+        ",".join(USES),
+        "--edge-attr",
+        "trust",
+        "--window",
+        90,
+    )
     graph.add_edge_type(LIKES)
     (tmp_path / "devices.csv").write_text("id,ts,age\nphone,24,3\n")
     (tmp_path / "logins.csv").write_text("src,dst,ts,trust\n1,phone,25,0.5\n")
@@ -358,7 +397,7 @@ def test_mistakes_change_nothing(shared: Cluster) -> None:
     for mistake, message in [
         (lambda: plain.add_node_type("device", string_ids=True), "has no types"),
         (lambda: graph.add_node_type("account", string_ids=True), "already"),
-        (lambda: graph.add_node_type(""), "not a name"),
+        (lambda: graph.add_node_type("d" * 300), "not a name"),
         (lambda: graph.add_node_type("device", -1), "dim"),
         (lambda: graph.add_node_type("device", name_bytes=8), "string_ids"),
         (lambda: graph.add_edge_type(PAID), "already"),
@@ -376,7 +415,7 @@ def test_mistakes_change_nothing(shared: Cluster) -> None:
 
 def graph_folders(cluster: Cluster) -> list[Path]:
     """The folders of a cluster's graphs, with those of their string ids."""
-    return sorted(cluster.folder.glob("data-0/graphs/*"))
+    return sorted(cluster.folder.glob("server-0/graphs/*"))
 
 
 def test_a_cluster_of_an_earlier_level_refuses_them(start_cluster: Any, monkeypatch: Any) -> None:

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::names::NameTable;
+use crate::schema_rules::repeated;
 use crate::{
     ColumnSet, Dtype, Epoch, Group, NodeType, Relation, Repeats, RuleChange, Schema, TableId, Time,
     Weight,
@@ -107,6 +108,13 @@ impl Schema {
                 "this graph has no types, so none can be added: import it with types".into()
             );
         }
+        let columns = match addition {
+            Addition::NodeType(nodes) => &nodes.columns,
+            Addition::Relation(relation) => &relation.attributes,
+        };
+        if let Some(name) = repeated(columns.names()) {
+            return Err(format!("the column {name:?} is named twice"));
+        }
         let (new, table) = match addition {
             Addition::NodeType(nodes) => self.with_new_node_type(nodes, added),
             Addition::Relation(relation) => self.with_new_relation(relation, added, latest),
@@ -166,6 +174,8 @@ impl Schema {
             window: own.window.filter(|&window| longest.is_none_or(|it| window < it)),
             weight: weight.transpose()?,
             added: Some(added),
+            // So an ingest finds the times in files that are like the imported ones.
+            time_column: self.relations.iter().find_map(|it| it.time_column.clone()),
             ..Relation::new(source, name, target)
         };
         if relation.attr_bytes() > Self::MAX_ROW_BYTES {

@@ -160,7 +160,7 @@ fn check_name(name: &str) -> Result<(), String> {
 }
 
 /// The first item that comes a second time.
-fn repeated<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {
+pub(crate) fn repeated<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {
     let mut seen = BTreeSet::new();
     items.find(|&item| !seen.insert(item))
 }
