@@ -128,8 +128,9 @@ class Fetcher:
     def has_gained_groups(self, fetched: Groups, epoch: int) -> bool:
         """Takes up a group that a batch lacks, as when another type of node has got an `x`."""
         graph = self._inputs.graph
-        groups = [*fetched.values()]
-        if is_short := graph._lacks_groups(groups, self._features, None, epoch, self._grown):
+        later = [of for of in graph._schema.node_types.values() if of.first_epoch > self._grown]
+        settled = [*fetched.values(), *(it for of in later for it in of.groups)]
+        if is_short := graph._lacks_groups(settled, self._features, None, epoch):
             self.follow_groups(fetched)
         return is_short
 

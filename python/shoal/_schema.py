@@ -136,7 +136,7 @@ class Schema:
             self._earlier[epoch] = Schema(self._fields, epoch)
         return self._earlier[epoch]
 
-    def unasked(self, epoch: int, tables: list[int]) -> set[str | EdgeType]:
+    def unasked(self, epoch: int, tables: list[int]) -> set[Any]:
         """What was added after an epoch, and after all the types and relations in `tables`."""
         firsts = {it.table: it.first_epoch for it in self.node_types.values()}
         firsts |= {it.table: it.added or 0 for it in self.relations.values()}

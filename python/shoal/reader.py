@@ -558,18 +558,10 @@ class Reader:
             groups = choose()
 
     def _lacks_groups(
-        self,
-        groups: list[Group],
-        features: Any,
-        node_type: str | None,
-        epoch: int | None,
-        grown: int | None = None,
+        self, groups: list[Group], features: Any, node_type: str | None, epoch: int | None
     ) -> bool:
-        """Whether a read of these groups at `epoch` must be made again, with the present groups.
-
-        Types that were added after the epoch `grown` do not count.
-        """
-        schema = self._schema.until(grown)
+        """Whether a read of these groups at `epoch` must be made again, with the present groups."""
+        schema = self._schema
         is_behind = self._epoch is None and epoch is not None and epoch < schema.version
         if is_behind and schema.adds_to(groups, features, epoch, node_type):
             # The group may have been dropped since, so the next read must come after that.
