@@ -243,12 +243,15 @@ def test_tables_that_are_added_under_faults_are_as_if_imported_empty(
         batch = graph.sample(("account", range(12)), [-1, -1], missing="zeros")
         assert [key for key, it in batch.edges.items() if it.edge_index.size] == [PAYS, PAID]
         assert list(batch.edges) == live.edge_types
+        for fanouts, has_likes in ([-1], False), ({PAID: [-1], LIKES: [0]}, True):
+            batch = graph.sample(("account", next(graph.ids("account"))), fanouts, induced=True)
+            assert bool(batch[LIKES].edge_index.size) == has_likes
 
     for graph in live, twins.twin:
         # An erasure would wait for the slower feed.
         graph.set_feeds([])
         assert graph.erase(("device", [f"phone-{it}" for it in range(4)]), wait=False).found
-        assert graph.erase(("account", [0, 1]), wait=False).found
+        assert graph.erase(("account", [0, 1]), wait=graph is live and seed == 0).found
     twins.write()
     seen = twins.compare()
     eventually(lambda: have_the_same_files(cluster))

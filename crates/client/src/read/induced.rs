@@ -26,6 +26,9 @@ pub fn collect(
     [sources, targets]: [&[Handle]; 2],
     all: &mut Collected,
 ) -> Result<(), Stop> {
+    if relation.is_left_out {
+        return Ok(());
+    }
     all.edges.clear();
     all.values.reset(&relation.schema);
     let labels = HashMap::from_iter(sources.iter().copied().zip(0_u32..));

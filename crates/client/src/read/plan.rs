@@ -32,6 +32,8 @@ pub struct Sampled {
     /// One for each hop.
     pub fanouts: Vec<Fanout>,
     pub by_weight: bool,
+    /// Whether even an induced subgraph has none of its edges, since it was added and the request does not name it.
+    pub is_left_out: bool,
 }
 
 impl Sampled {
@@ -56,6 +58,7 @@ impl Plan {
                 source,
                 target,
                 by_weight: sample.weight_attr.is_some(),
+                is_left_out: relation.added.is_some() && given.is_none(),
                 salt: schema.salt(relation),
                 fanouts: fanouts.map_err(Error::InvalidArgument)?,
             });

@@ -184,7 +184,7 @@ impl Piece<'_> {
         if map.lineage.mark(epoch).branch != claim.branch
             || view.applied() < call.read.erased
             // A batch has the types of its epoch, so the client must have been sent them too.
-            || map.schema.as_ref().is_some_and(|it| (self.schema.grown().next()..=epoch).contains(&it.grown()))
+            || map.schema.as_ref().is_some_and(|it| it.grown() > self.schema.grown() && it.counts_at(epoch) != self.schema.counts_at(epoch))
             || (rules != self.schema.rules_changed() && matches!(work, Work::Created | Work::Clock))
         {
             return Err(Refusal::Behind);

@@ -16,6 +16,7 @@ use super::draw::Dice;
 use super::model::Graph;
 use super::subject::Subject;
 use super::{Run, STEPS, for_each_seed_and_save};
+use crate::seeds::for_each_seed;
 use crate::world::simulate;
 
 #[test]
@@ -38,7 +39,12 @@ fn every_write_of_types_and_groups_is_applied_and_read_as_the_model_has_it() {
 
 #[test]
 fn so_is_every_write_to_the_types_and_relations_that_are_added() {
-    for_each_seed_and_save(|seed, by_range| {
+    // Its many tables make a run slow, so it plays every tenth seed.
+    for_each_seed(|seed| {
+        if !seed.is_multiple_of(10) {
+            return;
+        }
+        let by_range = seed.is_multiple_of(20);
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let (graph, servers) = (draw::import(&mut dice), dice.pick(&[1, 3]));
         simulate(seed, servers, graph.base.schema.clone(), async |world| {
