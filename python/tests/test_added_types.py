@@ -372,7 +372,7 @@ def test_an_ingest_fills_them_and_a_longer_window_is_the_graphs(
     printed = command(shared, graph, "export", "--out", tmp_path / "later")
     command(shared, "whole", "import", *printed.split("ADDRS")[1].split())
     run(*swap, "whole")
-    with pytest.raises(shoal.InvalidArgument, match="swapped"):
+    with pytest.raises(shoal.Unavailable, match="swapped"):
         graph.add_node_type("late")
 
 
