@@ -95,6 +95,7 @@ class Veterans:
     def write(self, new, columns, rng):
         """Writes by name or by position. Each value must get into its column, or none at all."""
         values = {name: [rng.randrange(999)] * 40 for name in self.columns}
+        new.bookmark("none")  # Else it may not have seen the other connection's last change.
         before = new.snapshot().epoch
         rows = values if rng.random() < 0.5 else np.float32([*values.values()]).T
         try:
