@@ -62,7 +62,7 @@ READS = {
 # These ask the catalog, and so are never stale.
 ASK_THE_CATALOG = {"write", "bookmark", "num_nodes", "num_edges", "pins", "unpin", "set_feeds"}
 ASK_THE_CATALOG |= {"add_features", "drop_features", "feature_names", "set_window", "set_row_step"}
-ASK_THE_CATALOG |= {"erase"}
+ASK_THE_CATALOG |= {"erase", "add_node_type", "add_edge_type"}
 # A string and its integer never change. If one is not found, these ask the catalog too.
 NEVER_CHANGE = {"names", "ids_of"}
 READ_NOTHING = {"history", "local_partitions", "node_types", "edge_types", "dim", "dtype"}

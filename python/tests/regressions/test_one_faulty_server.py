@@ -69,29 +69,38 @@ CALLS_OF_STRING_IDS = {
     "ids_of": lambda graph, _: graph.ids_of(["b"]),
     "names": lambda graph, node: graph.names(graph.ids_of([node])),
 }
+CALLS_OF_TYPES = {
+    "add_node_type": lambda graph, _: graph.add_node_type(f"type_{next(NUMBERS)}"),
+    "add_edge_type": lambda graph, _: graph.add_edge_type(("a", f"relation_{next(NUMBERS)}", "a")),
+}
 
 
 def test_no_call_is_left_out():
     public = {name for name in dir(shoal.Graph) if not name.startswith("_")}
     ask_nobody = {"history", "local_partitions", "node_types", "edge_types", "dim", "dtype"}
     ask_nobody |= {"edge_dim", "edge_attr_names", "window", "row_step"}
-    assert public <= {*CALLS, *CALLS_OF_STRING_IDS, "add_features", *ask_nobody}
+    assert public <= {*CALLS, *CALLS_OF_STRING_IDS, *CALLS_OF_TYPES, "add_features", *ask_nobody}
 
 
 def load(cluster):
-    """Imports a graph with integer ids and one with strings. Both have a window."""
+    """Imports a graph with integer ids and one with strings, both with a window, and one with types."""
     for name, ids in {"integers": [1, 2], "strings": ["a", "b"]}.items():
         nodes = {"id": ids, "t": [0, 0], "x": [1.0, 2.0]}
         edges = {"src": ids[:1], "dst": ids[1:], "t": [5]}
         shoal.import_graph(cluster.address, nodes, edges, time="t", window=100, name=name)
+    typed = {("a", "pays", "a"): {"src": [1], "dst": [2]}}
+    shoal.import_graph(cluster.address, None, typed, partitions=1, name="types")
     eventually(cluster.is_healthy)
 
 
 def every_call(cluster, **options):
     """Each call by its name, bound to a new client of each graph."""
     integers, strings = (cluster.connect(graph=it, **options) for it in ("integers", "strings"))
-    return [(name, call, integers, 1) for name, call in CALLS.items()] + [
-        (name, call, strings, "a") for name, call in (CALLS | CALLS_OF_STRING_IDS).items()
+    types = cluster.connect(graph="types", **options)
+    return [
+        *((name, call, integers, 1) for name, call in CALLS.items()),
+        *((name, call, strings, "a") for name, call in (CALLS | CALLS_OF_STRING_IDS).items()),
+        *((name, call, types, None) for name, call in CALLS_OF_TYPES.items()),
     ]
 
 
