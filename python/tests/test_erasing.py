@@ -1,6 +1,9 @@
 """Erasing nodes. Their rows, attributes and strings are planted, and sought in all files."""
 
+import json
 import os
+import shlex
+import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -198,6 +201,93 @@ def test_a_string_goes_with_its_last_node(start_cluster, options):
 
     graph.write(edges={PAYS: edge}, create_missing=True)
     assert payers() == ["bob", later]
+
+
+def test_a_repeat_through_grpc_stores_no_erased_string(start_cluster, call):
+    cluster = start_cluster(1)
+    graph = shoal.import_graph(cluster.address, edges={"src": ["a" * 20], "dst": ["shop"]})
+    edge = {"src_names": [NAME], "dst_names": ["shop"], "create_missing": True}
+    first = call(cluster.address, "Write", key="once", **edge).epoch
+    assert graph.erase([NAME], timeout=PATIENCE).found == 1
+    assert call(cluster.address, "Write", key="once", **edge).epoch == first
+    assert holders(cluster.folder, NAME.encode()) == []
+    anew = graph.snapshot(call(cluster.address, "Write", key="anew", **edge).epoch)
+    assert anew.names(anew.sample([NAME], [-1]).n_id) == [NAME, "shop"]
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+def test_an_ingest_creates_anew_a_node_that_is_erased_after_its_record_was_read(
+    start_cluster, tmp_path, is_file
+):
+    cluster, count = start_cluster(1), 150
+    pays = {"src": [NAME, "bob"], "dst": ["shop"] * 2, "time": [0, 0]}
+    # With this limit, each record is a write of its own.
+    graph = shoal.import_graph(cluster.address, edges=pays, time="time", max_jump=1)
+    records = [{"src": "bob", "dst": "shop", "time": it} for it in range(1, count + 1)]
+    records[-1]["src"] = NAME
+    (tmp_path / "lines").write_text("".join(json.dumps(it) + "\n" for it in records))
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(records), tmp_path / "pays.parquet")
+    words = [BIN / "shoal", "ingest", "--cluster", cluster.address, "--name", "feed"]
+    words += ["--create-missing", *(["--edges", tmp_path / "pays.parquet"] if is_file else [])]
+    with (tmp_path / "lines").open() as lines, subprocess.Popen(words, stdin=lines) as ingest:
+        eventually(lambda: graph.bookmark("feed"))
+        ingest.send_signal(signal.SIGSTOP)
+        try:
+            is_early = int(command("ingest", cluster, "--name", "feed", "--count")) < count - 1
+            graph.erase([NAME], wait=False, timeout=PATIENCE)
+        finally:
+            ingest.send_signal(signal.SIGCONT)
+    assert ingest.returncode == 0
+    newest = story.newest(graph)
+    assert newest.degree(["bob"]).tolist() == [count]
+    assert not is_early or newest.sample([NAME], [-1]).time.tolist() == [count]
+
+
+def test_a_graph_that_was_swapped_out_erases_without_waiting_for_its_feeds(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    nodes = {"id": [NAME, "bob", "shop"], "x": marked(ROW, [True, False, False])}
+    pays = {"src": [NAME, "bob"], "dst": ["shop"] * 2, "time": [0, 0]}
+    job = shoal.import_graph(cluster.address, nodes, pays, time="time", window=99, drop_idle=True)
+    job.set_feeds(["fast", "slow"], idle_after="1h")
+    job.write(src=[NAME], dst=["bob"], time=[5], bookmark=("fast", "", "1"))
+    printed = command("export", cluster, "--out", tmp_path / "export")
+    command("import", cluster, "--graph", "next", *shlex.split(printed.splitlines()[-1])[4:])
+    command("swap", cluster, "default", "next")
+    live = cluster.connect()
+    live.write(src=["bob"], dst=["shop"], time=[6], bookmark=("slow", "", "1"))
+    live.write(src=["bob"], dst=["shop"], time=[6], bookmark=("fast", "1", "2"))
+
+    assert "had 1 of these 1" in command("erase", cluster, "--timeout", "1m", NAME)
+    assert job.features([NAME]).x.tobytes() == ROW
+    assert "had 1 of these 1" in command("erase", cluster, "--graph", "next", "--timeout", "1m", NAME)
+    assert holders(cluster.folder, ROW, NAME.encode()) == []
+    old = story.newest(job)
+    assert old.names(old.sample(["shop"], [-1, -1]).n_id) == ["shop", "bob"]
+    with pytest.raises(shoal.InvalidArgument, match="swapped out"):
+        job.write(src=["bob"], dst=["shop"], time=[7])
+    command("drop", cluster, "next")
+
+
+def test_the_servers_finish_an_erasure_whose_caller_and_gateway_died(start_cluster):
+    cluster, each = start_cluster(1), np.arange(500_000)
+    edges = {"src": np.append(each * 0, 1), "dst": np.append(each % 5000 + 2, 2)}
+    graph = shoal.import_graph(cluster.address, edges=edges, partitions=1, partitioner="hash")
+    with subprocess.Popen([BIN / "shoal", "erase", "--cluster", cluster.address, "0"]) as caller:
+        eventually(lambda: story.newest(graph).epoch > 1)
+        cluster.kill(0)
+        caller.kill()
+    cluster.restart_the_dead()
+    eventually(lambda: graph.num_nodes == 5001)
+    assert story.newest(graph).degree(np.arange(1, 5002)).sum() == 2
+
+
+def test_a_restore_ends_only_once_its_files_lack_the_erased_nodes(start_cluster, tmp_path):
+    cluster, elsewhere = start_cluster(1), start_cluster(1)
+    load(cluster).erase([HUB], wait=False, timeout=PATIENCE)
+    command("backup", cluster, "--to", tmp_path)
+    assert holders(tmp_path, ROW, AMOUNT)
+    command("restore", elsewhere, "--from", tmp_path)
+    assert holders(elsewhere.folder, ROW, AMOUNT) == []
 
 
 def test_a_restore_has_a_string_just_if_it_has_its_node(start_cluster, tmp_path):

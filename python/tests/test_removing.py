@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import shoal
+import story
 from cluster import BIN, run
 from reference import code_blocks
 
@@ -222,3 +223,38 @@ def test_a_cluster_of_an_earlier_level_refuses_removals(start_cluster, monkeypat
     with pytest.raises(shoal.InvalidArgument, match="shoal upgrade"):
         graph.write(remove={"src": [1], "dst": [2]})
     assert graph.num_edges == 1
+
+
+def test_an_ingest_removes_each_chargeback_once_and_stores_no_string(address, tmp_path):
+    pays = {"src": ["ann"] * 4, "dst": ["shop"] * 4, "day": [1, 2, 3, 4], "txn": [1, 2, 3, 4]}
+    options = {"time": "day", "edge_id": "txn", "edge_attr": "sum", "weight": "sum"}
+    graph = shoal.import_graph(address, None, {PAYS: pays | {"sum": [1.0] * 4}}, **options)
+    ingest = BIN / "shoal", "ingest", "--cluster", address, "--edge-type", ",".join(PAYS)
+    ingest += "--edge-id", "txn", "--remove", "--name"
+
+    def shown(time):
+        batch = story.newest(graph).sample((PAYS[2], ["shop"]), [-1], input_time=[time])
+        return batch[PAYS].e_id.tolist()
+
+    (tmp_path / "1.csv").write_text("src,dst,txn,known_at\nann,shop,2,9\nann,shop,1,7\nzed,shop,3,8\n")
+    assert "3 of them new" in run(*ingest, "files", "--edges", tmp_path)
+    assert [shown(it) for it in (6, 7, 9)] == [[1, 2, 3, 4], [2, 3, 4], [3, 4]]
+    with pytest.raises(shoal.UnknownNode):
+        graph.ids_of((PAYS[0], ["zed"]))
+
+    # A time under another name may be the payment's or the chargeback's.
+    (tmp_path / "2.csv").write_text("src,dst,txn,day\nann,shop,3,3\n")
+    line = '{"src": "ann", "dst": "shop", "txn": 3, "day": 3}\n'
+    for more in [], ["--time", "day"]:
+        for source in [], ["--edges", tmp_path / "2.csv"]:
+            with pytest.raises(AssertionError, match='"known_at"'):
+                run(*ingest, "unclear", *more, *source, input=line)
+    lines = "".join(
+        json.dumps({"src": "ann", "dst": "shop", "txn": it, "day": 3, "known_at": 10}) + "\n"
+        for it in (3, 4)
+    )
+    assert "2 of them new" in run(*ingest, "lines", "--time", "day", input=lines)
+    assert "0 of them new" in run(*ingest, "lines", "--time", "day", input=lines)
+    assert [shown(it) for it in (9, 10)] == [[3, 4], [4]]
+    run(*ingest, "bare", input='{"src": "ann", "dst": "shop", "txn": 4}')
+    assert [shown(it) for it in (9, 10)] == [[3, 4], []]

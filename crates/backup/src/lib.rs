@@ -38,7 +38,7 @@ mod store;
 mod upkeep;
 
 pub use crew::{Room, work};
-pub use restore::{RestoreOptions, restore};
+pub use restore::{RestoreOptions, Restored, restore};
 pub use session::{BackupOptions, Event, back_up};
 pub use store::Store;
 pub use upkeep::{Verified, verify};

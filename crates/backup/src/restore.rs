@@ -44,13 +44,21 @@ pub struct RestoreOptions {
     pub dialer: Dialer,
 }
 
-/// Restores a backup to the cluster at `addresses`, and returns the new graph's newest epoch. Blocks.
+/// What a restore has made.
+pub struct Restored {
+    /// The new graph's newest epoch.
+    pub epoch: Epoch,
+    /// Whether nodes had been erased by then. Its files hold them until the servers have purged those.
+    pub has_erasures: bool,
+}
+
+/// Restores a backup to the cluster at `addresses`. Blocks.
 pub fn restore(
     addresses: &str,
     store: &Store,
     options: &RestoreOptions,
     progress: &dyn Progress,
-) -> Result<Epoch> {
+) -> Result<Restored> {
     let import = |graph| shoal_import::Options {
         graph: COMPANION_PREFIX.repeat(graph) + &options.graph,
         patience: options.patience,
@@ -91,7 +99,8 @@ pub fn restore(
         let graph = Graph { tools: &tools, plan, archives_names, targets: Mutex::default() };
         shoal_import::install(addresses, &graph, &import(at), progress)?;
     }
-    Ok(plans[0].note.epoch)
+    let note = &plans[0].note;
+    Ok(Restored { epoch: note.epoch, has_erasures: note.erased() > Epoch(0) })
 }
 
 struct Tools<'a> {

@@ -1,6 +1,6 @@
 //! How far the servers have got with taking erased nodes out of their files.
 //!
-//! An erasure is a write, and hides its nodes at once. The servers later *purge* their folders of all erasures so far, and
+//! An erasure is a write, and hides its nodes at once. One with many edges takes several *steps*, and is *unfinished* between them. The servers later *purge* their folders of all erasures so far, and
 //! each reports how far it has got. A purge is *finished* once all servers that are running have, and those include a majority
 //! of every partition. Any other server is *away*, and must purge before it answers. `journal/erasing.md` has the reasons.
 
@@ -8,12 +8,27 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shoal_protocol::ServerId;
-use shoal_types::{Epoch, NodeId};
+use shoal_types::{Epoch, NodeId, TableId};
 
-use crate::{Incarnation, Layout, Time};
+use crate::{Digest, Incarnation, Layout, Time};
+
+/// What is to be erased.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ErasureOrder {
+    /// The type of the nodes.
+    pub table: TableId,
+    /// Ascending.
+    pub ids: Arc<Vec<NodeId>>,
+    /// Whether the ids stand for strings, which are in another graph.
+    pub are_named: bool,
+    /// Under one key and one digest of its `contents` it happens only once.
+    pub key: String,
+    /// See `key`.
+    pub contents: Digest,
+}
 
 /// What a commit says of the step of an erasure that it is. Its [listing](crate::Listing) has the ids of the last step.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ErasingStep {
     /// Whether it erases the nodes, and not only some of their edges.
     pub is_last: bool,
@@ -23,6 +38,8 @@ pub struct ErasingStep {
     pub nodes: u64,
     /// Whether the ids stand for strings, which are in another graph.
     pub are_named: bool,
+    /// Any step but the last has this, so that another gateway can go on.
+    pub order: Option<Box<ErasureOrder>>,
 }
 
 /// What the log says of such a step.
@@ -63,12 +80,17 @@ pub struct Erasures {
     pub purged: BTreeMap<ServerId, (Incarnation, Epoch)>,
     /// See [`OwedStrings`].
     pub owed: OwedStrings,
+    /// Those that have taken a step, and not yet their last. Each has only the ids that no other has erased since.
+    pub unfinished: Vec<ErasureOrder>,
+    /// When any of those last took a step.
+    pub stepped: Time,
 }
 shoal_wire::message! {
-    ErasingStep { 1: is_last, 2: found, 3: nodes, 4: are_named }
+    ErasingStep { 1: is_last, 2: found, 3: nodes, 4: are_named, 1282: order }
+    ErasureOrder { 1: table, 2: ids, 3: are_named, 4: key, 5: contents }
     ErasedIds { 1: before, 2: ids, 3: found }
     Erasure { 1: epoch, 2: at }
-    Erasures { 1: last, 2: purging, 3: finished, 4: due, 5: purged, 6: owed }
+    Erasures { 1: last, 2: purging, 3: finished, 4: due, 5: purged, 6: owed, 1282: unfinished, 283: stepped }
 }
 
 impl Layout {
@@ -90,6 +112,17 @@ impl Layout {
     /// See [`OwedStrings`].
     pub fn owed_strings(&self) -> &[(Epoch, Arc<Vec<NodeId>>)] {
         self.erasures.as_ref().map_or(&[], |it| &it.owed)
+    }
+
+    /// See [`Erasures::unfinished`].
+    pub fn unfinished_erasures(&self) -> &[ErasureOrder] {
+        self.erasures.as_ref().map_or(&[], |it| &it.unfinished)
+    }
+
+    /// Whether the unfinished erasures have all the ids of an order, and it has any.
+    pub fn is_erasing(&self, ErasureOrder { table, ids, .. }: &ErasureOrder) -> bool {
+        let others = || self.unfinished_erasures().iter().filter(|it| it.table == *table);
+        !ids.is_empty() && ids.iter().all(|id| others().any(|it| it.ids.binary_search(id).is_ok()))
     }
 
     /// The last erasure that a server has purged. One that has started again may have an older disk, and must say so anew.

@@ -45,7 +45,7 @@ mod withdrawals;
 pub use bookmarks::BookmarkMove;
 pub use clock::WriteTimes;
 pub use command::{Ack, Command, Commit, Entry, GroupChange, ImportedPartition, Outcome, Verdict};
-pub use erasures::{ErasedIds, ErasingStep, Erasure, Erasures, OwedStrings};
+pub use erasures::{ErasedIds, ErasingStep, Erasure, ErasureOrder, Erasures, OwedStrings};
 pub use feed::{Cursor, Update};
 pub use ids::{ClusterId, Digest, Incarnation, Receipt, Time, WriteId};
 pub use layout::{Graph, Layout, Server};

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use shoal_backup::{BackupOptions, Event, RestoreOptions, Store};
+use shoal_backup::{BackupOptions, Event, RestoreOptions, Restored, Store};
+use shoal_client::{Call, Client, Options};
 use shoal_protocol::Dialer;
 use shoal_types::Epoch;
 
 use crate::cluster::{Cluster, GraphName};
 use crate::import::{bars::Bars, settle};
+use crate::patience::patiently;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -136,9 +138,26 @@ pub fn restore(cluster: &Cluster, from: &str, args: &RestoreArgs) -> Result<()> 
     let (store, bars) = (Store::open(from, *args.patience)?, Bars::new());
     let restored = shoal_backup::restore(&cluster.addresses, &store, &options, &bars);
     bars.finish();
-    let epoch = restored?;
+    let Restored { epoch, has_erasures } = restored?;
     settle::wait(&cluster.addresses, &options.graph)?;
+    if has_erasures {
+        eprintln!(
+            "The graph can be read and written. Waiting until no file of it holds an erased node."
+        );
+        finish_erasures(cluster, &options.graph, options.patience).context(
+            "the graph is restored, but the servers have yet to take erased nodes out of its files: see `shoal status`",
+        )?;
+    }
     println!("Read {}.", copied(&store));
     println!("Restored at epoch {epoch}: graph {:?}. Send later writes again.", options.graph);
+    Ok(())
+}
+
+/// A backup's files may be from before the purge of an erasure, so this waits until the servers have purged them too.
+fn finish_erasures(cluster: &Cluster, graph: &str, patience: Duration) -> Result<()> {
+    let options = Options { graph: graph.into(), cache_bytes: Some(0), ..Options::default() };
+    let client = patiently(patience, || Client::connect(&cluster.addresses, options.clone()))?;
+    let call = Call { timeout: Some(DAY), ..Call::default() };
+    client.erase(&client.schema().node_types[0].name, &[], &call)?;
     Ok(())
 }

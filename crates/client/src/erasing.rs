@@ -64,7 +64,8 @@ impl Client {
                 let plan = Plan::long_change(PATIENCE.min(deadline.left() / 4));
                 match self.cluster.change_by(plan, deadline, request.clone(), remedy, send) {
                     Err(error @ (Error::Unavailable { .. } | Error::ChangeInDoubt(_)))
-                        if deadline.left() > PATIENCE.max(deadline.timeout / 5) =>
+                        if deadline.left() > PATIENCE.max(deadline.timeout / 5)
+                            && (is_in_doubt || error.full().is_none()) =>
                     {
                         is_in_doubt |= matches!(error, Error::ChangeInDoubt(_));
                         deadline.check_interrupted()?;

@@ -76,7 +76,7 @@ pub use error::{
 };
 pub use lists::price::ListHistory;
 pub use machine::Memory;
-pub use part::{Erasure, ListsPart, NodesPart, Part, Removal, RowTraits, RowsPart, Spot};
+pub use part::{Erasure, Hiding, ListsPart, NodesPart, Part, Removal, RowTraits, RowsPart, Spot};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
 pub use removed::changes::Pending as PendingRemoval;

@@ -73,6 +73,8 @@ impl Level {
     pub const WEIGHTS: Self = Self(1);
     /// Nodes can be erased.
     pub const ERASURES: Self = Self(1);
+    /// The catalog keeps an erasure that is between two steps, so that any server can finish it.
+    pub const UNFINISHED_ERASURES: Self = Self(2);
     /// Nodes are saved by range.
     pub const NODE_RANGES: Self = Self(1);
     /// Handles may have 40 bits.
@@ -86,7 +88,7 @@ impl Level {
     /// A small catalog soon forgets most of a burst of new nodes.
     pub const SHORT_BURSTS: Self = Self(1);
     /// The level of this release.
-    const SUPPORTED: Self = Self(1);
+    const SUPPORTED: Self = Self(2);
 
     /// The level of this program.
     pub fn own() -> Self {

@@ -158,7 +158,9 @@ impl Graphs {
             let (replicas, working) = Replicas::open(&data, start_epoch, ports, budget).await?;
             let gateway = Arc::new(Gateway::new(replicas.clone()));
             let eraser = gateway.clone();
-            let working = async move { tokio::join!(working, eraser.erase_owed_strings()).0 };
+            let working = async move {
+                tokio::join!(working, eraser.erase_owed_strings(), eraser.finish_erasures()).0
+            };
             tasks.by_graph.insert(id, tasks.running.spawn(working));
             let holdings = Arc::new(Held { replicas: replicas.clone(), mirror: mirror.clone() });
             let hosted = Hosted { gateway, replicas, mirror, holdings };

@@ -137,14 +137,39 @@ def test_removals_that_arrive_together_are_each_admitted_and_then_applied(server
     assert_within(cluster, 400)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="hiding a hub's edges is not priced in full")
+def test_a_removal_is_admitted_by_the_edges_that_share_its_id(servers):
+    cluster, each = limited(servers(1), 300), np.arange(1_000_000)
+    table = {"src": each * 0, "dst": each * 0 + 1, "e": np.where(each < 10, each, 10)}
+    shoal.import_graph(cluster.address, None, table, edge_id="e", partitions=1, partitioner="hash")
+    graph = cluster.connect()
+    with pytest.raises(shoal.InvalidArgument, match="memory is too small"):
+        settle(graph, remove={"src": [0], "dst": [1], "e_id": [10]})
+    graph.write(remove={"src": [0], "dst": [1], "e_id": [3]})
+    assert graph.degree([0, 1]).tolist() == [len(each) - 1] * 2
+    assert_within(cluster, 300)
+
+
 def test_erasing_a_hub_stays_within_the_memory(servers):
     cluster, each = limited(servers(1), 400), np.arange(2_000_000)
     table = {"src": each * 0, "dst": each % 100_003 + 1, "e": each}
     shoal.import_graph(cluster.address, None, table, edge_id="e", partitions=1, partitioner="hash")
-    with suppress(shoal.Unavailable, shoal.WriteInDoubt):
-        cluster.connect().erase([0], timeout=30)
+    graph = cluster.connect()
+    assert graph.erase([0]).found == 1
+    assert not graph.degree(np.arange(1, 100_004)).any()
     assert_within(cluster, 400)
+
+
+def test_an_erasure_that_does_not_fit_is_refused_whole(servers):
+    cluster, each = limited(servers(1), 300), np.arange(1_000_000)
+    table = {"src": each % 2000, "dst": each % 100_003 + 2000, "t": each}
+    shoal.import_graph(cluster.address, None, table, time="t", partitions=1, partitioner="hash")
+    graph = cluster.connect()
+    with pytest.raises(shoal.Unavailable, match=r"nothing was erased: .* lacks the memory"):
+        graph.erase(np.arange(2000))
+    assert graph.degree(np.arange(2000)).tolist() == [500] * 2000
+    assert graph.erase(np.arange(100), wait=False).found == 100
+    assert graph.degree(np.arange(2000, 102_003)).sum() == 950_000
+    assert_within(cluster, 300)
 
 
 @pytest.mark.isolated

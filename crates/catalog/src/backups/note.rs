@@ -28,6 +28,8 @@ pub struct Note {
     pub(crate) clock: Option<ClockNote>,
     /// The last erasure and the strings that are still to be erased, if those have changed.
     pub(crate) erased: Option<(Epoch, crate::OwedStrings)>,
+    /// The erasures that are between two steps, if those have changed.
+    pub(crate) unfinished: Option<Vec<crate::ErasureOrder>>,
     pub(crate) pins: Changes<String, Epoch>,
     pub(crate) bookmarks: Changes<String, Vec<u8>>,
     /// The [`Register`](crate::births::Register)'s counts, by their places.
@@ -37,7 +39,7 @@ pub struct Note {
 shoal_wire::message! {
     Note {
         1: serial, 2: epoch, 3: is_whole, 4: counters, 5: schema, 6: clock, 7: pins, 8: bookmarks, 9: rows,
-        10: prolonged_keys, 1280: erased
+        10: prolonged_keys, 1280: erased, 1282: unfinished
     }
 }
 
@@ -74,6 +76,7 @@ impl Note {
             schema,
             clock,
             erased,
+            unfinished,
             pins,
             bookmarks,
             rows,
@@ -82,6 +85,7 @@ impl Note {
         (self.serial, self.epoch, self.counters) = (serial, epoch, counters);
         self.schema = schema.or(self.schema.take());
         self.erased = erased.or(self.erased.take());
+        self.unfinished = unfinished.or(self.unfinished.take());
         if let Some(clock) = clock {
             self.clock.get_or_insert_default().add(clock, self.is_whole);
         }

@@ -86,6 +86,7 @@ impl Catalog {
         let (format, position) = (format.unwrap_or_default(), *position);
         let level = layout.level();
         let erased = erasures.as_ref().map(|it| (it.last.epoch, it.owed.clone()));
+        let unfinished = layout.unfinished_erasures();
         let no_clock = Default::default();
         Note {
             serial: sum.serial,
@@ -104,6 +105,8 @@ impl Catalog {
             schema: schema.filter(|&it| Some(it) != sum.schema()).cloned(),
             clock: clock.as_ref().map(|it| sum.clock.as_ref().unwrap_or(&no_clock).until(it)),
             erased: erased.filter(|it| Some(it) != sum.erased.as_ref()),
+            unfinished: (unfinished != sum.unfinished.as_deref().unwrap_or_default())
+                .then(|| unfinished.to_vec()),
             pins: sum.pins.until(pins),
             bookmarks: sum.bookmarks.until(bookmarks.entries()),
             rows: sum.rows.until(register.counts()),
@@ -132,12 +135,14 @@ impl Catalog {
             schema: _,
             clock,
             erased,
+            unfinished,
             pins,
             bookmarks,
             rows,
             prolonged_keys,
         } = note;
         erased.into_iter().for_each(|it| self.resume_erasures(it));
+        self.resume_unfinished(unfinished.unwrap_or_default());
         self.resumption = None;
         let layout = self.edit();
         (layout.pins, layout.dated_from) = (pins.into_entries().collect(), dated_from);

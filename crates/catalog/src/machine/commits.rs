@@ -86,7 +86,7 @@ impl Catalog {
             latest: admitted.dating.map(|it| it.latest),
             has_feeds: admitted.dating.is_some_and(|it| it.has_feeds),
             reached: admitted.dating.and_then(|it| it.reached),
-            erased: commit.erases.map(|step| self.erase(step, &nodes, record.epoch)),
+            erased: commit.erases.as_ref().map(|step| self.erase(step, &nodes, record.epoch)),
         });
         self.note_times(commit, admitted);
         Ok(ack)

@@ -8,8 +8,8 @@ use shoal_types::Epoch;
 
 use super::Catalog;
 use crate::{
-    Commit, EpochRecord, ErasedIds, ErasingStep, Erasure, Erasures, Outcome, OwedStrings, Receipt,
-    Refusal, Unsettled, Verdict,
+    Commit, EpochRecord, ErasedIds, ErasingStep, Erasure, ErasureOrder, Erasures, Outcome,
+    OwedStrings, Receipt, Refusal, Unsettled, Verdict,
 };
 
 /// By this long after an erasure, loaders have heard of it and small writes that began before it have ended.
@@ -40,7 +40,7 @@ impl Catalog {
     /// Records that an `epoch` is a step of an erasure.
     pub(super) fn erase(
         &mut self,
-        step: ErasingStep,
+        step: &ErasingStep,
         nodes: &[Unsettled],
         epoch: Epoch,
     ) -> ErasedIds {
@@ -53,6 +53,18 @@ impl Catalog {
             erasures.last = Erasure { epoch, at };
             erasures.due.get_or_insert(at.after(UNHURRIED));
             erasures.owed.extend(step.are_named.then(|| (epoch, ids.clone())));
+            // A write may now create these ids anew, and no earlier order may erase that node.
+            for order in &mut erasures.unfinished {
+                if nodes.first().is_some_and(|it| it.table == order.table) {
+                    Arc::make_mut(&mut order.ids).retain(|id| ids.binary_search(id).is_err());
+                }
+            }
+            erasures.unfinished.retain(|it| !it.ids.is_empty());
+        } else if let Some(order) = &step.order {
+            let is_new = !self.state.layout.is_erasing(order);
+            let erasures = self.erasures();
+            erasures.unfinished.extend(is_new.then(|| (**order).clone()));
+            erasures.stepped = at;
         }
         ErasedIds { before, ids, found: step.found }
     }
@@ -62,6 +74,15 @@ impl Catalog {
         let at = self.state.now;
         *self.erasures() =
             Erasures { last: Erasure { epoch, at }, due: Some(at), owed, ..Erasures::default() };
+    }
+
+    /// The same for those that were between two steps. Call it afterwards.
+    pub(super) fn resume_unfinished(&mut self, orders: Vec<ErasureOrder>) {
+        if !orders.is_empty() {
+            let now = self.state.now;
+            let erasures = self.erasures();
+            (erasures.unfinished, erasures.stepped) = (orders, now);
+        }
     }
 
     pub(super) fn hurry_purge(&mut self, through: Epoch) -> Outcome {

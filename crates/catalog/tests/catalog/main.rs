@@ -6,6 +6,7 @@ mod backups;
 mod births;
 mod clock;
 mod commits;
+mod erasures;
 mod feed;
 mod forgetting;
 mod graphs;

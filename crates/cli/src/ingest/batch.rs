@@ -10,7 +10,7 @@
 //! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
 //! is put first in a new write, where it is judged as if it had come alone.
 
-use shoal_client::{Time, Timed, Write, WriteEdges, WriteNodes};
+use shoal_client::{Removals, Time, Timed, Write, WriteEdges, WriteNodes};
 use shoal_types::Group;
 use shoal_types::dating::known_at;
 
@@ -155,6 +155,10 @@ impl Batch {
         if self.records() == 0 {
             return send(&Write::default());
         }
+        if target.removes {
+            let remove = &Vec::from_iter(self.removals(target));
+            return send(&Write { remove, ..Write::default() });
+        }
         let has_rows = !self.ids.is_empty();
         let mut groups =
             Vec::from_iter(target.groups().iter().filter(|_| has_rows).map(|it| it.table.0));
@@ -220,6 +224,12 @@ impl Batch {
             self.write();
         let (near, near_types) = ([src_near, dst_near], [""; 2]);
         Some(WriteEdges { edge_type, src, dst, time, edge_attr, e_id, known_at, near, near_types })
+    }
+
+    fn removals<'a>(&'a self, target: &'a Target) -> Option<Removals<'a>> {
+        let edge_type = target.edge_type.as_ref()?.each_ref().map(String::as_str).into();
+        let Self { src, dst, e_id, time, known_at, .. } = self;
+        Some(Removals { edge_type, src, dst, e_id, time, known_at })
     }
 
     /// The write for a graph that has one table of each kind.

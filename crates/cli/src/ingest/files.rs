@@ -98,6 +98,9 @@ impl Files {
         columns::report_left_out(&source, None);
         schema.check_unread(source.unread_node_columns())?;
         check_widths(&source, schema)?;
+        if source.shape().edges > 0 && !source.shape().edge_data.known_at {
+            schema.check_undated_removals(source.unread_edge_columns())?;
+        }
         if let Some(nodes) = nodes {
             dating::check_undated_rows(feed, &source, columns, nodes, edges.is_some())?;
         }
@@ -121,12 +124,10 @@ impl Files {
         let mut groups = arranger.arrange([saved, parents], &files, rows_may_come_last)?;
         let fault = arranger.stop_at_fault(&mut groups)?;
         repeats::check(&source, schema, &groups)?;
-        Lookup { client: &feed.client, patience: feed.patience }.check(
-            &source,
-            schema,
-            &groups,
-            written.records,
-        )?;
+        if !schema.removes {
+            let lookup = Lookup { client: &feed.client, patience: feed.patience };
+            lookup.check(&source, schema, &groups, written.records)?;
+        }
         returns::check(&source, schema, &groups)?;
         dating::check_groups(feed, &source, &groups, written.records)?;
         if let Some(registrar) = registrar.cloned() {

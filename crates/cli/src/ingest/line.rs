@@ -229,6 +229,18 @@ impl<'a> Parser<'a> {
             .as_ref()
             .map(|it| line.integer(it)?.with_context(|| missing(it)))
             .transpose()?;
+        if known_at.is_none() {
+            let read = [
+                Some(&columns.src[..]),
+                Some(&columns.dst),
+                columns.edge_id.as_deref(),
+                Some(KNOWN_AT),
+            ];
+            let is_unread = |name: &&str| !read.iter().flatten().any(|it| is_same_name(it, name));
+            schema.check_undated_removals(
+                line.0.iter().map(|(name, _)| &*name.0).filter(is_unread),
+            )?;
+        }
         let attr = self.attributes.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
         let [_, of_src, of_dst] = schema.strings;
         let (src, dst) =
@@ -240,6 +252,7 @@ impl<'a> Parser<'a> {
 
     fn row(&mut self, line: &Fields) -> Result<Record> {
         let Self { schema, columns, .. } = *self;
+        ensure!(!schema.removes, "it is a node, and --remove takes only edges: see `shoal erase`");
         ensure!(schema.node_type.is_some(), "it is a node: say its type with --node-type");
         let name = columns.times_of_rows().find(|it| line.has(it)).map(String::as_str);
         let heeds_known_at = columns.heeds_known_at_of_rows(name);

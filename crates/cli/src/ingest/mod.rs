@@ -50,7 +50,7 @@ use shoal_import::source::Origin;
 pub use self::args::Args;
 use self::feed::Feed;
 use self::files::Files;
-use self::names::Registrar;
+use self::names::{Forgotten, Registrar};
 use self::passing::Passing;
 use self::progress::{Backlog, Progress, Start};
 use self::saved::Saved;
@@ -76,15 +76,22 @@ pub fn run(args: Args) -> Result<()> {
         feed.send(&Write::default(), progress, Progress::default())?;
         feed.sweep(&listed, &Saved::default())?;
     } else {
-        ingest(&feed, &args)?;
+        let mut earlier = None;
+        while !ingest(&feed, &args, &mut earlier)? {
+            eprintln!(
+                "note: a string id was erased after it had been read, so the files are read again"
+            );
+        }
     }
     Ok(())
 }
 
-fn ingest(feed: &Feed, args: &Args) -> Result<()> {
+/// Returns false if the files must be read again. It notes how many records `earlier` runs of the command wrote.
+fn ingest(feed: &Feed, args: &Args, earlier: &mut Option<u64>) -> Result<bool> {
     let (mut before, mut saved) = feed.load()?;
     let export = export_of(feed, args.tables())?;
     let target = Target::new(feed.client.schema(), &args.types, &args.columns())?;
+    let target = if args.remove { target.removing(&args.columns())? } else { target };
     ensure!(
         args.nodes.is_none() || target.node_type.is_some(),
         "say the type of --nodes with --node-type"
@@ -94,13 +101,7 @@ fn ingest(feed: &Feed, args: &Args) -> Result<()> {
         "say the type of --edges with --edge-type"
     );
     export.iter().try_for_each(|it| it.check_direction(target.directed()))?;
-    let registrar = Registrar::connect(
-        (&feed.client, &feed.name),
-        target.strings,
-        args.create_missing,
-        feed.patience,
-    )?
-    .map(Arc::new);
+    let registrar = Registrar::connect((&feed.client, &feed.name), &target, args)?.map(Arc::new);
     let mut columns = target.complete(args.columns())?;
     columns.casts.rounds_twice = before.records > 0 && !before.rounds_once;
     let is_narrow =
@@ -123,7 +124,7 @@ fn ingest(feed: &Feed, args: &Args) -> Result<()> {
     let mut backlog = Backlog::new(arrivals, start, registrar.clone(), target.salt());
     let (schema, names) = (target.clone(), registrar.clone());
     let reader = std::thread::spawn(move || {
-        // Sending fails only when the command has already failed and is about to exit.
+        // Sending fails only when the command has already failed, or is about to begin again.
         let each = |record| drop(records.send(record));
         match files {
             None => lines::read(std::io::stdin(), &schema, &columns, names.as_deref(), each),
@@ -139,7 +140,14 @@ fn ingest(feed: &Feed, args: &Args) -> Result<()> {
         create_missing: args.create_missing,
         rounds_once,
     };
+    let earlier = *earlier.get_or_insert(before.records);
     let written = writer.write_all(&mut backlog, before, saved);
+    if order.is_some() && written.as_ref().is_err_and(|it| it.is::<Forgotten>()) {
+        drop(backlog);
+        // Whatever stopped the reader will do so again.
+        let _ = reader.join();
+        return Ok(false);
+    }
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
         reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
@@ -148,12 +156,8 @@ fn ingest(feed: &Feed, args: &Args) -> Result<()> {
     if let Some(passing) = &backlog.passing {
         patiently(feed.patience, || passing.look())?;
     }
-    println!(
-        "{all} records of {:?} are in the graph, {} of them new.",
-        feed.name,
-        all - before.records
-    );
-    Ok(())
+    println!("{all} records of {:?} are in the graph, {} of them new.", feed.name, all - earlier);
+    Ok(true)
 }
 
 /// The export that the tables are of, if any. They are read as ordinary files, since only an import makes a graph of one.

@@ -8,19 +8,67 @@
 //! New strings also get stand-ins while the records that are in the graph are passed over. They are those of
 //! nodes that a renewal has shed, and must not be recorded again. So do erased strings, which only a record that
 //! creates their node brings back.
+//!
+//! A string may be erased between its look-up and its record's write. That record is then written as any later one would be,
+//! and creates the node anew. So the latest strings of standard input are kept, and files are read again.
 
+use std::collections::VecDeque;
 use std::fs::File;
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use std::{fmt, io};
 
 use parking_lot::Mutex;
 use shoal_client::{Call, Client, Error, Found, Names};
 
+use super::args::Args;
 use super::record::{NO_HINT, Record};
+use super::target::Target;
 use crate::patience::{may_pass, patiently};
+
+/// Standard input is read ahead by fewer strings than this.
+const RECENT_STRINGS: usize = 1 << 20;
+
+/// The error for a record whose string was erased, and is no longer known.
+#[derive(Debug)]
+pub struct Forgotten;
+
+impl fmt::Display for Forgotten {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(
+            "one of its string ids was erased after it had been read: run the command again",
+        )
+    }
+}
+
+impl std::error::Error for Forgotten {}
+
+/// The strings that were last given ids, and their number. Each call's lie end to end, after their ids and ends.
+#[derive(Default)]
+struct Recent(VecDeque<(Vec<(i64, usize)>, String)>, usize);
+
+impl Recent {
+    fn add(&mut self, ids: &[i64], names: &[&str]) {
+        let ends = names.iter().scan(0, |end, name| {
+            *end += name.len();
+            Some(*end)
+        });
+        self.0.push_back((ids.iter().copied().zip(ends).collect(), names.concat()));
+        self.1 += ids.len();
+        while let Some((old, _)) = self.0.pop_front_if(|it| self.1 - it.0.len() > RECENT_STRINGS) {
+            self.1 -= old.len();
+        }
+    }
+
+    fn get(&self, id: i64) -> Option<String> {
+        self.0.iter().rev().find_map(|(ids, text)| {
+            let at = ids.iter().position(|it| it.0 == id)?;
+            Some(text[at.checked_sub(1).map_or(0, |it| ids[it].1)..ids[at].1].to_owned())
+        })
+    }
+}
 
 /// Gives every string an integer id.
 ///
@@ -31,11 +79,15 @@ pub struct Registrar {
     /// The ingest's bookmark.
     feed: String,
     names: Names,
-    /// See [`Target::strings`](super::target::Target::strings).
+    /// See [`Target::strings`].
     strings: [bool; 3],
     create_missing: bool,
+    /// Whether the records remove edges, and so store no string.
+    removes: bool,
     patience: Duration,
     stand_ins: Mutex<StandIns>,
+    /// It is `None` for files.
+    recent: Option<Mutex<Recent>>,
     is_writing: AtomicBool,
 }
 
@@ -95,23 +147,26 @@ impl Registrar {
     /// Connects to the graph's string ids, if the input has any `strings`.
     pub fn connect(
         (client, feed): (&Client, &str),
-        strings: [bool; 3],
-        create_missing: bool,
-        patience: Duration,
+        &Target { strings, removes, .. }: &Target,
+        args: &Args,
     ) -> Result<Option<Self>, Error> {
+        let (create_missing, patience) = (args.create_missing, args.patience.into());
         let named = client.schema().node_types.iter().find(|it| it.names.is_some());
         let Some(named) = named.filter(|_| strings.contains(&true)) else { return Ok(None) };
         let of_type = client.table(named.table)?;
         let names = patiently(patience, || of_type.connect_to_names(&Call::default()))?;
         let (stand_ins, is_writing) = Default::default();
+        let recent = (args.tables() == [None; 2]).then(Mutex::default);
         Ok(Some(Self {
             client: client.clone(),
             feed: feed.into(),
             names,
             strings,
             create_missing,
+            removes,
             patience,
             stand_ins,
+            recent,
             is_writing,
         }))
     }
@@ -120,6 +175,9 @@ impl Registrar {
     pub fn ids(&self, names: &[&str]) -> anyhow::Result<Vec<i64>> {
         self.names.check(names)?;
         let (call, _feeding) = (Call::default(), self.client.feeding(Some(&self.feed)));
+        if self.removes {
+            return Ok(patiently(self.patience, || self.names.ids_to_be(names, &call))?);
+        }
         let ids = match self.is_writing.load(Relaxed) {
             true => {
                 let id = |found| if let Found::Id(id) = found { Some(id) } else { None };
@@ -133,7 +191,29 @@ impl Registrar {
             Err(error) if may_pass(&error) => vec![None; names.len()],
             ids => ids?,
         };
-        Ok(self.stand_ins.lock().fill_in(ids, names)?)
+        let ids = self.stand_ins.lock().fill_in(ids, names)?;
+        self.remember(&ids, names);
+        Ok(ids)
+    }
+
+    fn remember(&self, ids: &[i64], names: &[&str]) {
+        self.recent.iter().filter(|_| !ids.is_empty()).for_each(|it| it.lock().add(ids, names));
+    }
+
+    /// Stores again the strings of the nodes that a record may create.
+    pub fn revive(&self, record: &mut Record) -> anyhow::Result<()> {
+        let creations = record.creations(self.strings, self.create_missing);
+        let created = creations.zip(record.strings(self.strings)).filter(|it| it.0);
+        let ids = Vec::from_iter(created.map(|it| *it.1));
+        let strings =
+            Option::<Vec<_>>::from_iter(ids.iter().map(|&it| self.recent.as_ref()?.lock().get(it)));
+        let strings = strings.ok_or(Forgotten)?;
+        let (names, call) = (Vec::from_iter(strings.iter().map(String::as_str)), Call::default());
+        let _feeding = self.client.feeding(Some(&self.feed));
+        let given = patiently(self.patience, || {
+            self.names.catch_up(&call).and_then(|_| self.names.register(&names, &call))
+        })?;
+        Ok((given == ids).then_some(()).ok_or(Forgotten)?)
     }
 
     /// Says that the records which are in the graph have been passed over.
@@ -191,6 +271,7 @@ impl Registrar {
             }
             ids
         })?;
+        self.remember(&ids, &names);
         places.into_iter().zip(ids).for_each(|(place, id)| *place = id);
         Ok(())
     }

@@ -224,6 +224,12 @@ impl Backlog {
         Ok(Some((batch, self.as_saved(progress))))
     }
 
+    /// Stores the strings of the next record again, which have been erased since it was read.
+    pub fn revive_next(&mut self) -> Result<()> {
+        let next = self.registrar.as_ref().zip(self.held.front_mut());
+        next.map_or(Ok(()), |(registrar, record)| registrar.revive(record))
+    }
+
     /// The progress of a write without records.
     pub fn unmoved(&self) -> Progress {
         self.as_saved(self.passed)

@@ -109,6 +109,10 @@ impl Writer<'_> {
                 // Try again with half as many records. The ingest stops only when a record is refused
                 // on its own, and by then all the records before that one have been written.
                 rules.most_records = batch.records() / 2;
+            } else if error == Error::unnamed()
+                && failing_since.get_or_insert_with(Instant::now).elapsed() <= feed.patience
+            {
+                backlog.revive_next().with_context(unwritten)?;
             } else if !is_passing(
                 &error,
                 *failing_since.get_or_insert_with(Instant::now),

@@ -8,7 +8,7 @@ use shoal_types::names::candidate;
 use shoal_types::{NodeType, TableId};
 
 use crate::options::Deadline;
-use crate::{Call, Client, Names};
+use crate::{Call, Client, Found, Names};
 
 /// An error shows this many of the strings that are unknown.
 const SHOWN: usize = 5;
@@ -47,8 +47,13 @@ impl Client {
         Ok((seeds, guesses))
     }
 
-    /// Puts integers in place of a write's strings. Those of the nodes that it may create are given ids for good.
-    pub fn number_strings(&self, write: &mut WriteRequest, call: &Call) -> Result<(), Error> {
+    /// Puts integers in place of a write's strings. Those of the nodes that it may create are given ids for good,
+    /// unless they have been erased. It returns those, since the write may be a repeat that creates nothing.
+    pub fn number_strings(
+        &self,
+        write: &mut WriteRequest,
+        call: &Call,
+    ) -> Result<Vec<String>, Error> {
         let (deadline, creates) = (self.deadline(call), write.create_missing);
         // Each list's type, integers and strings, and whether it may create nodes.
         let mut lists = vec![
@@ -79,7 +84,10 @@ impl Client {
             }
         }
         let new = Vec::from_iter(creating().flat_map(|(it, _)| it.2.iter().map(String::as_str)));
-        let mut registered = table.register(&new, &deadline.rest())?.into_iter();
+        let found = table.register_unless_erased(&new, &deadline.rest())?;
+        let erased = new.iter().zip(&found).filter(|it| matches!(it.1, Found::Free(_)));
+        let erased = Vec::from_iter(erased.map(|it| (*it.0).to_owned()));
+        let mut registered = found.into_iter().map(|(Found::Id(id) | Found::Free(id))| id);
         for ((_, ids, names, may_create), of) in lists.into_iter().zip(types) {
             match may_create {
                 _ if names.is_empty() => {}
@@ -101,7 +109,14 @@ impl Client {
             }
         }
         write.ids_have_names = true;
-        Ok(())
+        Ok(erased)
+    }
+
+    /// Stores erased strings again, for a write that was refused because it creates their nodes.
+    pub fn revive_strings(&self, erased: &[String], call: &Call) -> Result<(), Error> {
+        let (deadline, names) =
+            (self.deadline(call), Vec::from_iter(erased.iter().map(String::as_str)));
+        self.table_of_names(deadline)?.register(&names, &deadline.rest()).map(drop)
     }
 
     /// Makes an error name nodes by their strings, if the caller did.

@@ -1,6 +1,7 @@
 //! What a part says of the nodes that its write erases.
 
-use crate::{Epoch, Handle, NodeId, TableId, Time};
+use crate::removed::Removed;
+use crate::{Epoch, Handle, NodeId, Relation, Schema, TableId, Time};
 
 /// A relation, a node that has a list in it, and when some entries of that list became known. In a relation without times
 /// that is [`Time::MIN`], and stands for all of the list.
@@ -24,11 +25,38 @@ pub struct Erasure {
     pub ids: Vec<NodeId>,
     /// The spots of all steps together cover the entries of this epoch. The last step finds the later ones.
     pub traced: Epoch,
+    /// How many entries the trace has found at the `spots`. Only the price of the step depends on it, and it may be zero.
+    pub entries: u64,
 }
-shoal_wire::message! { Erasure { 1: table, 2: nodes, 3: spots, 4: is_last, 5: ids, 6: traced } }
+shoal_wire::message! { Erasure { 1: table, 2: nodes, 3: spots, 4: is_last, 5: ids, 6: traced, 7: entries } }
 
 impl Erasure {
     pub(crate) fn has(&self, node: Handle) -> bool {
         self.nodes.binary_search(&node).is_ok()
+    }
+}
+
+/// The memory that all the steps of an erasure take on a replica.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hiding {
+    /// That of the holes, which stay.
+    pub lasting_bytes: u64,
+    /// That of one list's holes, which each step copies that adds to them.
+    pub longest_bytes: u64,
+}
+
+impl Hiding {
+    /// The further memory that a step takes for each of its entries, until it has been saved.
+    pub const STEP_BYTES: u64 = Removed::MATCH_COST.lasting_memory;
+
+    /// Adds so many entries of one list.
+    pub fn add(&mut self, schema: &Schema, relation: &Relation, entries: u64) {
+        let (of_holes, of_counts) = match schema.timed {
+            None => (24, 0),
+            Some(_) if relation.is_untimed => (72, 0),
+            Some(_) => (48, 64),
+        };
+        self.lasting_bytes += 128 + entries * (of_holes + of_counts);
+        self.longest_bytes = self.longest_bytes.max(entries * of_holes);
     }
 }

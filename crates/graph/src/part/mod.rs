@@ -12,7 +12,7 @@ use shoal_types::Position;
 use shoal_types::dating::Dating;
 use shoal_wire::{Fields, Malformed, Wire};
 
-pub use self::erasure::{Erasure, Spot};
+pub use self::erasure::{Erasure, Hiding, Spot};
 pub use self::removal::Removal;
 use crate::edge_data::EdgeData;
 use crate::envelope::Envelope;
@@ -213,6 +213,7 @@ pub(crate) enum Outline {
     Rows(u64),
     Lists(u64),
     Removals(u64),
+    Erasure,
 }
 
 macro_rules! plain_parts {
@@ -270,17 +271,9 @@ impl Part {
         Self::take(ENVELOPE.unseal(bytes)?).map_err(|_| DecodeError::Malformed)
     }
 
-    /// Whether an encoded part removes any edge.
-    pub(crate) fn removes(bytes: &[u8]) -> bool {
-        Self::outline(bytes).any(|it| matches!(it.1, Outline::Removals(_)))
-    }
-
-    /// Whether an encoded part has a removal without an `e_id`, which takes all edges between its ends.
+    /// Whether an encoded part removes or erases any edge. A few bytes may then take very many.
     pub fn may_remove_many(bytes: &[u8]) -> bool {
-        let removing = Self::removes(bytes).then(|| Self::decode(bytes).ok()).flatten();
-        removing.is_some_and(|part| {
-            part.lists.values().flat_map(|it| &it.removals).any(|it| it.e_id.is_none())
-        })
+        Self::outline(bytes).any(|it| matches!(it.1, Outline::Removals(_) | Outline::Erasure))
     }
 
     /// Counts the items of an encoded part, without checking or copying any.
@@ -290,11 +283,7 @@ impl Part {
         std::iter::from_fn(move || fields.read().ok()?)
             .flat_map(|section| {
                 if section.tag == 1280 {
-                    let mut inner = Fields(section.bytes);
-                    let spots = std::iter::from_fn(|| inner.read().ok()?).filter(|it| it.tag == 3);
-                    // A packed spot takes at least this many bytes, unless handles and times are tiny.
-                    let spots = spots.map(|it| it.bytes.len() as u64 / 12).sum();
-                    return [Some((TableId::LISTS, Outline::Removals(spots))), None];
+                    return [Some((TableId::LISTS, Outline::Erasure)), None];
                 }
                 let mut inner = Fields(if section.tag == 3 { section.bytes } else { &[] });
                 let removals =

@@ -53,7 +53,7 @@ impl Hole {
     }
 
     /// Takes in another hole for the same entry, which an erasure has made.
-    pub(super) fn absorb(&mut self, other: Self) {
+    fn absorb(&mut self, other: Self) {
         if other.removed < self.removed {
             (self.removed, self.removed_at) = (other.removed, other.removed_at);
         }
@@ -74,23 +74,67 @@ pub(crate) struct Holes {
 
 impl Holes {
     pub fn new(holes: &[Hole], is_timed: bool) -> Option<Self> {
-        let epoch = holes.iter().map(|it| it.erased.unwrap_or(it.removed)).max()?;
-        let time =
-            holes.iter().filter(|it| is_timed && it.erased.is_none()).map(|it| it.removed_at).max();
-        let mut words = vec![epoch.0, time.unwrap_or(Time::MIN) as u64, holes.len() as u64];
-        words.extend((0..).zip(holes).map(|(before, it)| it.position.wrapping_sub(before)));
-        words.extend(holes.iter().map(|it| it.removed.0));
-        if is_timed {
-            words.extend(holes.iter().map(|it| it.place.0 as u64));
-            words.extend(holes.iter().map(|it| it.removed_at as u64));
-            words.extend(holes.iter().map(|it| it.place.1));
-            if holes.iter().any(|it| it.erased.is_some()) {
-                words.extend(holes.iter().map(|it| it.erased.unwrap_or(NEVER).0));
+        Self::of(holes.iter().copied(), is_timed)
+    }
+
+    /// The `old` ones with some `new` ones, which are in order. It takes no memory but that of the result.
+    pub fn merged(old: Option<&Self>, new: &[Hole], is_timed: bool) -> Option<Self> {
+        let mut old = old.into_iter().flat_map(Self::iter).peekable();
+        let mut new = new.iter().copied().peekable();
+        let next = move || {
+            let end = new.peek().map_or(u64::MAX, |it| it.position);
+            let mut hole = old.next_if(|it| it.position <= end).or_else(|| new.next())?;
+            while let Some(other) = new.next_if(|it| it.position == hole.position) {
+                hole.absorb(other);
             }
-        } else {
-            words.extend(holes.iter().map(|it| it.neighbor.0));
+            Some(hole)
+        };
+        Self::of(std::iter::from_fn(next), is_timed)
+    }
+
+    fn of(holes: impl Iterator<Item = Hole> + Clone, is_timed: bool) -> Option<Self> {
+        let (mut len, mut epoch, mut time, mut has_erased) = (0, None, Time::MIN, false);
+        for hole in holes.clone() {
+            (len, epoch) = (len + 1, epoch.max(Some(hole.erased.unwrap_or(hole.removed))));
+            has_erased |= hole.erased.is_some();
+            if is_timed && hole.erased.is_none() {
+                time = time.max(hole.removed_at);
+            }
         }
-        Some(Self { words: words.into(), derived: (holes.len() > 2 * LEAF).then(Arc::default) })
+        let head = [epoch?.0, time as u64, len as u64];
+        let columns = if is_timed { ERASED + usize::from(has_erased) } else { NEIGHBOR + 1 };
+        let mut words = Arc::from_iter(std::iter::repeat_n(0, HEAD + columns * len));
+        let (own_head, body) = Arc::<[u64]>::get_mut(&mut words)?.split_at_mut(HEAD);
+        own_head.copy_from_slice(&head);
+        for (at, hole) in holes.enumerate() {
+            let mut set = |column: usize, word| body[column * len + at] = word;
+            set(RANK, hole.position.wrapping_sub(at as u64));
+            set(REMOVED, hole.removed.0);
+            if !is_timed {
+                set(NEIGHBOR, hole.neighbor.0);
+                continue;
+            }
+            set(KNOWN_AT, hole.place.0 as u64);
+            set(REMOVED_AT, hole.removed_at as u64);
+            set(TIES, hole.place.1);
+            if has_erased {
+                set(ERASED, hole.erased.unwrap_or(NEVER).0);
+            }
+        }
+        Some(Self { words, derived: (len > 2 * LEAF).then(Arc::default) })
+    }
+
+    /// The memory that adding to them takes for a moment.
+    pub fn copy_bytes(&self) -> u64 {
+        size_of_val(&*self.words) as u64
+    }
+
+    /// Whether a hole is that of an erased edge.
+    pub fn is_erased(&self, at: usize) -> bool {
+        match self.is_timed() {
+            true => self.erased(at) < NEVER,
+            false => self.column(NEIGHBOR)[at] == Handle::MAX.0,
+        }
     }
 
     #[inline(always)]

@@ -92,12 +92,9 @@ impl Removed {
             [(&mut self.by_time, by_time, true), (&mut self.by_commit, by_commit, false)]
         {
             table.change(new, |old, new| {
-                let mut all = Vec::from_iter(old.into_iter().flat_map(Holes::iter).chain(new));
-                all.sort_by_key(|it| it.position);
-                all.dedup_by(|new, old| {
-                    (new.position == old.position).then(|| old.absorb(*new)).is_some()
-                });
-                Holes::new(&all, is_timed)
+                let mut new = Vec::from_iter(new);
+                new.sort_by_key(|it| it.position);
+                Holes::merged(old, &new, is_timed)
             });
         }
         self.marks
@@ -113,6 +110,12 @@ impl Removed {
             self.count += EntryCount { entries, self_loops };
         }
         self.next_position = self.next_position.max(*next_position);
+    }
+
+    /// The memory that giving a list more holes takes for a moment, since those that it has are copied.
+    pub fn copy_bytes(&self, slot: u32) -> u64 {
+        let tables = [&self.by_time, &self.by_commit].into_iter();
+        tables.filter_map(|it| it.get(slot)).map(Holes::copy_bytes).sum()
     }
 
     /// Forgets the pending removals whose ends `are_erased`.

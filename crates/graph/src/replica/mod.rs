@@ -94,6 +94,7 @@ pub struct Replica {
     orders: Mutex<Orders>,
     recent_saves: Mutex<Vec<(SaveMark, u64)>>,
     former_sizes: Mutex<FormerSizes>,
+    counted: removing::Counted,
     grant: room::Grant,
     /// Whether [`Replica::archive_names`] has been called.
     archives: AtomicBool,
@@ -277,6 +278,7 @@ impl Replica {
             orders: Mutex::default(),
             recent_saves: Mutex::new(vec![(manifest.save, manifest.digest())]),
             former_sizes: Mutex::default(),
+            counted: Default::default(),
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
             seals_lists: false.into(),

@@ -7,7 +7,6 @@ use std::path::Path;
 use super::Replica;
 use super::groups::is_needed;
 use super::load::own_schema;
-use super::removing::most_matches;
 use crate::archive::BLOCK_BYTES;
 use crate::disk::by_group::ByGroup;
 use crate::disk::folder::Kind;
@@ -73,6 +72,7 @@ impl Counts {
                         None => Cost::logged(16) * rows,
                     },
                     Outline::Removals(count) => Removed::COST * count,
+                    Outline::Erasure => Cost::default(),
                     Outline::Lists(entries) => {
                         let dates = if own.relation().is_untimed { entries } else { 0 };
                         Dates::COST * dates + lists::price::cost(&own, self.nodes() + new, entries)
@@ -147,7 +147,7 @@ impl Manifest {
             + self.interleaving_bytes()
             + 3 * self.bytes_of(&[Kind::Ahead])
             + self.bytes_of(&[Kind::Former, Kind::RowTimes, Kind::Runs, Kind::Sums, Kind::Waiting])
-            + 2 * self.bytes_of(&[Kind::Dates, Kind::Erased])
+            + 2 * self.bytes_of(&[Kind::Dates, Kind::Erased, Kind::Holes])
             + archive
             + log
     }
@@ -205,12 +205,10 @@ impl Replica {
                 .all(|it| it.table != table)
                 .then_some(RowStore::FIRST_COST),
         });
-        let removing = Part::removes(part).then(|| Part::decode(part).ok()).flatten();
-        let matches = removing.map_or(0, |it| most_matches(&state, &it));
         held.cost_of(part, &state.schema)
             + waiting.sum()
             + least.sum()
-            + Removed::MATCH_COST * matches
+            + self.counted.cost_of_matches(&state, part)
     }
 
     /// About how much of the memory that it holds or [owes](Replica::owed) the compaction that is due will free.

@@ -18,7 +18,7 @@ const SHORT_ENTRIES: u32 = 1024;
 const PAGE_ENTRIES: u32 = 1 << 14;
 
 /// How far a trace has got in one partition. It can go on at any replica, and at any later epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trail {
     /// The place of the relation in the schema.
     relation: u32,
@@ -26,8 +26,15 @@ pub struct Trail {
     list: u64,
     /// Within a long list, the first time that is left or, without times, the first position.
     entry: Option<i64>,
+    /// How many entries of that time are done. Without it a call never stops among those, for a gateway that would lose it.
+    ties: Option<u64>,
 }
-shoal_wire::message! { Trail { 1: relation, 2: list, 3: entry } }
+shoal_wire::message! { Trail { 1: relation, 2: list, 3: entry, 4: ties } }
+
+impl Trail {
+    /// Where a trace begins.
+    pub const START: Self = Self { relation: 0, list: 0, entry: None, ties: Some(0) };
+}
 
 /// One call's search in one relation.
 struct Search<'a> {
@@ -112,7 +119,7 @@ impl View {
             if !is_whole {
                 return Ok(Some(trail));
             }
-            trail = Trail { relation: trail.relation + 1, ..Trail::default() };
+            trail = Trail { relation: trail.relation + 1, list: 0, entry: None, ..trail };
         }
         Ok(None)
     }
@@ -137,11 +144,17 @@ impl Search<'_> {
             let (lists, mut degrees, mut short) = (Vec::from_iter(lists), Vec::new(), Vec::new());
             self.view.degrees(&Vec::from_iter(lists.iter().map(|it| it.1)), &mut degrees)?;
             for (&(at, node, slot), degree) in lists.iter().zip(degrees) {
-                let from = trail.entry.filter(|_| at == trail.list);
+                let from = trail
+                    .entry
+                    .filter(|_| at == trail.list)
+                    .map(|it| (it, trail.ties.unwrap_or(0)));
                 if degree <= SHORT_ENTRIES.into() {
                     short.push(node);
-                } else if let entry @ Some(_) = self.go_on((node, slot), from)? {
-                    (trail.list, trail.entry) = (at, entry);
+                } else if let Some((entry, ties)) =
+                    self.go_on((node, slot), from, trail.ties.is_some())?
+                {
+                    (trail.list, trail.entry, trail.ties) =
+                        (at, Some(entry), trail.ties.and(Some(ties)));
                     return self.read(&short, (0, SHORT_ENTRIES), |_, _| true).map(|_| false);
                 }
             }
@@ -159,24 +172,26 @@ impl Search<'_> {
     fn go_on(
         &mut self,
         (node, slot): (Handle, u32),
-        from: Option<i64>,
-    ) -> Result<Option<i64>, ReadError> {
+        from: Option<(i64, u64)>,
+        splits_ties: bool,
+    ) -> Result<Option<(i64, u64)>, ReadError> {
         let (is_timed, horizon) =
             (self.lists.schema.timed.is_some(), self.view.horizon_of(self.lists));
+        let from = from.filter(|it| !is_timed || it.0 >= horizon);
         let mut number = match from {
-            Some(time) if is_timed => {
-                self.view.count_known(self.lists, &[(slot, horizon..time.max(horizon))])?[0]
+            Some((time, ties)) if is_timed => {
+                self.view.count_known(self.lists, &[(slot, horizon..time)])?[0] + ties
             }
-            position => position.unwrap_or(0) as u64,
+            position => position.map_or(0, |it| it.0 as u64),
         };
-        let (mut last, mut stop) = (None, None);
+        let (mut next, mut stop) = (from, None);
         loop {
-            // The entries of one time stay together, since a number among them would not last.
             let may_stop = self.has_enough();
             let count = self.read(&[node], (number, PAGE_ENTRIES), |at, time| {
-                let place = if is_timed { time } else { number as i64 + at };
-                let is_new = last.replace(place).is_some_and(|it| it < place);
-                stop = stop.or((may_stop && is_new).then_some(place));
+                let entry = if is_timed { time } else { number as i64 + at };
+                let ties = next.filter(|it| it.0 == entry).map_or(0, |it| it.1);
+                next = Some((entry, ties + 1));
+                stop = (may_stop && (splits_ties || ties == 0)).then_some((entry, ties));
                 stop.is_none()
             })?;
             if stop.is_some() || count < PAGE_ENTRIES as usize {

@@ -6,6 +6,7 @@ mod carried;
 mod concurrency;
 mod damage;
 mod drawing;
+mod erasing;
 #[cfg(target_os = "linux")]
 mod flips;
 mod hostile;

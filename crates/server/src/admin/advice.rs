@@ -42,6 +42,7 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status, survey)));
 
     problems.extend(of_erasures(survey));
+    problems.extend(of_unfinished_erasures(survey));
     problems.extend(of_zones(status, survey));
     problems.extend(of_growth(status, "memory", |days| days.memory));
     problems.extend(of_growth(status, "disk", |days| days.disk));
@@ -218,6 +219,15 @@ fn of_erasures(survey: &Survey) -> Option<String> {
             "these servers have yet to take erased nodes out of their files: {}",
             listed(&servers)
         )
+    })
+}
+
+/// Says so if an erasure has been stuck between two steps for longer than the servers take to go on with it.
+fn of_unfinished_erasures(Survey { state, .. }: &Survey) -> Option<String> {
+    let erasures = state.layout.erasures.as_ref()?;
+    let nodes: usize = erasures.unfinished.iter().map(|it| it.ids.len()).sum();
+    (nodes > 0 && state.now.since(erasures.stepped).as_secs() >= 30).then(|| {
+        format!("an erasure of {nodes} nodes has hidden only some of their edges, and goes on once the servers have room")
     })
 }
 

@@ -80,7 +80,7 @@ impl Gateway {
             removals: split.removals,
             has_undated_removals: split.has_undated_removals,
             erased: job.erased,
-            erases: split.erases,
+            erases: split.erases.clone(),
             groups: split.row_tables.clone(),
             backfilled: name.backfilled,
         };

@@ -1,19 +1,18 @@
 //! Erases nodes, and keeps other writes from bringing them back.
 //!
 //! The gateway first has the replicas *trace* the nodes' edges, which holds up no write. It then commits a write with a part for
-//! every partition, which says where that has entries to hide. If those are many, earlier writes hide a bounded share each.
+//! every partition, which says where that has entries to hide. If those are many, earlier writes [hide](super::hiding) a bounded share each.
 //!
 //! Every other write tells the catalog of the last erasure that its look-up knew, and is refused if there has been another.
 //! Unless that concerns its own nodes, it is then committed again at once.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
-use shoal_catalog::{Ack, Command, Digest, ErasingStep, Outcome, State, Unsettled};
-use shoal_graph::{Erasure, Part, Spot, Trail};
+use shoal_catalog::{Ack, Command, Digest, ErasingStep, ErasureOrder, Outcome, State, Unsettled};
+use shoal_graph::{Erasure, Part};
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::status::FeedState;
 use shoal_protocol::version::Level;
@@ -22,34 +21,22 @@ use shoal_types::{Epoch, Handle, Node, NodeId, PartitionId, Schema, TableId, Tim
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zerocopy::IntoBytes;
 
+use super::hiding::Shares;
 use super::request::{Name, Write};
 use super::split::Split;
 use super::superseded::WrittenRows;
 use super::{Call, Gateway, Job, RETRY, no_majority, out_of_touch};
 use crate::parts::SealedPart;
-use crate::peers::messages::{Lives, Question, Trace};
+use crate::peers::messages::{Lives, Question};
 
-/// One step hides the entries at this many spots.
-const STEP_SPOTS: usize = 1 << 17;
 /// This many partitions are asked at a time.
-const TOGETHER: usize = 8;
+pub(super) const TOGETHER: usize = 8;
 /// How long a replica first gets to answer. It gets twice as long each time that all have been asked.
 const PATIENCE: Duration = Duration::from_secs(2);
 const ASK_CLOCK_EVERY: Duration = Duration::from_millis(100);
 
 /// Whether a write names any of some ids, which are ascending. They are compared by id alone, since types share their strings.
 pub(super) type NamesAny<'a> = &'a (dyn Fn(&[NodeId]) -> bool + Sync);
-
-/// What is to be erased.
-pub(super) struct Order {
-    pub table: TableId,
-    /// Ascending.
-    pub ids: Vec<NodeId>,
-    pub are_named: bool,
-    /// Under one key and one digest it happens only once.
-    pub key: String,
-    pub contents: Digest,
-}
 
 impl Gateway {
     /// Erases some nodes of one type, once the active feeds have reached the latest time. Returns an epoch that has
@@ -65,14 +52,14 @@ impl Gateway {
         let nodes = schema.type_named(node_type).map_err(Error::InvalidArgument)?;
         if self.ports().catalog.named_graph().is_some() {
             return Err(Error::InvalidArgument(super::HOLDS_NAMES.into()));
-        } else if schema.timed.is_some() {
+        } else if schema.timed.is_some() && !ids.is_empty() {
             self.await_feeds(deadline).await?;
         }
         ids.sort_unstable();
         ids.dedup();
         let contents = Digest::of(&[node_type.as_bytes(), ids.as_bytes()].concat());
-        let order =
-            Order { table: nodes.table, ids, are_named: nodes.names.is_some(), key, contents };
+        let (table, are_named) = (nodes.table, nodes.names.is_some());
+        let order = ErasureOrder { table, ids: Arc::new(ids), are_named, key, contents };
         let (epoch, found) = self.carry_out(&order, deadline).await?;
         self.erase_strings_through(epoch, deadline).await.map_err(halfway)?;
         Ok((epoch, found))
@@ -81,7 +68,8 @@ impl Gateway {
     /// Waits until no active feed can have a record queued from before the latest time at this call.
     async fn await_feeds(&self, deadline: Instant) -> Result<(), Error> {
         let mut after = None;
-        loop {
+        // A graph that was swapped out takes no record, and its feeds have gone on elsewhere.
+        while self.ports().state().layout.swapped_out_at.is_none() {
             let Outcome::ClockStatus(clock) =
                 self.ports().catalog.propose(Command::ReadClock, deadline).await?
             else {
@@ -101,15 +89,19 @@ impl Gateway {
             }
             sleep(ASK_CLOCK_EVERY).await;
         }
+        Ok(())
     }
 
     /// As [`Gateway::erase`], without the strings. It returns once a majority of every partition hides the nodes.
     pub(super) async fn carry_out(
         &self,
-        order: &Order,
+        order: &ErasureOrder,
         deadline: Instant,
     ) -> Result<(Epoch, u64), Error> {
-        let (mut losses, mut has_hidden) = (super::losses::Losses::default(), false);
+        // A caller that has waited long asks a second server too.
+        let _ = timeout_at(deadline, self.await_others(order)).await;
+        let mut losses = super::losses::Losses::default();
+        let mut has_hidden = self.ports().state().layout.is_erasing(order);
         let recall =
             Command::Recall { key: Digest::of(order.key.as_bytes()), contents: order.contents };
         let (epoch, found) = loop {
@@ -120,7 +112,8 @@ impl Gateway {
             {
                 break (epoch, self.found_by(epoch, deadline).await.map_err(halfway)?);
             }
-            match self.try_to_erase((order, &mut has_hidden), schema, deadline).await {
+            let state = self.ports().state();
+            match self.try_to_erase((order, &mut has_hidden), (schema, &state), deadline).await {
                 Ok(Some(outcome)) => break outcome,
                 Ok(None) => {}
                 Err(error) if has_hidden => return Err(halfway(error)),
@@ -143,18 +136,19 @@ impl Gateway {
     }
 
     /// It gives `None` if a write or another erasure has changed which nodes the ids have. It notes whether it
-    /// `has_hidden` any edges.
-    async fn try_to_erase(
+    /// `has_hidden` any edges. It erases the nodes that the ids have in a `state`.
+    pub(super) async fn try_to_erase(
         &self,
-        (order, has_hidden): (&Order, &mut bool),
-        schema: Schema,
+        (order, has_hidden): (&ErasureOrder, &mut bool),
+        (schema, state): (Schema, &State),
         deadline: Instant,
     ) -> Result<Option<(Epoch, u64)>, Error> {
-        let (&Order { table, ref ids, are_named, .. }, state) = (order, self.ports().state());
+        let &ErasureOrder { table, ref ids, are_named, .. } = order;
         let (traced, mut erased) = (state.newest(), state.layout.erased());
         let lives = self.lives(&schema, (table, ids), traced, deadline).await?;
         // A string, or the rows of a node that was dropped as idle, may be there without a node.
-        if ids.is_empty() || (lives.is_empty() && !are_named && !schema.drops_idle()) {
+        let has_nothing = lives.is_empty() && !are_named && !schema.drops_idle();
+        if ids.is_empty() || (has_nothing && !*has_hidden) {
             return Ok(Some((erased.max(Epoch::IMPORT), 0)));
         }
         let nodes = Vec::from_iter(BTreeSet::from_iter(lives.iter().map(|it| it.1)));
@@ -165,48 +159,28 @@ impl Gateway {
             is_last: false,
             ids: Vec::new(),
             traced,
+            entries: 0,
         };
-        let partitions = (0..schema.partitions).map(PartitionId).filter(|_| !nodes.is_empty());
-        let (mut open, mut spots) =
-            (VecDeque::from_iter(partitions.map(|it| (it, Trail::default()))), Vec::new());
-        let nodes = Arc::new(nodes);
-        while !open.is_empty() {
-            let questions = open.drain(..TOGETHER.min(open.len()));
-            let questions = Vec::from_iter(questions.map(|(partition, from)| Trace {
-                partition,
-                table,
-                nodes: nodes.clone(),
-                from,
-                at_least: traced,
-            }));
-            let answers = try_join_all(
-                questions
-                    .iter()
-                    .map(|it| self.ask_any(&schema, it.partition, it.clone(), deadline)),
-            )
-            .await?;
-            for (question, (more, next)) in questions.iter().zip(answers) {
-                spots.extend(more);
-                open.extend(next.map(|it| (question.partition, it)));
-            }
-            while spots.len() > STEP_SPOTS {
-                let key = format!("{} {}", order.key, rand::random::<u64>());
-                let split = split(
-                    &schema,
-                    &step,
-                    spots.drain(..STEP_SPOTS).collect(),
-                    ErasingStep::default(),
-                );
-                if self
-                    .commit_step((order, key), (&schema, &mut erased), &split, deadline)
-                    .await?
-                    .is_none()
-                {
-                    return Ok(None);
-                }
-                *has_hidden = true;
-            }
+        let mut plan = self.trace(&schema, &step, deadline).await?;
+        if !*has_hidden {
+            self.require_room(&schema, &plan).await?;
         }
+        let is_kept = state.layout.has(Level::UNFINISHED_ERASURES);
+        let early =
+            ErasingStep { order: is_kept.then(|| order.clone().into()), ..Default::default() };
+        let mut shares = plan.next_step();
+        while !plan.is_done() {
+            let key = format!("{} {}", order.key, rand::random::<u64>());
+            let split = split(&schema, &step, shares, early.clone());
+            let committing =
+                self.commit_step((order, key), (&schema, &mut erased), &split, deadline);
+            let Some(ack) = committing.await? else { return Ok(None) };
+            *has_hidden = true;
+            // The next step waits until this one has been applied, so that other writes get their turn.
+            self.await_majorities(ack.epoch, deadline).await?;
+            shares = plan.next_step();
+        }
+        drop(plan);
 
         let (looked, listed) = (
             self.ports().state().newest(),
@@ -219,13 +193,14 @@ impl Gateway {
             return Ok(None);
         }
         let found = BTreeSet::from_iter(lives.iter().map(|it| it.0)).len() as u64;
-        let last = ErasingStep { is_last: true, found, nodes: nodes.len() as u64, are_named };
+        let last =
+            ErasingStep { is_last: true, found, nodes: nodes.len() as u64, are_named, order: None };
         let unsettled = ids.iter().zip(answers).map(|(&id, answer)| {
             let found = answer.ok().map(|it| (it.handle, it.active));
             Unsettled { table, id, unborn: None, found, is_refreshed: false }
         });
         let split =
-            split(&schema, &Erasure { is_last: true, ids: ids.clone(), ..step }, spots, last);
+            split(&schema, &Erasure { is_last: true, ids: ids.to_vec(), ..step }, shares, last);
         let split = Split { pieces: vec![Arc::new(unsettled.collect())], looked, ..split };
         match self
             .commit_step((order, order.key.clone()), (&schema, &mut erased), &split, deadline)
@@ -241,7 +216,7 @@ impl Gateway {
     /// `erased` is the last other erasure that is known not to concern it.
     async fn commit_step(
         &self,
-        (order, key): (&Order, String),
+        (order, key): (&ErasureOrder, String),
         (schema, erased): (&Schema, &mut Epoch),
         split: &Split,
         deadline: Instant,
@@ -268,10 +243,6 @@ impl Gateway {
             |others: &[NodeId]| others.iter().any(|it| order.ids.binary_search(it).is_ok());
         let ack = self.store_and_commit(&mut job, split, &names_any).await?;
         *erased = job.erased;
-        // The next step waits until this one has been applied, so that other writes get their turn.
-        if let Some(ack) = ack.filter(|_| split.pieces.is_empty()) {
-            self.await_majorities(ack.epoch, deadline).await?;
-        }
         Ok(ack)
     }
 
@@ -294,7 +265,7 @@ impl Gateway {
     }
 
     /// Asks a partition's replicas in turn, until one can answer.
-    async fn ask_any<T, Q: Question<Answer = Option<T>> + Clone>(
+    pub(super) async fn ask_any<T, Q: Question<Answer = Option<T>> + Clone>(
         &self,
         schema: &Schema,
         partition: PartitionId,
@@ -382,10 +353,11 @@ impl Gateway {
 
 /// The error for an erasure of which some steps have been committed.
 fn halfway(error: Error) -> Error {
-    if !matches!(error, Error::Unavailable { .. }) {
+    if !matches!(error, Error::Unavailable { .. } | Error::TooLarge(_)) {
         return error;
     }
     let cause = error.to_string().replace("nothing was written", "it was refused");
+    let cause = cause.replace("nothing was erased", "it was refused");
     Error::change_in_doubt(
         format!("part of the erasure is done, and its next step failed ({cause})"),
         "Erase the same nodes again",
@@ -393,20 +365,14 @@ fn halfway(error: Error) -> Error {
 }
 
 /// The parts of one step. Only the last has one for every partition.
-fn split(schema: &Schema, step: &Erasure, mut spots: Vec<Spot>, erases: ErasingStep) -> Split {
-    spots.sort_unstable();
-    spots.dedup();
-    let (owners, mut by_partition) =
-        (schema.owners(), vec![Vec::new(); schema.partitions as usize]);
-    spots.into_iter().for_each(|spot| by_partition[owners.of(spot.1).index()].push(spot));
-    let part = |spots| {
-        SealedPart::new(
-            Part { erasure: Some(Erasure { spots, ..step.clone() }), ..Part::default() }.encode(),
-        )
-    };
-    let needed =
-        (0..).map(PartitionId).zip(by_partition).filter(|it| step.is_last || !it.1.is_empty());
-    let parts = BTreeMap::from_iter(needed.map(|(partition, spots)| (partition, part(spots))));
+fn split(schema: &Schema, step: &Erasure, mut shares: Shares, erases: ErasingStep) -> Split {
+    for partition in (0..schema.partitions).map(PartitionId).filter(|_| step.is_last) {
+        shares.entry(partition).or_default();
+    }
+    let parts = BTreeMap::from_iter(shares.into_iter().map(|(partition, (spots, entries))| {
+        let erasure = Some(Erasure { spots, entries, ..step.clone() });
+        (partition, SealedPart::new(Part { erasure, ..Part::default() }.encode()))
+    }));
     let touching = Split::touching(parts.keys().copied());
     Split { parts, erases: Some(erases), active_since: Time::MAX, ..touching }
 }

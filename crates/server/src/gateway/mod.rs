@@ -23,7 +23,8 @@
 //! In a graph with times, a write may be refused as being from the [`future`], or be [`held_up`] until a slower
 //! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
 //!
-//! [`erasing`] nodes is a write of its own kind, after which their [`strings`] are erased too.
+//! [`erasing`] nodes is a write of its own kind, after which their [`strings`] are erased too. [`hiding`] plans its steps, and any
+//! gateway takes over one that is left [`unfinished`].
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), which in a large cluster go through
 //! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no timer ([`express`]),
@@ -43,6 +44,7 @@ mod express;
 mod fading;
 pub(crate) mod future;
 mod held_up;
+mod hiding;
 mod hopeless;
 mod laggards;
 mod locate;
@@ -70,6 +72,7 @@ mod superseded;
 mod times;
 mod together;
 mod turn;
+mod unfinished;
 mod window;
 
 use std::collections::BTreeSet;

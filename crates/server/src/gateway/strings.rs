@@ -7,13 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Command, Digest, State};
+use shoal_catalog::{Command, Digest, ErasureOrder, State};
 use shoal_protocol::Error;
 use shoal_types::{Epoch, Node, NodeId, Schema, TableId};
 use tokio::time::{Instant, timeout, timeout_at};
 use zerocopy::IntoBytes;
 
-use super::erasing::Order;
 use super::{Gateway, Job, out_of_touch};
 
 /// If the gateway of an erasure has failed, the servers see to its strings one after another, each this much later.
@@ -65,14 +64,11 @@ impl Gateway {
         loop {
             let state = self.ports().state_where(|it| !it.layout.owed_strings().is_empty()).await;
             let epoch = state.layout.owed_strings()[0].0;
-            let earlier = state
-                .layout
-                .roster()
-                .filter(|(id, it)| it.is_available() && *id < self.ports().me.server);
+            let turn = TURN * self.place_in_line(&state);
             let is_done = self
                 .ports()
                 .state_where(|it| it.layout.owed_strings().iter().all(|it| it.0 > epoch));
-            if timeout(TURN * (1 + earlier.count() as u32), is_done).await.is_err()
+            if timeout(turn, is_done).await.is_err()
                 && let Err(error) =
                     self.erase_strings_through(epoch, Instant::now() + TIMEOUT).await
             {
@@ -106,9 +102,9 @@ impl Gateway {
                 "\0strings of erasure {epoch} {:x}",
                 xxhash_rust::xxh3::xxh3_64(owed.as_bytes())
             );
-            let order = Order {
+            let order = ErasureOrder {
                 table: TableId::NODES,
-                ids: ids.into_iter().collect(),
+                ids: Arc::new(ids.into_iter().collect()),
                 are_named: false,
                 key,
                 contents,

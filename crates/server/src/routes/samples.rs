@@ -28,16 +28,16 @@ const MOST_STRINGS: usize = 250_000;
 const STRING_BYTES: usize = 1 << 10;
 
 impl Server {
-    /// The same write, with integers in place of its string ids.
+    /// The same write, with integers in place of its string ids, and those of them that have been erased.
     pub(super) async fn number_strings(
         &self,
         graph: GraphId,
         write: WriteRequest,
         gateway::Call { priority, deadline, .. }: gateway::Call,
-    ) -> Result<WriteRequest, Error> {
+    ) -> Result<(WriteRequest, Vec<String>), Error> {
         let strings = write.strings();
         if strings == 0 {
-            return Ok(write);
+            return Ok((write, Vec::new()));
         } else if strings > MOST_STRINGS {
             return Err(Error::InvalidArgument(format!(
                 "a write of {strings} string ids is over the limit of {MOST_STRINGS}: split it"
@@ -46,10 +46,22 @@ impl Server {
         let write = Mutex::new(write);
         let number = move |client: &Client, call: &Call| {
             let write = &mut *write.lock();
-            client.number_strings(write, call).map(|()| std::mem::take(write))
+            client.number_strings(write, call).map(|erased| (std::mem::take(write), erased))
         };
         let terms = Terms { priority, deadline, bytes: strings * STRING_BYTES };
         self.started()?.samplers.read((&self.address, graph), terms, number).await
+    }
+
+    /// Stores the `erased` strings of a write that creates their nodes anew.
+    pub(super) async fn revive_strings(
+        &self,
+        graph: GraphId,
+        erased: Vec<String>,
+        gateway::Call { priority, deadline, .. }: gateway::Call,
+    ) -> Result<(), Error> {
+        let terms = Terms { priority, deadline, bytes: erased.len() * STRING_BYTES };
+        let revive = move |client: &Client, call: &Call| client.revive_strings(&erased, call);
+        self.started()?.samplers.read((&self.address, graph), terms, revive).await
     }
 
     pub(super) async fn read<Q: Send + Sync + 'static, R: Send + 'static>(

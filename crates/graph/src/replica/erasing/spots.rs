@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::disk::folder::Kind;
 use crate::disk::log::LogFile;
+use crate::replica::removing::keep_unhidden;
 use crate::state::State;
 use crate::{Erasure, ReadError, Record, Replica, Spot, StoreError, Time, Trail, View};
 
@@ -22,14 +23,17 @@ impl Replica {
         let (mut spots, manifest) = (erasure.spots.clone(), self.manifest.load_full());
         if erasure.is_last && erasure.traced < manifest.layout.oldest().epoch {
             // The log has been cut, so all the lists have been written again since the trace. That was as much work as this.
-            let (view, mut trail) = (View::for_erasing(state.clone()), Some(Trail::default()));
+            let (view, mut trail) = (View::for_erasing(state.clone()), Some(Trail::START));
             while let Some(from) = trail {
+                let mut more = Vec::new();
                 trail = view
-                    .trace_in((erasure.table, &erasure.nodes), from, true, &mut spots)
+                    .trace_in((erasure.table, &erasure.nodes), from, true, &mut more)
+                    .and_then(|next| keep_unhidden(state, erasure, &mut more).map(|()| next))
                     .map_err(|error| match error {
                         ReadError::Damaged(damage) => damage.into(),
                         other => StoreError::at(&self.folder.dir)(std::io::Error::other(other)),
                     })?;
+                spots.append(&mut more);
             }
         } else if erasure.is_last {
             for file in manifest.files_of(Kind::Log).filter(|it| it.set().epoch > erasure.traced) {

@@ -1,48 +1,111 @@
-//! Counts the entries that a part's removals will take, before the part is stored.
+//! Prices the entries that a part's removals or its erasure will take, before the part is stored.
 //!
-//! A removal without `e_id` takes all edges between its ends, so a part of a few bytes may need any amount of memory.
+//! Any number of edges may share their ends and their `e_id`, so a part of a few bytes may need any amount of memory.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
 
+use super::means;
 use super::scan::Scan;
 use crate::part::{Part, Removal};
+use crate::removed::Removed;
 use crate::removed::sieve::Sieve;
 use crate::state::State;
-use crate::{ReadError, Repeats, Time, View};
+use crate::{Cost, Erasure, ReadError, Repeats, Time, View};
 
-/// Lists with no more entries than this in all are not read. Each of their entries counts.
-const UNREAD_ENTRIES: u64 = 1 << 12;
+/// A replica remembers the prices of this many parts, each until it has logged the second number of further items.
+const REMEMBERED: (usize, u64) = (1024, 1 << 15);
 
-/// No fewer than the stored entries that those removals take which may take several. Blocks.
-pub(in crate::replica) fn most_matches(state: &Arc<State>, part: &Part) -> u64 {
-    let relations = state.lists.iter().enumerate();
-    let repeating = relations.filter(|(_, it)| it.schema.repeats() != Repeats::Merge);
-    let counts = repeating.filter_map(|(at, lists)| {
-        let removals = &part.lists.get(lists.table())?.removals;
-        let view = &View::for_removing(state.clone(), at);
-        // A list that cannot be read will keep this replica from applying the part at all.
-        count(&Scan { view, lists }, removals).ok()
-    });
-    counts.sum()
+/// The prices of recent parts, so that their lists are not gone through again just before they are applied. Each has the
+/// part's hash, and what had been logged.
+#[derive(Default)]
+pub(in crate::replica) struct Counted(Mutex<VecDeque<(u128, u64, Cost)>>);
+
+impl Counted {
+    /// What the stored entries cost that an encoded part takes. It blocks if that [may remove many](Part::may_remove_many).
+    pub fn cost_of_matches(&self, state: &Arc<State>, bytes: &[u8]) -> Cost {
+        if !Part::may_remove_many(bytes) {
+            return Cost::default();
+        }
+        let hash = xxh3_128(bytes);
+        let is_fresh = |it: &&(_, u64, _)| it.0 == hash && state.logged <= it.1 + REMEMBERED.1;
+        if let Some(&(.., cost)) = self.0.lock().iter().rfind(is_fresh) {
+            return cost;
+        }
+        let cost = match Part::decode(bytes) {
+            Ok(Part { erasure: Some(erasure), .. }) => of_erasure(state, &erasure),
+            Ok(part) => of_removals(state, &part),
+            Err(_) => Cost::default(),
+        };
+        let mut all = self.0.lock();
+        if all.len() == REMEMBERED.0 {
+            all.pop_front();
+        }
+        all.push_back((hash, state.logged, cost));
+        cost
+    }
 }
 
-fn count(scan: &Scan, removals: &[Removal]) -> Result<u64, ReadError> {
-    let named = Vec::from_iter(removals.iter().filter(|it| it.e_id.is_none()).filter_map(|it| {
-        let (node, neighbor) = it.handles?;
-        Some((scan.view.slot_of(node)?, neighbor, it.time.unwrap_or(Time::MIN)))
-    }));
-    // The commit may raise the time at which a removal became known.
-    let searches = scan.searches(named.iter().map(|&(slot, _, since)| (slot, since, Time::MAX)))?;
-    let entries = searches.iter().map(|it| it.entries.end - it.entries.start).sum();
-    if entries <= UNREAD_ENTRIES {
-        return Ok(entries);
+fn of_erasure(state: &Arc<State>, erasure: &Erasure) -> Cost {
+    let (mut entries, mut copies) = (erasure.entries.max(erasure.spots.len() as u64), 0);
+    for (at, lists) in state.lists.iter().enumerate() {
+        let Some(removed) = state.times[lists.of_type].removed.get(lists.table()) else { continue };
+        let view = View::for_removing(state.clone(), at);
+        let nodes = erasure.spots.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).map(|it| it[0]);
+        let slots =
+            nodes.filter(|it| it.0 == lists.table()).filter_map(|it| view.living_slot(it.1));
+        copies += slots.map(|it| removed.copy_bytes(it)).sum::<u64>();
+        // The last step takes the neighbors out of the holes that the nodes' own lists have.
+        if erasure.is_last && lists.schema.relation().target == erasure.table {
+            let own = erasure.nodes.iter().filter_map(|&it| view.living_slot(it));
+            for holes in own.filter_map(|it| removed.by_commit.get(it)) {
+                entries += (0..holes.len()).filter(|&at| !holes.is_erased(at)).count() as u64;
+            }
+        }
     }
-    let sieve = Sieve::new(named.len(), named.iter().map(|it| it.1));
-    let (pairs, mut found) = (HashSet::from_iter(named.iter().map(|it| (it.0, it.1))), 0);
-    scan.go_through(&searches, |search, _, neighbor| {
-        found += u64::from(sieve.passes(neighbor) && pairs.contains(&(search.slot, neighbor)));
+    Removed::MATCH_COST * entries + Cost::new(0, copies, 0)
+}
+
+fn of_removals(state: &Arc<State>, part: &Part) -> Cost {
+    let costs = state.lists.iter().enumerate().filter_map(|(at, lists)| {
+        let removals = &part.lists.get(lists.table())?.removals;
+        let view = &View::for_removing(state.clone(), at);
+        let slots =
+            HashSet::from_iter(removals.iter().filter_map(|it| view.slot_of(it.handles?.0)));
+        let removed = state.times[lists.of_type].removed.get(lists.table());
+        let copies = slots.into_iter().filter_map(|it| Some(removed?.copy_bytes(it))).sum();
+        let matches = match lists.schema.repeats() {
+            Repeats::Merge => 0,
+            // A list that cannot be read will keep this replica from applying the part at all.
+            _ => count(&Scan { view, lists }, removals).unwrap_or(0),
+        };
+        Some(Removed::MATCH_COST * matches + Cost::new(0, copies, 0))
+    });
+    costs.sum()
+}
+
+/// The stored entries that some removals take, besides the first of each.
+fn count(scan: &Scan, removals: &[Removal]) -> Result<u64, ReadError> {
+    let mut named = HashMap::<_, Vec<_>>::default();
+    for removal in removals {
+        let Some((node, neighbor)) = removal.handles else { continue };
+        let Some(slot) = scan.view.slot_of(node) else { continue };
+        named.entry((slot, neighbor)).or_default().push((removal.e_id, removal.time));
+    }
+    // The commit may raise the time at which a removal became known.
+    let times = named.iter().flat_map(|(&(slot, _), all)| {
+        all.iter().map(move |it| (slot, it.1.unwrap_or(Time::MIN), Time::MAX))
+    });
+    let (searches, mut found) = (scan.searches(times)?, 0_u64);
+    let sieve = Sieve::new(named.len(), named.keys().map(|it| it.1));
+    let is_named = |slot, neighbor| sieve.passes(neighbor) && named.contains_key(&(slot, neighbor));
+    scan.find(&searches, is_named, |entry| {
+        let mut given = named[&(entry.slot, entry.neighbor)].iter();
+        found += u64::from(given.any(|&it| means(it, (entry.e_id, entry.time))));
     })?;
-    Ok(found)
+    Ok(found.saturating_sub(removals.len() as u64))
 }

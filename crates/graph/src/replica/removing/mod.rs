@@ -16,7 +16,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-pub(super) use self::matches::most_matches;
+pub(super) use self::erased::keep_unhidden;
+pub(super) use self::matches::Counted;
+use self::scan::Scan;
 use crate::lists::appender::Appender;
 use crate::part::{ListsPart, Removal};
 use crate::record::Record;
@@ -134,8 +136,8 @@ impl Removing<'_> {
         let mut lasting = self.doubtful_repeats(&by_handles);
         let mut taken = self.take_stored(&by_handles, &mut lasting)?;
         let fresh = self.take_fresh(&by_handles, &mut lasting, &mut taken)?;
-        let (erased, bare) =
-            erasure.map(|it| self.take_erased(it)).transpose()?.unwrap_or_default();
+        let erased = erasure.map(|it| erased::take(&self.scan(), self.removed, it));
+        let (erased, bare) = erased.transpose()?.unwrap_or_default();
         taken.extend(erased);
         let mut changes = self.hide(taken, &fresh)?;
         changes.counts.extend((bare.entries > 0).then_some((
@@ -153,6 +155,10 @@ impl Removing<'_> {
     fn removals(&self) -> impl Iterator<Item = Ordered<'_>> {
         let parts = self.written.iter().enumerate();
         parts.flat_map(|(at, it)| it.part.removals.iter().map(move |it| (at, it)))
+    }
+
+    fn scan(&self) -> Scan<'_> {
+        Scan { view: self.view, lists: self.lists }
     }
 
     fn is_timed(&self) -> bool {

@@ -13,6 +13,10 @@ use crate::{EdgeData, Handle, ReadError, Time, View};
 const LISTS_TOGETHER: usize = 256;
 const SHORT_ENTRIES: u64 = 512;
 const PAGE_ENTRIES: u64 = 1 << 16;
+/// The ids and times of the entries that were found are read once there are this many.
+const FOUND_TOGETHER: usize = 1 << 12;
+/// One read covers those that are no further apart than this.
+const CLOSE_ENTRIES: u64 = 32;
 
 /// A list to go through.
 pub(super) struct Search {
@@ -20,6 +24,19 @@ pub(super) struct Search {
     pub node: Handle,
     /// The numbers of its entries, which count from the start of the window.
     pub entries: Range<u64>,
+}
+
+/// An entry that a search has found. It has what its relation has of the last three.
+#[derive(Clone, Copy)]
+pub(super) struct Found {
+    pub slot: u32,
+    pub node: Handle,
+    /// It counts from the start of the window.
+    pub number: u64,
+    pub neighbor: Handle,
+    pub e_id: Option<i64>,
+    pub time: Option<Time>,
+    pub known_at: Option<Time>,
 }
 
 /// One relation, and its view with the removed entries.
@@ -54,6 +71,47 @@ impl Scan<'_> {
             entries: start..end,
         });
         Ok(searches.filter(|it| !it.entries.is_empty()).collect())
+    }
+
+    /// Calls `each` with every entry of some searches whose slot and neighbor are `wanted`.
+    pub fn find(
+        &self,
+        searches: &[Search],
+        is_wanted: impl Fn(u32, Handle) -> bool,
+        mut each: impl FnMut(Found),
+    ) -> Result<(), ReadError> {
+        let (mut found, mut outcome) = (Vec::new(), Ok(()));
+        self.go_through(searches, |&Search { slot, node, .. }, number, neighbor| {
+            if is_wanted(slot, neighbor) && outcome.is_ok() {
+                let (e_id, time, known_at) = (None, None, None);
+                found.push(Found { slot, node, number, neighbor, e_id, time, known_at });
+                if found.len() == FOUND_TOGETHER {
+                    outcome = self.complete(&std::mem::take(&mut found), &mut each);
+                }
+            }
+        })?;
+        outcome.and_then(|()| self.complete(&found, &mut each))
+    }
+
+    /// Reads the ids and times of some entries, and passes them on.
+    fn complete(&self, found: &[Found], each: &mut impl FnMut(Found)) -> Result<(), ReadError> {
+        let has_data = self.lists.schema.timed.is_some() || self.lists.schema.edge_ids();
+        let (mut neighbors, mut edges) = (Vec::new(), EdgeData::default());
+        for run in found.chunk_by(|a, b| a.slot == b.slot && b.number <= a.number + CLOSE_ENTRIES) {
+            let entries = run[0].number..run[run.len() - 1].number + 1;
+            neighbors.clear();
+            edges.clear();
+            if has_data {
+                self.list(&[run[0].node], entries.clone(), &mut neighbors, Some(&mut edges))?;
+            }
+            for &entry in run {
+                let at = (entry.number - entries.start) as usize;
+                let [e_id, time, known_at] =
+                    [&edges.ids[..], &edges.times, edges.known()].map(|it| it.get(at).copied());
+                each(Found { e_id, time, known_at, ..entry });
+            }
+        }
+        Ok(())
     }
 
     /// Calls `each` with the number and the neighbor of every entry of some searches, and perhaps of others in their lists.
@@ -91,7 +149,7 @@ impl Scan<'_> {
     }
 
     /// Reads some entries of each node's list, in order of time. Returns how many each has of them.
-    pub fn list(
+    fn list(
         &self,
         nodes: &[Handle],
         entries: Range<u64>,

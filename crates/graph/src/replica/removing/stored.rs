@@ -1,10 +1,12 @@
 //! Finds the entries of earlier epochs that an epoch's removals take.
 
-use super::scan::Scan;
+use foldhash::HashSet;
+
+use super::scan::Found;
 use super::{ByHandles, Lasting, Removing, Taken, means};
 use crate::removed::sieve::Sieve;
 use crate::time::dates::FoundAhead;
-use crate::{EdgeData, ReadError, Time};
+use crate::{ReadError, Time};
 
 impl Removing<'_> {
     /// It also fills in `lasting`, as far as these entries go.
@@ -19,29 +21,21 @@ impl Removing<'_> {
             all.iter().map(move |(_, it)| (slot, it.time.unwrap_or(Time::MIN), it.known_at))
         });
         let times = of_removals.chain(lasting.keys().map(|it| (it.0, Time::MIN, Time::MAX)));
-        let (scan, mut found) = (Scan { view: self.view, lists: self.lists }, Vec::new());
-        scan.go_through(&scan.searches(times)?, |search, number, neighbor| {
-            let key = (search.slot, neighbor);
-            if sieve.passes(neighbor) && (removals.contains_key(&key) || lasting.contains_key(&key))
-            {
-                found.push((search.slot, search.node, number, neighbor));
-            }
-        })?;
-
+        let (scan, doubtful) = (self.scan(), HashSet::from_iter(lasting.keys().copied()));
+        let searches = scan.searches(times)?;
+        let is_sought = |slot, neighbor| {
+            let key = (slot, neighbor);
+            sieve.passes(neighbor) && (removals.contains_key(&key) || doubtful.contains(&key))
+        };
         let (mut taken, mut numbers, mut ahead) = (Vec::new(), Vec::new(), FoundAhead::default());
-        let mut edges = EdgeData::default();
-        for (slot, node, number, neighbor) in found {
-            edges.clear();
-            if self.is_timed() || self.lists.schema.edge_ids() {
-                scan.list(&[node], number..number + 1, &mut Vec::new(), Some(&mut edges))?;
-            }
+        scan.find(&searches, is_sought, |found| {
+            let Found { slot, node, number, neighbor, .. } = found;
             let dated = || self.view.known_by(self.lists, slot, Time::MAX, &mut ahead);
             let (position, known_at) = match self.is_dated().then(dated).flatten() {
                 Some(list) => list.entry(number),
-                None if self.is_timed() => (number, edges.known()[0]),
-                None => (number, Time::MIN),
+                None => (number, found.known_at.filter(|_| self.is_timed()).unwrap_or(Time::MIN)),
             };
-            let own = (edges.ids.first().copied(), edges.times.first().copied());
+            let own = (found.e_id, found.time);
             let taking = removals.get(&(slot, neighbor)).into_iter().flatten();
             let taking =
                 taking.filter(|(_, it)| known_at <= it.known_at && means((it.e_id, it.time), own));
@@ -63,7 +57,7 @@ impl Removing<'_> {
                 });
                 numbers.push(number);
             }
-        }
+        })?;
         let horizon = self.view.horizon_of(self.lists);
         let earlier = Vec::from_iter(taken.iter().map(|it| (it.slot, horizon..it.place.0)));
         let earlier = self.view.count_known(self.lists, &earlier)?;
