@@ -7,7 +7,7 @@ An earlier build scanned every list while writes waited, and overwrote rows in f
 
 1. *Trace.* The gateway asks replicas for the nodes' own lists, and so learns the *spots*, the lists and times, that have entries to hide. No write waits for that.
 2. *Hide.* It commits an epoch of its own, whose parts name those spots. Replicas hide the entries with the [holes](removing.md) that removals use, and also look at what was written since the trace.
-   Over 131,072 spots take several epochs. In earlier epochs the entries keep their places, and reads give a *blank* for each.
+   Over 65,536 entries of a partition take several epochs, or *steps*. In earlier epochs the entries keep their places, and reads give a *blank* for each.
 3. *Purge.* Each replica writes the affected files again under new names, as one more kind of compaction. `Cure` in `graph/src/replica/erasing` names every kind of file, so a new kind does not compile until it has a cure.
    Each server tells the catalog up to which erasure its whole folder is clean. The call returns when all running servers have, and those are a majority of each partition.
 
@@ -25,6 +25,39 @@ An earlier build scanned every list while writes waited, and overwrote rows in f
 | Prefetched batches keep rows | A loader asks about erasures if it has heard nothing for 2 s, and no purge ends in less than 3 s. |
 | A live read fails because a replica is ahead of it | It moves on to a later epoch. Only a replay raises `Erased`. |
 | A server that was away serves the node | Its replicas refuse reads until they are purged. |
+
+## Whole or not at all
+
+The first build traced and hid by turns, 131,072 spots at a time. It [outgrew the memory, and could stop halfway](bugs/erasing_a_hub_outgrows_memory.md).
+
+Now the gateway traces everything first, and keeps each spot once with the number of its entries. That gives the memory that every server needs in all, which it asks about before the first step.
+It also gives steps of a bounded number of entries, in which each list comes up once. The first step puts the order in the catalog, and the last takes it out.
+If no step comes for five seconds, the servers take over in turn. They trace again, and replicas pass over the entries that are hidden already.
+
+| option (reasoned about) | why not |
+| --- | --- |
+| Hide the nodes first, and give their entries holes afterwards | Live draws would meet blanks meanwhile, and so not be those of a graph without the nodes. |
+| Hold a promise of all the memory from the first step to the last | A restart loses it, so the erasure must be able to wait for room anyway. |
+| Let each replica take only so many entries of a step | The gateway would have to ask what is left, and an older replica would take them all. |
+| Undo the steps if a later one is refused | Those epochs have been read. |
+
+Four more things took memory without a price.
+
+- Each step rebuilt a list's holes through three copies, which is 200 bytes a hole for a hub's own list. It now writes the one new array, and that is priced.
+- If the log had been cut since the trace, the last step took every entry again. That also made a replica's log depend on when it had been cut.
+- A trace never stopped among entries of one time, so a hub with coarse times came in one reply.
+- A replica's estimate of the memory to open it left out its holes.
+
+An order that is taken over must not erase a node that was created anew. So whichever erasure finishes an id takes it out of all the orders.
+
+## Strings of writes that are under way
+
+| case | decision |
+| --- | --- |
+| gRPC repeats a write from before the erasure | As in Python, the string is left out at first, and stored only if the gateway says that the write creates its node. |
+| An ingest has read a record, and its string is erased before the write | The record creates the node anew, as it would have a moment later. Dropping it would make the graph depend on how far the ingest had read ahead. |
+
+An ingest has only the integer by then. For standard input it keeps the last million strings. Files may be sorted hours ahead, so it reads those again, from its bookmark.
 
 ## Options
 
@@ -44,6 +77,9 @@ These were reasoned about and not built.
 - A purge gives a file a later epoch in its name, so nothing may infer from that name when its rows were stored. The loading of sealed rows did.
 - A restore to an epoch before an erasure took the strings from further on in the log, and so lacked the node's. It now stops them before that erasure.
 - A new file of the log absorbs small earlier ones, and so carried erased edges past the end of a purge. It now absorbs none until the purge has had them deleted.
+  The same bug left them under `earlier/`: such a checkpoint stays if its manifest says that it is purged, after the replica itself has dropped that file. `graph/tests/graph/erasing.rs` fails without the fix.
+- A backup may be from before a purge, so a restored graph had erased bytes for some seconds. The command now waits for its purge.
+- An erasure in a graph that was swapped out waited for feeds that had gone on elsewhere.
 - A search for eight planted bytes, four of them zeros, once matched a parity file whose own file lacked them. That is probably chance, since parity combines blocks. Plant longer marks.
 
 ## Switches
@@ -53,9 +89,8 @@ These were reasoned about and not built.
 ## Still open
 
 - `shoal check --erasures` erases in a second graph, so the oracle does not model erasures, and no restore is among its faults.
-- `shoal ingest` stops, and must be run again, if a string is erased between its look-up and its write. gRPC's `Write` stores an erased string even for a repeat.
 - A restore to an epoch before an erasure does not erase again.
 - `shoal check --erasures --time --servers 5 --seed 4` failed once on three cores of an overloaded machine. After a server was replaced, reads timed out and the catalog kept electing leaders. No answer was wrong. The cause is not known.
-- Hiding one hub of two million edges took a server past its limit of 400 MB. A large erasure that runs out of memory stops halfway.
+- All entries of one spot go in one step, so an erasure is refused if a server cannot give 360 bytes to each of those at once.
 - While `shoal backup --follow` runs, some erasures take about 30 s in place of 6 s.
 - If two strings collide in 63 bits and the first is erased, the second is no longer found under its id.

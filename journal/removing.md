@@ -57,6 +57,12 @@ So such a relation takes no `known_at`, and thereby no removal while there are f
 A copy must answer as of every time, so an export has the removed edges with a column, and the removals that are ahead in its description. A table of removals to replay would have been less code, but cannot tell
 two edges apart that differ only in their attributes, as when one write replaces an edge. Earlier releases check no version in an export, and would bring the edges back. One of its numbers is therefore a sentence, which they refuse and show.
 
+## A feed of chargebacks
+
+`shoal ingest --remove` treats its records as edges of a relation without attributes, so sorting, bookmarks and resuming are the ingest's own. Its strings are only looked up.
+A chargeback has two times, and a file's column called `time` may be either. Taken for the payment's, a chargeback's time matches no edge. Taken for the chargeback's, a payment's time hides the payment in the past.
+So only `known_at` dates a removal, the payment's time is read only if `--time` names it, and a record that has other columns but no `known_at` is refused.
+
 ## What the checks found
 
 The model of time was extended from the contract's words before it was run. It found one thing: `num_edges` came from the catalog's count of all that was written, unless the graph had a window.
@@ -67,7 +73,6 @@ Writing the model also showed two holes in the first draft. A row without a time
 - There is no index from an edge to its place, so a removal goes through both lists while its epoch is applied. With `time` it still reads from then up to the removal, since a late edge may be anywhere after its time.
 - A hub's array of holes is copied, and its tree is made again, in each epoch that removes from it.
 - With a window, nobody knows how many entries came before. So a list with holes pays one more search by time.
-- `shoal ingest` cannot remove.
 
 ## How many edges a removal takes
 

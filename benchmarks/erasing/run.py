@@ -1,13 +1,17 @@
-"""Times an erasure that includes the busiest node, beside a trainer and a writer."""
+"""Times an erasure beside trainers and writers, on the graph M or H."""
 
 import argparse
 import json
+import multiprocessing
+import resource
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,83 +20,119 @@ import pyarrow.parquet as pq
 
 import shoal
 
+# `rate` is the edges that are written each second, and `memory` each server's limit in MiB.
+SIZES = {
+    "M": dict(nodes=5_000_000, edges=100_000_000, dim=64, erased=10_000, servers=8, rate=200_000),
+    "H": dict(nodes=100_000, edges=104_400_000, dim=256, erased=1000, servers=3, rate=8000),
+}
+SIZES["M"] |= dict(memory=0, hubs=1, trainers=4)
+SIZES["H"] |= dict(memory=750, hubs=0, trainers=4)
+WRITERS, WRITE_EVERY = 4, 0.04
+
 
 def files(folder: Path) -> dict[int, int]:
     """The size of each of the servers' files, by its inode."""
     found = {}
     for path in folder.rglob("*"):
-        try:
-            found[path.stat().st_ino] = path.stat().st_size
-        except FileNotFoundError:
-            continue
+        with suppress(FileNotFoundError):
+            about = path.stat()
+            found[about.st_ino] = about.st_size
     return found
 
 
-def measure(address: str, folder: Path, args: argparse.Namespace) -> None:
-    more = ["--with-times", "history"] if args.history else []
-    size = f"--nodes={args.nodes}", f"--edges={args.edges}"
+def train(address: str, seeds: Any, past: dict[str, Any], batches: Any) -> None:
+    """Counts batches until it is killed. One that fails ends it."""
+    graph = shoal.connect(address, 30)
+    loader = shoal.Loader(graph, [15, 10, 5], seeds, batch_size=256, shuffle=True, **past)
+    while True:
+        for _ in loader:
+            with batches.get_lock():
+                batches.value += 1
+
+
+def load(address: str, folder: Path, args: argparse.Namespace) -> tuple[shoal.Graph, Any]:
+    """Returns the graph, and its ids in a random order."""
+    more = ["--with-times", "history"] if args.size == "H" else []
+    size = f"--nodes={args.nodes}", f"--edges={args.edges}", f"--dim={args.dim}"
     command = Path(sys.executable).with_name("shoal"), "generate", "payments", *size, *more
     subprocess.run([*command, "--out", folder], check=True, capture_output=True)
-    options: dict[str, Any] = {"time": "time"} if args.history else {}
+    options: dict[str, Any] = {"time": "time", "edge_attr": "edge_attr"} if more else {}
     graph = shoal.import_graph(address, folder / "nodes", folder / "edges", **options)
-    rng, other = np.random.default_rng(1), shoal.connect(address)
-    ids = rng.permutation(np.unique(pq.read_table(folder / "nodes", columns=["id"])["id"]))
-    degrees = np.concatenate([graph.degree(it) for it in np.array_split(ids, 100)])
-    erased = np.union1d(ids[: args.erased - 1], ids[[degrees.argmax()]])
-    kept, is_over = ids[~np.isin(ids, erased)], threading.Event()
-    batches: list[float] = []
+    ids = np.unique(pq.read_table(folder / "nodes", columns=["id"])["id"])
+    return graph, np.random.default_rng(1).permutation(ids)
+
+
+def measure(address: str, folder: Path, args: argparse.Namespace) -> None:
+    graph, ids = load(address, folder, args)
+    degrees = np.concatenate([graph.degree(it, timeout=60) for it in np.array_split(ids, 100)])
+    hubs = ids[np.argsort(-degrees)[: args.hubs]]
+    erased = np.union1d(ids[: args.erased - args.hubs], hubs)
+    print(f"{len(erased)} nodes have {degrees[np.isin(ids, erased)].sum()} entries in their lists")
+    servers = json.loads((folder / "servers/cluster.json").read_text())["servers"]
+    for server in servers if args.memory else []:
+        resource.prlimit(server["pid"], resource.RLIMIT_RSS, (args.memory << 20, -1))
+
+    kept, is_over, past = ids[~np.isin(ids, erased)], threading.Event(), {}
+    if (clock := graph.clock) is not None:
+        day = clock // 180
+        past = {"input_time": np.full(len(kept), 100 * day), "time_window": 7 * day}
+    spawn = multiprocessing.get_context("spawn")
+    batches = spawn.Value("q")
+    work = address, kept, past, batches
+    trainers = [spawn.Process(target=train, args=work) for _ in range(args.trainers)]
     writes: list[tuple[float, float]] = []
 
-    def train() -> None:
-        loader = shoal.Loader(other, [15, 10, 5], kept, batch_size=256, shuffle=True, prefetch=2)
-        while not is_over.is_set():
-            for _ in loader:
-                batches.append(time.monotonic())
-                if is_over.is_set():
-                    return
-
-    def write() -> None:
-        dated: dict[str, Any] = {"time": np.full(200, graph.clock)} if args.history else {}
-        while not is_over.wait(0.04):
-            src, dst = rng.choice(kept, (2, 200))
-            began = time.monotonic()
-            other.write(src=src, dst=dst, **dated, timeout=60)
+    def write(seed: int) -> None:
+        writer, rng = shoal.connect(address), np.random.default_rng(seed)
+        count, due = int(args.rate * WRITE_EVERY / WRITERS), time.monotonic()
+        data: dict[str, Any] = {"time": clock, "edge_attr": np.ones((count, 2), np.float32)}
+        while not is_over.wait(due - time.monotonic()):
+            (src, dst), began = rng.choice(kept, (2, count)), time.monotonic()
+            writer.write(src=src, dst=dst, **data if past else {}, timeout=60)
             writes.append((began, time.monotonic() - began))
+            due = began + WRITE_EVERY
 
-    def phase(name: str, work: Any) -> None:
-        before, began = files(folder / "servers"), time.monotonic()
+    def phase(name: str, work: Callable[[], object]) -> None:
+        before, first, began = files(folder / "servers"), batches.value, time.monotonic()
         work()
-        ended, after = time.monotonic(), files(folder / "servers")
+        seconds, last = time.monotonic() - began, batches.value
+        after = files(folder / "servers")
         figures = {
-            "s": ended - began,
-            "batches_per_s": sum(began <= it <= ended for it in batches) / (ended - began),
+            "s": seconds,
+            "batches_per_s": (last - first) / seconds,
             "longest_write_s": max((s for at, s in writes if at + s >= began), default=0),
             "new_files_mb": sum(size for it, size in after.items() if before.get(it) != size) / 1e6,
             "all_files_mb": sum(after.values()) / 1e6,
+            "failed_trainers": sum(not it.is_alive() for it in trainers),
         }
-        print(json.dumps({"phase": name} | {k: round(v, 2) for k, v in figures.items()}))
+        line = {"phase": name} | {key: round(it, 2) for key, it in figures.items()}
+        print(json.dumps(line), flush=True)
 
-    print(f"{len(erased)} nodes have {degrees[np.isin(ids, erased)].sum()} entries in their lists")
     with ThreadPoolExecutor() as pool:
-        running = [pool.submit(it) for it in (train, write)]
+        writers = [pool.submit(write, it) for it in range(WRITERS)]
         try:
-            time.sleep(5)
-            phase("before", lambda: time.sleep(10))
+            for trainer in trainers:
+                trainer.start()
+            time.sleep(args.seconds)
+            phase("before", lambda: time.sleep(args.seconds))
             phase("hiding", lambda: graph.erase(erased, wait=False))
             phase("purging", lambda: graph.erase([]))
-            phase("after", lambda: time.sleep(10))
+            phase("after", lambda: time.sleep(args.seconds))
         finally:
             is_over.set()
-        for it in running:
-            it.result()
+            for trainer in trainers:
+                trainer.kill()
+        for writer in writers:
+            writer.result()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    defaults = {"nodes": 5_000_000, "edges": 100_000_000, "erased": 10_000, "servers": 3}
-    for name, default in defaults.items():
-        parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--history", action="store_true", help="180 days of edges and rows")
+    parser.add_argument("size", choices=SIZES)
+    parser.add_argument("--seconds", type=float, default=10, help="of each phase without erasing")
+    for name in SIZES["M"]:
+        parser.add_argument(f"--{name}", type=int)
+    parser.set_defaults(**SIZES[parser.parse_args().size])
     args = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as folder,

@@ -9,7 +9,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [erasing_a_hub_outgrows_memory](erasing_a_hub_outgrows_memory.md) | Erasing a hub takes a server past its memory | no |
 | [copy_counts_fewer_superseded_rows](copy_counts_fewer_superseded_rows.md) | A copy does not count a hidden row that its original leaves out | no |
 | [unlistable_parts_or_earlier_stop_a_server](unlistable_parts_or_earlier_stop_a_server.md) | A folder of parts or of earlier checkpoints that could not be listed kept its server from starting (fixed in part) | yes |
 | [slow_partition_crowds_out_other_writes](slow_partition_crowds_out_other_writes.md) | Writes to a slow partition crowded out those to others (fixed in part) | yes |
@@ -38,6 +37,8 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [removal_outgrows_memory](removal_outgrows_memory.md) | One removal took a server past its memory | no |
+| [erasing_a_hub_outgrows_memory](erasing_a_hub_outgrows_memory.md) | Erasing a hub took a server past its memory | no |
+| [copy_drops_the_other_end_of_an_erased_link](copy_drops_the_other_end_of_an_erased_link.md) | A copy dropped a node that an erased link had kept | no |
 | [name_leads_to_another_server](name_leads_to_another_server.md) | Servers that exchanged IP addresses never became ready | no |
 | [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step | no |
 | [follower_reports_a_backup_that_is_gone](follower_reports_a_backup_that_is_gone.md) | A follower reported a backup whose folder had been moved away | no |

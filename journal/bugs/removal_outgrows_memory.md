@@ -16,8 +16,9 @@ The entries that a removal ahead of the clock has marked are owed their holes' m
 **Review.** A tester sent 200 such removals at once. Writes that share a call were refused for good, for the sum of their needs, so these now go alone.
 And some were acknowledged and never applied, which stopped all reads until the limit was raised. Parts share their passing memory, as if applied in turn, but an epoch's removals are worked out together. So all of a match's memory now counts as lasting.
 
-A removal with `e_id` still counts as one edge. Counting those would read a hub's history before every chargeback is acknowledged.
+At first a removal with `e_id` counted as one edge, to spare a hub's history a second reading. But nothing makes ids unique, and a million edges under one id took the server past its limit. So every removal is counted now.
+Counting only when the worst case would not fit was reasoned about. Many such removals in one epoch would each pass, and not fit together.
 
-**Test.** `test_a_removal_is_admitted_by_the_edges_that_it_takes` and the test after it, in `test_budget.py`.
+**Test.** `test_a_removal_is_admitted_by_the_edges_that_it_takes` and the two tests after it, in `test_budget.py`.
 
-**Cost.** A removal without `e_id` goes through its lists three times in place of once, unless they have fewer than 4,096 entries in all.
+**Cost.** A removal goes through its lists twice in place of once. A replica remembers the count from storing the part, and counts a third time only if much has been written since.

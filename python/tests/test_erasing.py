@@ -259,13 +259,33 @@ def test_a_graph_that_was_swapped_out_erases_without_waiting_for_its_feeds(start
 
     assert "had 1 of these 1" in command("erase", cluster, "--timeout", "1m", NAME)
     assert job.features([NAME]).x.tobytes() == ROW
-    assert "had 1 of these 1" in command("erase", cluster, "--graph", "next", "--timeout", "1m", NAME)
+    assert "had 1 of these 1" in command(
+        "erase", cluster, "--graph", "next", "--timeout", "1m", NAME
+    )
     assert holders(cluster.folder, ROW, NAME.encode()) == []
     old = story.newest(job)
     assert old.names(old.sample(["shop"], [-1, -1]).n_id) == ["shop", "bob"]
     with pytest.raises(shoal.InvalidArgument, match="swapped out"):
         job.write(src=["bob"], dst=["shop"], time=[7])
     command("drop", cluster, "next")
+
+
+@pytest.mark.parametrize("has_dates", [False, True])
+def test_the_other_end_of_an_erased_link_stays_in_an_export_too(start_cluster, tmp_path, has_dates):
+    cluster, start, day = start_cluster(1), 0, 1
+    if has_dates:
+        start, day = np.datetime64("2020-01-01", "s"), np.timedelta64(1, "D")
+    edges = {PAYS: {"src": [1, 2], "dst": [7, 8], "time": np.array([start] * 2)}}
+    edges["account", "owns", "merchant"] = {"src": [1], "dst": [7]}
+    options = {"time": "time", "window": {PAYS: 10 * day}, "drop_idle": True}
+    graph = shoal.import_graph(cluster.address, edges=edges, **options)
+    graph.erase(("account", [1]), wait=False, timeout=PATIENCE)
+    printed = command("export", cluster, "--out", tmp_path)
+    command("import", cluster, "--graph", "copy", *shlex.split(printed.splitlines()[-1])[4:])
+    for it in graph, cluster.connect(graph="copy"):
+        for days in range(4, 40, 4):
+            it.write(edges={PAYS: {"src": [2], "dst": [8], "time": [start + days * day]}})
+        assert sorted(np.concatenate(list(story.newest(it).ids("merchant")))) == [7, 8]
 
 
 def test_the_servers_finish_an_erasure_whose_caller_and_gateway_died(start_cluster):

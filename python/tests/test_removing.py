@@ -236,7 +236,9 @@ def test_an_ingest_removes_each_chargeback_once_and_stores_no_string(address, tm
         batch = story.newest(graph).sample((PAYS[2], ["shop"]), [-1], input_time=[time])
         return batch[PAYS].e_id.tolist()
 
-    (tmp_path / "1.csv").write_text("src,dst,txn,known_at\nann,shop,2,9\nann,shop,1,7\nzed,shop,3,8\n")
+    (tmp_path / "1.csv").write_text(
+        "src,dst,txn,known_at\nann,shop,2,9\nann,shop,1,7\nzed,shop,3,8\n"
+    )
     assert "3 of them new" in run(*ingest, "files", "--edges", tmp_path)
     assert [shown(it) for it in (6, 7, 9)] == [[1, 2, 3, 4], [2, 3, 4], [3, 4]]
     with pytest.raises(shoal.UnknownNode):

@@ -10,6 +10,9 @@ use shoal_types::dating::RemovalAhead;
 
 use super::typed::{Content, Part};
 
+/// In nanoseconds since 1970. Every program that reads timestamps can hold it.
+const YEAR_2200: i128 = 7_258_118_400 * 1_000_000_000;
+
 /// A scan of one table. Each partition must be read once.
 pub struct Scan<'a> {
     /// The epoch as the table sees it.
@@ -21,6 +24,9 @@ pub struct Scan<'a> {
     /// may have been kept alive by edges that have since left the window, and so are not exported.
     /// Changing the time affects no read, since reads from before the horizon are refused.
     earliest: Time,
+    /// The last activity that an export gives a node which is never idle. Its edges without a time tell an import that, so
+    /// it needs none, unless they may have been erased.
+    for_ever: Time,
     last_writes: Option<&'a LastWrites>,
     /// If it is of edges with times or dates, and some have been removed, the removals that are ahead of the clock.
     pub removals: Option<Vec<RemovalAhead>>,
@@ -41,6 +47,9 @@ impl<'a> Scan<'a> {
     ) -> Result<Vec<Self>> {
         let earliest =
             clock.filter(|_| schema.drops_idle()).map_or(Time::MIN, |it| schema.next_horizon(it));
+        let far = schema.timed.and_then(|it| it.unit?.at(YEAR_2200)).unwrap_or(Time::MAX / 2);
+        let has_erasures = snapshot.client().last_erasure().0 > 0;
+        let for_ever = if has_erasures { far } else { Time::MIN };
         let scan = |part: &'a Part<'a>| {
             let is_imported_apart = matches!(part.content, Content::Nodes(nodes, Some(group))
                 if group.added.is_none() && nodes.groups[0].table != group.table);
@@ -53,6 +62,7 @@ impl<'a> Scan<'a> {
                 own,
                 part,
                 earliest,
+                for_ever,
                 last_writes,
                 digest: Contents::digest_removals(removals.as_deref().unwrap_or_default()).into(),
                 removals,
@@ -72,7 +82,7 @@ impl<'a> Scan<'a> {
             page.last_active
                 .iter_mut()
                 .filter(|it| **it == Time::MAX)
-                .for_each(|it| *it = Time::MIN);
+                .for_each(|it| *it = self.for_ever);
             let NodePage { ids, x, time, is_first, row_time, last_active, waits } = &page;
             let run = NodeRun {
                 time,
