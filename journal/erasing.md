@@ -41,6 +41,9 @@ If no step comes for five seconds, the servers take over in turn. They trace aga
 | Let each replica take only so many entries of a step | The gateway would have to ask what is left, and an older replica would take them all. |
 | Undo the steps if a later one is refused | Those epochs have been read. |
 
+The first version of that question took a server that was silent for a second to have the room, as writes do. On three busy cores all were, and an erasure of 4 million entries stopped halfway under a limit of 700 MiB.
+A majority must now say yes.
+
 Four more things took memory without a price.
 
 - Each step rebuilt a list's holes through three copies, which is 200 bytes a hole for a hub's own list. It now writes the one new array, and that is priced.

@@ -20,13 +20,18 @@ import pyarrow.parquet as pq
 
 import shoal
 
-# `rate` is the edges that are written each second, and `memory` each server's limit in MiB.
-SIZES = {
-    "M": dict(nodes=5_000_000, edges=100_000_000, dim=64, erased=10_000, servers=8, rate=200_000),
-    "H": dict(nodes=100_000, edges=104_400_000, dim=256, erased=1000, servers=3, rate=8000),
+# Each option's default for M and for H.
+OPTIONS = {
+    "nodes": (5_000_000, 100_000),
+    "edges": (100_000_000, 104_400_000),
+    "dim": (64, 256),
+    "erased": (10_000, 1000),
+    "hubs": (1, 0),  # How many of those are the busiest nodes.
+    "servers": (8, 3),
+    "memory": (0, 750),  # Each server's limit in MiB, if any.
+    "trainers": (4, 4),
+    "rate": (200_000, 8000),  # The edges that are written each second.
 }
-SIZES["M"] |= dict(memory=0, hubs=1, trainers=4)
-SIZES["H"] |= dict(memory=750, hubs=0, trainers=4)
 WRITERS, WRITE_EVERY = 4, 0.04
 
 
@@ -128,11 +133,12 @@ def measure(address: str, folder: Path, args: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("size", choices=SIZES)
+    parser.add_argument("size", choices=["M", "H"])
     parser.add_argument("--seconds", type=float, default=10, help="of each phase without erasing")
-    for name in SIZES["M"]:
+    for name in OPTIONS:
         parser.add_argument(f"--{name}", type=int)
-    parser.set_defaults(**SIZES[parser.parse_args().size])
+    at = "MH".index(parser.parse_args().size)
+    parser.set_defaults(**{name: it[at] for name, it in OPTIONS.items()})
     args = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as folder,

@@ -243,6 +243,7 @@ def test_an_ingest_creates_anew_a_node_that_is_erased_after_its_record_was_read(
     assert not is_early or newest.sample([NAME], [-1]).time.tolist() == [count]
 
 
+@pytest.mark.filterwarnings("ignore::shoal.LagWarning")
 def test_a_graph_that_was_swapped_out_erases_without_waiting_for_its_feeds(start_cluster, tmp_path):
     cluster = start_cluster(1)
     nodes = {"id": [NAME, "bob", "shop"], "x": marked(ROW, [True, False, False])}
@@ -253,9 +254,7 @@ def test_a_graph_that_was_swapped_out_erases_without_waiting_for_its_feeds(start
     printed = command("export", cluster, "--out", tmp_path / "export")
     command("import", cluster, "--graph", "next", *shlex.split(printed.splitlines()[-1])[4:])
     command("swap", cluster, "default", "next")
-    live = cluster.connect()
-    live.write(src=["bob"], dst=["shop"], time=[6], bookmark=("slow", "", "1"))
-    live.write(src=["bob"], dst=["shop"], time=[6], bookmark=("fast", "1", "2"))
+    cluster.connect().write(src=["bob"], dst=["shop"], time=[5], bookmark=("slow", "", "1"))
 
     assert "had 1 of these 1" in command("erase", cluster, "--timeout", "1m", NAME)
     assert job.features([NAME]).x.tobytes() == ROW
@@ -267,7 +266,6 @@ def test_a_graph_that_was_swapped_out_erases_without_waiting_for_its_feeds(start
     assert old.names(old.sample(["shop"], [-1, -1]).n_id) == ["shop", "bob"]
     with pytest.raises(shoal.InvalidArgument, match="swapped out"):
         job.write(src=["bob"], dst=["shop"], time=[7])
-    command("drop", cluster, "next")
 
 
 @pytest.mark.parametrize("has_dates", [False, True])

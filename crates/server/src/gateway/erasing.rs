@@ -163,7 +163,7 @@ impl Gateway {
         };
         let mut plan = self.trace(&schema, &step, deadline).await?;
         if !*has_hidden {
-            self.require_room(&schema, &plan).await?;
+            self.require_room(&schema, &plan, deadline).await?;
         }
         let is_kept = state.layout.has(Level::UNFINISHED_ERASURES);
         let early =

@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use shoal_graph::{Erasure, Hiding, Spot, Trail};
 use shoal_protocol::{Error, Full, Lack, Resource, ServerId};
 use shoal_types::{Handle, PartitionId, Schema, TableId, Time};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Gateway;
 use super::erasing::TOGETHER;
-use super::room::ANSWER_TIME;
+use super::{Gateway, RETRY, no_majority};
 use crate::peers::messages::{Fits, Trace};
 use crate::shortage::Shortage;
 
@@ -50,6 +50,11 @@ impl Plan {
         self.0.iter().all(Vec::is_empty)
     }
 
+    fn is_one_step(&self) -> bool {
+        let each = self.0.iter().map(|it| entries(it));
+        each.clone().all(|it| it <= STEP_ENTRIES.0) && each.sum::<u64>() <= STEP_ENTRIES.1
+    }
+
     /// Takes the spots of the next step, from the partitions that have most left.
     pub fn next_step(&mut self) -> Shares {
         let mut open = Vec::from_iter((0..).zip(&mut self.0).filter(|it| !it.1.is_empty()));
@@ -76,7 +81,6 @@ impl Plan {
     /// The memory that a replica of a partition keeps for good, that of its largest step, and that of its longest list's copy.
     fn needs(&self, schema: &Schema, partition: PartitionId) -> [u64; 3] {
         let (spots, mut hiding) = (&self.0[partition.index()], Hiding::default());
-        let entries = |spots: &[Counted]| spots.iter().map(|it| u64::from(it.entries)).sum::<u64>();
         for list in spots.chunk_by(|a, b| (a.table, a.node) == (b.table, b.node)) {
             if let Some(relation) = schema.relation_of(list[0].table) {
                 hiding.add(schema, relation, entries(list));
@@ -86,6 +90,10 @@ impl Plan {
         let step = entries(spots).min(STEP_ENTRIES.0 + fullest);
         [hiding.lasting_bytes, step * Hiding::STEP_BYTES, hiding.longest_bytes]
     }
+}
+
+fn entries(spots: &[Counted]) -> u64 {
+    spots.iter().map(|it| u64::from(it.entries)).sum()
 }
 
 /// Sorts some spots, and adds up those that are the same.
@@ -148,7 +156,10 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<(), Error> {
         if spots.len() + more.len() > spots.capacity() {
-            self.merge_aside(spots).await;
+            // Few spots with times come up twice, so those are sorted only once.
+            if more.iter().any(|it| it.time == Time::MIN) {
+                self.merge_aside(spots).await;
+            }
             let further = more.len() + spots.len() / 2;
             let bytes = ((spots.len() + further) * size_of::<Counted>()) as u64;
             let until = deadline.min(Instant::now() + PATIENCE);
@@ -171,32 +182,59 @@ impl Gateway {
         }
     }
 
-    /// Fails unless a majority of each partition's replicas has the memory for all of a plan. A server that does not
-    /// answer is taken to have it.
-    pub(super) async fn require_room(&self, schema: &Schema, plan: &Plan) -> Result<(), Error> {
+    /// Fails unless a majority of each partition's replicas says that it has the memory for all of a plan. One of a
+    /// single step is not asked about, since that is stored or refused as a whole.
+    pub(super) async fn require_room(
+        &self,
+        schema: &Schema,
+        plan: &Plan,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        if plan.is_one_step() {
+            return Ok(());
+        }
         let (state, me) = (self.ports().state(), self.ports().me.server);
         let placed = (0..).map(PartitionId).zip(state.layout.placements());
-        let placed = Vec::from_iter(placed.filter(|it| !plan.0[it.0.index()].is_empty()));
+        let mut open = Vec::from_iter(placed.filter(|it| !plan.0[it.0.index()].is_empty()));
         let mut needs = BTreeMap::<_, [u64; 3]>::new();
-        for &(partition, placement) in &placed {
+        for &(partition, placement) in &open {
             let [lasting, step, copy] = plan.needs(schema, partition);
             for server in placement.holders() {
                 let all = needs.entry(server).or_default();
                 *all = [all[0] + lasting, all[1] + step, all[2].max(copy)];
             }
         }
-        let ask = async |server, needs: [u64; 3]| {
-            let bytes = needs.iter().sum::<u64>() + if server == me { plan.bytes() } else { 0 };
-            let asking =
-                self.replicas.ask(schema.graph, server, Fits { bytes, is_for_parts: true });
-            let problem = timeout(ANSWER_TIME, asking).await.ok()?.err()?;
-            Some((server, problem.shortage().filter(|it| it.is_of_memory())?.clone()))
+        let ask = async |server, [lasting, step, copy]: [u64; 3]| {
+            // The reserve grows with what a server holds, and writes go on meanwhile.
+            let bytes =
+                lasting + lasting / 4 + step + copy + u64::from(server == me) * plan.bytes();
+            loop {
+                let question = Fits { bytes, is_for_parts: true };
+                match self.replicas.ask(schema.graph, server, question).await {
+                    Ok(()) => return (server, None),
+                    Err(problem) => match problem.shortage().filter(|it| it.is_of_memory()) {
+                        Some(shortage) => return (server, Some(shortage.clone())),
+                        None => sleep(RETRY).await,
+                    },
+                }
+            }
         };
-        let answers = join_all(Vec::from_iter(needs.into_iter().map(|it| ask(it.0, it.1)))).await;
-        let short = BTreeMap::from_iter(answers.into_iter().flatten());
-        let starved = placed.iter().filter(|it| !it.1.is_durable(|it| !short.contains_key(&it)));
-        let mut causes = starved.flat_map(|it| it.1.holders());
-        causes.find_map(|it| Some(refusal(it, short.get(&it)?))).map_or(Ok(()), Err)
+        let mut asking = FuturesUnordered::from_iter(needs.into_iter().map(|it| ask(it.0, it.1)));
+        let mut answers = BTreeMap::new();
+        while !open.is_empty() {
+            let Ok(Some((server, shortage))) = timeout_at(deadline, asking.next()).await else {
+                return Err(no_majority(open.iter().map(|it| it.0).collect(), None, ""));
+            };
+            answers.insert(server, shortage.clone());
+            let may_have_room = |server| !matches!(answers.get(&server), Some(Some(_)));
+            if let Some(shortage) = shortage
+                && open.iter().any(|it| !it.1.is_durable(may_have_room))
+            {
+                return Err(refusal(server, &shortage));
+            }
+            open.retain(|it| !it.1.is_durable(|server| answers.get(&server) == Some(&None)));
+        }
+        Ok(())
     }
 }
 
