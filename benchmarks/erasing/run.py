@@ -74,8 +74,33 @@ def measure(address: str, folder: Path, args: argparse.Namespace) -> None:
     erased = np.union1d(ids[: args.erased - args.hubs], hubs)
     print(f"{len(erased)} nodes have {degrees[np.isin(ids, erased)].sum()} entries in their lists")
     servers = json.loads((folder / "servers/cluster.json").read_text())["servers"]
-    for server in servers if args.memory else []:
-        resource.prlimit(server["pid"], resource.RLIMIT_RSS, (args.memory << 20, -1))
+
+    def limit(mebibytes: int) -> None:
+        for server in servers if mebibytes else []:
+            resource.prlimit(server["pid"], resource.RLIMIT_RSS, (mebibytes << 20, -1))
+
+    def peak_mebibytes() -> int:
+        """The most that any server has held since the last call."""
+        peaks = []
+        for process in (Path(f"/proc/{it['pid']}") for it in servers):
+            peaks.append(int((process / "status").read_text().split("VmHWM:")[1].split()[0]))
+            (process / "clear_refs").write_text("5")
+        return max(peaks) >> 10
+
+    def hide() -> None:
+        """Raises the servers' limit until they accept the erasure."""
+        while True:
+            try:
+                return phase("hiding", lambda: graph.erase(erased, wait=False))
+            except shoal.Unavailable as error:
+                if not args.memory or "lacks the memory" not in str(error):
+                    raise
+                print(f"refused with {args.memory} MiB: {error}", flush=True)
+                args.memory += args.memory // 3
+                limit(args.memory)
+                time.sleep(1)
+
+    limit(args.memory)
 
     kept, is_over, past = ids[~np.isin(ids, erased)], threading.Event(), {}
     if (clock := graph.clock) is not None:
@@ -98,6 +123,7 @@ def measure(address: str, folder: Path, args: argparse.Namespace) -> None:
             due = began + WRITE_EVERY
 
     def phase(name: str, work: Callable[[], object]) -> None:
+        peak_mebibytes()
         before, first, began = files(folder / "servers"), batches.value, time.monotonic()
         work()
         seconds, last = time.monotonic() - began, batches.value
@@ -108,6 +134,7 @@ def measure(address: str, folder: Path, args: argparse.Namespace) -> None:
             "longest_write_s": max((s for at, s in writes if at + s >= began), default=0),
             "new_files_mb": sum(size for it, size in after.items() if before.get(it) != size) / 1e6,
             "all_files_mb": sum(after.values()) / 1e6,
+            "peak_mib": peak_mebibytes(),
             "failed_trainers": sum(not it.is_alive() for it in trainers),
         }
         line = {"phase": name} | {key: round(it, 2) for key, it in figures.items()}
@@ -120,7 +147,7 @@ def measure(address: str, folder: Path, args: argparse.Namespace) -> None:
                 trainer.start()
             time.sleep(args.seconds)
             phase("before", lambda: time.sleep(args.seconds))
-            phase("hiding", lambda: graph.erase(erased, wait=False))
+            hide()
             phase("purging", lambda: graph.erase([]))
             phase("after", lambda: time.sleep(args.seconds))
         finally:
