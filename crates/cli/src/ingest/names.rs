@@ -57,8 +57,8 @@ impl Recent {
         });
         self.0.push_back((ids.iter().copied().zip(ends).collect(), names.concat()));
         self.1 += ids.len();
-        while let Some((old, _)) = self.0.pop_front_if(|it| self.1 - it.0.len() > RECENT_STRINGS) {
-            self.1 -= old.len();
+        while self.1 - self.0[0].0.len() > RECENT_STRINGS {
+            self.1 -= self.0.pop_front().map_or(0, |it| it.0.len());
         }
     }
 
