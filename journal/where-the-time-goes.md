@@ -74,3 +74,9 @@ The partitioner cut 47% of the edges, against 29% at an eighth.
 - **The cold start** has every trainer open 255 connections and fill its cache, while servers load rows. A first batch needs more than an ordinary one's time.
 
 The run cost twice what was planned, because of the refining, so none of this has been tried again at that size.
+
+## The user's batch on 64 machines
+
+**The question.** U8 has run on 32 machines with 25 trainers, unchecked, and only shuffled. The target has 200 trainers on 64 servers, at home with cursors, at a barrier and beside scoring.
+One machine cannot show what a batch costs when it has 64 partitions and each round waits for the slowest of 64 machines, nor what four feeds with one call each can write through such a crowd, nor what the loss of 16 servers does to both.
+So what do 200 trainers get on L, and does `shoal plan` know it? The target's own counts are the smallest that answer this. A rehearsal has an eighth of everything.

@@ -8,6 +8,7 @@
 #   machine.sh run LABEL [ARGUMENTS]    start the servers cold, make one run, and stop them
 #   machine.sh tcp LABEL [ARGUMENTS]    measure bare TCP from the servers' machines to the trainers'
 #   machine.sh serve                    start this machine's servers again, after a fault
+#   machine.sh resume                   wake them after a pause
 #
 # ARGUMENTS go to `shoal bench conductor` or `tcp-pull`. The environment says the rest:
 #
@@ -19,11 +20,12 @@
 #   NAME        this machine's name
 #   TRAINERS    how many trainers there are in all, and TRAINERS_HERE how many on this machine
 #   GRAPH       the generator's arguments, such as --nodes 50000000 --edges 1000000000 --seed 1
-#   Optional: PORT, SERVERS_PER_HOST, ZONES, WATCHERS, TCP_SECONDS, and SERVE and IMPORT (more arguments).
+#   Optional: SCORERS_HERE, PORT, SERVERS_PER_HOST, ZONES, WATCHERS, TCP_SECONDS, and SERVE and IMPORT (more arguments).
 #   If HOSTS has grown since the import, FOUNDERS says how many there were then. `serve` makes the others join.
 #
-# These two are optional, and are about one run:
+# These three are optional, and are about one run:
 #
+#   WARM        if set, the run uses the servers that are running, and leaves them running.
 #   FROM        a COPY to start from, so that no run sees another's writes. The run's logs then get
 #               the folder logs/LABEL, and each such folder must be checked by itself.
 #   FAULT       a phase's number, an action, and a zone or a machine, as in "2 KILL zone-1". From the
@@ -131,7 +133,7 @@ run() {
         start_from "$FROM"
         logs=$logs/$1 && mkdir -p "$logs"
     fi
-    start_servers
+    [ -n "${WARM:-}" ] || start_servers
     record_cpu >"$logs/$1.$NAME.cpu" &
     local recorder=$!
     inflict_fault "$1" &
@@ -153,13 +155,15 @@ run() {
     for ((n = 0; n < trainers_here; n++)); do
         role trainer ${index:+--home $((index * per_host + n % per_host))}
     done
+    for ((n = 0; n < ${SCORERS_HERE:-0}; n++)); do role payments; done
     [ -z "$index" ] || role watcher $(cat "$WORK/pids")
-    wait "${roles[@]}"
+    # A machine that has no role in this run must not go on to the next.
+    if ((${#roles[@]})); then wait "${roles[@]}"; else until is_on $running; do sleep 0.5; done; fi
     # The pause lets every machine see that the port has closed, before a next run opens it again.
     [ "$NAME" != "$CONDUCTOR" ] || { kill "${beacons[@]}"; sleep 3; }
     while is_on $running; do sleep 0.5; done
     kill "$recorder"
-    stop_servers
+    [ -n "${WARM:-}" ] || stop_servers
 }
 
 import() {
@@ -189,5 +193,6 @@ tcp() {
 case $1 in
 import | upgrade | keep | run | tcp) "$@" ;;
 serve) start_servers ;;
+resume) [ -z "$index" ] || xargs kill -CONT <"$WORK/pids" ;;
 stop) stop_servers ;;
 esac

@@ -42,10 +42,14 @@ impl Run {
             || self.full_verdict().is_some_and(|set| set.into_iter().all(suffices))
     }
 
-    /// Says how many trainers' and writers' logs there are, if some are missing.
+    /// Says how many logs of a role there are, if some are missing.
     pub(crate) fn missing_logs(&self) -> Option<String> {
         let (trainers, writers) = (self.plan().trainers, self.plan().writers());
         let found = (self.trainers.len() as u32, self.writers.len() as u32);
+        let (scorers, scored) = (self.plan().scorers(), self.scorers.len() as u32);
+        if scored != scorers {
+            return Some(format!("there are logs of {scored} of {scorers} scorers"));
+        }
         (found != (trainers, writers)).then(|| {
             format!(
                 "there are logs of {} of {trainers} trainers and {} of {writers} writers",
@@ -81,7 +85,12 @@ pub fn check(runs: &mut [Run], share: Share, sample: Option<u64>, logs: &Path) -
             // The generator is seeded by the system, so nothing in the run can foresee the sample.
             cases.extend(fastrand::choose_multiple(all, size));
         }
-        let wrong = recompute(&graph, &plan, dtype, &writes, &mut cases)?;
+        // Payments are small, so the first share checks them all.
+        let scored = runs.iter().enumerate().filter(|_| share.index == 0);
+        let scores = Vec::from_iter(scored.flat_map(|(index, run)| {
+            run.scorers.values().flatten().flatten().map(move |score| (index, score))
+        }));
+        let wrong = recompute(&graph, &plan, dtype, &writes, &mut cases, &scores)?;
         for (index, run) in runs.into_iter().enumerate() {
             let mut own = wrong.iter().filter(|(run, _)| *run == index).map(|(_, what)| what);
             let checked = cases.iter().filter(|case| case.run == index).count() as u64;
@@ -112,7 +121,9 @@ pub(crate) fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
                 stream,
                 feed: run.plan().feeds().map(|_| log.stream),
                 number,
-                place: number * streams.len() as u64 + log.stream as u64,
+                place: run.plan().earlier_writes()
+                    + number * streams.len() as u64
+                    + log.stream as u64,
             }));
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use shoal_client::{Call, Client};
+use shoal_workload::Graph;
 
 use crate::Plan;
 
@@ -41,20 +42,26 @@ impl Feeds {
     }
 }
 
-/// Declares the plan's feeds, if it has any. Refuses a graph that earlier runs have made unfit for the plan's writes.
-pub(crate) fn declare(plan: &Plan, client: &Client) -> Result<()> {
-    let (Some(timed), Some(writes)) = (plan.timed, plan.writes) else { return Ok(()) };
+/// Declares the plan's feeds, if it has any. If an earlier run has done so, the plan's writes go on from that run's.
+/// Refuses a graph that earlier runs have made unfit for them.
+pub(crate) fn declare(plan: &mut Plan, graph: &Graph, client: &Client) -> Result<()> {
+    let (Some(timed), Some(writes)) = (plan.timed, &mut plan.writes) else { return Ok(()) };
     let clock = client.writers(&Call::default())?.clock.context("the graph has no clock")?;
-    ensure!(
-        clock.feeds.is_empty(),
-        "the graph has feeds already: import it again, or give --edges-per-second 0"
-    );
-    if writes.feeds.is_some() {
+    let (timeline, names) = (timed.timeline(), Vec::from_iter((0..Feeds::COUNT).map(Feeds::name)));
+    if !clock.feeds.is_empty() {
         ensure!(
-            clock.time < Some(timed.timeline().span()),
+            writes.feeds.is_some() && clock.feeds.iter().map(|it| &it.name).eq(&names),
+            "the graph has feeds already: import it again, or give --feeds or --edges-per-second 0"
+        );
+        let first_edge = |write: u64| graph.spec().edges + write * u64::from(writes.mix.edges);
+        let is_new =
+            |&write: &u64| Some(timeline.edge_time(graph, first_edge(write))) > clock.latest;
+        writes.earlier = (0..).find(is_new).unwrap_or_default();
+    } else if writes.feeds.is_some() {
+        ensure!(
+            clock.time < Some(timeline.span()),
             "an earlier run has moved the clock, so the feeds would be late: import the graph again"
         );
-        let names = Vec::from_iter((0..Feeds::COUNT).map(Feeds::name));
         client.set_feeds(&names, Feeds::IDLE_AFTER, &Call::default())?;
     }
     Ok(())

@@ -35,7 +35,7 @@ pub use check::check;
 pub use conductor::conduct;
 pub use feeds::Feeds;
 pub use local_run::LocalRun;
-pub use plan::{PhaseKind, Plan, SeedKind, Size, Writes};
+pub use plan::{PhaseKind, Plan, Scoring, SeedKind, Size, Writes};
 pub use report::{Report, timeline};
 pub use share::Share;
 pub use time::Moment;

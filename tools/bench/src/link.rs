@@ -18,7 +18,7 @@ use crate::plan::Phase;
 use crate::{Moment, Plan};
 
 /// Changes whenever a message or the workload does.
-pub(crate) const VERSION: u32 = 4;
+pub(crate) const VERSION: u32 = 5;
 
 const MAX_LINE_BYTES: u64 = 1 << 20;
 
@@ -27,6 +27,7 @@ pub(crate) enum Role {
     Trainer,
     Writer,
     Watcher,
+    Scorer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -122,6 +122,7 @@ impl LocalRun {
         let plan = Plan { watchers: u32::from(!pids.is_empty()), ..plan.clone() };
         (0..plan.trainers).try_for_each(|_| role("trainer", &[]))?;
         (0..plan.writers()).try_for_each(|_| role("writer", &[]))?;
+        (0..plan.scorers()).try_for_each(|_| role("payments", &[]))?;
         (0..plan.watchers).try_for_each(|_| role("watcher", &pids))?;
 
         let conducted = conduct(&plan, &self.access, &listener, logs);

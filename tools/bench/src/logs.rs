@@ -18,7 +18,7 @@ pub use crate::plan::Phase;
 use crate::{Moment, Plan, Share};
 
 /// Changes whenever older logs can no longer be read or checked.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const EXTENSION: &str = "bench";
 /// Folders within folders are searched to this depth.
 const MAX_DEPTH: u32 = 8;
@@ -39,6 +39,19 @@ pub enum Log {
     /// How the seeds of each step of the balanced phases were divided among the trainers. The key is
     /// the batch number that all trainers have in that step.
     Deals(BTreeMap<u64, Deal>),
+    /// One scorer's payments in each phase.
+    Scorer(u32, Vec<Vec<Score>>),
+}
+
+/// One payment that a scorer sampled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Score {
+    /// When it arrived.
+    pub due: Moment,
+    /// How long after that its sample came, unless the call failed.
+    pub took: Option<Duration>,
+    /// The payment and its result, as `shoal bench scores` takes them.
+    pub row: [i64; 14],
 }
 
 /// For each trainer, where its seeds came from in one step. Each piece is a range of the seeds of one
@@ -252,6 +265,7 @@ impl Log {
             Self::Watcher(rank, _) => format!("watcher-{rank}"),
             Self::Verdict(log) => format!("verdict-{}-of-{}", log.share.index + 1, log.share.count),
             Self::Deals(_) => "deals".to_owned(),
+            Self::Scorer(rank, _) => format!("scorer-{rank}"),
         };
         let path = dir.join(format!("{run:016x}-{role}.{EXTENSION}"));
         let draft = path.with_extension("draft");
@@ -287,6 +301,7 @@ pub struct Run {
     pub watchers: BTreeMap<u32, Vec<Usage>>,
     pub verdicts: BTreeMap<Share, Verdict>,
     pub deals: BTreeMap<u64, Deal>,
+    pub scorers: BTreeMap<u32, Vec<Vec<Score>>>,
 }
 
 impl Run {
@@ -299,11 +314,12 @@ impl Run {
         for (id, log) in logs {
             match (log, runs.get_mut(&id)) {
                 (Log::Conductor(conductor), _) => {
-                    let (trainers, writers, watchers, verdicts, deals) = Default::default();
+                    let (trainers, writers, watchers, verdicts, deals, scorers) =
+                        Default::default();
                     let conductor = *conductor;
                     runs.insert(
                         id,
-                        Self { conductor, trainers, writers, watchers, verdicts, deals },
+                        Self { conductor, trainers, writers, watchers, verdicts, deals, scorers },
                     );
                 }
                 (_, None) => {
@@ -314,6 +330,7 @@ impl Run {
                 (Log::Watcher(rank, log), Some(run)) => drop(run.watchers.insert(rank, log)),
                 (Log::Verdict(log), Some(run)) => drop(run.verdicts.insert(log.share, log)),
                 (Log::Deals(deals), Some(run)) => run.deals = deals,
+                (Log::Scorer(rank, log), Some(run)) => drop(run.scorers.insert(rank, log)),
             }
         }
         let mut runs: Vec<Self> = runs.into_values().collect();

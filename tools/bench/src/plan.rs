@@ -128,12 +128,20 @@ pub enum PhaseKind {
     Writes,
     /// Like `barrier`, but slow trainers get fewer of a step's seeds, as with `balance=True`.
     Balanced,
+    /// Trainers are idle, and scorers sample payments as they arrive.
+    Scoring,
+    /// Like `throughput`, while scorers sample payments.
+    BesideScoring,
 }
 
 impl PhaseKind {
     /// Whether trainers wait for each other after each batch.
     pub(crate) fn has_barrier(self) -> bool {
         matches!(self, Self::Barrier | Self::Balanced)
+    }
+
+    pub(crate) fn has_scoring(self) -> bool {
+        matches!(self, Self::Scoring | Self::BesideScoring)
     }
 
     /// The rate at which batches are requested, as a multiple of the throughput, if the phase has a
@@ -164,6 +172,17 @@ pub struct Writes {
     pub mix: WriteMix,
     /// If set, the writes come from declared feeds.
     pub feeds: Option<Feeds>,
+    /// The writes' times go on from where this many earlier writes would have left them.
+    pub earlier: u64,
+}
+
+/// The payments that are sampled in the phases with scoring.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scoring {
+    /// Scorer processes.
+    pub scorers: u32,
+    /// Payments a second, for all scorers together.
+    pub per_second: u32,
 }
 
 /// Everything that decides what a run asks of a cluster.
@@ -195,6 +214,8 @@ pub struct Plan {
     pub watchers: u32,
     /// `None` for a run without writes.
     pub writes: Option<Writes>,
+    /// `None` if no phase has scoring.
+    pub scoring: Option<Scoring>,
     /// Where seeds come from.
     pub seeds: SeedKind,
     /// About how many edges the merchant of [`SeedKind::Hub`] has.
@@ -252,6 +273,15 @@ impl Plan {
 
     pub(crate) fn writers(&self) -> u32 {
         self.writes.map_or(0, |writes| writes.writers)
+    }
+
+    pub(crate) fn scorers(&self) -> u32 {
+        self.scoring.map_or(0, |scoring| scoring.scorers)
+    }
+
+    /// How many writes' worth of time had passed on the graph before the run.
+    pub(crate) fn earlier_writes(&self) -> u64 {
+        self.writes.map_or(0, |writes| writes.earlier)
     }
 
     pub(crate) fn cache_bytes(&self) -> u64 {

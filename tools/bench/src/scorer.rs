@@ -87,12 +87,21 @@ struct Scorer {
 }
 
 pub fn run(Args { cluster, home, payments, out }: Args) -> Result<()> {
-    let payments = read_rows::<6>(&payments)?;
+    let results = score_all(&cluster, home, read_rows::<6>(&payments)?)?;
+    Ok(std::fs::write(out, Vec::from_iter(results.into_iter().flat_map(i64::to_le_bytes)))?)
+}
+
+/// Scores each payment when it is due, and returns the rows of the results, one after another.
+pub(crate) fn score_all(
+    cluster: &[String],
+    home: Option<usize>,
+    payments: Vec<[i64; 6]>,
+) -> Result<Vec<i64>> {
     go_ahead();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let results = runtime.block_on(async {
+    runtime.block_on(async {
         let (dialer, mut servers) = (Dialer::from_environment()?, Vec::new());
-        for address in &cluster {
+        for address in cluster {
             servers.push((GraphClient::new(dialer.channel(address)?), AtomicUsize::new(0)));
         }
         let (headers, turn, usual, gateway, hedges, seen) = Default::default();
@@ -121,8 +130,7 @@ pub fn run(Args { cluster, home, payments, out }: Args) -> Result<()> {
         }
         failure.inspect(|it| eprintln!("the last failure: {it}"));
         anyhow::Ok(results)
-    })?;
-    Ok(std::fs::write(out, Vec::from_iter(results.into_iter().flat_map(i64::to_le_bytes)))?)
+    })
 }
 
 impl Scorer {

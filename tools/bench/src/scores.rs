@@ -83,6 +83,11 @@ fn write_of(payments: impl Iterator<Item = Payment> + Clone) -> Write {
     Write { nodes: Vec::from_iter(rows.filter(|it| !it.ids.is_empty())), edges, ..Write::default() }
 }
 
+/// Whether a payment that was scored by itself got a wrong sample.
+pub(crate) fn is_wrong(oracle: &Oracle, row: [i64; 14]) -> bool {
+    judge(oracle, &[row.into()]) == Some(None)
+}
+
 /// If the payments of one call got a sample: its number of nodes, unless it is wrong or lacks their own write.
 fn judge(oracle: &Oracle, call: &[Score]) -> Option<Option<usize>> {
     let Score { payment: first, written, sampled } = call.first()?;

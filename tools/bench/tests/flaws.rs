@@ -37,7 +37,9 @@ fn sound() -> Run {
             per_second: 10,
             mix: WriteMix::with_edges(7),
             feeds: None,
+            earlier: 0,
         }),
+        scoring: None,
         seeds: SeedKind::Shuffled,
         hub_edges: 0,
         cache_share: 0.0,
@@ -91,6 +93,7 @@ fn sound() -> Run {
         writers: [(0, WriterLog { rank: 0, streams: vec![stream], usage: Vec::new() })].into(),
         watchers: BTreeMap::new(),
         deals: BTreeMap::new(),
+        scorers: BTreeMap::new(),
         verdicts: [(
             Share::ALL,
             Verdict { share: Share::ALL, checked: 100, left_out: 0, wrong: 0, first_wrong: None },

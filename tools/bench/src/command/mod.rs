@@ -131,6 +131,8 @@ enum Role {
     },
     /// Join a run, and write.
     Writer(Joining),
+    /// Join a run, and score payments in the phases that have scoring.
+    Payments(Joining),
     /// Join a run, and record the CPU time and memory of servers on this machine.
     Watcher {
         #[command(flatten)]
@@ -204,6 +206,7 @@ pub fn run(mut args: Args, shoal: PathBuf) -> Result<()> {
         }
         Some(Role::Trainer { joining, home }) => roles::train(&joining.join, home, &joining.logs),
         Some(Role::Writer(joining)) => roles::write(&joining.join, &joining.logs),
+        Some(Role::Payments(joining)) => roles::score(&joining.join, &joining.logs),
         Some(Role::Watcher { joining, pids }) => roles::watch(&joining.join, &pids, &joining.logs),
         Some(Role::Check { logs, share }) => check(&mut Run::read_all(&logs)?, share, None, &logs),
         Some(Role::Report { logs, out, unchecked, checking }) => {

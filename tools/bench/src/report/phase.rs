@@ -34,6 +34,16 @@ pub(super) struct PhaseReport {
     pub(super) cores_busy: ByRole,
     pub(super) memory_gb: ByRole,
     pub(super) writes: Option<WriteReport>,
+    pub(super) scoring: Option<ScoringReport>,
+}
+
+/// The payments that arrived while the phase was measured.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct ScoringReport {
+    pub(super) scored_per_s: f64,
+    pub(super) failed: usize,
+    /// The time from a payment's arrival until its sample came, for those that got one.
+    pub(super) wait_ms: Option<Spread>,
 }
 
 /// Means for one batch. In a balanced phase, where batches differ in size, they are for each 1,024
@@ -160,6 +170,19 @@ impl PhaseReport {
             cores_busy,
             memory_gb: by_role(&|usage| usage.memory_bytes as f64 / 1e9),
             writes: run.plan().writes.map(|writes| WriteReport::new(run, phase, writes)),
+            scoring: phase.kind.has_scoring().then(|| ScoringReport::new(run, phase)),
+        }
+    }
+}
+
+impl ScoringReport {
+    fn new(run: &Run, phase: &Phase) -> Self {
+        let due = || run.scorers.values().flatten().flatten().filter(|it| phase.covers(it.due));
+        let waits = || due().filter_map(|it| it.took);
+        Self {
+            scored_per_s: waits().count() as f64 / phase.seconds(),
+            failed: due().count() - waits().count(),
+            wait_ms: Spread::of(waits()),
         }
     }
 }
@@ -200,7 +223,7 @@ impl WriteReport {
             backlog_s: backlog as f64 / f64::from(writes.per_second),
             acknowledgement_ms: Spread::of(due().map(|ack| ack.done - ack.due)),
             readable_ms: Spread::of(due().filter_map(|ack| readable(ack.epoch, ack.done)))
-                .filter(|_| phase.kind != PhaseKind::Writes),
+                .filter(|_| !matches!(phase.kind, PhaseKind::Writes | PhaseKind::Scoring)),
         }
     }
 }

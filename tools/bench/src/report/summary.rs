@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::phase::{ByRole, Cpu, PhaseReport};
+use super::phase::{ByRole, Cpu, PhaseReport, ScoringReport};
 use super::trainers::Trainers;
 use super::{FeedsReport, Report};
 use crate::Feeds;
@@ -113,6 +113,10 @@ impl Display for PhaseReport {
             )?;
             line("acknowledged", writes.acknowledgement_ms.map(|time| time.to_string()))?;
             line("then readable", writes.readable_ms.map(|time| time.to_string()))?;
+        }
+        if let Some(ScoringReport { scored_per_s, failed, wait_ms }) = &self.scoring {
+            line("payments", Some(format!("{scored_per_s:.0}/s scored, {failed} failed")))?;
+            line("scored in", wait_ms.map(|time| time.to_string()))?;
         }
         let Self { failed, skipped, .. } = self;
         line("failed", (*failed > 0).then(|| failed.to_string()))?;

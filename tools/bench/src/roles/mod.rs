@@ -5,6 +5,7 @@ mod machine;
 mod pool;
 mod python;
 mod records;
+mod scorer;
 mod session;
 mod trainer;
 mod usage;
@@ -13,6 +14,7 @@ mod writer;
 use std::path::Path;
 
 use anyhow::Result;
+pub use scorer::score;
 pub use trainer::train;
 pub use writer::write;
 

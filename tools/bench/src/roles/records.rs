@@ -30,7 +30,7 @@ struct Plain {
 impl Records {
     /// The write with this `number` in its stream, and this `place` in the schedule of all streams.
     pub fn generate(plan: &Plan, graph: &Typed, stream: &Stream, number: u64, place: u64) -> Self {
-        let made = stream.write(&graph.0, number);
+        let (made, place) = (stream.write(&graph.0, number), plan.earlier_writes() + place);
         let columns = plan.timed.map(|it| it.columns(&graph.0, stream, &made, place));
         let stored = |x| Dtype::Float32.converted(x, plan.stored_dtype());
         let create_missing = plan.timed.is_some_and(|timed| timed.drops_idle());

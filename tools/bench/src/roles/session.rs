@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex};
 use shoal_client::{Client, Options};
+use shoal_workload::Graph;
 
 use super::machine;
 use crate::Moment;
@@ -117,6 +118,18 @@ impl Session {
         let mut heard = self.heard.0.lock();
         self.heard.1.wait_while(&mut heard, |heard| !heard.over && heard.phases.len() <= index);
         heard.phases.get(index).copied()
+    }
+
+    /// Where the graph's clock is at a moment of the run, if the writes keep to their schedule.
+    pub(super) fn graph_clock(&self, graph: &Graph, moment: Moment) -> i64 {
+        let plan = &self.part.plan;
+        let (Some(timed), Some(first)) = (plan.timed, self.phase(0)) else { return 0 };
+        let Some(writes) = plan.writes else {
+            return timed.clock_after(graph, 0.0, moment - first.begins);
+        };
+        let rate = f64::from(writes.per_second) * f64::from(writes.mix.edges);
+        let earlier = Duration::from_secs(writes.earlier) / writes.per_second;
+        timed.clock_after(graph, rate, earlier + (moment - first.begins))
     }
 
     /// This trainer's seeds for a step of a balanced phase, if the conductor has sent them.
