@@ -6,7 +6,7 @@
 
 use serde::Serialize;
 
-use crate::{Layout, Scenario};
+use crate::{Graph, Layout, Scenario};
 
 /// The most edges that a batch can have. It has this many if no node is sampled twice, and every node
 /// has at least as many neighbors as the fanout.
@@ -27,6 +27,14 @@ const CALLS_A_BAND: f64 = 8.0;
 /// How much it helps a trainer to take its seeds from a partition on its own host. Of the bytes that
 /// would cross the network with seeds from anywhere, this share is then found on the host.
 const HOME_SHARE: f64 = 0.15;
+
+/// The nodes and edges of a batch as of a time along six relations, as in the benchmark's U. Its seeds share no nodes,
+/// so it hardly grows with the graph.
+const TYPED_AS_OF: (f64, f64) = (1.19e6, 1.35e6);
+/// Such a batch asks for rows in more rounds.
+const CALLS_A_SERVER_AS_OF: f64 = 4.25;
+/// With seeds from one partition, this share of such a batch never leaves it.
+const STAYS_HOME: f64 = 0.3;
 
 /// The measurements for one way of choosing seeds, at each size in [`MEASURED_AT`].
 struct Curves {
@@ -57,31 +65,28 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Seeds that have times share no nodes, so their batch has about this many.
-    pub(crate) const MOST_NODES: f64 = 1024.0 + MOST_EDGES;
+    /// The nodes and edges of a batch whose seeds have times. With one relation that is the most that it can have.
+    pub(crate) fn as_of(graph: &Graph) -> (f64, f64) {
+        if graph.lists > 1.0 { TYPED_AS_OF } else { (1024.0 + MOST_EDGES, MOST_EDGES) }
+    }
 
     pub(crate) fn of(scenario: &Scenario, layout: &Layout) -> Self {
         let Scenario { graph, load, servers, .. } = scenario;
-        let curves = if load.home_seeds { HOME } else { SHUFFLED };
-        let [small, large] = MEASURED_AT;
-        let along = (graph.nodes / small).ln() / (large / small).ln();
-        let nodes = load.batch_nodes.unwrap_or(saturating(curves.nodes, along).min(graph.nodes));
-        let edges = saturating(curves.edges, along).max(nodes);
-
-        // The cache did better on the larger of the two measured graphs. The trend may not continue, so
-        // an even larger graph is given the same exponent as that one.
-        let exponent = between(curves.hit_exponent, along.min(1.0));
         let cached = (load.cache_bytes / (graph.nodes * load.row_bytes)).min(1.0);
-        let cache_hits = load.cache_hits.unwrap_or(cached.powf(exponent));
+        let Shape { nodes, edges, cache_hits, at_home, calls_a_server } = match load.as_of {
+            true => Shape::as_of(scenario, layout, cached),
+            false => Shape::newest(scenario, cached),
+        };
+        let nodes = load.batch_nodes.unwrap_or(nodes);
+        let (edges, cache_hits) = (edges.max(nodes), load.cache_hits.unwrap_or(cache_hits));
 
         let row_bytes = nodes * (1.0 - cache_hits) * (load.row_bytes + ROW_OVERHEAD_BYTES);
         let all_bytes = row_bytes + edges * (EDGE_BYTES + graph.edge_data_bytes);
-        let at_home = if load.home_seeds { HOME_SHARE } else { 0.0 };
         let remote = (1.0 - layout.share_held) * (1.0 - at_home);
         let bytes = all_bytes * if scenario.beside_servers { remote } else { 1.0 };
         let calls = match layout.partitions < servers.count {
             true => CALLS_A_BAND / layout.share_held,
-            false => CALLS_A_SERVER * f64::from(servers.count),
+            false => calls_a_server * f64::from(servers.count),
         };
         Self { nodes, edges, cache_hits, bytes, calls }
     }
@@ -89,6 +94,47 @@ impl Batch {
     /// The number of rows that servers must send.
     pub(crate) fn rows_fetched(&self) -> f64 {
         self.nodes * (1.0 - self.cache_hits)
+    }
+}
+
+/// What a batch of the benchmark's graph is like.
+struct Shape {
+    nodes: f64,
+    edges: f64,
+    cache_hits: f64,
+    /// Of the bytes that the cache leaves, the share that a trainer beside its home partition finds on its host.
+    at_home: f64,
+    calls_a_server: f64,
+}
+
+impl Shape {
+    /// A batch of the newest graph, with a cache that holds the share `cached` of all rows.
+    fn newest(Scenario { graph, load, .. }: &Scenario, cached: f64) -> Self {
+        let curves = if load.home_seeds { HOME } else { SHUFFLED };
+        let [small, large] = MEASURED_AT;
+        let along = (graph.nodes / small).ln() / (large / small).ln();
+        Self {
+            nodes: saturating(curves.nodes, along).min(graph.nodes),
+            edges: saturating(curves.edges, along),
+            // The cache did better on the larger of the two measured graphs. The trend may not continue, so
+            // an even larger graph is given the same exponent as that one.
+            cache_hits: cached.powf(between(curves.hit_exponent, along.min(1.0))),
+            at_home: if load.home_seeds { HOME_SHARE } else { 0.0 },
+            calls_a_server: CALLS_A_SERVER,
+        }
+    }
+
+    /// A batch as of a time. Few of its rows are popular, so a cache gives little more than its share of them, unless
+    /// the seeds keep to one partition and a few days. It then fills with that partition's rows first, if they are on another host.
+    fn as_of(scenario: &Scenario, layout: &Layout, cached: f64) -> Self {
+        let Scenario { graph, load, beside_servers, .. } = scenario;
+        let (nodes, edges) = Batch::as_of(graph);
+        let home = if load.home_seeds { STAYS_HOME } else { 0.0 };
+        let mirrored = if *beside_servers { 0.0 } else { cached * f64::from(layout.partitions) };
+        let home_hits = home * mirrored.min(1.0);
+        let cache_hits = home_hits + (1.0 - home) * cached;
+        let at_home = (home - home_hits) / (1.0 - home_hits);
+        Self { nodes, edges, cache_hits, at_home, calls_a_server: CALLS_A_SERVER_AS_OF }
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use shoal_graph::{Counts, History as RowHistory, ListHistory};
 
-use crate::memory::{SPARE, node_bytes, overhead_bytes, string_bytes};
+use crate::memory::{SPARE, node_bytes, overhead_bytes, string_bytes, weight_bytes};
 use crate::speed::USABLE;
 use crate::{Batch, Estimate, Load, Scenario};
 
@@ -16,6 +16,8 @@ const BUSY: (f64, f64) = (0.02, 0.4);
 const COMPANIONS: f64 = 1.025;
 /// A server asks for this much more memory than its slices take, for them to grow and to be replaced.
 const SLICE_ROOM: f64 = 7.0 / 6.0;
+/// What the sums of weights keep in memory for each byte of lists on disk.
+const PAGE_SUMS: f64 = 16.0 / 4096.0;
 /// For each node of a batch whose seeds have shuffled times, the distinct rows and the distinct pages of lists.
 const ROWS_A_NODE: f64 = 1.0;
 const PAGES_A_NODE: f64 = 0.8;
@@ -111,9 +113,13 @@ impl History {
         ]
         .map(|price| node_bytes(&graph, price));
         let overhead_bytes = overhead_bytes(scenario, past.rows_per_s);
+        let page_sums = if graph.weighted { PAGE_SUMS * lists.loaded_bytes() as f64 } else { 0.0 };
+        let loaded_lists =
+            lists.loaded_bytes() as f64 + lists.entries as f64 * weight_bytes(&graph);
         let least_memory_bytes = machine.row_reserve_bytes() as f64
             + overhead_bytes
-            + shares * (of_all(quiet) + (rows.index_bytes() + lists.resting_bytes()) as f64);
+            + shares
+                * (of_all(quiet) + page_sums + (rows.index_bytes() + lists.resting_bytes()) as f64);
         let on_disk = of_all(awake)
             + nodes * graph.row_bytes
             + if graph.drop_idle { of_all(string_bytes(&graph)) } else { 0.0 };
@@ -128,7 +134,7 @@ impl History {
             1.0 + (cursors - 1.0) * in_between + cursors * past.share_changed(graph.nodes, DAY_S);
         let read = written.min(cursors * recent);
         let slice_rows = imported * versions + read;
-        let slice_lists = (cursors * looked_at / days).min(1.0) * lists.loaded_bytes() as f64;
+        let slice_lists = (cursors * looked_at / days).min(1.0) * loaded_lists;
         let slice_bytes = SLICE_ROOM * (slice_rows * rows.cached_row_bytes() as f64 + slice_lists)
             + (imported + read) * (awake[0] - quiet[0]);
         // Only the replica that keeps a partition's history is read, but each is written to.
@@ -136,16 +142,17 @@ impl History {
         let quiet_bytes = unused * (quiet[1] - paged[1]);
 
         let all_rows = (rows.versions + nodes as u64) * rows.cached_row_bytes();
-        let all_bytes = (all_rows + lists.loaded_bytes()) as f64 + nodes * (awake[0] - quiet[0]);
+        let all_bytes = all_rows as f64 + loaded_lists + nodes * (awake[0] - quiet[0]);
         let slice_bytes = slice_bytes.min(all_bytes);
         let free_bytes = server_memory_bytes - estimate.memory.trainers_bytes - least_memory_bytes;
         let hits = (free_bytes / all_bytes).clamp(0.0, 1.0);
-        let sampled = load.batch_nodes.unwrap_or(Batch::MOST_NODES);
+        let sampled = load.batch_nodes.unwrap_or(Batch::as_of(&graph).0);
         let misses = sampled * (ROWS_A_NODE + PAGES_A_NODE) * (1.0 - hits);
         let reads = misses / (1.0 + misses * NEAR_BYTES / (servers * all_bytes));
         let reads_per_s = past.disk_reads_per_s.min(scenario.servers.cores / DISK_READ_S);
         // Seeds with shuffled times share no version of a row, so a trainer's cache finds nothing.
-        let uncached = Scenario { load: Load { cache_hits: Some(0.0), ..load }, ..*scenario };
+        let uncached =
+            Scenario { load: Load { cache_hits: Some(0.0), as_of: true, ..load }, ..*scenario };
         Self {
             versions_per_day: per_s * DAY_S,
             days,

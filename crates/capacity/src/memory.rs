@@ -1,7 +1,10 @@
 //! Estimates the memory that a server needs, from what the tables of a replica say that they take.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use shoal_graph::{Counts, Dtype, GraphId, Schema, Timed};
+use shoal_types::Weight;
 
 use crate::{Batch, Graph, Scenario};
 
@@ -140,11 +143,20 @@ pub(crate) fn string_bytes(graph: &Graph) -> [f64; 2] {
     STRING_BYTES.map(|table| graph.string_id_bytes.map_or(0.0, |own| own + table))
 }
 
+/// What the sums of weights add to an entry that is in memory.
+pub(crate) fn weight_bytes(graph: &Graph) -> f64 {
+    let entry =
+        |weighted| unit_bytes(&Graph { weighted, ..*graph }, Counts::resting_bytes_by_table)[2];
+    entry(graph.weighted) - entry(false)
+}
+
 /// What one more imported node, written node and entry take, besides their rows and their edge data.
 fn unit_bytes(graph: &Graph, price: Price) -> [f64; 3] {
     let (window, drop_idle) = (graph.window_days.map(|_| 1), graph.drop_idle);
     let timed = graph.timed.then_some(Timed { window, drop_idle, ..Timed::default() });
-    let plain = Schema::plain(GraphId(0), 1, 0, Dtype::Float32);
+    let mut plain = Schema::plain(GraphId(0), 1, 0, Dtype::Float32);
+    let weight = graph.weighted.then(|| Weight { name: String::new(), index: 0 });
+    Arc::make_mut(&mut plain.relations)[0].weight = weight;
     let more = |schema: &Schema, imported: u64, written: u64| {
         let bytes = |imported_nodes, written_nodes| {
             let versions = imported_nodes + written_nodes;

@@ -36,6 +36,8 @@ pub struct Graph {
     pub row_bytes: f64,
     /// The width of an edge's time, attributes and id together.
     pub edge_data_bytes: f64,
+    /// Whether edges can be drawn by one of those attributes.
+    pub weighted: bool,
     /// Whether edges have times, without which there can be no window.
     pub timed: bool,
     /// How long an edge is kept, if not for ever. The imported edges are spread evenly over that time.
@@ -61,6 +63,8 @@ pub struct Load {
     pub cache_bytes: f64,
     /// Whether each trainer's seeds come from one partition.
     pub home_seeds: bool,
+    /// Whether each seed is sampled as of a time.
+    pub as_of: bool,
     /// The nodes in a batch, where that has been measured.
     pub batch_nodes: Option<f64>,
     /// The share of rows that the cache finds, where that has been measured.

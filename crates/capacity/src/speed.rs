@@ -12,6 +12,9 @@ const SERVER_BYTE_S: f64 = 0.35e-9;
 /// into the batch.
 const NODE_S: f64 = 170e-9;
 const TRAINER_BYTE_S: f64 = 0.35e-9;
+/// These replace [`FIND_ROW_S`] and [`NODE_S`] in a batch as of a time. A server must search a row's versions, and a
+/// trainer labels each seed's nodes in a small table of their own.
+const AS_OF_S: (f64, f64) = (150e-9, 50e-9);
 /// A replica's CPU time to store, apply and compact one written edge. It includes the row updates that
 /// come with an edge, on average, in the benchmark's writes.
 const WRITTEN_EDGE_S: f64 = 3e-6;
@@ -69,10 +72,11 @@ impl Speed {
     pub(crate) fn of(scenario: &Scenario, layout: &Layout, batch: &Batch) -> Self {
         let Scenario { graph, load, servers, trainers, network, .. } = scenario;
         let network_s = batch.bytes / network.core_bytes_per_s + batch.calls * network.call_s;
+        let (find_row_s, node_s) = if load.as_of { AS_OF_S } else { (FIND_ROW_S, NODE_S) };
         let server_s = network_s
             + batch.edges * DRAW_S
-            + batch.rows_fetched() * (FIND_ROW_S + graph.row_bytes * SERVER_BYTE_S);
-        let trainer_s = network_s + batch.nodes * (NODE_S + load.row_bytes * TRAINER_BYTE_S);
+            + batch.rows_fetched() * (find_row_s + graph.row_bytes * SERVER_BYTE_S);
+        let trainer_s = network_s + batch.nodes * (node_s + load.row_bytes * TRAINER_BYTE_S);
         let write_calls_per_s = if load.edges_per_s > 0.0 { WRITE_CALLS_PER_S } else { 0.0 };
         let write_cores = load.edges_per_s * layout.share_held * WRITTEN_EDGE_S
             + write_calls_per_s * network.call_s;

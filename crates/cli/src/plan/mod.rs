@@ -29,7 +29,7 @@ pub struct Args {
     /// The number of features for each node.
     #[arg(long, value_parser = value_parser!(u32).range(1..), required_unless_present = "node_type")]
     dim: Option<u32>,
-    // This and the six options below it only describe a graph, so they have no gain of their own
+    // This and the options below it only describe a graph, so they have no gain of their own
     // to measure. They are off because the import's are. Turn on those that the graph will have.
     // See journal/stripes.md and journal/births.md.
     /// Features are stored as float16 or bfloat16.
@@ -53,6 +53,9 @@ pub struct Args {
     /// Each edge has this many float32 attributes.
     #[arg(long, value_name = "N", default_value_t = 0)]
     edge_attr: u32,
+    /// Neighbors can be drawn by one of those attributes, as after `shoal import --weight`.
+    #[arg(long, requires = "edge_attr")]
+    weight: bool,
     /// Each edge has an id.
     #[arg(long)]
     edge_id: bool,
@@ -94,7 +97,12 @@ pub struct Args {
     /// New rows a second.
     #[arg(long, default_value = "20000", value_parser = rate, help_heading = "Load")]
     rows_per_second: f64,
-    /// The loader's `time_window`, such as 30d [default: the whole history].
+    // This describes the load, and has no gain of its own. It is off because a loader's seeds have no times unless it
+    // is given some. Turn it on if yours will. See journal/plan-of-u.md.
+    /// Seeds are sampled as of their times, as with the loader's `input_time`. Implies --time.
+    #[arg(long, help_heading = "Load")]
+    input_time: bool,
+    /// The loader's `time_window`, such as 30d. Implies --input-time [default: the whole history].
     #[arg(long, value_name = "TIME", help_heading = "Load")]
     time_window: Option<humantime::Duration>,
     /// The loader's `time_cursors`, added up over the jobs that run at once.
@@ -184,7 +192,8 @@ impl Args {
             };
         let machines =
             |count, cores, gbit| Machines { count, cores, link_bytes_per_s: gbit * GBIT_BYTES };
-        let timed = self.time || self.window.is_some() || self.row_step.is_some();
+        let as_of = self.input_time || self.time_window.is_some();
+        let timed = as_of || self.time || self.window.is_some() || self.row_step.is_some();
         let numbers = u32::from(timed) + u32::from(self.edge_id);
         Ok(Scenario {
             graph: Graph {
@@ -194,6 +203,7 @@ impl Args {
                 lists,
                 row_bytes,
                 edge_data_bytes: 8.0 * f64::from(numbers) + 4.0 * f64::from(self.edge_attr),
+                weighted: self.weight,
                 timed,
                 window_days: self.window.map(days),
                 drop_idle: self.drop_idle,
@@ -205,6 +215,7 @@ impl Args {
                 row_bytes: self.dtype.map_or(row_bytes, |it| dim * it.bytes() as f64),
                 cache_bytes: self.cache.as_u64() as f64,
                 home_seeds: self.home_seeds,
+                as_of,
                 batch_nodes: self.batch_nodes,
                 cache_hits: self.cache_hits.map(|percent| f64::from(percent) / 100.0),
             },

@@ -278,3 +278,45 @@ fn feeds_are_refused_where_an_earlier_run_would_make_them_late() -> Result<()> {
     assert!(String::from_utf8(refused.stderr)?.contains("the feeds would be late"));
     Ok(())
 }
+
+#[test]
+fn a_second_run_goes_on_with_the_feeds_and_its_scored_payments_are_checked() -> Result<()> {
+    let dir = TempDir::new()?;
+    let cluster = Cluster::start(Plan::new(SHOAL, dir.path().join("cluster"), 3))?;
+    let import = format!(
+        "import --cluster {} --generate payments --nodes 3000 --edges 30000 --dim 8 --seed 5 \
+         --with-types --with-times all --row-step 86400000",
+        cluster.address()
+    );
+    assert!(shoal(&import).status()?.success());
+    let (logs, forged) = (dir.path().join("logs"), dir.path().join("forged"));
+    let feeds = "--typed --timed --feeds --feed-lag 300ms --edges-per-second 2000";
+    for more in [
+        "--phases throughput --seeds home --day-batches 1 --time-cursors 4",
+        "--phases beside-scoring --scores-per-second 40",
+    ] {
+        let report = json(&bench(&cluster, &logs, &format!("{feeds} {more}"))?)?;
+        assert_eq!((&report["batches_wrong"], &report["late_records"]), (&0.into(), &0.into()));
+        assert_eq!(report["batches_checked"], report["batches"]);
+    }
+
+    // Each payment that got a sample is found wrong once its digest is changed.
+    let mut changed = 0;
+    for run in Run::read_all(&logs)? {
+        let (id, mut scorers) = (run.plan().run, run.scorers);
+        for score in scorers.values_mut().flatten().flatten().filter(|it| it.took.is_some()) {
+            (score.row[10], changed) = (!score.row[10], changed + 1);
+        }
+        let others = run.trainers.into_values().map(Log::Trainer);
+        let others = others.chain(run.writers.into_values().map(Log::Writer));
+        let others = others.chain([Log::Conductor(Box::new(run.conductor))]);
+        for log in others.chain(scorers.into_iter().map(|(rank, log)| Log::Scorer(rank, log))) {
+            log.save(id, &forged)?;
+        }
+    }
+    shoal("bench report --logs").arg(&forged).status()?;
+    let verdicts = Run::read_all(&forged)?.into_iter().flat_map(|run| run.verdicts.into_values());
+    assert_eq!(verdicts.map(|it| it.wrong).sum::<u64>(), changed);
+    assert!(changed > 0);
+    Ok(())
+}

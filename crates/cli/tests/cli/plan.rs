@@ -172,3 +172,14 @@ fn a_history_grows_with_new_nodes_strings_and_cursors_and_shuffled_times_get_no_
     let shuffled = ["--cache 0B", "--cache 600GB"].map(|it| history(it, "shuffled_batches_per_s"));
     assert_eq!(shuffled[0], shuffled[1]);
 }
+
+#[test]
+fn weights_add_two_bytes_to_each_entry_in_memory_and_to_the_slices() {
+    let [plain, weighted] =
+        ["", "--weight"].map(|more| plan(&format!("{L} --time --edge-attr 2 --no-readers {more}")));
+    let more = |part: &str, key: &str| number(&weighted[part][key]) - number(&plain[part][key]);
+    let entries = 2e9 * 3.0 / 64.0;
+    assert!((2.0..2.5).contains(&(more("memory", "replicas_bytes") / entries)));
+    assert!(more("history", "slice_bytes") > more("history", "least_memory_bytes"));
+    assert!(more("history", "least_memory_bytes") > 0.0);
+}
