@@ -161,6 +161,7 @@ in the history, at the commit that its entry names.
 | --- | --- |
 | [oracle](oracle.md) | How every batch of a benchmark is checked. |
 | [bench-of-u](bench-of-u.md) | The benchmark runs types and times together, with feeds, and reports the CPU of a batch. |
+| [plan-of-u](plan-of-u.md) | `shoal plan` did not know a batch as of a time, and was five times too high. |
 | [checker](checker.md) | How faults are inflicted and judged, and the bugs that this found. |
 | [typed-check](typed-check.md) | Types and groups are checked by the same load and judge, and the three bugs that this found. |
 | [audit](audit.md) | What independent audits of the promises found. |

@@ -27,7 +27,8 @@ The cost is that a run with feeds makes fewer calls than one without, and fewer 
 The oracle applies a call's writes one by one. That gives the same graph as applying them together, because a feed's next record is never before the clock that its last one allowed.
 
 No feed goes idle, even one that has stopped. The oracle cannot know at which write the catalog decided that. `shoal check` covers idle feeds.
-Every run writes times that continue from the import, so a second run on a graph is all late. With feeds that would measure something else, and it is refused.
+Every run writes times that continue from the import, so a second run on a graph is all late. With feeds that would measure something else, so their times go on from the latest that the graph has.
+At first such a run was refused. But each case then needed its own copy of the data, a cold start, and an oracle of its own, which takes minutes to build at a billion edges.
 
 ## Python
 

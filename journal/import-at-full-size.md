@@ -76,6 +76,16 @@ Sending only the own id and exchanging ranks afterwards moves 25, but holds as m
 A killed worker or server repeats only its unfinished tasks. To survive a lost disk in the same way, every worker would have to keep a second copy of its lists on another: 10 bytes an edge, or 7 s of every link above, and the same for each pass's labels.
 If a machine is lost once a year, one of 255 is lost in 0.7% of imports of 15 minutes, and costs about eight minutes: 3 s on average. So the copy would cost more than it saves. Partitions that were delivered are not built again in either case.
 
+## An export still runs in one process
+
+`shoal export` reads a pinned epoch as a client, and writes the files on one machine. Running it on the servers was not built, and nothing below was measured.
+The user's 40 billion edges and 3 billion rows are about 2 TB, or 25 minutes of one link of 10 Gbit/s. Half a year of their history is forty times that, which is more than one machine's disk holds.
+[Backups](backups.md) already copy from all servers at once, so what remains for an export is a renewal, or leaving Shoal. We put the import's tail and the batches first.
+
+It would take three things. The import's workers would each scan their own partitions, and write to a folder that all can reach, so a server needs the right to write there.
+The sort by time would become a stage like the import's, with a range of times for each worker. And the digest that proves a copy whole would be added up from the workers' parts.
+The far ends' ids are the hard part: half of the cut edges need a look-up on another server, which the import's workers would have to exchange in bulk.
+
 ## What stands in the way
 
 Later entries take up [the tail](import-tail.md) and [the cut](import-cut-at-full-size.md).
