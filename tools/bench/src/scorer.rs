@@ -78,6 +78,7 @@ struct Scorer {
     servers: Vec<(GraphClient<Channel>, AtomicUsize)>,
     headers: Mutex<MetadataMap>,
     home: Option<usize>,
+    timeout: Duration,
     turn: AtomicUsize,
     /// A running estimate of the median time of a sample, in microseconds.
     usual: AtomicU64,
@@ -87,7 +88,7 @@ struct Scorer {
 }
 
 pub fn run(Args { cluster, home, payments, out }: Args) -> Result<()> {
-    let results = score_all(&cluster, home, read_rows::<6>(&payments)?)?;
+    let results = score_all(&cluster, home, TIMEOUT, read_rows::<6>(&payments)?)?;
     Ok(std::fs::write(out, Vec::from_iter(results.into_iter().flat_map(i64::to_le_bytes)))?)
 }
 
@@ -95,6 +96,7 @@ pub fn run(Args { cluster, home, payments, out }: Args) -> Result<()> {
 pub(crate) fn score_all(
     cluster: &[String],
     home: Option<usize>,
+    timeout: Duration,
     payments: Vec<[i64; 6]>,
 ) -> Result<Vec<i64>> {
     go_ahead();
@@ -105,8 +107,9 @@ pub(crate) fn score_all(
             servers.push((GraphClient::new(dialer.channel(address)?), AtomicUsize::new(0)));
         }
         let (headers, turn, usual, gateway, hedges, seen) = Default::default();
-        let scorer: &'static Scorer =
-            Box::leak(Scorer { servers, headers, home, turn, usual, gateway, hedges, seen }.into());
+        let scorer: &'static Scorer = Box::leak(
+            Scorer { servers, headers, home, timeout, turn, usual, gateway, hedges, seen }.into(),
+        );
         scorer.headers.lock().insert(PRIORITY_HEADER, "high".parse()?);
         let SampleReply { graph, mark, .. } = scorer.sample(SampleRequest::default()).await?;
         scorer.headers.lock().insert(GRAPH_HEADER, graph.parse()?);
@@ -246,7 +249,7 @@ impl Scorer {
     fn request<T>(&self, message: T) -> Request<T> {
         let mut request =
             Request::from_parts(self.headers.lock().clone(), Default::default(), message);
-        request.set_timeout(TIMEOUT);
+        request.set_timeout(self.timeout);
         request
     }
 }

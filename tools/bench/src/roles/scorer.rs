@@ -46,7 +46,7 @@ fn play(session: &Session, graph: &Graph, phase: &Phase) -> Result<Vec<Score>> {
         }
     }
     let servers = Vec::from_iter(plan.cluster.split(',').map(String::from));
-    let results = score_all(&servers, None, payments.clone())?;
+    let results = score_all(&servers, None, plan.timeout, payments.clone())?;
     let scored = dues.into_iter().zip(payments).zip(results.as_chunks::<8>().0);
     let score = |((due, payment), result @ &[_, _, sampled, ..]): ((_, [i64; 6]), &[i64; 8])| {
         let took = u64::try_from(sampled).ok().map(Duration::from_micros);
