@@ -83,7 +83,7 @@ def test_no_call_is_left_out():
 
 
 def load(cluster):
-    """Imports a graph with integer ids and one with strings, both with a window, and one with types."""
+    """Imports graphs with integer ids, with strings and with types. The first two have a window."""
     for name, ids in {"integers": [1, 2], "strings": ["a", "b"]}.items():
         nodes = {"id": ids, "t": [0, 0], "x": [1.0, 2.0]}
         edges = {"src": ids[:1], "dst": ids[1:], "t": [5]}
