@@ -39,6 +39,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [removal_outgrows_memory](removal_outgrows_memory.md) | One removal took a server past its memory | no |
 | [erasing_a_hub_outgrows_memory](erasing_a_hub_outgrows_memory.md) | Erasing a hub took a server past its memory | no |
 | [copy_drops_the_other_end_of_an_erased_link](copy_drops_the_other_end_of_an_erased_link.md) | A copy dropped a node that an erased link had kept | no |
+| [count_has_erased_nodes_that_go_idle](count_has_erased_nodes_that_go_idle.md) | A count had erased nodes for a moment as they went idle | no |
 | [name_leads_to_another_server](name_leads_to_another_server.md) | Servers that exchanged IP addresses never became ready | no |
 | [imported_feature_from_just_before_its_node_was_hidden_until_the_next_step](imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md) | An imported feature from just before its node was hidden until the next step | no |
 | [follower_reports_a_backup_that_is_gone](follower_reports_a_backup_that_is_gone.md) | A follower reported a backup whose folder had been moved away | no |

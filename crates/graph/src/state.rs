@@ -138,14 +138,15 @@ impl State {
         both.map(|(nodes, erased)| nodes.count + self.archive.nodes - erased)
     }
 
-    /// For each type, how many of the nodes that it counts had been erased by a recent epoch.
+    /// For each type, how many of the nodes that it counted at a readable epoch had been erased by then.
     pub fn erased_nodes(&self, epoch: Epoch) -> impl Iterator<Item = u64> {
         self.nodes.iter().zip(&self.times).map(move |(nodes, times)| {
-            let (erased, when, mut slots) =
-                (&times.erased, nodes.when(self.applied, &self.schema), Vec::new());
+            let (erased, mut slots) = (&times.erased, Vec::new());
+            let may_be_idle = nodes.drops_idle && !erased.own().is_empty();
+            let when = may_be_idle.then(|| nodes.when(epoch, &self.schema));
             let counts = |&&node: &&Handle| {
                 erased.had(node, epoch)
-                    && (!nodes.drops_idle || nodes.find(&[node], &when, &mut slots).is_ok())
+                    && when.as_ref().is_none_or(|it| nodes.find(&[node], it, &mut slots).is_ok())
             };
             match nodes.drops_idle || epoch < erased.last {
                 true => erased.own().iter().filter(counts).count() as u64,

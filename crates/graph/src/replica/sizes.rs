@@ -73,6 +73,11 @@ impl Replica {
                 self.former_sizes.lock().0.iter().rfind(|it| it.epoch <= epoch)?.clone()
             }
         };
+        // Which of the erased nodes had gone idle is known only while the epoch can be read.
+        let has_erased = state.times.iter().any(|it| !it.erased.own().is_empty());
+        if has_erased && state.schema.drops_idle() && self.view(epoch).is_err() {
+            return None;
+        }
         let types = state.schema.node_types.iter().map(|it| it.table);
         let erased = Vec::from_iter(state.erased_nodes(epoch));
         let living =

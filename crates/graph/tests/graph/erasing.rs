@@ -26,6 +26,9 @@ struct Life {
 
 fn import(dir: &Path, schema: &Schema) -> Replica {
     let mut writer = SegmentWriter::with_stripes_of(2048, dir, schema, PartitionId(0)).unwrap();
+    if schema.drops_idle() {
+        writer.set_activity(vec![0; NODES as usize].into());
+    }
     for id in 0..NODES {
         writer.push_node(NodeId(id as i64), &[0; 8]).unwrap();
         writer.push_list_with(&[], &EdgeData::default()).unwrap();
@@ -36,9 +39,12 @@ fn import(dir: &Path, schema: &Schema) -> Replica {
     Replica::open(dir).unwrap()
 }
 
+fn times() -> Timed {
+    Timed { row_step: 1, first_clock: 0, ..Timed::default() }
+}
+
 impl Life {
-    fn new(is_timed: bool, seed: u64) -> Self {
-        let timed = is_timed.then(|| Timed { row_step: 1, first_clock: 0, ..Timed::default() });
+    fn new(timed: Option<Timed>, seed: u64) -> Self {
         let schema = Schema { timed, ..Schema::plain(GraphId(1), 1, 2, Dtype::Float32) }
             .with_relation(|it| it.attributes = ColumnSet::unnamed(2));
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -159,7 +165,7 @@ impl Life {
 #[test]
 fn no_file_of_a_purged_checkpoint_has_an_erased_edge() {
     for seed in 0..16 {
-        let mut life = Life::new(seed % 2 == 1, seed);
+        let mut life = Life::new((seed % 2 == 1).then(times), seed);
         life.write(40);
         life.order(None);
         assert!(!life.holders().is_empty());
@@ -184,11 +190,25 @@ fn no_file_of_a_purged_checkpoint_has_an_erased_edge() {
 
 #[test]
 fn a_trace_of_many_edges_with_one_time_has_each_once_in_bounded_pages() {
-    let mut life = Life::new(true, 0);
+    let mut life = Life::new(Some(times()), 0);
     life.write(150_000);
     let (view, mut degree) = (life.replica().view(Epoch(2)).unwrap(), Vec::new());
     view.degrees(&[VICTIM], &mut degree).unwrap();
     let lengths = Vec::from_iter(life.trace().iter().map(Vec::len));
     assert_eq!(lengths.iter().sum::<usize>() as u64, 2 * degree[0]);
     assert!(lengths.iter().all(|&it| it <= 1 << 16), "{lengths:?}");
+}
+
+#[test]
+fn an_epoch_keeps_its_count_when_an_erased_node_goes_idle() {
+    let mut life = Life::new(Some(Timed { window: Some(3), drop_idle: true, ..times() }), 0);
+    life.step(Vec::new(), Epoch(1), true);
+    let mut counts = Vec::new();
+    for last in 2..10 {
+        let count = |epoch| life.replica().size_at(Epoch(epoch)).unwrap().nodes;
+        counts.push(count(last));
+        assert_eq!(Vec::from_iter((2..=last).map(count)), counts);
+        life.apply(Part::default());
+    }
+    assert_eq!((counts[0], counts[7]), (NODES - 1, 0));
 }
