@@ -3,6 +3,7 @@
 import argparse
 import json
 import multiprocessing
+import os
 import resource
 import subprocess
 import sys
@@ -38,7 +39,7 @@ WRITERS, WRITE_EVERY = 4, 0.04
 def files(folder: Path) -> dict[int, int]:
     """The size of each of the servers' files, by its inode."""
     found = {}
-    for path in folder.rglob("*"):
+    for path in (Path(inner, it) for inner, _, names in os.walk(folder) for it in names):
         with suppress(FileNotFoundError):
             about = path.stat()
             found[about.st_ino] = about.st_size
@@ -72,7 +73,7 @@ def measure(address: str, folder: Path, args: argparse.Namespace) -> None:
     degrees = np.concatenate([graph.degree(it, timeout=60) for it in np.array_split(ids, 100)])
     hubs = ids[np.argsort(-degrees)[: args.hubs]]
     erased = np.union1d(ids[: args.erased - args.hubs], hubs)
-    print(f"{len(erased)} nodes have {degrees[np.isin(ids, erased)].sum()} entries in their lists")
+    print(f"{len(erased)} nodes have {degrees[np.isin(ids, erased)].sum()} entries", flush=True)
     servers = json.loads((folder / "servers/cluster.json").read_text())["servers"]
 
     def limit(mebibytes: int) -> None:
