@@ -103,8 +103,11 @@ impl RowTimes {
             if row.waits && row.creates {
                 return true;
             }
-            let before = || (self.bar(row.slot).unwrap_or(newest), newest, Position::default());
-            let (bar, newest, last_write) = nodes.entry(row.slot).or_insert_with(before);
+            let before = || {
+                let own = self.bar(row.slot);
+                (own.unwrap_or(newest), newest, Position::default(), own)
+            };
+            let (bar, newest, last_write, _) = nodes.entry(row.slot).or_insert_with(before);
             if row.creates {
                 (*bar, *newest) = (Time::MIN, Time::MIN);
             }
@@ -124,10 +127,10 @@ impl RowTimes {
             *bar = if row.given == Some(Time::MAX) { *newest } else { row.given.unwrap_or(*bar) };
             true
         }));
-        let bars = nodes
-            .into_iter()
-            .map(|(slot, (bar, newest, _))| (slot, (bar != newest).then_some(bar)));
-        changes.bars.extend(bars.filter(|(slot, bar)| self.bar(*slot) != *bar));
+        changes.bars.extend(nodes.into_iter().filter_map(|(slot, (bar, newest, _, before))| {
+            let bar = (bar != newest).then_some(bar);
+            (bar != before).then_some((slot, bar))
+        }));
         changes.bars.sort_unstable();
         (are_kept, changes)
     }
@@ -158,23 +161,33 @@ impl RowTimes {
 
     /// Applies an epoch's changes, and remembers what they replace.
     pub fn advance(&mut self, epoch: Epoch, changes: &Changes) {
-        for &(slot, _) in &changes.bars {
-            self.former.note(Change { slot, epoch, before: self.bar(slot).unwrap_or(Time::MAX) });
-        }
-        self.apply(changes);
+        let mut former = std::mem::take(&mut self.former);
+        self.replace(changes, |slot, before| {
+            former.note(Change { slot, epoch, before: before.unwrap_or(Time::MAX) });
+        });
+        self.former = former;
     }
 
     pub fn apply(&mut self, changes: &Changes) {
+        self.replace(changes, |_, _| ());
+    }
+
+    /// Applies changes, and gives `note` each slot that gets a bar or loses one, with what it had.
+    fn replace(&mut self, changes: &Changes, mut note: impl FnMut(u32, Option<Time>)) {
         changes.unbarred.iter().for_each(|&(at, word)| self.set_word(at, word));
         for &(slot, bar) in &changes.bars {
             let (at, bit) = (slot / u64::BITS, 1 << (slot % u64::BITS));
-            self.set_word(at, self.word(at) & !bit | if bar == Some(Time::MIN) { bit } else { 0 });
+            let was_unbarred = self.word(at) & bit != 0;
+            if was_unbarred != (bar == Some(Time::MIN)) {
+                self.set_word(at, self.word(at) ^ bit);
+            }
             let bar = bar.filter(|&bar| bar != Time::MIN);
             let old = match bar {
                 Some(bar) => self.bars.insert(slot, bar),
                 None => self.bars.remove(&slot),
             };
             old.into_iter().chain(bar).for_each(|bar| self.checksum ^= digest((slot, bar)));
+            note(slot, if was_unbarred { Some(Time::MIN) } else { old });
         }
         for &(write, count) in &changes.superseded {
             self.superseded.insert(write, count);
