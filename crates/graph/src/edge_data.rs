@@ -31,6 +31,12 @@ impl EdgeData {
         if self.known_at.is_empty() { &self.times } else { &self.known_at }
     }
 
+    /// How much later than its time an edge became known.
+    #[inline]
+    pub(crate) fn delay(&self, index: usize) -> u64 {
+        self.known_at.get(index).map_or(0, |known| known.abs_diff(self.times[index]))
+    }
+
     /// Appends an edge's time, and when it became known.
     #[inline]
     pub fn push_time(&mut self, time: Time, known_at: Time) {

@@ -135,8 +135,18 @@ pub(crate) struct FileWriter {
 }
 
 impl FileWriter {
-    #[inline]
-    pub fn write(&mut self, mut bytes: &[u8]) -> Result<(), StoreError> {
+    /// Most calls bring one number, which then takes a few instructions.
+    #[inline(always)]
+    pub fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+        if self.buffer.len() + bytes.len() >= PIECE_BYTES {
+            return self.write_pieces(bytes);
+        }
+        self.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn write_pieces(&mut self, mut bytes: &[u8]) -> Result<(), StoreError> {
         while let Some((fits, rest)) = bytes.split_at_checked(PIECE_BYTES - self.buffer.len()) {
             self.buffer.extend_from_slice(fits);
             self.drain().map_err(StoreError::at(&self.path))?;

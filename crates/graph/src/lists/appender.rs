@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 
+use super::list::Place;
 use super::tails::{Filled, Tails};
 use super::{Lists, LiveStripe};
 use crate::machine::prefetch_all;
@@ -163,24 +164,30 @@ impl Appender {
 
     pub fn append(&mut self, record: &Record) {
         let new = &record.lists[self.schema.relation().table].appended;
-        let slots = new.lists.iter().copied().enumerate();
-        let (mut slots, lists) = (slots.peekable(), &*self.lists);
-        let mut group = Vec::with_capacity(APPENDED_TOGETHER);
-        while slots.peek().is_some() {
-            let lacking = slots.by_ref().filter(|&(_, slot)| self.lacks(slot, record.epoch));
+        let (lists, mut group) =
+            (&*self.lists, Vec::with_capacity(new.lists.len().min(APPENDED_TOGETHER)));
+        for (first, slots) in
+            (0..).step_by(APPENDED_TOGETHER).zip(new.lists.chunks(APPENDED_TOGETHER))
+        {
+            lists.prefetch_places(slots.iter().copied().filter(|&it| self.lacks(it, record.epoch)));
             group.clear();
-            let place = |(index, slot)| (index, slot, lists.place(slot));
-            group.extend(lacking.take(APPENDED_TOGETHER).map(place));
+            for (index, &slot) in (first..).zip(slots).filter(|it| self.lacks(*it.1, record.epoch))
+            {
+                group.push((index, slot, lists.place(slot)));
+            }
             prefetch_all(&group, |(.., place), fetch| fetch.add(Some(place.bounds.link)));
             prefetch_all(&group, |(.., place), fetch| fetch.add(Some(place.record())));
             prefetch_all(&group, |(.., place), fetch| fetch.add(place.tail().spine_word()));
-            prefetch_all(&group, |(.., place), fetch| fetch.add(place.tail().last_word()));
-            for &(index, slot, _) in &group {
+            prefetch_all(&group, |(index, _, place), fetch| {
+                place.tail().prefetch_end(new.edges.delay(*index) > 0, fetch);
+            });
+            for &(index, slot, Place { bounds, .. }) in &group {
                 // An earlier entry of the group may have given the list its link.
                 let (live, node) = lists.find(slot);
+                let list = if Tails::has_link(bounds) { bounds } else { live.tails.unlisted(node) };
                 live.tails.push(
                     &mut self.written[lists.index_of(slot)].filled,
-                    (slot, node, live.place(node).bounds),
+                    (slot, node, list),
                     (record.epoch, new.neighbors[index]),
                     (&new.edges, index, &self.schema),
                 );

@@ -42,7 +42,7 @@ impl<'a> Blanking<'a> {
         let (mut neighbors, mut edges, tails) = (Vec::new(), EdgeData::default(), list.tail.tails);
         for position in range {
             let (at, in_tail) = (list.start + position, position.checked_sub(list.in_stripe));
-            let address = in_tail.map(|it| list.tail.address_in_order(it));
+            let address = in_tail.map(|it| list.tail.address(it));
             if schema.timed.is_some() {
                 let late = || list.stripe.late.within(at..at + 1).next().map(|it| it.1);
                 let known_at = list.time(position);

@@ -15,9 +15,17 @@ use crate::{Epoch, Handle, Time};
 /// If a list has at most this many entries in the stripe, a search will probably continue into its
 /// tail.
 const SHORT_ENTRIES: u64 = 4;
-/// A [walk](LiveStripe::walk) prefetches the tails of this many lists at a time, and of each the entries at these positions.
+/// A [walk](LiveStripe::walk) prefetches the tails of this many lists at a time.
 const WALKED_TOGETHER: u32 = 256;
-const PREFETCHED_ENTRIES: [u64; 8] = [0, 3, 4, 7, 9, 11, 12, 15];
+
+/// What a [walk](LiveStripe::walk) does with each tail.
+#[derive(Clone, Copy)]
+pub(crate) enum Visit {
+    /// It counts the entries by their times.
+    Count,
+    /// It reads them all.
+    Scan,
+}
 
 /// One node's neighbor list. Positions count from the first entry that is stored, even if that has left
 /// the window.
@@ -52,25 +60,30 @@ impl LiveStripe {
     /// Gives each of some `nodes` in turn, once the start of its tail has been prefetched. Tails lie in the order in
     /// which they were written, so a plain loop would wait twice for memory at each.
     #[inline(always)]
-    pub fn walk(&self, nodes: Range<u32>) -> impl Iterator<Item = u32> {
+    pub fn walk(&self, nodes: Range<u32>, visit: Visit) -> impl Iterator<Item = u32> {
         let Range { start, end } = nodes;
         nodes.inspect(move |&node| {
             if (node - start).is_multiple_of(WALKED_TOGETHER) {
-                self.prefetch_tails(node..end.min(node.saturating_add(WALKED_TOGETHER)));
+                self.prefetch_tails(node..end.min(node.saturating_add(WALKED_TOGETHER)), visit);
             }
         })
     }
 
     #[inline(never)]
-    fn prefetch_tails(&self, nodes: Range<u32>) {
+    fn prefetch_tails(&self, nodes: Range<u32>, visit: Visit) {
         let lists = nodes.map(|node| self.place(node).bounds).filter(|list| list.tail() > 0);
         let mut records = Vec::with_capacity(WALKED_TOGETHER as usize);
         records.extend(lists.map(|list| self.tails.record(list)));
         prefetch_all(&records, |&record, fetch| fetch.add(Some(record)));
         prefetch_all(records, |record, fetch| {
             let tail = self.tails.with(record);
-            let words = PREFETCHED_ENTRIES.iter().map_while(|&at| tail.entry_word(at));
-            words.for_each(|word| fetch.add(Some(word)));
+            match visit {
+                Visit::Count => {
+                    fetch.add(tail.entry_word(0));
+                    fetch.add(tail.last_word());
+                }
+                Visit::Scan => tail.prefetch_start(fetch),
+            }
         });
     }
 
@@ -78,7 +91,7 @@ impl LiveStripe {
     /// [`Tails::is_intact`](super::tails::Tails::is_intact).
     pub fn is_intact(&self, slots: Range<u32>, epoch: Epoch, filled: &Filled) -> bool {
         let first = self.stripe.layout.first;
-        let nodes = self.walk(slots.start - first..slots.end - first);
+        let nodes = self.walk(slots.start - first..slots.end - first, Visit::Scan);
         let lists = nodes.map(|node| (first + node, self.place(node).bounds));
         self.stripe.is_intact() && self.tails.is_intact(lists, epoch, filled)
     }

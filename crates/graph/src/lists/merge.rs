@@ -12,14 +12,14 @@ use std::ops::Range;
 use super::LiveStripe;
 use super::blanking::Blanking;
 use super::count::EntryCount;
-use super::list::List;
+use super::list::{List, Visit};
 use super::sealed::shelf::Shelves;
-use super::stripe::{NARROW_BYTES, data_bytes};
+use super::stripe::NARROW_BYTES;
 use super::writer::{ListsWriter, Plan};
 use crate::disk::folder::FileSet;
 use crate::erased::blanks::Blanks;
 use crate::nodes::life::Readable;
-use crate::{EdgeData, Epoch, Handle, Repeats, StoreError};
+use crate::{Epoch, Handle, Repeats, StoreError};
 
 /// A long list is copied this many entries at a time.
 const PIECE_ENTRIES: u64 = 1 << 14;
@@ -46,7 +46,6 @@ pub(crate) struct Merge<'a> {
     marks: Vec<(u32, u64)>,
     recent: Vec<u32>,
     neighbors: Vec<Handle>,
-    edges: EdgeData,
 }
 
 /// What a merge needs from its replica.
@@ -78,7 +77,7 @@ pub(crate) fn most_kept(
         });
         list.len - expired + held.sum::<u64>().min(expired)
     };
-    old.walk(0..nodes).map(kept).sum()
+    old.walk(0..nodes, Visit::Count).map(kept).sum()
 }
 
 impl<'a> Merge<'a> {
@@ -94,7 +93,6 @@ impl<'a> Merge<'a> {
             marks: Vec::new(),
             recent: Vec::new(),
             neighbors: Vec::new(),
-            edges: EdgeData::default(),
         }
     }
 
@@ -107,7 +105,7 @@ impl<'a> Merge<'a> {
         merger: &mut impl Merger,
     ) -> Result<(), StoreError> {
         let first = old.stripe.layout.first;
-        for node in old.walk(0..end - first) {
+        for node in old.walk(0..end - first, Visit::Scan) {
             self.add_list(old, node, &old.list(node, self.epoch), writer, merger)?;
         }
         Ok(())
@@ -200,7 +198,7 @@ impl<'a> Merge<'a> {
         writer: &mut ListsWriter,
         merger: &mut impl Merger,
     ) -> Result<(), StoreError> {
-        let (schema, tails) = (&self.plan.schema, list.tail.tails);
+        let schema = &self.plan.schema;
         while !range.is_empty() {
             let mut end = range.end.min(range.start + PIECE_ENTRIES);
             if let Some(blanking) = self.blanking {
@@ -209,19 +207,7 @@ impl<'a> Merge<'a> {
                 end = end.min(list.in_stripe);
                 writer.copy(list.stripe, list.start + range.start..list.start + end)?;
             } else {
-                self.neighbors.clear();
-                self.edges.clear();
-                for position in range.start..end {
-                    let address = list.tail.address_in_order(position - list.in_stripe);
-                    self.neighbors.push(tails.neighbor(address));
-                    if schema.timed.is_some() {
-                        self.edges.push_time(tails.own_time(address), tails.time(address));
-                    }
-                    if data_bytes(schema) > 0 {
-                        tails.values(address, schema, &mut self.edges);
-                    }
-                }
-                writer.push(self.neighbors.iter().copied(), &self.edges)?;
+                writer.copy_tail(list.tail, range.start - list.in_stripe..end - list.in_stripe)?;
             }
             let bytes = (end - range.start) * super::stripe::entry_bytes(schema, self.plan.width);
             merger.pace(bytes as usize);

@@ -51,7 +51,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
-use self::list::Place;
+use self::list::{Place, Visit};
 use self::stripe::Stripe;
 use self::tails::{Filled, Tails};
 use crate::machine::prefetch_all;
@@ -136,12 +136,16 @@ impl Lists {
     }
 
     /// As [`LiveStripe::walk`], for the slots of any stripes.
-    pub fn walk(&self, Range { start, end }: Range<u32>) -> impl Iterator<Item = u32> {
+    pub fn walk(
+        &self,
+        Range { start, end }: Range<u32>,
+        visit: Visit,
+    ) -> impl Iterator<Item = u32> {
         (self.index_of(start)..=self.index_of(end.saturating_sub(1))).flat_map(move |index| {
             let (live, next) = (&self.stripes[index], self.stripes.get(index + 1));
             let first = live.stripe.layout.first;
             let end = next.map_or(end, |next| end.min(next.stripe.layout.first));
-            live.walk(start.max(first) - first..end - first).map(move |node| first + node)
+            live.walk(start.max(first) - first..end - first, visit).map(move |node| first + node)
         })
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::Lists;
 use super::count::EntryCount;
-use super::list::List;
+use super::list::{List, Visit};
 use super::merge::Merger;
 use super::sealed::format::Edge;
 use super::sealed::layout::{SegmentLayout, ShelfLayout, shelf_of};
@@ -20,7 +20,7 @@ use super::stripe::data_bytes;
 use crate::disk::folder::FileEntry;
 use crate::nodes::life::Readable;
 use crate::nodes::timeline::Timeline;
-use crate::{EdgeData, Epoch, Schema, StoreError, Time};
+use crate::{Epoch, Schema, StoreError, Time};
 
 /// The rule for a relation, unless it has no times.
 pub(crate) fn rule(schema: &Schema, stripe_bytes: u64) -> Option<Rule> {
@@ -83,11 +83,14 @@ impl Clocks {
     const MOST: usize = 1 << 14;
 
     pub fn new(timeline: &Timeline) -> Self {
-        Self(vec![Cell::new(None); (2 * timeline.moments().len()).min(Self::MOST)])
+        Self(vec![
+            Cell::new(None);
+            (2 * timeline.moments().len()).min(Self::MOST).next_power_of_two()
+        ])
     }
 
     fn get(&self, epoch: Epoch, search: impl FnOnce() -> Time) -> Time {
-        let cell = &self.0[epoch.0 as usize % self.0.len()];
+        let cell = &self.0[epoch.0 as usize & (self.0.len() - 1)];
         let clock = cell.get().filter(|it| it.0 == epoch).map_or_else(search, |it| it.1);
         cell.set(Some((epoch, clock)));
         clock
@@ -96,7 +99,6 @@ impl Clocks {
 
 /// One step of sealing.
 pub(crate) struct Sealing<'a> {
-    pub schema: &'a Schema,
     pub rule: Rule,
     pub lists: &'a Lists,
     pub epoch: Epoch,
@@ -159,13 +161,15 @@ impl<'a> Sealing<'a> {
         let (clock, lists) = (self.needs.clock(self.epoch), self.slots.len() as u32);
         // The entries of retained epochs may be tied, which widens all others. So they wait, unless they are many.
         let settled = self.needs.clock(self.needs.readable.epochs.horizon());
-        let count = |before| {
-            let slots = self.lists.walk(self.slots.clone());
-            slots.map(|it| self.unsealed(it, before).1.count()).sum::<usize>()
-        };
-        let before = if 4 * count(settled) >= 3 * count(clock) { settled } else { clock };
+        let mut counts = [0, 0];
+        for slot in self.lists.walk(self.slots.clone(), Visit::Count) {
+            let (list, Range { start, end }) = self.unsealed(slot, clock);
+            counts[0] += list.count_before(settled).saturating_sub(start);
+            counts[1] += end.saturating_sub(start);
+        }
+        let before = if 4 * counts[0] >= 3 * counts[1] { settled } else { clock };
         let (mut survey, mut scratch) = (Survey::default(), Default::default());
-        for slot in self.lists.walk(self.slots.clone()) {
+        for slot in self.lists.walk(self.slots.clone(), Visit::Scan) {
             let (list, positions) = self.unsealed(slot, before);
             merger.pace(16);
             self.for_each((slot, &list), positions, &mut scratch, |edge| {
@@ -204,7 +208,7 @@ impl<'a> Sealing<'a> {
         let mut scans =
             Vec::from_iter(absorbed.iter().map(|&(shelf, at)| Scan::new(&shelf.segments[at])));
         let (mut moved, mut times, mut scratch) = <(EntryCount, [Vec<_>; 2], _)>::default();
-        for (node, slot) in (0..).zip(self.lists.walk(self.slots.clone())) {
+        for (node, slot) in (0..).zip(self.lists.walk(self.slots.clone(), Visit::Scan)) {
             let own = merger.handle(slot);
             let mut push = |edge: Edge| {
                 merger.pace(8 + edge.data.len());
@@ -250,13 +254,13 @@ impl<'a> Sealing<'a> {
         &self,
         (slot, list): (u32, &List),
         Range { start, end }: Range<u64>,
-        (edges, data): &mut (EdgeData, Vec<u8>),
+        data: &mut Vec<u8>,
         mut each: impl FnMut(Edge) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         if start >= end {
             return Ok(());
         }
-        let (stripe, tails, mut tie) = (list.stripe, list.tail.tails, self.ties(slot, list, start));
+        let (stripe, mut tie) = (list.stripe, self.ties(slot, list, start));
         let mut each = |edge: Edge| each(Edge { tied_until: tie(edge.known_at), ..edge });
         for at in list.start + start..list.start + end.min(list.in_stripe) {
             let (entry, own) =
@@ -265,14 +269,14 @@ impl<'a> Sealing<'a> {
             let delay = own.map_or(0, |&own| known_at.abs_diff(Time::from_le_bytes(own)));
             each(Edge { neighbor: entry.neighbor(), known_at, delay, tied_until: Epoch(0), data })?;
         }
-        for position in start.max(list.in_stripe)..end {
-            let address = list.tail.address_in_order(position - list.in_stripe);
-            edges.clear();
-            edges.push_time(tails.own_time(address), tails.time(address));
-            tails.values(address, self.schema, edges);
-            each(Edge::of(tails.neighbor(address), (edges, 0), self.schema, data))?;
-        }
-        Ok(())
+        let [start, end] = [start, end].map(|it| it.saturating_sub(list.in_stripe));
+        list.tail.scan(start..end, |entry| {
+            data.clear();
+            entry.data().for_each(|word| data.extend_from_slice(&word));
+            let (neighbor, known_at) = (entry.neighbor(), entry.time().unwrap_or_default());
+            let (delay, data) = (entry.delay, &data[..self.rule.data_bytes]);
+            each(Edge { neighbor, known_at, delay, tied_until: Epoch(0), data })
+        })
     }
 
     /// Returns a function that takes the time of each of a list's entries from a position on, and gives its

@@ -7,7 +7,8 @@ use zerocopy::IntoBytes;
 use super::begins_bucket;
 use super::late::LateWriter;
 use super::past::PastWriter;
-use super::stripe::{Stripe, StripeLayout, entry_bytes};
+use super::stripe::{Stripe, StripeLayout, data_bytes, entry_bytes};
+use super::tails::Tail;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::retention::Retention;
 use crate::{EdgeData, Epoch, Handle, Schema, StoreError, Time};
@@ -155,6 +156,26 @@ impl ListsWriter {
             entries.try_for_each(|entry| open.times.write(&entry.time().to_le_bytes()))?;
         }
         open.data.write(from.data(positions))
+    }
+
+    /// Adds entries of a tail to the list.
+    #[inline]
+    pub fn copy_tail(&mut self, from: Tail, positions: Range<u64>) -> Result<(), StoreError> {
+        let (open, width, bytes) = (&mut self.open, self.plan.width, data_bytes(&self.plan.schema));
+        from.scan(positions, |entry| {
+            write_handles(&mut open.neighbors, width, std::iter::once(entry.neighbor()))?;
+            if let Some(time) = entry.time() {
+                open.times.write(&time.to_le_bytes())?;
+                if entry.delay > 0 {
+                    open.late.push(open.entries, time.wrapping_sub_unsigned(entry.delay))?;
+                }
+            }
+            open.entries += 1;
+            let mut words = entry.data();
+            words.by_ref().take(bytes / 8).try_for_each(|word| open.data.write(&word))?;
+            let rest = words.next().filter(|_| bytes % 8 > 0);
+            rest.map_or(Ok(()), |word| open.data.write(&word[..bytes % 8]))
+        })
     }
 
     /// Adds a sorted copy of the list. A graph that merges repeated edges needs one, to look for

@@ -105,8 +105,7 @@ impl Replica {
         };
         let (old, count) = (shelves.get(number).map(|it| &**it), slots.len() as u32);
         let clocks = Clocks::new(timeline);
-        let sealing =
-            Sealing { schema: &schema, rule, lists: &lists, epoch, needs, clocks, slots, old };
+        let sealing = Sealing { rule, lists: &lists, epoch, needs, clocks, slots, old };
         let (work, mut files) = (&mut Writing { saver, table, nodes, epoch, pacer }, Vec::new());
 
         // As in a merge, the lists are checked before they are followed, and again once they have been copied.

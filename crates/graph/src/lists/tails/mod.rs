@@ -12,16 +12,19 @@
 //! A list that the stripe does not list has its link here, in a cache line that is made for eight nodes when
 //! the first of them needs it.
 
+mod scan;
+
 use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
+use self::scan::Digest;
 use super::sealed::layout::{NARROW_SHELVES, shelf_of, slots_of};
 use super::starts::Bounds;
 use super::stripe::data_bytes;
 use super::weights::{self, Units, units};
-use crate::machine::{Words, prefetch_far};
+use crate::machine::{Prefetcher, Words};
 use crate::{EdgeData, Epoch, Handle, Schema, Time, mix};
 
 /// The entries in the first block, and the unit in which the places of blocks are counted.
@@ -49,8 +52,8 @@ pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
 /// however they fall into tails and blocks.
 pub(crate) const MOST_ENTRIES: u64 = 1 << 29;
 
-/// A loop over a tail prefetches this many entries ahead.
-const AHEAD: u64 = 16;
+/// The writer prefetches this many words beyond the blocks and the records that it has made.
+const FRESH_WORDS: [u64; 2] = [24, 32];
 
 /// The links in a cache line.
 const LINE_LINKS: u32 = 8;
@@ -80,6 +83,7 @@ pub(crate) struct Tails {
     /// In a graph with times, no entry is earlier.
     earliest: AtomicI64,
     is_timed: bool,
+    has_sums: bool,
     entry_words: u64,
 }
 
@@ -91,7 +95,7 @@ pub(crate) struct Filled {
     pub late: u64,
     /// The bitwise OR of all the neighbors, from which compaction learns how many bytes each needs.
     pub neighbor_bits: u64,
-    /// The sum of the [`digest`] of every entry, for each of the first shelves and then for all the rest. The first
+    /// The sum of the [`Digest`] of every entry, for each of the first shelves and then for all the rest. The first
     /// are sealed most often, and that checks only their own lists.
     checksums: [u64; NARROW_SHELVES as usize],
     units: u64,
@@ -120,12 +124,6 @@ impl Filled {
 #[inline(always)]
 fn checksum_of(slot: u32) -> usize {
     shelf_of(slot).min(NARROW_SHELVES - 1) as usize
-}
-
-/// Begins the digest of an entry with its place and its epoch. Its words are then mixed in.
-#[inline(always)]
-fn digest(slot: u32, position: u64, epoch: Epoch) -> u64 {
-    mix(u64::from(slot) << 32 ^ position) ^ mix(!epoch.0)
 }
 
 /// The block that holds a position, and how far into it.
@@ -157,6 +155,7 @@ impl Tails {
             origin,
             earliest,
             is_timed,
+            has_sums: schema.relation().weight.is_some(),
             entry_words,
         }
     }
@@ -287,92 +286,61 @@ impl Tails {
         filled.tails += u64::from(is_new);
         let number = if is_new { filled.tails } else { list.tail() };
         assert!(stamp < MOST_EPOCHS, "the tails were not merged in time");
-        let address = match block_of(tail.count()) {
+        let place = match block_of(tail.count()) {
             (block, 0) => self.add_block(filled, (number, tail), block),
-            _ => tail.address(tail.count()),
+            _ => tail.place(tail.count()),
         };
-        if let Some(&time) =
-            edges.known().get(index).filter(|&&it| it < self.earliest.load(Acquire))
-        {
+        let time = edges.known().get(index).copied();
+        if let Some(time) = time.filter(|&it| it < self.earliest.load(Acquire)) {
             self.earliest.store(time, Release);
         }
-        let delay = edges.known_at.get(index).map_or(0, |known| known.abs_diff(edges.times[index]));
+        let delay = edges.delay(index);
         if delay > 0 {
-            self.delays.set(address / self.entry_words, delay);
+            self.delays.set(place, delay);
             if filled.late == 0 {
                 self.has_late.store(true, Release);
             }
             filled.late += 1;
         }
-        let mut digest = digest(slot, tail.count(), epoch) ^ delay;
-        let mut set = |at, word| {
-            self.entries.set(at, word);
-            digest = mix(digest ^ word);
+        let mut digest = Digest::new(slot, tail.count(), self.origin.load(Acquire), delay);
+        let mut address = place * self.entry_words;
+        let mut add = |word| {
+            self.entries.set(address, word);
+            digest.add(word);
+            address += 1;
         };
-        set(address, stamp << STAMP_SHIFT | neighbor.0);
+        add(stamp << STAMP_SHIFT | neighbor.0);
         if self.entry_words > 1 {
-            let numbers = edges.known().get(index).into_iter().chain(edges.ids.get(index));
-            let attrs = edges.attrs[index * schema.attr_bytes()..][..schema.attr_bytes()].chunks(8);
-            let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &it| word << 8 | u64::from(it));
-            let words = numbers.map(|&number| number as u64).chain(attrs.map(word));
-            (address + 1..).zip(words).for_each(|(at, word)| set(at, word));
+            time.into_iter().for_each(|time| add(time as u64));
+            edges.ids.get(index).into_iter().for_each(|&id| add(id as u64));
+            let attrs = &edges.attrs[index * schema.attr_bytes()..][..schema.attr_bytes()];
+            let (words, rest) = attrs.as_chunks();
+            words.iter().for_each(|&word| add(u64::from_le_bytes(word)));
+            if !rest.is_empty() {
+                add(rest.iter().rfold(0, |word, &it| word << 8 | u64::from(it)));
+            }
             if let Some(weight) = &schema.relation().weight {
-                let own = units(weight.of(&edges.attrs[index * schema.attr_bytes()..]));
-                let sum = tail.sum_before(tail.count()) + own;
-                set(address + self.entry_words - 2, sum as u64);
-                set(address + self.entry_words - 1, (sum >> 64) as u64);
+                let sum = tail.sum_before(tail.count()) + units(weight.of(attrs));
+                [sum as u64, (sum >> 64) as u64].into_iter().for_each(add);
             }
         }
         let head = stamp << STAMP_SHIFT | (tail.count() + 1);
         self.records.set(number * RECORD_WORDS as u64, head);
         if is_new {
-            let has_link = !std::ptr::eq(list.link, &NO_LINK);
-            (if has_link { list } else { self.add_line(filled, node) }).set_tail(number);
+            self.records.prefetch(number * RECORD_WORDS as u64 + FRESH_WORDS[0]);
+            (if Self::has_link(list) { list } else { self.add_line(filled, node) })
+                .set_tail(number);
         }
         filled.entries += 1;
         filled.neighbor_bits |= neighbor.0;
         let checksum = &mut filled.checksums[checksum_of(slot)];
-        *checksum = checksum.wrapping_add(digest);
+        *checksum = checksum.wrapping_add(digest.0);
     }
 
-    /// Whether a reader of `epoch` finds exactly what was appended, in the tails of the `lists` of some slots. Those
-    /// must include all of the stripe's that are [checked with](Filled::checked_with) them. `filled` must be as it was at
-    /// that epoch. Appending may go on meanwhile.
-    pub fn is_intact<'a>(
-        &self,
-        lists: impl Iterator<Item = (u32, Bounds<'a>)>,
-        epoch: Epoch,
-        filled: &Filled,
-    ) -> bool {
-        let (mut entries, mut checksums) = (0, filled.checksums.map(|_| None));
-        for (slot, list) in lists {
-            let checksum: &mut u64 = checksums[checksum_of(slot)].get_or_insert(0);
-            if list.tail() == 0 {
-                continue;
-            }
-            let tail = self.of(list);
-            let last = tail.last_word().map_or(0, |word| word.load(Acquire));
-            let count = || tail.count_at(epoch);
-            if tail.count() == 0
-                || last >> STAMP_SHIFT != tail.head >> STAMP_SHIFT
-                || count() > filled.entries - entries
-            {
-                return false;
-            }
-            entries += count();
-            if self.is_timed && self.time(tail.address(0)) < self.earliest.load(Acquire) {
-                return false;
-            }
-            for position in 0..count() {
-                let address = tail.address_in_order(position);
-                let words = (0..self.entry_words).map(|at| self.entries.get(address + at));
-                let first = digest(slot, position, self.epoch(address)) ^ self.delay(address);
-                *checksum = checksum.wrapping_add(words.fold(first, |it, word| mix(it ^ word)));
-            }
-        }
-        let mut pairs = checksums.iter().zip(filled.checksums);
-        // Every list without a tail has the record with the number zero.
-        self.records.get(0) == 0 && pairs.all(|(found, own)| found.is_none_or(|it| it == own))
+    /// Whether a list has a link of its own. One that has none gets it with its first entry, or a neighbor's.
+    #[inline(always)]
+    pub fn has_link(list: Bounds) -> bool {
+        !std::ptr::eq(list.link, &NO_LINK)
     }
 
     /// Makes the line that has the link of an unlisted list.
@@ -384,7 +352,7 @@ impl Tails {
         self.unlisted(node)
     }
 
-    /// Gives a tail its next block, and returns the block's address.
+    /// Gives a tail its next block, and returns the place of the block's first entry.
     fn add_block(&self, filled: &mut Filled, (number, tail): (u64, Tail), block: u32) -> u64 {
         let set_inline = |index: u32, place: u64| {
             let word = number * RECORD_WORDS as u64 + 1 + u64::from(index / 2);
@@ -401,7 +369,12 @@ impl Tails {
             None => set_inline(block, place),
             Some(further) => self.spines.set(tail.spine() + u64::from(further), place),
         }
-        place * UNIT * self.entry_words
+        let end = filled.units * UNIT;
+        FRESH_WORDS.iter().for_each(|ahead| self.entries.prefetch(end * self.entry_words + ahead));
+        if filled.late > 0 {
+            self.delays.prefetch(end + FRESH_WORDS[0]);
+        }
+        place * UNIT
     }
 }
 
@@ -434,6 +407,12 @@ impl<'a> Tail<'a> {
     /// Where the entry at a position below the count is.
     #[inline(always)]
     pub fn address(&self, position: u64) -> u64 {
+        self.place(position) * self.tails.entry_words
+    }
+
+    /// The same, counted in entries.
+    #[inline(always)]
+    fn place(&self, position: u64) -> u64 {
         let (block, offset) = block_of(position);
         let place = match block.checked_sub(INLINE_BLOCKS) {
             None => self.inline(block),
@@ -442,14 +421,27 @@ impl<'a> Tail<'a> {
                 u64::from(self.tails.spines.get(self.spine() + u64::from(further)) as u32)
             }
         };
-        (place * UNIT + offset) * self.tails.entry_words
+        place * UNIT + offset
     }
 
-    /// The same, for a loop over the entries. It prefetches a later one, which may be in another block.
+    /// Prefetches what it takes to append an entry, which may be late.
     #[inline(always)]
-    pub fn address_in_order(&self, position: u64) -> u64 {
-        self.entry_word(position + AHEAD).inspect(|&later| prefetch_far(later));
-        self.address(position)
+    pub fn prefetch_end(&self, is_late: bool, fetch: &mut Prefetcher<'_, 'a>) {
+        let (Tails { entries, delays, entry_words, has_sums, .. }, count) =
+            (self.tails, self.count());
+        if *has_sums && count > 0 {
+            fetch.add(self.sum_word(count - 1));
+        }
+        if block_of(count).1 > 0 {
+            let place = self.place(count);
+            fetch.add(entries.word(place * entry_words));
+            if *entry_words > 1 {
+                fetch.add(entries.word((place + 1) * entry_words - 1));
+            }
+            if is_late {
+                fetch.add(delays.word(place));
+            }
+        }
     }
 
     /// In a relation with weights, the sum of those before a position.
@@ -484,8 +476,7 @@ impl<'a> Tail<'a> {
         (position < self.count()).then(|| self.tails.entries.word(self.address(position)))?
     }
 
-    /// The first word of the last entry. The next entry most likely goes in the same cache line, so the
-    /// appender prefetches this.
+    /// The first word of the last entry. This does not read it.
     #[inline(always)]
     pub fn last_word(&self) -> Option<&'a AtomicU64> {
         self.entry_word(self.count().wrapping_sub(1))
