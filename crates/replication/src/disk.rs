@@ -45,6 +45,18 @@ pub trait Disk: Send + Sync + 'static {
         Box::pin(async { Ok(()) })
     }
 
+    /// Appends, and only if that succeeds [overwrites](Disk::overwrite) a small file without a sync. That may fail unnoticed.
+    fn append_and_note<'a>(
+        &'a self,
+        (name, bytes): (&'a str, Bytes),
+        (small, note): (&'a str, Bytes),
+    ) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(async move {
+            self.append(name, bytes).await?;
+            self.overwrite(small, note, false).await.or(Ok(()))
+        })
+    }
+
     /// Says that the member has made its last write.
     fn close(&self) -> BoxFuture<'static, ()> {
         Box::pin(async {})
@@ -127,11 +139,19 @@ impl Disk for Folder {
 
     fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let marker = self.marker.clone();
+        self.on_file(name, move |path| append(path, &bytes, &marker))
+    }
+
+    /// Both are one job, since every commit waits for them.
+    fn append_and_note<'a>(
+        &'a self,
+        (name, bytes): (&'a str, Bytes),
+        (small, note): (&'a str, Bytes),
+    ) -> BoxFuture<'a, io::Result<()>> {
+        let (marker, small) = (self.marker.clone(), self.path.join(small));
         self.on_file(name, move |path| {
-            let mut file = OpenOptions::new().append(true).open(path)?;
-            marker.lock().before_write(path);
-            file.write_all(&bytes)?;
-            file.sync_data()
+            append(path, &bytes, &marker)?;
+            overwrite(&small, &note, false).or(Ok(()))
         })
     }
 
@@ -141,12 +161,7 @@ impl Disk for Folder {
         bytes: Bytes,
         sync: bool,
     ) -> BoxFuture<'static, io::Result<()>> {
-        self.on_file(name, move |path| {
-            let mut file =
-                OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
-            file.write_all(&bytes)?;
-            if sync { file.sync_data() } else { Ok(()) }
-        })
+        self.on_file(name, move |path| overwrite(path, &bytes, sync))
     }
 
     fn close(&self) -> BoxFuture<'static, ()> {
@@ -159,6 +174,19 @@ impl Disk for Folder {
     fn disk_id(&self) -> u64 {
         self.disk_id
     }
+}
+
+fn append(path: &Path, bytes: &[u8], marker: &Mutex<Marker>) -> io::Result<()> {
+    let mut file = OpenOptions::new().append(true).open(path)?;
+    marker.lock().before_write(path);
+    file.write_all(bytes)?;
+    file.sync_data()
+}
+
+fn overwrite(path: &Path, bytes: &[u8], sync: bool) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(bytes)?;
+    if sync { file.sync_data() } else { Ok(()) }
 }
 
 fn at(path: &Path, error: io::Error) -> io::Error {

@@ -13,8 +13,10 @@
 
 use std::io;
 
+use bytes::Bytes;
+
 use super::contents::Contents;
-use super::format;
+use super::format::{self, LOG};
 use crate::Disk;
 use crate::types::{Ballot, LogId, Vote};
 
@@ -88,6 +90,24 @@ impl EndFile {
             disk.overwrite(END, format::frame(&blank), true).await?;
             *noted = blank;
         }
+        Ok(())
+    }
+
+    /// Appends a frame that gives the log this `reach`, and notes that.
+    pub async fn append(
+        &mut self,
+        disk: &dyn Disk,
+        frame: Bytes,
+        reach: Reach,
+        is_alone: bool,
+    ) -> io::Result<()> {
+        if is_alone || self.noted.as_ref().is_some_and(|noted| noted.reach == reach) {
+            disk.append(LOG, frame).await?;
+            return self.after_write(disk, reach, is_alone).await;
+        }
+        let end = End { reach };
+        disk.append_and_note((LOG, frame), (END, format::frame(&end))).await?;
+        self.noted = Some(end);
         Ok(())
     }
 

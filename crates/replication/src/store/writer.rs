@@ -111,8 +111,7 @@ impl Writer {
         self.log_checksum.update(&frame);
         let disk = &*self.store.0.disk;
         self.end.before_write(disk, reach).await?;
-        disk.append(LOG, frame).await?;
-        self.end.after_write(disk, reach, self.is_alone).await
+        self.end.append(disk, frame, reach, self.is_alone).await
     }
 
     async fn replace_log(&mut self) -> io::Result<()> {
