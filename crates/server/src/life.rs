@@ -193,7 +193,7 @@ impl Server {
             peers: peers.clone(),
             own,
             contacts: contacts.clone(),
-            group: member.group().clone(),
+            member: member.clone(),
         };
         tasks.spawn(feeder.run());
         let steward = Steward {

@@ -14,17 +14,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::ready;
 use futures::stream::BoxStream;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shoal_catalog::States;
 use shoal_protocol::hedging::Hedged;
-use shoal_replication::Group;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::moment::Moment;
+use super::past::Past;
 use super::sending::{BEAT, Offer};
-use super::wire::{Feed, STALE};
-use super::{Mirror, Peers, tree};
+use super::wire::{self, Feed, STALE};
+use super::{Member, Mirror, Peers, tree};
 
 const LATE: Duration = BEAT.saturating_mul(2);
 /// How long to wait after every member has been asked, before asking them all again.
@@ -45,7 +46,7 @@ pub(crate) struct Feeder {
     pub own: String,
     /// Whom to ask when no known member answers.
     pub contacts: Vec<String>,
-    pub group: Group,
+    pub member: Member,
 }
 
 /// A stream that has brought its first message.
@@ -80,7 +81,7 @@ impl Feeder {
     pub async fn run(self) {
         let (mut state, mut last, mut failures) = (States::default(), None, 0);
         // The member's log says which history this server is in.
-        drop(self.group.watch().wait_for(|status| status.has_tried_disk).await);
+        drop(self.member.group().watch().wait_for(|status| status.has_tried_disk).await);
         let mut patient_until = None;
         loop {
             if failures > 1 {
@@ -232,7 +233,10 @@ impl Feeder {
 
     async fn open(&self, address: String, state: &States) -> Result<Source, Miss> {
         let sent = Moment::now();
-        let stream = self.peers.feed(&address, state.cursors()).await;
+        let stream = match self.own_feed(state).filter(|_| address == self.own) {
+            Some(stream) => Ok(stream),
+            None => self.peers.feed(&address, state.cursors()).await,
+        };
         let mut rest = stream
             .inspect_err(|error| tracing::debug!(address, %error, "no feed"))
             .or(Err(Miss::Silent))?;
@@ -242,6 +246,14 @@ impl Feeder {
             return Err(Miss::Declined);
         }
         Ok(Source { address, sent, first, rest })
+    }
+
+    /// The stream of this server's own member, without the network. Each message is still encoded, so that all mirrors
+    /// hold the same. An empty mirror must make a call, which checks its history.
+    fn own_feed(&self, state: &States) -> Option<BoxStream<'static, Feed>> {
+        let cursors = Some(state.cursors()).filter(|it| it.root.revision > 0)?;
+        let messages = self.member.feed(cursors, &Past::default())?;
+        Some(messages.scan((), |(), it| ready(wire::decode(&wire::encode(&it)).ok())).boxed())
     }
 }
 

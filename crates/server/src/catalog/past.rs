@@ -23,6 +23,7 @@ use super::wire;
 const LATEST_LEADERS: usize = 8;
 
 /// What a message says about its sender's history. One that says nothing is at revision zero.
+#[derive(Default)]
 pub(crate) struct Past {
     pub trail: Trail,
     /// Whether the sender remembers earlier leaders than these.
