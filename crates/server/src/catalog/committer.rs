@@ -3,6 +3,8 @@
 //! One entry is in flight at a time. A command that finds the leader idle goes almost at once. Under
 //! load, entries are spaced out, because each epoch costs every server some work, however few writes it
 //! holds. With no commands at all an empty entry goes now and then, to carry catalog time forward.
+//!
+//! The writes of one entry take effect in order of their times, so that none is late only because another has overtaken it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use shoal_catalog::{Command, Entry, Order, Refusal, States, Verdict};
 use shoal_graph::Replica;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_replication::{Group, MAX_COMMAND_BYTES, Role};
+use shoal_types::Time;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -58,6 +61,12 @@ struct Waiting {
 impl Waiting {
     fn is_express(&self) -> bool {
         self.command.command().and_then(Command::commit).is_some_and(|it| it.express)
+    }
+
+    /// The earliest time of a write that may change places with others. One that moves a bookmark keeps its place.
+    fn time(&self) -> Option<Time> {
+        let commit = self.command.command()?.commit().filter(|it| it.bookmark.is_none())?;
+        Some(commit.times?.earliest)
     }
 }
 
@@ -176,12 +185,22 @@ async fn gather(queue: &mut mpsc::Receiver<Waiting>) -> Option<Vec<Waiting>> {
         }
         next = (bytes < FULL_BYTES && rows < FULL_ROWS).then(|| queue.try_recv().ok()).flatten();
     }
-    Some(batch)
+    Some(in_order_of_time(batch))
+}
+
+/// Sorts the writes that have times among their own places. All the commands are concurrent, so any order is right.
+fn in_order_of_time(batch: Vec<Waiting>) -> Vec<Waiting> {
+    let have_times = Vec::from_iter(batch.iter().map(|it| it.time().is_some()));
+    let (mut timed, others): (Vec<_>, Vec<_>) =
+        batch.into_iter().partition(|it| it.time().is_some());
+    timed.sort_by_key(Waiting::time);
+    let mut kinds = [others, timed].map(Vec::into_iter);
+    have_times.into_iter().filter_map(|it| kinds[usize::from(it)].next()).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use shoal_catalog::{Commit, Digest, Time, WriteId};
+    use shoal_catalog::{Commit, Digest, Time, WriteId, WriteTimes};
 
     use super::super::wire::Request;
     use super::*;
@@ -216,6 +235,21 @@ mod tests {
     fn received(message: &[u8]) -> Order {
         let Request::Propose(order) = wire::decode(message).unwrap() else { panic!() };
         order
+    }
+
+    #[test]
+    fn writes_with_times_are_sorted_among_their_own_places() {
+        let waiting = |(rows, time): (u64, Option<i64>)| {
+            let mut commit = write_of(rows).command().and_then(Command::commit).unwrap().clone();
+            commit.times =
+                time.map(|it| WriteTimes { earliest: it, latest: it, first_row_after_edge: None });
+            let command = Order::for_cluster(Command::Commit(commit));
+            Waiting { command, bytes: 0, answer: oneshot::channel().0 }
+        };
+        let batch =
+            (0..).zip([Some(9), None, Some(4), Some(4), None, Some(1)]).map(waiting).collect();
+        let order = Vec::from_iter(in_order_of_time(batch).iter().map(|it| it.command.rows()));
+        assert_eq!(order, [5, 1, 2, 3, 4, 0]);
     }
 
     #[tokio::test]

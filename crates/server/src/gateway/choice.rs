@@ -17,14 +17,16 @@ use shoal_protocol::ServerId;
 use shoal_protocol::limits::small_write_bytes;
 use shoal_types::Epoch;
 
-use super::Gateway;
 use super::relays::MOST_DIRECT;
+use super::{Gateway, MOST_ON_RUNTIME};
 
 /// The share of its async threads that a gateway should spend on writes.
 const LOAD: f64 = 0.3;
 /// The CPU time that a write takes at a gateway, with the network's: a base, and additions for each of its bytes
 /// and partitions.
 const COST: (f64, f64, f64) = (150e-6, 50e-9, 15e-6);
+/// A write that is prepared on another thread costs only this for each byte.
+const CARRYING_COST: f64 = 15e-9;
 /// There may be this many gateways, or the root of the servers if that is more. Each one makes rounds of its own.
 const MOST_GATEWAYS: usize = 4;
 /// The rate of writes is averaged over this many epochs, and over at least this much time.
@@ -38,7 +40,8 @@ pub(super) struct Cost(Option<f64>);
 impl Cost {
     pub fn note(&mut self, bytes: usize, partitions: usize, servers: usize) {
         if bytes <= small_write_bytes(servers) {
-            let cost = COST.0 + COST.1 * bytes as f64 + COST.2 * partitions as f64;
+            let per_byte = if bytes <= MOST_ON_RUNTIME { COST.1 } else { CARRYING_COST };
+            let cost = COST.0 + per_byte * bytes as f64 + COST.2 * partitions as f64;
             self.0 = Some(self.0.map_or(cost, |usual| usual + (cost - usual) / 16.0));
         }
     }

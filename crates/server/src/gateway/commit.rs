@@ -85,6 +85,9 @@ impl Gateway {
             backfilled: name.backfilled,
         };
         let command = self.list(commit, split, deadline).await?;
+        if let Some(place) = job.place.take() {
+            place.leave(deadline).await;
+        }
         job.rows.attempt = Some((attempt.write, split.with_rows.clone()));
         attempt.decided = None;
         let outcome = self.ports().catalog.propose(command, deadline).await;

@@ -262,6 +262,7 @@ impl Gateway {
             schema: schema.clone(),
             key_was_withdrawn: false,
             erased: *erased,
+            place: None,
         };
         job.call.limit();
         let names_any =

@@ -2,7 +2,7 @@
 //!
 //! An *express* write does not [queue](super::queue), waits for no [round](super::rounds), reaches the other servers on
 //! connections that carry no large part, and has the catalog's leader make an epoch almost at once. It shares calls,
-//! syncs and epochs only with those that come while it would wait anyway. Only so many are express at a time, and the
+//! syncs and epochs with those that come within three milliseconds. Only so many are express at a time, and the
 //! rest go first among the ordinary writes. Those that wait for a [slow partition](super::laggards) may keep half of the places.
 
 use shoal_protocol::Priority;

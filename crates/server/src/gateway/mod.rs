@@ -27,7 +27,7 @@
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), which in a large cluster go through
 //! [`relays`]. [`choice`] tells writers which gateways to use. A small write of high priority waits for no timer ([`express`]),
-//! and those of feeds set out [`together`].
+//! and those of feeds set out [`together`]. Others with times commit in a [`procession`].
 //!
 //! A gateway keeps nothing that correctness depends on, so losing one loses no data. Its errors are
 //! exact: `Unavailable` means that no commit of this call can ever be accepted, and `WriteInDoubt` that
@@ -50,6 +50,7 @@ mod losses;
 mod members;
 mod newcomers;
 mod placing;
+mod procession;
 mod queue;
 mod relays;
 mod removals;
@@ -128,6 +129,7 @@ pub struct Gateway {
     queue: Queue,
     express: express::Places,
     together: together::Together,
+    procession: procession::Procession,
     directory: Directory,
     stores: Arc<Rounds<Store>>,
     releases: Arc<Rounds<Releases>>,
@@ -183,6 +185,8 @@ struct Job {
     key_was_withdrawn: bool,
     /// See [`Commit::erased`](shoal_catalog::Commit::erased).
     erased: Epoch,
+    /// Until it is first proposed.
+    place: Option<procession::Place>,
 }
 
 impl Gateway {
@@ -193,6 +197,7 @@ impl Gateway {
             queue: Queue::default(),
             express: express::Places::default(),
             together: together::Together::default(),
+            procession: procession::Procession::default(),
             directory: Directory::new(replicas.clone(), &traffic),
             stores: Rounds::new(replicas.clone(), &traffic),
             releases: Rounds::new(replicas.clone(), &traffic),
@@ -256,7 +261,12 @@ impl Gateway {
             is_small && call.priority == Priority::Normal && servers <= relays::MOST_DIRECT;
         let bookmark = request.bookmark.as_ref().filter(|_| may_wait);
         let trip = OptionFuture::from(bookmark.map(|it| self.together.join(it.name.clone()))).await;
+        let keeps_order =
+            is_small && !is_urgent && request.bookmark.is_none() && !self.has_backlog();
+        let place =
+            (keeps_order && request.times().next().is_some()).then(|| self.procession.join());
         let (mut ticket, mut job, write) = self.admit(request, call).await?;
+        job.place = place;
         let has_company = trip.as_ref().is_some_and(|it| it.has_company);
         let _under_way =
             (!express::is_on()).then(|| self.traffic.enter((is_urgent, has_company), servers));
@@ -322,6 +332,7 @@ impl Gateway {
                 rows,
                 key_was_withdrawn: false,
                 erased: Epoch(0),
+                place: None,
             },
             write,
         ))

@@ -11,8 +11,9 @@
 //! write. Either way, a round that makes more calls is followed by a longer gap, and one that makes very many
 //! sends them through [relays](super::relays).
 //!
-//! The questions of [express](super::express) writes wait for no timer. Each server has one call of theirs at a time, and
-//! those that come meanwhile share the next.
+//! The questions of [express](super::express) writes wait for no round. Each server has one look-up of theirs at a time, and
+//! those that come meanwhile share the next. Their stores share a call if they come within a short *beat*, and do not wait
+//! for the last one's sync: a replica that has a part can apply it, however slow its disk is.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -58,10 +59,15 @@ const STRAGGLERS: Duration = Duration::from_millis(1);
 const MOST_WAITS: usize = 8;
 /// Only questions up to this size wait for a round. A larger one would gain nothing.
 const SMALL_BYTES: usize = 64 << 10;
+/// A larger store still gains, since it shares a sync, and then an epoch in which the writes are put in order of time.
+const SMALL_STORE_BYTES: usize = 256 << 10;
+/// The beat of express stores, and how many of their calls one server may have.
+const EXPRESS_BEAT: Duration = Duration::from_millis(3);
+const MOST_EXPRESS_CALLS: usize = 8;
 /// A question is encoded, and then copied to its connection.
 pub(super) const SENT_COPIES: usize = 2;
 /// No further question joins a call of this size.
-const FULL_BYTES: usize = 4 << 20;
+const FULL_BYTES: usize = 1 << 20;
 
 /// A question that can be merged with others of its kind into one call.
 pub(super) trait Shared: Question + Send + Sized + 'static {
@@ -69,6 +75,8 @@ pub(super) trait Shared: Question + Send + Sized + 'static {
     const ROUNDS_A_GAP: u32;
     /// Whether the writes of one earlier round ask it one after another, as each has been worked on.
     const COMES_IN_WAVES: bool = false;
+    /// Whether its answer waits for a disk.
+    const IS_SYNCED: bool = false;
     /// Roughly how large it is.
     fn bytes(&self) -> usize;
     /// Whether it may get the answer to other questions too.
@@ -121,6 +129,7 @@ impl Shared for Store {
     // slow round.
     const ROUNDS_A_GAP: u32 = 2;
     const COMES_IN_WAVES: bool = true;
+    const IS_SYNCED: bool = true;
 
     fn bytes(&self) -> usize {
         self.parts.iter().map(|(_, part)| part.bytes().len()).sum()
@@ -128,7 +137,7 @@ impl Shared for Store {
 
     /// A few bytes that remove many edges may be refused for the memory that they need.
     fn can_join(&self) -> bool {
-        self.bytes() <= SMALL_BYTES
+        self.bytes() <= SMALL_STORE_BYTES
             && !self.parts.iter().any(|(_, part)| Part::may_remove_many(part.bytes()))
     }
 
@@ -373,12 +382,21 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
             all.insert((graph, to), Vec::new());
             Some(questions)
         };
+        let (mut calls, most) =
+            (FuturesUnordered::new(), if Q::IS_SYNCED { MOST_EXPRESS_CALLS } else { 1 });
         while let Some(questions) = next() {
-            let calls = joined(questions).map(|(joint, first, others)| {
+            calls.extend(joined(questions).map(|(joint, first, others)| {
                 self.call(graph, to, Way::Express(joint), first, others)
-            });
-            join_all(calls).await;
+            }));
+            if Q::IS_SYNCED {
+                let beat = sleep_until(self.next_beat(EXPRESS_BEAT));
+                calls.by_ref().chain(futures::stream::pending()).take_until(beat).count().await;
+            }
+            while calls.len() >= most {
+                calls.next().await;
+            }
         }
+        calls.count().await;
     }
 
     fn is_alone(&self) -> bool {
@@ -461,11 +479,14 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
             () = abandoned => return,
             answer = asking => answer,
         };
-        for (caller, items) in others.into_iter().rev() {
-            let own = answer.as_mut().map(|answer| Q::part_with(answer, items));
-            let _ = caller.send(own.map_err(|why| why.clone()));
+        let mut own = |items| {
+            answer.as_mut().map(|answer| Q::part_with(answer, items)).map_err(|why| why.clone())
+        };
+        let others = Vec::from_iter(others.into_iter().rev().map(|it| (it.0, own(it.1))));
+        // The writes go on in the order in which they came, so that none makes an earlier one late.
+        for (caller, answer) in [(first, answer)].into_iter().chain(others.into_iter().rev()) {
+            let _ = caller.send(answer);
         }
-        let _ = first.send(answer);
     }
 }
 
