@@ -1,12 +1,12 @@
 //! Whether a member has the memory for a longer log, and what it remembers of being short of it.
 
+use openraft::LogIdOptionExt;
 use openraft::raft::AppendEntriesRequest;
-use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::time::Instant;
 
 use crate::config::Config;
-use crate::store::Store;
-use crate::types::{Entry, LogId, Types};
+use crate::store::{Store, bytes};
+use crate::types::{LogId, Types};
 
 /// The memory that must stay free besides the copies.
 const SPARE_BYTES: u64 = 32 << 20;
@@ -43,9 +43,8 @@ impl Shortfall {
 /// the last one and the log together, and is copied to be written.
 pub fn copy_bytes(store: &Store) -> u64 {
     let contents = store.contents();
-    let log: usize = contents.entries.values().map(bytes).sum();
     let first_part = contents.snapshot.as_ref().and_then(|it| it.state.first());
-    2 * (log + first_part.map_or(0, |it| it.len())) as u64
+    2 * (contents.command_bytes + first_part.map_or(0, |it| it.len())) as u64
 }
 
 /// What the member lacks for copies of this size, if anything.
@@ -67,8 +66,4 @@ pub fn offer(store: &Store, request: &AppendEntriesRequest<Types>) -> Option<u64
         lacking > most
     });
     is_far_behind.then_some(end)
-}
-
-pub fn bytes(entry: &Entry) -> usize {
-    if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
 }

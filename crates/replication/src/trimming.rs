@@ -17,7 +17,8 @@ use tokio::time::timeout;
 
 use crate::abstaining;
 use crate::member::{Member, Raft};
-use crate::room::{HARMLESS_BYTES, bytes, copy_bytes, shortfall};
+use crate::room::{HARMLESS_BYTES, copy_bytes, shortfall};
+use crate::store::bytes;
 
 const TICK: Duration = Duration::from_millis(500);
 

@@ -3,8 +3,9 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use shoal_catalog::State;
 use shoal_catalog::repair::SEATS;
 use shoal_graph::Memory;
@@ -178,7 +179,7 @@ impl Server {
         let first_members = if is_founded { Vec::new() } else { seats.clone() };
         let mut group = shoal_replication::Config::new(&address, first_members);
         group.snapshot_delay = crate::replicas::REACH.min(config.retention);
-        group.free_memory = Some(|| Memory::now().available_bytes.unwrap_or(u64::MAX));
+        group.free_memory = Some(free_memory);
         group.waits_on_copies = true;
         group.listens_when_alone = true;
         group.peers = [&seats[..], &roster].concat();
@@ -239,4 +240,15 @@ impl Server {
         tasks.spawn(server.clone().take_vitals());
         server
     }
+}
+
+/// The free memory as of a moment ago. Once its log is long, a member asks before each append, and measuring reads
+/// several files.
+fn free_memory() -> u64 {
+    const FRESH: Duration = Duration::from_millis(20);
+    static LAST: Mutex<Option<(Instant, u64)>> = Mutex::new(None);
+    let last = LAST.lock().filter(|it| it.0.elapsed() < FRESH);
+    let measure = || (Instant::now(), Memory::now().available_bytes.unwrap_or(u64::MAX));
+    let measured = last.unwrap_or_else(measure);
+    LAST.lock().insert(measured).1
 }

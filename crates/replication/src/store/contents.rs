@@ -45,6 +45,11 @@ shoal_wire::oneof! {
     }
 }
 
+/// The size of an entry's command.
+pub fn bytes(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
+}
+
 #[derive(Debug, Default)]
 pub struct Contents {
     /// `None` if the disk is empty or unreadable.
@@ -52,7 +57,10 @@ pub struct Contents {
     pub vote: Option<Vote>,
     pub committed: Option<LogId>,
     pub purged: Option<LogId>,
+    /// Only [`Contents::apply`] may change them.
     pub entries: BTreeMap<u64, Entry>,
+    /// The size of their commands, which every append asks for.
+    pub command_bytes: usize,
     /// Set only once it is durable.
     pub snapshot: Option<SavedSnapshot>,
 }
@@ -63,10 +71,18 @@ impl Contents {
             Record::Identity(identity) => self.identity = Some(identity),
             Record::Vote(vote) => self.vote = Some(vote),
             Record::Committed(committed) => self.committed = committed,
-            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
-            Record::Truncate(from) => drop(self.entries.split_off(&from)),
+            Record::Entry(entry) => {
+                self.command_bytes += bytes(&entry);
+                let replaced = self.entries.insert(entry.log_id.index, entry);
+                self.command_bytes -= replaced.as_ref().map_or(0, bytes);
+            }
+            Record::Truncate(from) => {
+                self.command_bytes -=
+                    self.entries.split_off(&from).values().map(bytes).sum::<usize>();
+            }
             Record::Purge(last) => {
                 self.entries = self.entries.split_off(&last.index.saturating_add(1));
+                self.command_bytes = self.entries.values().map(bytes).sum();
                 self.purged = self.purged.max(Some(last));
             }
         }

@@ -227,7 +227,7 @@ fn join_log_to_snapshot(contents: &mut Contents) -> Result<(), Unreadable> {
             .get(&snapshot_end.index)
             .is_some_and(|entry| entry.log_id != snapshot_end)
         {
-            contents.entries.clear();
+            contents.apply(Record::Truncate(0));
         }
         contents.apply(Record::Purge(snapshot_end));
     }

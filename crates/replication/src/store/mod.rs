@@ -22,7 +22,7 @@ mod suite;
 mod writer;
 
 pub use self::applier::{Applier, Machine};
-pub use self::contents::{Identity, Record, SavedSnapshot};
+pub use self::contents::{Identity, Record, SavedSnapshot, bytes};
 pub use self::damage::{mend, mend_frames};
 pub use self::remains::{File, Remains, Source};
 pub use self::shared::Store;

@@ -216,7 +216,7 @@ fn walk_back(all: &[&Remains], last: LogId) -> Option<Contents> {
             break;
         }
         let copies = || all.iter().filter_map(|it| it.entries.get(&id));
-        contents.entries.insert(id.index, copies().next()?.0.clone());
+        contents.apply(Record::Entry(copies().next()?.0.clone()));
         if id.index == 1 {
             break;
         }
