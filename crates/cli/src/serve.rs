@@ -68,8 +68,8 @@ pub struct Args {
     /// and restores, separated by commas.
     #[arg(long, value_name = "PLACES", env = "SHOAL_BACKUP_TO", value_delimiter = ',')]
     backup_to: Vec<String>,
-    // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 70
-    // batches a second with TLS, and 92 over plain sockets. They are off because they must first be
+    // Keys keep strangers from reading or changing the graph. TLS costs a job about a quarter of
+    // its batches (benchmarks/one-machine). They are off because they must first be
     // made and handed out. Use them on any server that listens beyond loopback. See
     // journal/security.md.
     /// The `server` folder that `shoal keys` made. Callers then need TLS and a token.

@@ -29,8 +29,8 @@ pub struct Args {
     /// How long an epoch stays readable after a newer one replaced it [default: 10m].
     #[arg(long)]
     retention: Option<humantime::Duration>,
-    // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 70
-    // batches a second with TLS, and 92 over plain sockets. They are off because they must first be
+    // Keys keep strangers from reading or changing the graph. TLS costs a job about a quarter of
+    // its batches (benchmarks/one-machine). They are off because they must first be
     // made and handed out. Use them if other users of this machine must not see the graph. See
     // journal/security.md.
     /// The `server` folder that `shoal keys` made. Clients then need TLS and a token.
