@@ -32,6 +32,7 @@
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
 
+mod additions;
 pub mod admin;
 mod admission;
 mod announcing;

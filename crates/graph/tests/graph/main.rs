@@ -1,11 +1,13 @@
 //! The crate through its public interface, mostly against a plain model of a partition.
 #![allow(clippy::unwrap_used)]
 
+mod added_types;
 mod archive;
 mod carried;
 mod concurrency;
 mod damage;
 mod drawing;
+mod erasing;
 #[cfg(target_os = "linux")]
 mod flips;
 mod hostile;
