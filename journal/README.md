@@ -40,6 +40,7 @@ in the history, at the commit that its entry names.
 | [wide-writes](wide-writes.md) | In a large cluster several gateways call through relays, and mirrors feed each other differences. |
 | [feeding-readers](feeding-readers.md) | A voter feeds one reader, large writes meet at gateways too, and where the CPU of writes goes. |
 | [write-overload](write-overload.md) | A busy gateway is waited for, and a write has one reservation. |
+| [cheap-writes](cheap-writes.md) | A stream commits in order of time, since a late record costs at every later step. |
 | [small-writes](small-writes.md) | A writer that waits for each acknowledgement gets shorter timers. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
 | [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |

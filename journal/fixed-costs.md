@@ -34,7 +34,7 @@ What is left is mostly that an entry is copied into a stripe and then into a seg
 
 ## Left out
 
-`76a730e9` also let a store of up to 256 KiB wait for [a round](write-cost.md), in place of 64 KiB. That was never measured alone, and would add up to 30 ms to timed writes, which are [too slow already](serving-u.md#what-stands-in-the-way).
+`76a730e9` also let a store of up to 256 KiB wait for [a round](write-cost.md), in place of 64 KiB. That was never measured alone, and would add up to 30 ms to timed writes, which are [too slow already](serving-u.md#what-stands-in-the-way). It was [taken later](cheap-writes.md#the-servers-made-the-stream-late), and made them quicker.
 
 ## Handshakes
 
