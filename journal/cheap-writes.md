@@ -38,7 +38,7 @@ We had known of the overtaking, and had taken it for the benchmark's nature. It 
 
 | cause | change | what it gave |
 | --- | --- | --- |
-| The leader took an entry's commits as they came. | It sorts them by their earliest times. | With the next change, 1,385 late records of a million in one partition, whose bars then took under 50 ms and not 590. |
+| The leader took an entry's commits as they came. | It sorts them by their earliest times. | With the next change, 1,385 late records of 1.2 million in one partition, whose bars then took under 50 ms and not 590. |
 | A store of over 64 KiB waited for no round, and these have about 70. So each write raced alone, with its own syncs. A round's callers were also answered last first. | Stores of up to 256 KiB share a round, and are answered in order. | With eight servers, syncs took 520 ms and not 870. Still 1.56 of 4.4 million records were late. |
 | By the estimate of a write's cost, this stream needed 1.01 gateways, so it got two. That estimate was from before larger writes were prepared on other threads. | Such a write counts 15 ns a byte, and not 50. | With the next change, 0.16 million were late, and the runtime's threads took 15,700 ms and not 20,200. |
 | A write that just missed a round of stores was overtaken by the rest. | A write waits up to 60 ms for the one before it (`gateway/procession.rs`). | Not measured alone. |
@@ -70,7 +70,7 @@ No file has changed: the checksums of tails are only in memory.
 
 ## Scorers' writes
 
-On 16 quiet cores, S with types and times, and 1,000 payments a second through gRPC, the old code's p99 was 22 to 41 ms. So most of M's 102 comes from its five times larger stream on the same cores and disk.
+On 16 quiet cores, S with types and times, and 1,000 payments a second through gRPC, the old code's p99 was 22 to 41 ms. So most of M's 102 probably comes from its five times larger stream on the same cores and disk.
 The servers took 7.4 cores, in 60,000 to 73,000 wake-ups a second. **A thread waited about 50 µs for its core after each, with half of the cores idle.**
 
 | beat of stores, and least time between epochs | servers' cores | a write, p50/p99 in ms | with its sample |
@@ -98,6 +98,6 @@ What waits for the clock took under 3% of the CPU. A lagging feed with M's strea
 
 - **Writes and upkeep still take about 2.6 cores** of a timed M, if the models are scaled up, against a limit of 0.6. That is 0.5 for applying, 0.7 for compaction, 0.3 for the scrubs and about 1 for carrying parts and epochs.
   Even at the limit, reads would get only 15% more cores.
-- **An epoch wakes each replica's follower, a thread to apply it, and the follower again.** That is about a quarter of the wake-ups under scorers. Applying on the runtime's thread is not safe: an epoch without parts may release millions of
+- **An epoch wakes each replica's follower, a thread to apply it, and the follower again.** By our count that is a quarter of the wake-ups under scorers. Applying on the runtime's thread is not safe: an epoch without parts may release millions of
   waiting entries, and applying takes locks that compaction holds. One thread for all of a server's replicas would save under half of those, and let one replica hold up the others.
 - **A write needs two syncs in a row,** and its sample a further round of Raft to learn of the commit. A commit that carried its small parts would need one sync and no store. The catalog's log would then hold rows, which erasing, backups and restores would all have to know.
