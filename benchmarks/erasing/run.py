@@ -48,7 +48,7 @@ def files(folder: Path) -> dict[int, int]:
 
 def train(address: str, seeds: Any, past: dict[str, Any], batches: Any) -> None:
     """Counts batches until it is killed. One that fails ends it."""
-    graph = shoal.connect(address, 30)
+    graph = shoal.connect(address, 30, same_host=not past)
     loader = shoal.Loader(graph, [15, 10, 5], seeds, batch_size=256, shuffle=True, **past)
     while True:
         for _ in loader:
