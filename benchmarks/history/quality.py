@@ -5,7 +5,9 @@ Every order gets the same first weights and the same payments, through the real 
 
 import argparse
 import sys
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import torch
@@ -20,7 +22,20 @@ ORDERS: dict[str, dict[str, int]] = {
     "shuffled": {},
     "4 cursors": {"time_slice": 1},
     "1 cursor": {"time_slice": 1, "time_cursors": 1},
+    "at home": {"time_slice": 1, "locality": True, "world_size": 8},
 }
+batches_of_a_rank = example.batches
+
+
+def steps(*arguments: Any, world_size: int = 1, **options: Any) -> Iterator[list[torch.Tensor]]:
+    """Joins the batches that some ranks have in each step, which gives the mean of their gradients."""
+    options |= {"world_size": world_size, "batch_size": 256 // world_size}
+    ranks = [batches_of_a_rank(*arguments, rank=rank, **options) for rank in range(world_size)]
+    for step in zip(*ranks, strict=True):
+        yield [torch.cat(column) for column in zip(*step, strict=True)]
+
+
+example.batches = steps
 
 
 def scores(seed: int, orders: list[str]) -> list[float]:
@@ -40,6 +55,7 @@ def scores(seed: int, orders: list[str]) -> list[float]:
             dtype={"codes": "int64"},
             time="day",
             edge_attr="log_amount",
+            partitions=8,
         )
         training, testing = labelled[~is_test], labelled[is_test]
         models = (example.train(graph, training, True, 12, seed, **ORDERS[it]) for it in orders)

@@ -52,7 +52,7 @@ class Model(nn.Module):
         return self.head(torch.cat([payer, payee, amount[:, None]], 1))[:, 0]
 
 
-def batches(model, graph, payments, with_time, **options):
+def batches(model, graph, payments, with_time, batch_size=256, **options):
     """Yields the scores and the labels. The models differ only in `edge_label_time`."""
     column = {name: torch.tensor(payments[name].to_numpy()) for name in payments}
     payer, _, payee = pays = graph.edge_types[0]
@@ -64,7 +64,7 @@ def batches(model, graph, payments, with_time, **options):
         edge_label_time=column["day"] if with_time else None,
         features=GROUPS,
         disjoint=True,
-        batch_size=256,
+        batch_size=batch_size,
         retry_for=60,
         **options,
     )
