@@ -1,4 +1,4 @@
-"""Turns what `shoal generate --with-times all` wrote into arrays for the peers: arrays.py FOLDER
+"""Turns what `shoal generate --with-times all` wrote into arrays for the peers: arrays.py FOLDER [owners]
 
 Nodes are numbered in order of id. Each edge is listed at both ends, and each list is in order of
 time, in compressed sparse columns. A node has its first row only, since no peer keeps versions.
@@ -11,8 +11,6 @@ import numpy as np
 import pyarrow.parquet as pq
 import torch
 
-import shoal
-
 DISTDGL_HOSTS = 4
 
 
@@ -22,6 +20,8 @@ def matrix(column):
 
 def owners(nodes, edges):
     """A part for each node from Shoal's partitioner, so that DistDGL cuts as few edges."""
+    import shoal
+
     with shoal.local(servers=1) as cluster:
         tables = nodes.select(["id"]), edges.select(["src", "dst"])
         graph = shoal.import_graph(cluster.address, *tables, partitions=DISTDGL_HOSTS)
@@ -32,7 +32,8 @@ def arrays(folder):
     nodes = pq.read_table(folder / "nodes", filters=[("time", "==", 0)]).sort_by("id")
     edges, ids = pq.read_table(folder / "edges"), torch.tensor(nodes["id"].to_numpy())
     yield "x", matrix(nodes["x"])
-    yield "owners", owners(nodes, edges)
+    if sys.argv[2:] == ["owners"]:
+        yield "owners", owners(nodes, edges)
     ends = [torch.searchsorted(ids, torch.tensor(edges[end].to_numpy())) for end in ("src", "dst")]
     # The payers are the accounts.
     yield "accounts", ends[0].bincount().nonzero().flatten()

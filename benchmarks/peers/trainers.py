@@ -13,7 +13,9 @@ import torch
 
 BATCH_SIZE, FANOUTS = 1024, [15, 10, 5]
 TRAINERS = int(os.environ.get("TRAINERS", 16))
-START_SECONDS, WARM_UP_SECONDS, MEASURED_SECONDS = 300, 4, 10
+START_SECONDS = 300
+WARM_UP_SECONDS = int(os.environ.get("WARM_UP", 10))
+MEASURED_SECONDS = int(os.environ.get("DURATION", 30))
 PR_SET_PDEATHSIG = 1
 
 libc, processes = ctypes.CDLL(None, use_errno=True), multiprocessing.get_context("fork")
@@ -23,6 +25,11 @@ torch.set_num_threads(1)
 def load(name):
     """One of the arrays that `arrays.py` left in the folder that is the script's first argument."""
     return torch.from_numpy(np.load(Path(sys.argv[1], f"{name}.npy")))
+
+
+def features(nodes, dim):
+    """Rows of float32. A peer's speed does not depend on what they hold."""
+    return torch.rand(1024, dim).repeat(nodes // 1024 + 1, 1)[:nodes]
 
 
 def edge_index():

@@ -1,12 +1,15 @@
 //! Copying rows in memory that other processes may be touching.
 
 use std::marker::PhantomData;
+use std::ops::Range;
 
 use crate::LaterRow;
 use crate::copy::{self, CAN_STREAM, LINE_BYTES};
 
 /// Only this much of a row is prefetched. The processor prefetches the rest by itself.
 const PREFETCHED_BYTES: usize = 1024;
+/// This much goes to the first level of cache. Prefetches to the second are more often dropped.
+const NEAR_BYTES: usize = 256;
 
 /// Rows of one width, end to end.
 ///
@@ -89,8 +92,19 @@ impl<'a> Matrix<'a> {
     /// Starts to bring a row into the processor's cache.
     #[inline]
     pub fn prefetch(&self, at: usize) {
-        for offset in (0..self.row_bytes.min(PREFETCHED_BYTES)).step_by(LINE_BYTES) {
-            copy::prefetch_far(self.row(at).wrapping_add(offset));
+        let lines = |bytes: Range<usize>| {
+            let offsets = (bytes.start..bytes.end.min(self.row_bytes)).step_by(LINE_BYTES);
+            offsets.map(|offset| self.row(at).wrapping_add(offset))
+        };
+        lines(0..NEAR_BYTES).for_each(|line| copy::prefetch(line));
+        lines(NEAR_BYTES..PREFETCHED_BYTES).for_each(|line| copy::prefetch_far(line));
+    }
+
+    /// Starts to bring in what [`Matrix::put`] must read before it can write a row.
+    #[inline]
+    pub fn prefetch_for_put(&self, at: usize) {
+        if !self.streams {
+            self.prefetch(at);
         }
     }
 

@@ -141,11 +141,13 @@ pub struct PerNode {
     pub ends: bool,
     /// Lets the answer to a draw have [wide blocks](handles). A server may ignore it.
     pub wide_blocks: bool,
+    /// Lets the answer to a draw have [short times](crate::edge_data). A server may ignore it.
+    pub short_times: bool,
 }
 shoal_wire::message! {
     PerNode {
         1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation, 320: wide_blocks, 360: ends,
-        1290: by_weight, 1360: subgraphs
+        370: short_times, 1290: by_weight, 1360: subgraphs
     }
 }
 

@@ -39,6 +39,7 @@
 //! | 250, 260 | backups, and the catalog's notes for them | 330 | priorities, and reads through gRPC |
 //! | 270 | removals, and the holes that they leave | 340 | the slices that loaders will read next |
 //! | 350 | replicas whose origin is in doubt | 360 | tables of subgraphs, and the ends of versions |
+//! | 370 | short times | | |
 //! | 390 | levels | 410 | stand-ins for a keeper |
 
 use std::fmt;
@@ -85,6 +86,8 @@ impl Level {
     pub const REHEARSALS: Self = Self(1);
     /// A small catalog soon forgets most of a burst of new nodes.
     pub const SHORT_BURSTS: Self = Self(1);
+    /// Every server takes [tables of subgraphs](crate::columns).
+    pub const TABLES: Self = Self(1);
     /// Types of node and relations can be added to a live graph.
     pub const ADDED_TYPES: Self = Self(2);
     /// The level of this release.

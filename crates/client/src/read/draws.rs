@@ -47,7 +47,7 @@ pub fn fetch(
         let Drawn { counts, neighbors } = &mut draws.0[partition.index()];
         let (lists, before) = (counts.len(), neighbors.len());
         reads::take_drawn(body, fanout, nodes.len(), counts, neighbors)
-            .and_then(|_| values.take(schema, partition, body, neighbors.len() - before))
+            .and_then(|rest| values.take(schema, partition, rest, neighbors.len() - before))
             .inspect_err(|_| {
                 counts.truncate(lists);
                 neighbors.truncate(before);

@@ -37,21 +37,16 @@ impl EdgeCollector {
         MAX_BATCH_ROW_BYTES / edge_data::widths(schema).iter().sum::<usize>().max(1)
     }
 
-    /// Takes the values of this many edges from the end of `body`, which is one chunk of a server's
-    /// reply.
+    /// Takes the values of this many edges from what follows the neighbors in one chunk of a server's reply.
     pub fn take(
         &mut self,
         schema: &Schema,
         partition: PartitionId,
-        body: &[u8],
+        rest: &[u8],
         edges: usize,
     ) -> Result<(), Malformed> {
-        if let Some(columns) = self.0.get_mut(partition.index()) {
-            for (column, values) in columns.iter_mut().zip(edge_data::take(body, edges, schema)?) {
-                column.extend_from_slice(values);
-            }
-        }
-        Ok(())
+        let columns = self.0.get_mut(partition.index());
+        columns.map_or(Ok(()), |columns| edge_data::take_drawn(rest, edges, schema, columns))
     }
 
     /// The columns that it has from a partition, each with the width of a value.

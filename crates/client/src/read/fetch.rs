@@ -180,6 +180,7 @@ fn scatter(
         fetch_ahead(places, at);
         if let Some(&later) = places.get(at + AHEAD) {
             prefetch_index(ids, later as usize);
+            x.prefetch_for_put(later as usize);
         }
         let place = places[at] as usize;
         ids[place].store(i64::from_le_bytes(take_array(&mut body, 1)?[0]), Relaxed);

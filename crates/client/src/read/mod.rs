@@ -40,6 +40,7 @@ mod known_seeds;
 mod labels;
 mod listing;
 mod missing;
+mod numbers;
 mod past_rows;
 mod pieces;
 mod plan;

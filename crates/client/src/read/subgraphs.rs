@@ -12,10 +12,12 @@ use shoal_memory::fetch_all;
 use shoal_protocol::Error;
 use shoal_types::Handle;
 
-use super::buckets::{Bucket, MAX_LOAD, find_or_put};
 use super::edges::Growth;
+use super::numbers::Numbers;
 use crate::cores::Team;
 use crate::options::Deadline;
+
+const STEPS: usize = Deadline::STEPS;
 
 /// The subgraphs of a batch so far.
 #[derive(Default)]
@@ -95,26 +97,17 @@ impl Forest {
 
     /// Gives each neighbor its local number, which is the next one if its subgraph does not have it yet.
     fn number(&self, shoots: &mut [Shoot], deadline: &Deadline) -> Result<(), Error> {
-        let mut table = Vec::<Bucket>::new();
+        let mut room = Vec::new();
         for_each_subgraph(shoots, deadline, |own, next| {
             let (subgraph, mut count) = (own[0].subgraph, self.size(own[0].subgraph));
             let most = count as usize + own.iter().map(|it| it.neighbors.len()).sum::<usize>();
-            // The table is small, so it is kept half as full, and a search seldom goes on to a second bucket.
-            let buckets = most.div_ceil(MAX_LOAD / 2);
-            table.clear();
-            table.reserve(buckets);
-            // One subgraph may be most of the batch, since it may hold every neighbor of a hub.
-            while table.len() < buckets {
-                deadline.check_at(table.len().max(1))?;
-                table.resize(buckets.min(table.len() + Deadline::STEPS), Bucket::default());
-            }
-            let table = &mut table[..];
+            let mut table = Numbers::new(&mut room, most, deadline)?;
             for run in self.runs_of(subgraph) {
                 for (number, &node) in (run.first_number..).zip(&self.nodes[run.labels.clone()]) {
                     deadline.check_at(1 + number as usize)?;
                     // A seed that the look-up did not find is nobody's neighbor.
                     if node < Handle::MAX {
-                        find_or_put(table, node, number);
+                        table.find_or_put(node, number);
                     }
                 }
             }
@@ -127,13 +120,15 @@ impl Forest {
                     fetch_all(later.labels);
                 }
                 let first = count;
-                for (at, label) in labels.iter_mut().enumerate() {
-                    deadline.check_at(1 + at)?;
-                    let (neighbor, is_new);
-                    neighbor = neighbors[at];
-                    (*label, is_new) = find_or_put(table, neighbor, count);
-                    neighbors[(count - first) as usize] = neighbor;
-                    count += u32::from(is_new);
+                for (start, labels) in (0..).step_by(STEPS).zip(labels.chunks_mut(STEPS)) {
+                    deadline.check_at(start.max(1))?;
+                    for (at, label) in (start..).zip(labels) {
+                        let (neighbor, is_new);
+                        neighbor = neighbors[at];
+                        (*label, is_new) = table.find_or_put(neighbor, count);
+                        neighbors[(count - first) as usize] = neighbor;
+                        count += u32::from(is_new);
+                    }
                 }
                 *neighbors = &mut std::mem::take(neighbors)[..(count - first) as usize];
             }

@@ -138,6 +138,7 @@ impl<'a> Task<'a> {
             subgraphs: 0,
             ends,
             wide_blocks: true,
+            short_times: matches!(self.work, Work::Draw { .. }),
         }
     }
 

@@ -15,11 +15,13 @@ pub(crate) type Sum = [u8; size_of::<Units>()];
 pub(crate) const BLOCK_ENTRIES: u64 = 8;
 
 /// From this exponent on, a float32 is a whole number of units.
-const WHOLE: u32 = 102;
+pub(crate) const WHOLE: u32 = 102;
+/// No weight has this exponent, or a greater one.
+pub(crate) const TOO_LARGE: u32 = 127 + 48;
 /// For each exponent, the units in the last bit of a float32.
 static STEPS: [Units; 256] = {
     let (mut steps, mut exponent) = ([0; 256], WHOLE);
-    while exponent < 127 + 48 {
+    while exponent < TOO_LARGE {
         steps[exponent as usize] = 1 << (exponent - WHOLE);
         exponent += 1;
     }
@@ -74,8 +76,14 @@ impl<'a> Column<'a> {
 
     #[inline(always)]
     pub fn get(&self, position: u64) -> Units {
+        units(f32::from_bits(self.bits(position)))
+    }
+
+    /// A weight as it is stored.
+    #[inline(always)]
+    pub fn bits(&self, position: u64) -> u32 {
         let at = self.offset(position);
-        units(f32::from_le_bytes(self.bytes[at..at + 4].try_into().expect("it is a float")))
+        u32::from_le_bytes(self.bytes[at..at + 4].try_into().expect("it is a float"))
     }
 
     #[inline(always)]

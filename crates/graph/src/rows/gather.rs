@@ -226,19 +226,24 @@ impl<'a> Gathered<'a> {
     ) -> Result<(), ReadError> {
         let (Self { found, misses, .. }, store, sealed) =
             (&mut *self, &*lease.store, lease.sealed());
-        let (first, is_counted, heads) = (found.len(), store.past.is_short(), lease.heads(slots));
+        let (first, is_counted) = (found.len(), store.past.is_short());
         let mut rows = lease.divide(slots, times)?;
-        let count = rows.sealed.iter().count();
+        let count = rows.sealed.members().len();
         if count > 0 {
             store.past.count_reads(sealed, count, times[0]);
         }
         store.heat.count_reads(rows.unsealed.iter().map(|at| store.index.place(slots[at])));
-        found.extend(heads[..slots.len()].iter().map(|head| {
-            let (id, frame) = head.only_at(lease.epoch);
-            (id, lease.row_if(frame))
-        }));
+        found.resize(first + slots.len(), (NodeId(0), None));
         let (found, steps, keys) = (&mut found[first..], &rows.steps, &rows.keys);
-        rows.unsealed.retain(|at| found[at].1.is_none());
+        let heads = lease.heads(slots);
+        rows.unsealed.retain(
+            #[inline(always)]
+            |at| {
+                let (id, frame) = heads[at].only_at(lease.epoch);
+                found[at] = (id, lease.row_if(frame));
+                found[at].1.is_none()
+            },
+        );
 
         let table = |at: usize| &sealed.tables[steps[at] as usize];
         let mut homes = [Near::none(); BLOCK];
@@ -251,7 +256,6 @@ impl<'a> Gathered<'a> {
             if let Some(frame) = near.or_else(|| table(at).get(keys[at], is_counted)) {
                 found[at] = (store.index.id_beside(heads[at], slot), Some(lease.past_row(frame)));
             } else {
-                found[at].1 = None;
                 let location = sealed.steps[step as usize].location_of(keys[at]);
                 misses.push(Miss { at: first + at, slot, home: Home::Step(step), location });
             }

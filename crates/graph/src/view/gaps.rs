@@ -232,6 +232,12 @@ impl<'a> Gaps<'a> {
         self.lacks.iter().map(|it| it.entries)
     }
 
+    /// Whether a list of the block shows all its entries.
+    #[inline(always)]
+    pub fn hides_none(&self, list: usize) -> bool {
+        self.lacks[list].entries == 0
+    }
+
     /// What hides entries of a list of the block: its holes, and the numbers of those that are marked.
     pub fn of(&self, list: usize) -> (Option<&Gap<'a>>, impl Iterator<Item = u64>) {
         let Lack { gap, ref marked, .. } = self.lacks[list];

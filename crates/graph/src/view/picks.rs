@@ -151,9 +151,14 @@ impl<'a> Picks<'a> {
         let (picks, entries) = (&self.picks, &mut self.entries);
         let mut beyond = Subset::<CAPACITY>::default();
         entries.resize(picks.len(), Entry::NONE);
+        self.values.resize(if self.wants_values { picks.len() } else { 0 }, &[]);
+        let values = &mut self.values[..];
         for (place, (entry, &pick)) in entries.iter_mut().zip(picks).enumerate() {
             let (stripe, position, is_there) = in_stripe(block, pick);
             *entry = stripe.entries.at(position);
+            if let Some(values) = values.get_mut(place) {
+                *values = stripe.values_from(position);
+            }
             beyond.add_if(!is_there, place);
         }
         let (start, (first, later)) =
@@ -223,15 +228,8 @@ impl<'a> Picks<'a> {
         let Some(edges) = self.edges.as_mut().filter(|_| self.wants_values) else { return };
         let (first_id, first_attr, width) =
             (edges.ids.len(), edges.attrs.len(), self.schema.attr_bytes());
-        self.values.resize(self.picks.len(), &[]);
-        for (picks, values) in
-            self.picks.chunks(CAPACITY / 2).zip(self.values.chunks_mut(CAPACITY / 2))
-        {
-            prefetch_all(picks.iter().zip(&mut *values), |(&pick, values), fetch| {
-                let (stripe, position, _) = in_stripe(block, pick);
-                *values = stripe.values_from(position);
-                fetch.add(values.first());
-            });
+        for values in self.values.chunks(CAPACITY / 2) {
+            prefetch_all(values, |values, fetch| fetch.add(values.first()));
             edges.extend_values(values.iter().copied(), self.schema);
         }
         let mut one = EdgeData::default();

@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
 use shoal_memory::{Destination, LaterRow, fetched_ahead};
-use shoal_protocol::handles;
 use shoal_protocol::packing::Packer;
 use shoal_protocol::reads::{self, Refusal, Work};
+use shoal_protocol::{edge_data, handles};
 use shoal_types::{Dtype, Epoch, Fanout, Handle, NodeId, Schema, Time};
 use zerocopy::IntoBytes;
 
@@ -61,6 +61,8 @@ pub struct Chunk<'a, 'p> {
     pub with_ends: bool,
     /// Whether its client takes wide blocks of handles.
     pub wide_blocks: bool,
+    /// Whether it takes short times in the answer to a draw.
+    pub short_times: bool,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
     pub asked_epoch: Epoch,
 }
@@ -115,6 +117,7 @@ impl Answer {
             is_of_group,
             with_ends,
             wide_blocks,
+            short_times,
             asked_epoch,
         }: Chunk,
         out: &mut Vec<u8>,
@@ -283,7 +286,11 @@ impl Answer {
             Work::Clock => out.extend(view.clock().to_le_bytes()),
         }
         let EdgeData { times, attrs, ids, known_at } = &*edges;
-        for column in [times.as_bytes(), attrs, ids.as_bytes(), known_at.as_bytes()] {
+        match work {
+            Work::Draw { .. } if short_times => edge_data::put_short_times(out, times),
+            _ => out.extend_from_slice(times.as_bytes()),
+        }
+        for column in [attrs, ids.as_bytes(), known_at.as_bytes()] {
             out.extend_from_slice(column);
         }
         Ok(handles.len() * edge_weight(schema))

@@ -323,6 +323,7 @@ impl Piece<'_> {
                 is_of_group: schema.group_of(section.table).is_some(),
                 with_ends: read.per_node.ends,
                 wide_blocks: read.per_node.wide_blocks,
+                short_times: read.per_node.short_times,
                 asked_epoch: read.epoch,
             };
             let start = out.len() + length_bytes;

@@ -10,6 +10,7 @@ use shoal_protocol::Priority;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Reply, Report, Request, Work};
 use shoal_protocol::urgency::Urgency;
+use shoal_protocol::version::Level;
 use shoal_scheduler::Ask;
 
 use super::Session;
@@ -76,7 +77,8 @@ impl Session<'_> {
         call.work = if call.arrays > 0 { Work::RowsInPlace } else { task.work };
         let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
         let pace = lock(&self.process.health).pace();
-        head.per_node = task.per_node_in(asks, link.takes_tables);
+        head.per_node =
+            task.per_node_in(asks, link.takes_tables || self.map.level >= Level::TABLES);
         head.urgency = Urgency { age: self.deadline.began.elapsed(), pace, ..head.urgency };
         head.dtype = self.focus.dtype;
         head.outlook = self.focus.announcer.as_ref().and_then(|it| it.outlook_for(&head));

@@ -12,11 +12,11 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use self::lists::Lists;
-use self::points::{FEW, Points};
+use self::points::{FEW, Few, Points};
 use super::answer::Answer;
 use super::dated::DatedPicks;
 use super::gaps::Gaps;
-use super::picks::{Picker, Picks};
+use super::picks::{Pick, Picker, Picks};
 use super::spans::BLOCK;
 use super::{Draw, View};
 use crate::lists::weights::Units;
@@ -145,14 +145,23 @@ impl Drawer<'_> {
         self.gaps.iter_mut().try_for_each(|gaps| gaps.find(first, slots))?;
         self.drawings.clear();
         self.entries.clear();
-        let (mut entries, mut weights) = (0, Vec::new());
+        let (mut entries, mut weights, few) = (0, Vec::new(), &mut Few::default());
         for (at, (list, &slot)) in self.lists.pieces.lists.iter().zip(slots).enumerate() {
             let mut points =
                 Points::new(subgraphs.map_or(seed, |it| it.seeds[first + at]), table.id(slot));
             let count = list.len.min(fanout.0.into());
             let (start, mut end) = (entries, entries + count as usize);
+            let is_whole = self.gaps.as_ref().is_none_or(|it| it.hides_none(at));
+            if list.is_small
+                && fanout != Fanout::ALL
+                && is_whole
+                && few.take_floats(|floats| self.lists.pieces.floats_of(at, floats))
+            {
+                self.entries.resize(start, 0);
+                points.draw_among_few(few, count, &mut self.entries);
+                (entries, end) = (self.entries.len(), self.entries.len());
             // Passing the marks takes time in the square of their number.
-            if list.is_small || fanout == Fanout::ALL || count * count > 64 * list.len {
+            } else if list.is_small || fanout == Fanout::ALL || count * count > 64 * list.len {
                 if !list.is_small && list.len / WEIGHTS_PER_ENTRY > limit as u64 {
                     return Err(ReadError::TooLarge);
                 }
@@ -166,7 +175,7 @@ impl Drawer<'_> {
                     Fanout::ALL => self
                         .entries
                         .extend((0..).zip(&weights).filter(|it| *it.1 > 0).map(|it| it.0)),
-                    _ => points.draw_among(&mut weights, count, &mut self.entries),
+                    _ => points.draw_among((&mut weights, few), count, &mut self.entries),
                 }
                 (entries, end) = (self.entries.len(), self.entries.len());
             }
@@ -287,12 +296,10 @@ impl Drawer<'_> {
     /// Passes on the picks from the block that was drawn from last.
     #[inline(always)]
     fn pick<L>(&self, block: &[L], picks: &mut impl Picker<L>) {
-        let mut places = 0..0;
-        for (at, entries) in
-            self.drawings.iter().map(|it| &self.entries[it.entries.clone()]).enumerate()
-        {
-            places = places.end..places.end + entries.len();
-            picks.pick(block, at, places.clone(), |pick| entries[pick]);
+        let mut all = Vec::with_capacity(self.entries.len());
+        for (at, drawing) in self.drawings.iter().enumerate() {
+            all.extend(self.entries[drawing.entries.clone()].iter().map(|&it| Pick::new(at, it)));
         }
+        picks.take(block, &all);
     }
 }

@@ -431,6 +431,18 @@ impl<'a> Pieces<'a> {
         Ok(())
     }
 
+    /// Stores the bits of a small list's weights and counts them, unless some are kept only as sums.
+    #[inline(always)]
+    pub fn floats_of(&self, list: usize, all: &mut [u32]) -> Option<usize> {
+        let mut pieces = self.pieces[self.lists[list].pieces.clone()].iter();
+        pieces.try_fold(0, |first, Piece { source, positions, .. }| {
+            let Source::Memory(column, _) = source else { return None };
+            let own = &mut all[first..][..(positions.end - positions.start) as usize];
+            own.iter_mut().zip(positions.start..).for_each(|(it, at)| *it = column.bits(at));
+            Some(first + own.len())
+        })
+    }
+
     /// Makes `all` the weight of each of a list's entries.
     #[inline]
     pub fn weights_of(&self, list: usize, all: &mut Vec<Units>) -> Result<(), Damage> {
