@@ -74,6 +74,8 @@ impl Level {
     pub const WEIGHTS: Self = Self(1);
     /// Nodes can be erased.
     pub const ERASURES: Self = Self(1);
+    /// The catalog keeps an erasure that is between two steps, so that any server can finish it.
+    pub const UNFINISHED_ERASURES: Self = Self(2);
     /// Nodes are saved by range.
     pub const NODE_RANGES: Self = Self(1);
     /// Handles may have 40 bits.

@@ -12,6 +12,7 @@ use shoal_protocol::limits::{
     DEFAULT_GRAPH, GATEWAY_HEADER, MAP_HEADER, MAX_FEEDS, MAX_NAME_BYTES,
 };
 use shoal_protocol::proto::graph_server::Graph;
+use shoal_protocol::proto::{AddEdgeTypeRequest, AddNodeTypeRequest};
 use shoal_protocol::proto::{
     AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, ChangeRulesReply,
     ChangeRulesRequest, DescribeReply, DescribeRequest, DropFeaturesRequest, ListBookmarksReply,
@@ -59,10 +60,23 @@ impl Graph for Server {
         let (graph, deadline) = self.target(&request).await?;
         let call = super::writes::call_of(&request, deadline)?;
         let (began, write) = (Instant::now(), request.into_inner());
-        let write = self.number_strings(graph, write, call).await?;
+        let has_strings = write.strings() > 0;
+        let (write, erased) = self.number_strings(graph, write, call).await?;
         let (edges, _) = write.counts();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
-        let answer = serving.write(write, call).await;
+        let again = (!erased.is_empty()).then(|| write.clone());
+        let mut answer = serving.write(write, call).await;
+        let is_unnamed =
+            |answer: &Result<_, _>| answer.as_ref().is_err_and(|it| *it == Error::unnamed());
+        if let Some(write) = again.filter(|_| is_unnamed(&answer)) {
+            self.revive_strings(graph, erased, call).await?;
+            answer = Box::pin(serving.write(write, call)).await;
+        }
+        if has_strings && is_unnamed(&answer) {
+            let cause =
+                "nothing was written: a string id was erased meanwhile: send the write again";
+            answer = Err(Error::unavailable(cause));
+        }
         METERS.wrote(&answer, edges, began.elapsed());
         let mut reply = Response::new(answer?);
         reply.metadata_mut().insert(GATEWAY_HEADER, serving.next_gateway().0.into());
@@ -301,6 +315,22 @@ impl Graph for Server {
     ) -> Result<Response<AwaitErasureReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
         Ok(Response::new(self.await_purge(graph, request.into_inner(), deadline).await?))
+    }
+
+    async fn add_node_type(
+        &self,
+        request: Request<AddNodeTypeRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        self.add_nodes(graph, request.into_inner(), deadline).await.map(Response::new)
+    }
+
+    async fn add_edge_type(
+        &self,
+        request: Request<AddEdgeTypeRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        self.add_relation(graph, request.into_inner(), deadline).await.map(Response::new)
     }
 
     async fn change_rules(
