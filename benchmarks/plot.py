@@ -18,11 +18,6 @@ from matplotlib.figure import Figure
 
 HERE = Path(__file__).parent
 BLUE, ORANGE, RED, GREY = "#0072b2", "#e69f00", "#d55e00", "#8c8c8c"
-HEADLINE = [
-    ("peers/runs.csv", "", GREY),
-    ("one-machine/first-version/baseline.csv", "Shoal's baseline, ", ORANGE),
-    ("one-machine/first-version/runs.csv", "Shoal, ", BLUE),
-]
 LOADS = {"throughput": "full", "barrier": "full", "waits": "half", "overload": "double"}
 # A fixed salt keeps a redrawn file the same, byte for byte.
 rcParams.update({"svg.hashsalt": "shoal", "svg.fonttype": "none", "font.size": 9})
@@ -53,15 +48,6 @@ def rates(folder: Path) -> dict[str, list[float]]:
         for run in content if isinstance(content, list) else [content]:
             if run.get("batches_per_s"):
                 found[re.sub(r"-\d+$", "", run["label"])].append(run["batches_per_s"])
-    return found
-
-
-def listed_rates(path: Path) -> dict[str, list[float]]:
-    """The same, from a table with a line for each run."""
-    found = defaultdict(list)
-    for run in csv.DictReader(path.read_text().splitlines()):
-        if run["batches_per_s"]:
-            found[run["label"]].append(float(run["batches_per_s"]))
     return found
 
 
@@ -160,14 +146,6 @@ def main() -> None:
     draw_full_size()
     scaling = rates(HERE / "full-size/scaling")
     draw_bars("scaling", [(label, runs, BLUE) for label, runs in scaling.items()])
-    draw_bars(
-        "headline",
-        [
-            (prefix + label, runs, color)
-            for table, prefix, color in HEADLINE
-            for label, runs in listed_rates(HERE / table).items()
-        ],
-    )
     draw_timeline(HERE / "full-size/faults.csv.gz")
     draw_timeline(HERE / "slowest-trainer/stragglers/second-faults.csv.gz")
     draw_timeline(HERE / "slowest-trainer/stragglers/second-killed.csv.gz")

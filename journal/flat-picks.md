@@ -6,7 +6,7 @@ A list cost the servers 230 to 310 ns for fewer than three picks, which is far m
 **The decision.** A block's picks are one flat list, so no loop's length depends on one list. A call's seeds and times are spelled out a few thousand nodes at a time, and each send is filled.
 A trainer that has the cores may have up to eight connections to a server.
 
-**The result.** A list costs 0.83 of what it did. The Python trainer gets 24.9 batches a second. **The target of 1.5 is still missed.** [The benchmarks](../benchmarks/one-machine#the-fraud-models-batch) have the runs.
+**The result.** A list costs 0.83 of what it did. The Python trainer gets 24.9 batches a second. **The target of 1.5 is still missed.** [The benchmarks](../benchmarks/one-machine#the-targets) have the runs.
 
 ## The comparison that we started from
 

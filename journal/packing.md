@@ -59,4 +59,4 @@ A packed chunk is half the size of a plain one, so two are now sent together. Th
 
 ## On Zen 3
 
-In [alternating runs](../benchmarks/one-machine#the-targets) on a processor without AVX-512, the bytes fell by 46% and the batches rose by only 7%. That machine has not been profiled. The AVX2 kernels explain about 50 ms of the 130 that are missing, by their speeds above.
+In alternating runs (`git show e027503d:benchmarks/one-machine/README.md`) on a processor without AVX-512, the bytes fell by 46% and the batches rose by only 7%. That machine has not been profiled. The AVX2 kernels explain about 50 ms of the 130 that are missing, by their speeds above.

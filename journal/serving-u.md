@@ -4,7 +4,7 @@
 
 **The decision.** Keep the structures, and do less for each node: one step for most searches by time, a direct index into spans of rows, no id or tail that a draw does not need, and every prefetch in a loop that does nothing else.
 
-**The result.** With feeds, the graph's part of a batch takes about 0.6 of what it did. Without, all of the servers' reading takes 0.75 to 0.9, by whether one corrects for the machine's drift. [The runs](../benchmarks/one-machine#the-fraud-models-batch) have the whole batch, with the trainer's changes. **The target of 1.5 times the batches is missed.**
+**The result.** With feeds, the graph's part of a batch takes about 0.6 of what it did. Without, all of the servers' reading takes 0.75 to 0.9, by whether one corrects for the machine's drift. [The runs](../benchmarks/one-machine#the-targets) have the whole batch, with the trainer's changes. **The target of 1.5 times the batches is missed.**
 
 ## Where the time goes
 

@@ -53,3 +53,16 @@ A batch of 24 ms takes 21 ms more by weight, and may take 10. About 40% of the d
 - A short list's picks wait for each other. Several lists side by side would hide that.
 - A list's holes lose their weights with each removal. Carrying those over by position would spare a hub on disk a read for each hole.
 - A list on disk reads both ends of each run. A sum for each run in the shelf's index would spare that, at five times the index's memory.
+
+## A second pass
+
+Two changes were timed together, with `benchmarks/removing/batches.py 8000000 --weights` on four crowded cores. A block's picks go on as one flat list, where each list had made a call that cleared a kilobyte.
+And a short list's floats become 64-bit integers by a shift, without the detour through 128 bits, unless their exponents differ by more than 32.
+
+| batches/s by weight over uniform ones, median of five rounds | before | after |
+| --- | --- | --- |
+| without times | 0.51 | 0.58 |
+| with times, on the newest graph | 0.46 | 0.63 |
+| as of a time | 0.57 | 0.63 |
+
+The target of 0.7 is still missed. The searches of long lists did not change, and were about two fifths of the extra time before.

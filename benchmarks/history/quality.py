@@ -28,7 +28,7 @@ batches_of_a_rank = example.batches
 
 
 def steps(*arguments: Any, world_size: int = 1, **options: Any) -> Iterator[list[torch.Tensor]]:
-    """Joins the batches that some ranks have in each step, which gives the mean of their gradients."""
+    """Joins the batches that some ranks have in each step, which averages their gradients."""
     options |= {"world_size": world_size, "batch_size": 256 // world_size}
     ranks = [batches_of_a_rank(*arguments, rank=rank, **options) for rank in range(world_size)]
     for step in zip(*ranks, strict=True):

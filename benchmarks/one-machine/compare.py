@@ -1,8 +1,8 @@
 """One round of a comparison: compare.py BUILDS SEED ROUND BUILD:CASE...
 
 BUILDS has a folder for each build, with its `shoal` and `shoal-tools`. A case is one of case.sh's.
-The build `pyg` runs M or U32-host, from the arrays that ../peers/run.sh left in BUILDS/pyg. The turns
-run one after another, and each gets a line as in runs.csv. The exit status is 1 if one has no number.
+The build `pyg` runs M or U32-host, from the arrays that ../peers/run.sh left in BUILDS/pyg.
+Each turn gets a line as in runs.csv. The exit status is 1 if one has no number.
 
 A turn's batches are checked while later turns import their graphs, and never while one measures.
 """
@@ -68,7 +68,7 @@ class Turn:
             )
 
     def figures(self) -> list[str]:
-        """Its batches/s, CPU ms, p99, MB, thousands of nodes, and batches checked, wrong and failed."""
+        """Its columns of runs.csv, from `batches_per_s` to `failed_reads`."""
         if self.build == "pyg":
             rate, cpu, _, p99, nodes = self.output[-1].split(",")[-5:]
             return [rate, cpu, p99, "", f"{float(nodes) / 1000:.0f}", "", "", ""]

@@ -1,4 +1,4 @@
-"""Turns what `shoal generate --with-times all` wrote into arrays for the peers: arrays.py FOLDER [owners]
+"""Turns what `shoal generate --with-times all` wrote into arrays: arrays.py FOLDER [owners]
 
 Nodes are numbered in order of id. Each edge is listed at both ends, and each list is in order of
 time, in compressed sparse columns. A node has its first row only, since no peer keeps versions.
