@@ -125,7 +125,7 @@ def main() -> None:
             try:
                 figures = [*turn.figures(), f"{turn.stolen_s:.0f}"]
                 print(turn.case, turn.build, options.round, *figures, sep=",", flush=True)
-            except (ValueError, OSError, IndexError):
+            except (ValueError, OSError, IndexError, TypeError):
                 has_failed = True
                 print(f"{turn.build}:{turn.case} has no number: {' '.join(turn.output)[-200:]}")
     sys.exit(has_failed)
