@@ -37,3 +37,6 @@ Only the last was built (`gateway/together.rs`). The clock needs all feeds anywa
 These kept 77% of their rate, and **that has not been improved.** There the graph has 500,000 nodes and 600,000 edges wait, so nearly every list has waiting entries in up to three levels, and a draw costs twice as much.
 A table of the last runs in place of a walk through their tree gained at most 5% of that draw (`cargo bench -p shoal-graph --bench lagging`: behind over level was 1.87 and 1.97, and is 1.84 and 1.77).
 To come near 90% the waiting entries would have to lie with their lists. We did not try, because the share of lists that have any falls with the size of the graph.
+
+We later had each look-up read at least six pointers of a level, so that its loop's length could be predicted. Behind over level was 1.6 and 2.0 without that, and 2.1 and 2.2 with it, on a crowded machine. It was not kept.
+By a profile of lines, the largest item is the cache miss in each of the three levels' buckets, and it is only about a fifth of the extra time.

@@ -18,9 +18,6 @@ use crate::time::level::{FEW_POINTERS, Level, Pointer, key_of};
 /// The entries of long lists are numbered from here on, and the others from 0.
 pub(super) const FIRST_LONG: u32 = 1 << 31;
 
-/// Few buckets have more pointers than this.
-const USUAL_POINTERS: usize = 6;
-
 /// The entries that wait at one epoch, as one read finds them.
 pub(super) struct WaitingEntries<'a> {
     all: &'a Ahead,
@@ -122,8 +119,7 @@ impl<'a> WaitingEntries<'a> {
             for at in level.fetch::<BLOCK>(keys).iter() {
                 let (key, (after, until), before) = (keys[at], bounds[at], total);
                 let mut places = level.near(key);
-                let is_searched = places.len() > FEW_POINTERS;
-                if is_searched {
+                if places.len() > FEW_POINTERS {
                     places = level.find(key, after, until);
                 }
                 if places.len() > FEW_POINTERS {
@@ -134,9 +130,6 @@ impl<'a> WaitingEntries<'a> {
                     found.met.resize(2 * (total + FEW_POINTERS), Pointer::default());
                 }
                 // Each pointer is written, and kept only if it is wanted, since a branch would often be mispredicted.
-                // For the same reason it goes on into later buckets, whose keys are others.
-                let end = places.end.max(places.start + USUAL_POINTERS).min(level.pointers.len());
-                let places = if is_searched { places } else { places.start..end };
                 for &it @ Pointer { time, run, .. } in &level.pointers[places] {
                     found.met[total] = Pointer { key: at as u32, ..it };
                     total += usize::from(
