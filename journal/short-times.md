@@ -35,6 +35,11 @@ Times in ns are from `benches/replay.rs`, with both builds on one core at once. 
 Reads are not why M was slower over sockets. Both builds ran at once on the same four cores, with a million nodes and no writes. Reading took 74 ms of CPU a batch in `aad1a64`, and 66 now.
 With 50,000 edges a second, the first version kept its 21 batches a second and ours fell from 26 to 13. That was once each, on cores that other work shared, so it says only that the difference is in the writes.
 
+## Beside PyG
+
+On U32 from one host, Shoal made 22.6 batches a second and PyG 20.3, in one run each with 953,000 nodes a batch. A batch has about 700 MB of rows, which both must copy once. Shoal also takes writes, keeps
+a version of each row for each day, and reads every byte again for its digest. That took 113 ms of a batch in an earlier profile, of the 701 that it has now. This case has not been profiled since.
+
 ## What stands in the way
 
 These are shares of all reading in a shuffled batch, before the changes.

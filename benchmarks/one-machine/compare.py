@@ -22,7 +22,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 # A turn that takes this many seconds longer than its phases is ended.
 PATIENCE = 200
-PYG_STEPS = {"M": "pyg", "U32-host": "pyg-U32"}
+PYG_STEPS = {"M": "pyg", "M-no-writes": "pyg", "U32-host": "pyg-U32"}
 
 
 class Turn:
