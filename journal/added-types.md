@@ -42,6 +42,12 @@ Instead `shoal add-type` imports an empty table first, and the catalog refuses t
 
 A backup's base lists its graphs, so a follower cannot go on with a second one. It takes a new base, and later epochs cannot be restored until that is complete. On a large graph that is a gap of hours, once. A chain that can gain a graph would close it.
 
+## Clients of the last release
+
+Such a client would sample an added relation with a list of fanouts, so the field that marks one is essential, and it cannot read the schema. At first that ended every running job of that release, with an error about a malformed frame.
+A client now sends its level. One that is connected gets maps without the added tables, which it could not name anyway. A new connection is refused, or an old `shoal export` would leave tables out.
+One gap remains: an old export that connects just before an addition and takes its epoch just after lacks the new table.
+
 ## What was measured, and what is left
 
 [benchmarks/types](../benchmarks/types) has the times. A graph that adds nothing stores the same bytes, and a read makes a few more comparisons of epochs.

@@ -3,6 +3,8 @@
 import itertools
 import pickle
 import shutil
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -421,13 +423,53 @@ def graph_folders(cluster: Cluster) -> list[Path]:
     return sorted(cluster.folder.glob("server-0/graphs/*"))
 
 
-def test_a_cluster_of_an_earlier_level_refuses_them(start_cluster: Any, monkeypatch: Any) -> None:
+@pytest.fixture
+def earlier(start_cluster: Any, monkeypatch: Any) -> Cluster:
+    """A cluster of level 1."""
     monkeypatch.setenv("SHOAL_POSE_AS_LEVEL", "1")
     cluster = start_cluster(1)
     monkeypatch.delenv("SHOAL_POSE_AS_LEVEL")
     if cluster.status()["format_level"] > 1:
         pytest.skip("only a debug build can pose")
-    graph = imported(cluster)
+    return cluster
+
+
+def test_a_cluster_of_an_earlier_level_refuses_them(earlier: Cluster) -> None:
+    graph = imported(earlier)
     for string_ids in False, True:
         with pytest.raises(shoal.InvalidArgument, match="shoal upgrade"):
             graph.add_node_type("device", string_ids=string_ids)
+
+
+OLDER_JOB = """
+import pickle, sys, shoal
+graph = shoal.connect(sys.argv[1], 60, graph=sys.argv[2])
+print(flush=True)
+epoch = int(input())
+for it in graph, pickle.loads(pickle.dumps(graph)):
+    batch = it.sample(("account", [1]), [-1], min_epoch=epoch)
+    print(*batch.nodes, len(batch["merchant"].n_id))
+try:
+    shoal.connect(sys.argv[1], 60, graph=sys.argv[2])
+except shoal.Unavailable as error:
+    print(error)
+"""
+
+
+@pytest.mark.usefixtures("earlier")  # It shows that this build can pose.
+def test_a_job_of_an_earlier_level_goes_on_but_no_new_one_begins(
+    shared: Cluster, monkeypatch: Any
+) -> None:
+    graph = imported(shared, window=100)
+    monkeypatch.setenv("SHOAL_POSE_AS_LEVEL", "1")
+    words = [sys.executable, "-c", OLDER_JOB, shared.address, graph._settings["graph"]]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        assert job.stdout is not None
+        job.stdout.readline()
+        graph.add_node_type("device")
+        graph.add_edge_type(USES, window=200)
+        edges = {key: {"src": [1], "dst": [9], "time": 30} for key in (PAYS, USES)}
+        epoch = graph.write(edges=edges, create_missing=True).epoch
+        *batches, refusal = job.communicate(f"{epoch}\n")[0].splitlines()
+    assert batches == ["account merchant 3"] * 2
+    assert "upgrade the client" in refusal

@@ -10,7 +10,7 @@ use shoal_protocol::history::{Claim, Mark};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
 use shoal_protocol::urgency::Urgency;
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{Level, Versions};
 use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
 use shoal_types::{Epoch, Schema};
@@ -176,6 +176,7 @@ impl Cluster {
             usual_rows: Vec::new(),
             urgency: Urgency { priority: Some(self.options.priority), ..Urgency::default() },
             knows_rule_changes: true,
+            level: Level::own(),
             outlook: None,
             erased: map.erased,
         }

@@ -23,6 +23,7 @@ use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 pub use crate::local_socket::{LocalSocket, Pass};
 use crate::turns::{Standing, Verdict};
 use crate::urgency::{Pace, Urgency};
+use crate::version::Level;
 use crate::{ClusterMap, ServerId, handles};
 
 /// The longest head of a request. It is enough for one that names every partition.
@@ -52,8 +53,8 @@ pub enum Request {
     /// Asks for a graph's [`Reply::Map`]. The graph is found by its history, if one is given and
     /// matches, and otherwise by its name. The map has no schema if there is no such graph. If the name
     /// is just [`COMPANION_PREFIX`](crate::limits::COMPANION_PREFIX), it asks for the hidden graph that
-    /// holds the string ids of the graph with that history.
-    Map(String, Option<HistoryId>),
+    /// holds the string ids of the graph with that history. The level is as [`Read::level`].
+    Map(String, Option<HistoryId>, Level),
     /// The body is each piece's nodes in turn, as [`handles::put_piece`] writes them.
     Read(Read),
     /// Asks for a batch's [turn](crate::turns).
@@ -67,7 +68,9 @@ pub enum Request {
     EndTurn(Verdict),
 }
 shoal_wire::oneof! {
-    Request { 1: Map(1: a, 2: b), 2: Read(1: it), 3: Turn { 1: timeout, 330: priority }, 4: EndTurn(1: it) }
+    Request {
+        1: Map(1: a, 2: b, 390: c), 2: Read(1: it), 3: Turn { 1: timeout, 330: priority }, 4: EndTurn(1: it)
+    }
 }
 
 /// One call.
@@ -101,6 +104,8 @@ pub struct Read {
     pub changes_since: Vec<(PartitionId, TableId, Epoch)>,
     /// Always true. Without it, a server of the last release takes the client for one of format 11.
     pub knows_rule_changes: bool,
+    /// That of the client's program. One below 2 does not send it.
+    pub level: Level,
     /// How far behind the client's trainer is.
     pub urgency: Urgency,
     /// Some sections, by number, each with its usual row in the type that is asked for. The server may then send [`Reply::PackedChunk`]s.
@@ -114,7 +119,7 @@ shoal_wire::message! {
     Read {
         1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
         9: pieces, 10: changes_since, 11: urgency, 12: knows_rule_changes, 20: sections,
-        30: usual_rows, 340: outlook, 1280: erased
+        30: usual_rows, 340: outlook, 390: level, 1280: erased
     }
 }
 

@@ -199,6 +199,12 @@ impl Schema {
         self.relations.iter().filter(|it| it.added.is_none())
     }
 
+    /// Whether any table was added, to this graph or to the one that it is a copy of.
+    pub fn has_additions(&self) -> bool {
+        self.node_types.iter().any(|it| it.added.is_some())
+            || self.relations.iter().any(|it| it.added.is_some())
+    }
+
     /// The first epoch that has a type or a relation, or the type of a group.
     pub fn first_epoch_of(&self, table: TableId) -> Epoch {
         let of_type = || self.type_of(table).map_or(Epoch::IMPORT, NodeType::first_epoch);

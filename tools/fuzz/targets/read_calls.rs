@@ -13,6 +13,7 @@ use shoal_fuzz::{PARTITION, replica, schema};
 use shoal_graph::{Replica, View};
 use shoal_protocol::frames::{self, Inbox};
 use shoal_protocol::reads::{Read, Refusal, Reply, Request, Work};
+use shoal_protocol::version::Level;
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_server::reads::{At, Holdings, Reads};
 use shoal_types::{Epoch, GraphId, PartitionId, Repeats};
@@ -108,6 +109,7 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
         per_node: Default::default(),
         sections: Vec::new(),
         knows_rule_changes: true,
+        level: Level::own(),
         outlook: None,
         changes_since: vec![],
         usual_rows: Vec::new(),

@@ -10,6 +10,7 @@ use shoal_client::{Client, Options, Sample};
 use shoal_protocol::frames::{self, Inbox};
 use shoal_protocol::handles;
 use shoal_protocol::reads::{self, Reply, Request, Work};
+use shoal_protocol::version::Level;
 use shoal_types::{Epoch, Handle, PartitionId};
 
 /// Sends a greeting and one request.
@@ -47,6 +48,7 @@ fn readers_that_freeze_in_the_middle_of_an_answer_hold_no_thread() {
         per_node: Default::default(),
         sections: Vec::new(),
         knows_rule_changes: true,
+        level: Level::own(),
         outlook: None,
         erased: Default::default(),
         changes_since: vec![],
@@ -78,6 +80,7 @@ fn ask_for_rows(stream: &mut TcpStream, client: &Client, epoch: Epoch, rows: usi
         per_node: Default::default(),
         sections: Vec::new(),
         knows_rule_changes: true,
+        level: Level::own(),
         outlook: None,
         erased: Default::default(),
         changes_since: vec![],
@@ -109,7 +112,7 @@ fn a_few_regular_readers_get_threads_which_end_when_a_crowd_comes() {
     let client = service.client_with(Options { same_host: false, ..Options::default() });
     let epoch = client.features(&service.graph.ids[..1], &CALL).unwrap().epoch;
     let cores = std::thread::available_parallelism().unwrap().get();
-    let connect = |_| ask(&service, &Request::Map("default".into(), None), |_| ());
+    let connect = |_| ask(&service, &Request::Map("default".into(), None, Level::own()), |_| ());
     let mut regulars: Vec<_> = (0..(2 * cores + 1).min(56)).map(connect).collect();
     let mut call_on_each = || {
         for stream in &mut regulars {
@@ -137,8 +140,9 @@ fn a_crowd_that_would_use_up_the_descriptors_is_served_and_writes_go_on() {
     let service = Service::start(1);
     let server = Pid::from_raw(service.cluster.pid(0).unwrap() as i32);
     prlimit(server, Resource::Nofile, Rlimit { current: Some(200), maximum: Some(200) }).unwrap();
-    let mut crowd: Vec<_> =
-        (0..600).map(|_| ask(&service, &Request::Map("default".into(), None), |_| ())).collect();
+    let mut crowd: Vec<_> = (0..600)
+        .map(|_| ask(&service, &Request::Map("default".into(), None, Level::own()), |_| ()))
+        .collect();
     for stream in &mut crowd {
         let mut inbox = Inbox::new(0);
         while inbox.take::<Reply>().unwrap().is_none() {
@@ -172,7 +176,7 @@ fn a_crowd_does_not_displace_a_client_that_is_reading() {
         read_whole_answer(stream);
     };
     let connect_and_read = |reads| {
-        let mut stream = ask(&service, &Request::Map("default".into(), None), |_| ());
+        let mut stream = ask(&service, &Request::Map("default".into(), None, Level::own()), |_| ());
         stream.peek(&mut [0]).unwrap();
         (0..reads).for_each(|_| read(&mut stream));
         stream

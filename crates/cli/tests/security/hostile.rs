@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use shoal_local::Cluster;
 use shoal_protocol::access::Right;
 use shoal_protocol::reads::{self, Request, Work};
+use shoal_protocol::version::Level;
 use shoal_protocol::{frames, handles};
 use shoal_types::Owners;
 use shoal_types::{Epoch, Handle, PartitionId};
@@ -32,6 +33,7 @@ fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
         dtype: None,
         sections: Vec::new(),
         knows_rule_changes: true,
+        level: Level::own(),
         outlook: None,
         erased: Default::default(),
         changes_since: vec![(PartitionId(0), shoal_types::TableId::ROWS, epoch)],

@@ -14,6 +14,7 @@ use shoal_local::http_get;
 use shoal_protocol::access::Right;
 use shoal_protocol::frames::{self, Inbox};
 use shoal_protocol::reads::{self, Reply, Request, Work};
+use shoal_protocol::version::Level;
 use shoal_protocol::{Dialer, Error};
 use shoal_types::{Epoch, GraphId};
 use tonic::codegen::{Service, http};
@@ -149,6 +150,7 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
         per_node: Default::default(),
         sections: Vec::new(),
         knows_rule_changes: true,
+        level: Level::own(),
         outlook: None,
         erased: Default::default(),
         changes_since: vec![],

@@ -15,6 +15,7 @@ use shoal_protocol::frames::Malformed;
 use shoal_protocol::hedging::Attempts;
 use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, check_graph_name};
 use shoal_protocol::reads::{Reply, Request, UnconfirmedMap};
+use shoal_protocol::version::Level;
 use shoal_protocol::{ClusterMap, Dialer, Error, ServerId, majority};
 use shoal_types::Schema;
 
@@ -157,7 +158,7 @@ pub fn discover(
         if let Some(at) = attempts.next_in_turn(addresses.len(), Instant::now()) {
             match connections.dial(&addresses[at], dialer) {
                 Ok(mut link) => {
-                    link.queue(&Request::Map(graph.to_owned(), history), |_| ());
+                    link.queue(&Request::Map(graph.to_owned(), history, Level::own()), |_| ());
                     asking.push((at, link));
                 }
                 Err(error) => {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::history::Mark;
 use shoal_protocol::reads::{Reply, Request};
+use shoal_protocol::version::Level;
 use shoal_protocol::{ClusterMap, Dialer, Error};
 
 use super::discover::reply;
@@ -28,7 +29,7 @@ pub fn has_successor(
     deadline: Deadline,
 ) -> Result<bool, Error> {
     let graph = |map: &ClusterMap| map.schema.clone().map(|schema| schema.graph);
-    let request = Request::Map(name.to_owned(), Some(seen.history));
+    let request = Request::Map(name.to_owned(), Some(seen.history), Level::own());
     let mut unasked = Vec::from_iter(map.servers.values());
     fastrand::shuffle(&mut unasked);
     let pause = NEXT_SERVER_AFTER.min(deadline.left() / (2 * unasked.len().max(1) as u32));

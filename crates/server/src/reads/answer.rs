@@ -15,7 +15,7 @@ use super::call::Call;
 use super::holdings::Holdings;
 use super::piece::{EPOCH_WAIT, FLUSH_IN_PLACE_BYTES, Piece};
 use super::shared::Buffers;
-use super::{admission, sections};
+use super::{admission, older, sections};
 use crate::meters::METERS;
 
 /// A call for the rows of more nodes than this lets other calls go first.
@@ -75,7 +75,8 @@ impl Call<'_> {
         if let Some(map) = &map
             && (map.version > read.map_version || map.lineage.last() != read.claim.last)
         {
-            frames::put(&mut buffers.out, &Reply::Map((**map).clone()), |_| ());
+            let map = older::map_for(read.level, (**map).clone());
+            frames::put(&mut buffers.out, &Reply::Map(map), |_| ());
         }
         let graph = holdings.clone().and_then(|holdings| {
             let map = map.as_ref().ok_or(Refusal::NotServing)?;
@@ -138,7 +139,8 @@ impl Call<'_> {
         if let Some((newer, map)) = newest_map().zip(map)
             && newer.lineage.last() != map.lineage.last()
         {
-            frames::put(&mut buffers.out, &Reply::Map((*newer).clone()), |_| ());
+            let newer = older::map_for(read.level, (*newer).clone());
+            frames::put(&mut buffers.out, &Reply::Map(newer), |_| ());
         }
         frames::put(&mut buffers.out, &Reply::Done(Report { witnesses, ..report }), |_| ());
         METERS.read(self.began.elapsed());

@@ -11,6 +11,7 @@ use shoal_protocol::turns::{STANDING_EVERY, Standing};
 
 use super::call::{Call, REQUEST_TIMEOUT};
 use super::connections::Idle;
+use super::older;
 use super::shared::Shared;
 use super::stream::Stream;
 
@@ -69,7 +70,7 @@ pub async fn run(
                 reads = reads.saturating_add(1);
             }
             _ if body_bytes > 0 => return Err(Malformed("a needless body").into()),
-            Request::Map(name, history) => {
+            Request::Map(name, history, level) => {
                 let reply = shared.graphs.find_map(&name, history).await;
                 let denial = match &reply {
                     Reply::Map(map) | Reply::Unconfirmed(UnconfirmedMap { map, .. }) => {
@@ -77,7 +78,12 @@ pub async fn run(
                     }
                     _ => None,
                 };
-                send(stream, &denial.unwrap_or(reply), until).await?;
+                let Some(reply) = denial.or(older::answer_for(level, history.is_some(), reply))
+                else {
+                    let refusal = frames::rejection(older::REFUSAL);
+                    return stream.write_all(&mut &refusal[..], until).await.map(|()| None);
+                };
+                send(stream, &reply, until).await?;
             }
             Request::Turn { timeout, priority } => {
                 drop(reserved);

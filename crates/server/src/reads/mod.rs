@@ -25,6 +25,7 @@ mod holdings;
 mod lines;
 mod link;
 mod local_socket;
+mod older;
 mod piece;
 mod pool;
 mod sections;

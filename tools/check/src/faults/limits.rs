@@ -9,6 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_injector::{Switches, set_limit};
 use shoal_protocol::frames;
 use shoal_protocol::reads::Request;
+use shoal_protocol::version::Level;
 
 use super::Rig;
 use crate::record::Service;
@@ -31,7 +32,7 @@ impl Rig<'_> {
         }
 
         let mut request = frames::greeting(None);
-        frames::put(&mut request, &Request::Map("default".into(), None), |_| ());
+        frames::put(&mut request, &Request::Map("default".into(), None, Level::own()), |_| ());
         let mut crowd = Vec::new();
         for server in self.cluster.servers().iter().cycle().take(READERS * self.machines.len()) {
             let mut reader = TcpStream::connect(&server.address)?;
