@@ -5,7 +5,7 @@ Its requests had 21 MB a batch there, and 5.6 on one machine.
 
 **The decision.** A draw's times travel as distances from the least, in as few bytes as they need. A new connection uses [a table of subgraphs](time-of-a-batch.md) from its first call. Four loops do less. No batch changes.
 
-**The result.** A batch has 5.5 MB fewer, which is 2.6% of a shuffled one and 4.9% at home. The loops save about 3% of its CPU. [The benchmarks](../benchmarks/one-machine#the-targets) have the whole job.
+**The result.** A batch has 5.5 MB fewer, which is 2.6% of a shuffled one and 4.9% at home. By their shares the loops save 2 to 3% of its CPU, which whole runs cannot resolve. [The benchmarks](../benchmarks/one-machine#the-targets) have the whole job.
 
 ## Each change by itself
 
