@@ -159,6 +159,7 @@ impl Hub {
             (Fanout::ALL, None),
         ] {
             for view in views {
+                self.check(view, fanout, window);
                 // A view that is taken later also has the holes of later epochs.
                 self.check(&self.replica.view(view.epoch()).unwrap(), fanout, window);
             }

@@ -118,11 +118,11 @@ struct Idleness {
 }
 
 /// Plays each seed, and every tenth a second time. Only then is each compaction followed by a save of some ranges
-/// of nodes, and do nodes leave memory with their rows.
+/// of nodes, and do nodes leave memory with their rows. Seeds that `SHOAL_SEEDS` names are all played twice.
 fn for_each_seed_and_save(run: impl Fn(u64, bool) + Sync + RefUnwindSafe) {
     for_each_seed(|seed| {
         run(seed, false);
-        if seed.is_multiple_of(10) {
+        if seed.is_multiple_of(10) || std::env::var_os("SHOAL_SEEDS").is_some() {
             run(seed, true);
         }
     });
