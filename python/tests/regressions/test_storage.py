@@ -144,7 +144,7 @@ def test_a_replica_that_only_just_fits_in_memory_is_opened_after_a_passing_error
     cluster = servers(1)
     errors = IoErrors(cluster)
     cluster.up().load(600_000, 3_000_000, 1, "--partitions", 1).kill(0)
-    cluster.wrappers[0] += ["prlimit", f"--rss={110 << 20}"]
+    cluster.wrappers[0] += ["prlimit", f"--rss={60 << 20}"]
     errors.fail(0, "open", "*/replicas/*/ids.*", once=True)
     cluster.start(0)
     eventually(lambda: errors.failed(0))
@@ -154,7 +154,7 @@ def test_a_replica_that_only_just_fits_in_memory_is_opened_after_a_passing_error
 def test_a_replica_that_only_just_fits_in_memory_is_mended_from_its_parity(servers):
     cluster = servers(1)
     cluster.up().load(600_000, 3_000_000, 1, "--partitions", 1).kill(0)
-    cluster.wrappers[0] += ["prlimit", f"--rss={110 << 20}"]
+    cluster.wrappers[0] += ["prlimit", f"--rss={60 << 20}"]
     flip_bit(*files(cluster, 0, "ids"))
     cluster.start(0)
     assert cluster.connect().features([5]).x.shape == (1, 1)
