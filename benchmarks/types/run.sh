@@ -11,7 +11,7 @@ plain) import=() bench=() ;;
 typed | add) import=(--with-types) bench=(--typed) ;;
 *) echo "usage: run.sh plain|typed|add" >&2 && exit 2 ;;
 esac
-if [ "$size" = M ]; then nodes=5000000 servers=8; else nodes=200000 servers=5; fi
+if [ "$size" = M ]; then nodes=${NODES:-5000000} servers=8; else nodes=200000 servers=5; fi
 pinned() { taskset -c "${CORES:-0-15}" "$@"; }
 
 folder=$(mktemp -d)
