@@ -209,8 +209,19 @@ impl Budget {
         Err(Shortage::Full(Resource::Memory, figures))
     }
 
-    /// The bytes of the rows that reads of recent epochs may need, and that are not in memory.
+    /// The bytes of the newest rows for which there is no room. Those that have only lent theirs to sealed data
+    /// do not count, since the process already holds that memory.
     pub(crate) fn lacking_bytes(&self) -> u64 {
+        self.absent_bytes().saturating_sub(self.history_bytes())
+    }
+
+    /// The memory that sealed data takes, beyond what the newest rows have lent it.
+    pub(crate) fn spare_history_bytes(&self) -> u64 {
+        self.history_bytes().saturating_sub(self.absent_bytes())
+    }
+
+    /// The bytes of the rows that reads of recent epochs may need, and that are not in memory.
+    fn absent_bytes(&self) -> u64 {
         let rows = self.replicas().into_iter().map(|replica| replica.row_memory());
         rows.map(|rows| rows.wanted_bytes.saturating_sub(rows.used_bytes)).sum()
     }
@@ -339,7 +350,7 @@ impl Budget {
     }
 
     /// The memory that sealed data takes.
-    pub(crate) fn history_bytes(&self) -> u64 {
+    fn history_bytes(&self) -> u64 {
         self.replicas()
             .iter()
             .map(|it| it.row_memory().past_bytes + it.list_memory().used_bytes)

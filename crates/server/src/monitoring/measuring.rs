@@ -82,7 +82,7 @@ impl Server {
     /// The memory and the disk that the graphs can still grow into.
     fn room(&self, report: &Report) -> (u64, u64) {
         // History fills whatever memory is left, and gives way to everything else.
-        let history = self.serving.get().map_or(0, |it| it.graphs.budget().history_bytes());
+        let history = self.serving.get().map_or(0, |it| it.graphs.budget().spare_history_bytes());
         // The pages of the program and of its trainers' batches are resident too, but take nothing from the rows.
         let mapped = resident_bytes().map_or(0, |(all, own)| all - own);
         (
