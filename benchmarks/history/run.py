@@ -32,8 +32,8 @@ PACED = f"{SHUFFLED} --trainers 1 --edges-per-second 0 --phases waits --throughp
 CURSORS = f"{SLICED} 7 --time-cursors 4"
 SLICES = {"sliced-7": f"{SLICED} 7", "sliced-30": f"{SLICED} 30", "cursors": CURSORS}
 TRACED = {"SHOAL_LOG": "info,openraft=off,shoal_server::budget=trace"}
-# A fault comes this long after the warm-up.
-CALM_SECONDS = 4
+# A fault comes this long after the warm-up, and the rate before it is that of those seconds.
+CALM_SECONDS = 8
 STEPS = [*SLICES, "shuffled", "newest", "restart", "wipe", "ample", "unread"]
 
 
@@ -336,7 +336,9 @@ def main() -> None:
         speed = f"{phase['delivered_per_s']:.2f}, {(phase['wait_ms'] or {}).get('p99', 0):.0f}"
         print(f"{path.stem}: {speed};", batch, counts, *(it[:60] for it in report["flaws"]))
         if path.stem.startswith(("restart", "wipe")):
-            print("  each second:", *batches_each_second(path.with_suffix(".csv")))
+            each = batches_each_second(path.with_suffix(".csv"))[-options.seconds :]
+            before, after = map(statistics.mean, (each[:CALM_SECONDS], each[CALM_SECONDS:]))
+            print(f"  {before:.1f} before the fault, {after:.1f} after it; each second:", *each)
     print("run: cores of servers, of all; MB/s read; MB for what is read, for the rest, for nodes")
     print(figures)
     raise SystemExit(checked.returncode)

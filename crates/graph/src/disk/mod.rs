@@ -14,6 +14,7 @@ pub(crate) mod log;
 pub(crate) mod manifest;
 mod pages;
 mod parity;
+pub(crate) mod precedence;
 pub(crate) mod scattered;
 pub(crate) mod scratch;
 mod sections;

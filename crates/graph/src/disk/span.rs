@@ -74,7 +74,9 @@ impl Span {
         let checksums = pages::path(dir, &self.file);
         let checksums =
             read_what_is_left(&checksums, first * size as u64, self.proven.len() * size);
+        let turn = super::precedence::give_way();
         let bytes = read_what_is_left(&dir.join(&self.file.name), self.offset, self.length());
+        drop(turn);
         self.add(0, Pages { bytes, checksums });
         if self.lacking().is_some() {
             let (_, mut own) = self.copies.pop().expect("it was just added");

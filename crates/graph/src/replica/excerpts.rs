@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::sealed_memory::Job;
+use crate::disk::precedence;
 use crate::lists::sealed::residency;
 use crate::lists::sealed::shelf::{Excerpt, Shelf};
 use crate::lists::sealed::slices::{self, Choice};
@@ -13,7 +14,7 @@ use crate::outlooks::{covers, overlap};
 use crate::{Damage, Time};
 
 /// An excerpt and the one that replaces it are both in memory for a moment. The room for that is one and a half of the
-/// largest segment, and at most this share of the excerpts' memory.
+/// largest segment, and at most this share of the excerpts' memory. The overdraft comes off it.
 const MARGIN_SHARE: u64 = 6;
 
 impl Replica {
@@ -39,15 +40,23 @@ impl Replica {
 
         let room =
             if self.has_lists_on_disk() { self.sealed.plan.lock().room_for_excerpts() } else { 0 };
-        let margin = best_margin.min(room / MARGIN_SHARE);
+        let (overdraft, margin) =
+            (self.sealed.plan.lock().overdraft, best_margin.min(room / MARGIN_SHARE));
+        let (wavering, [best_margin, margin]) =
+            (margin / 3, [best_margin, margin].map(|it| it.saturating_sub(overdraft)));
         let limit = room - margin;
-        let lower = if now > limit { limit - margin / 3 } else { limit };
+        let lower = if now > limit { limit - wavering } else { limit };
         let (choices, [.., chosen]) = slices::choose(&shelves, [lower, limit]);
         let mut jobs = Vec::new();
-        for ((&relation, (shelf, _)), choice) in relations.iter().zip(&shelves).zip(&choices) {
+        for ((&relation, (shelf, cursors)), choice) in relations.iter().zip(&shelves).zip(&choices)
+        {
             let is_missing =
                 |it: &&Range<Time>| !shelf.excerpts.iter().any(|own| covers(&own.times, it));
+            let present =
+                cursors.iter().filter(|it| !it.is_stale).map(|it| slices::times_of(shelf, it));
+            let present = Vec::from_iter(present.map(|[now, _]| now).filter(|it| !it.is_empty()));
             let job = |times: &Range<Time>| Job {
+                is_urgent: present.iter().filter(is_missing).any(|it| covers(times, it)),
                 relation,
                 shelf: shelf.layout.number,
                 bytes: Excerpt::bytes_of(shelf, times)[1],
@@ -73,6 +82,7 @@ impl Replica {
         self.cut_excerpts(&choices, room - for_making);
 
         jobs.reverse();
+        jobs.sort_by_key(|it| it.is_urgent);
         let plan = &mut *self.sealed.plan.lock();
         let [beyond, whole] = [beyond, whole].map(|bytes| bytes + bytes / 6);
         // A round that joins two excerpts may leave less spent than the one before.
@@ -134,6 +144,7 @@ impl Replica {
         self.free_unused_memory();
         let Some((job, _room)) = self.begin_excerpt() else { return Ok(None) };
         if let Some(shelf) = self.shelf(job.relation, job.shelf) {
+            let _first = job.is_urgent.then(precedence::go_first);
             let new = self.unless_damaged(Excerpt::of(&shelf, job.times))?;
             self.put_excerpt(job.relation, &shelf, new, None, &job.needed);
         }

@@ -56,6 +56,8 @@ pub(super) struct SealedMemory {
 #[derive(Default)]
 pub(super) struct Plan {
     limit: Option<u64>,
+    /// How far beyond that it may go while an excerpt and the one that it replaces are both in memory.
+    pub overdraft: u64,
     /// Its `used_bytes` are only those of the whole segments.
     memory: ListMemory,
     /// The segments that are to be loaded, from the last on.
@@ -83,6 +85,8 @@ pub(super) struct Job {
     pub bytes: u64,
     /// All the times of its shelf that reads need.
     pub needed: Vec<Range<Time>>,
+    /// Whether a present slice is being read from the disk for lack of it.
+    pub is_urgent: bool,
 }
 
 impl Plan {
@@ -92,14 +96,17 @@ impl Plan {
     }
 
     fn has_room_for(&self, bytes: u64, cached: u64) -> bool {
+        self.limit.is_none_or(|limit| self.taken_bytes(cached) + bytes <= limit)
+    }
+
+    fn taken_bytes(&self, cached: u64) -> u64 {
         let loading: u64 = self.loading.iter().map(|it| it.memory_bytes()).sum();
-        let taken = self.memory.used_bytes
+        self.memory.used_bytes
             + self.excerpt_bytes
             + self.leaving_bytes()
             + loading
             + self.making_bytes
-            + cached.saturating_sub(LEAST_CACHE_BYTES);
-        self.limit.is_none_or(|limit| taken + bytes <= limit)
+            + cached.saturating_sub(LEAST_CACHE_BYTES)
     }
 
     /// The memory that excerpts may take, which is all that readers of the newest graph leave.
@@ -108,7 +115,9 @@ impl Plan {
     }
 
     fn next_job(&self, cached: u64) -> Option<usize> {
-        self.jobs.iter().rposition(|it| self.has_room_for(it.bytes, cached))
+        let most = self.limit.unwrap_or(u64::MAX).saturating_add(self.overdraft);
+        let taken = self.taken_bytes(cached);
+        self.jobs.iter().rposition(|it| taken + it.bytes <= most)
     }
 }
 
@@ -161,6 +170,18 @@ impl Replica {
             drop(plan);
             self.plan_segments();
         }
+    }
+
+    /// Lets the lists go so far beyond their limit for a moment, while a slice of time takes the place of the last.
+    /// They then need that much less room for it within the limit.
+    pub fn allow_list_overdraft(&self, bytes: u64) {
+        self.sealed.plan.lock().overdraft = bytes;
+    }
+
+    /// Whether loaders are reading lists from the disk that [`Replica::warm`] would load.
+    pub fn lacks_slices(&self) -> bool {
+        let plan = self.sealed.plan.lock();
+        plan.next_job(self.sealed.cache.bytes()).is_some_and(|at| plan.jobs[at].is_urgent)
     }
 
     /// Whether its sealed lists do not all fit in the memory that they may take.

@@ -54,6 +54,8 @@ const UNPROMISED_BYTES: u64 = 48 << 20;
 const LEAST_EVICTION_BYTES: u64 = 8 << 20;
 /// The tables of nodes stay in memory while they take less than the rows' memory divided by this.
 const NODE_SHARE: u64 = 64;
+/// Loads may take the reserve of the rows divided by this, for a moment.
+const LOADING_SHARE: u64 = 8;
 /// How soon room is asked for again, while other requests or rows have it.
 const ASK_AGAIN: Duration = Duration::from_millis(25);
 
@@ -413,7 +415,8 @@ impl Budget {
         // Merges are counted first, so that what they allocate meanwhile is counted at least once.
         let (merging, memory) = (self.merges.now(), disk.memory());
         let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
-        let loadable = available_bytes.saturating_sub(reserve - reserve / 8 + merging.pending);
+        let loadable =
+            available_bytes.saturating_sub(reserve - reserve / LOADING_SHARE + merging.pending);
         self.loadable_bytes.store(loadable, Relaxed);
         let unsaved = reserve / 4 / replicas.len().max(1) as u64;
         self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);
@@ -461,6 +464,7 @@ impl Budget {
             replica.limit_row_memory(rows.fitting(for_rows));
             replica.limit_waking(loadable / 2 / replicas.len() as u64);
             replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));
+            replica.allow_list_overdraft(reserve / LOADING_SHARE);
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();

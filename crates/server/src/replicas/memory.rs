@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use shoal_graph::{Damage, Epoch, PartitionId, Replica, Size};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Replicas;
+use super::slot::Slot;
 
 const TICK: Duration = Duration::from_millis(500);
 /// How long an old version of a row stays in memory after a newer epoch has replaced it. Few reads are
@@ -36,12 +37,15 @@ const SCRUB_REST: Duration = Duration::from_secs(30);
 impl Replicas {
     /// Keeps the rows within the memory that there is, and loads those that there is room for.
     pub(super) async fn manage_memory(self: Arc<Self>) {
+        self.tick(TICK).await;
         loop {
-            self.tick(TICK).await;
             let mut evicted = self.evict_now().await;
             self.page_out_nodes().await;
             self.recount().await;
-            for slot in self.slots() {
+            let lacks_slices = |it: &Arc<Slot>| it.replica().is_some_and(|it| it.lacks_slices());
+            let (urgent, others): (Vec<_>, Vec<_>) =
+                self.slots().into_iter().partition(lacks_slices);
+            for slot in urgent.iter().chain(&others) {
                 if evicted.elapsed() >= TICK {
                     evicted = self.evict_now().await;
                 }
@@ -54,6 +58,11 @@ impl Replicas {
                 if slot.replica().is_some_and(|it| !it.is_too_cold_to_serve()) {
                     slot.is_loading_rows.store(false, Ordering::Relaxed);
                 }
+            }
+            if urgent.is_empty() {
+                self.tick(TICK).await
+            } else {
+                sleep_until(evicted + TICK).await
             }
         }
     }

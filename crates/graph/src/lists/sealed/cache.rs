@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::format::is_intact;
 use super::segment::{Reader, Segment};
-use crate::disk::scattered;
+use crate::disk::{precedence, scattered};
 use crate::{Damage, mix};
 
 const SHARDS: usize = 16;
@@ -108,7 +108,9 @@ impl PageCache {
                 let Wanted { segment, page, .. } = group[0];
                 (&segment.stored.file, u64::from(page) * bytes.len() as u64, &mut bytes[..])
             });
+            let turn = (reader == Reader::Past).then(precedence::give_way);
             scattered::read(reads.collect(), true, missing.len())?;
+            drop(turn);
             for (group, bytes) in groups.iter().zip(pages) {
                 let (stored, key) = (&group[0].segment.stored, group[0].key());
                 stored.check(&bytes, key.1)?;
