@@ -44,7 +44,10 @@ impl Duties {
 
 /// The deputy of each partition that has several replicas. Those of one keeper's partitions are spread over as many
 /// peers as can be, so each needs little more memory when that is lost. No other partition changes hands.
-fn deputies(placement: &[Vec<ServerId>], keepers: &[Option<ServerId>]) -> Vec<Option<ServerId>> {
+pub fn deputies(
+    placement: &[Vec<ServerId>],
+    keepers: &[Option<ServerId>],
+) -> Vec<Option<ServerId>> {
     let mut duties = BTreeMap::<_, Vec<usize>>::new();
     keepers.iter().enumerate().for_each(|(at, keeper)| duties.entry(keeper).or_default().push(at));
     let mut deputies = vec![None; placement.len()];

@@ -36,7 +36,7 @@ mod window;
 
 pub use call::Ask;
 pub use health::{Health, Location};
-pub use keepers::keepers;
+pub use keepers::{deputies, keepers};
 pub use lag::Lag;
 pub use read::{Burden, Next, Read, Wanted};
 pub use round::{Action, ColdStart, Context, Limits, Round, Stop};

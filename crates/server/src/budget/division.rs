@@ -2,8 +2,13 @@
 //!
 //! Memory goes to data [by how often it is read](shoal_graph::Tier). Clients ask only one replica of a partition for
 //! history that does not fit, so the history of the replicas that are being read comes before that of the others.
+//!
+//! Every batch needs every partition, and waits for the slowest. While it waits for one replica's disk, the others get
+//! no reads. So the replicas that are *on duty* for one graph count as being read for as long as any of them is.
 
-use shoal_graph::{Claimant, Tier, Wishes, divide_memory};
+use std::collections::BTreeSet;
+
+use shoal_graph::{Claimant, GraphId, Tier, Wishes, divide_memory};
 
 /// A replica is being read if it has one in this many of the reads that the busiest has.
 const READ_SHARE: f64 = 5.0;
@@ -19,6 +24,8 @@ pub(super) struct Wish {
     pub demand: f64,
     /// See [`Replica::latest_announced_reads`](shoal_graph::Replica::latest_announced_reads).
     pub latest: Option<f64>,
+    /// Its graph, if it is the replica that clients should be asking for its partition's history.
+    pub duty: Option<GraphId>,
 }
 
 /// The rows and the lists of each replica.
@@ -26,13 +33,16 @@ fn claimants(replicas: &[[Wish; 2]]) -> Vec<Claimant> {
     let demand = |[rows, lists]: &[Wish; 2]| rows.demand + lists.demand;
     let most = replicas.iter().map(demand).fold(0.0, f64::max);
     let most_lately = replicas.iter().filter_map(|it| it[0].latest).fold(0.0, f64::max);
+    let is_read = |replica: &[Wish; 2]| match replica[0].latest.filter(|_| most_lately > 0.0) {
+        Some(latest) if LATEST_SHARE * latest >= most_lately => true,
+        // Its loaders have gone to another replica.
+        Some(0.0) => false,
+        _ => READ_SHARE * demand(replica) >= most,
+    };
+    let graphs =
+        BTreeSet::from_iter(replicas.iter().filter(|it| is_read(it)).flat_map(|it| it[0].duty));
     Vec::from_iter(replicas.iter().flat_map(|replica| {
-        let is_stray = match replica[0].latest.filter(|_| most_lately > 0.0) {
-            Some(latest) if LATEST_SHARE * latest >= most_lately => false,
-            // Its loaders have gone to another replica.
-            Some(0.0) => true,
-            _ => READ_SHARE * demand(replica) < most,
-        };
+        let is_stray = !is_read(replica) && replica[0].duty.is_none_or(|it| !graphs.contains(&it));
         let has_loaders = replica[0].latest > Some(0.0);
         replica.iter().zip([false, true]).map(move |(&Wish { wishes, demand, .. }, is_lists)| {
             Claimant { wishes, is_lists, is_stray, has_loaders, demand }
@@ -66,7 +76,7 @@ mod tests {
 
     fn wish(tiers: &[(Tier, u64)], past_bytes: u64, demand: f64) -> Wish {
         let all = past_bytes + tiers.iter().map(|it| it.1).sum::<u64>();
-        Wish { wishes: Wishes::default().with(all, tiers, Tier::Rest), demand, latest: None }
+        Wish { wishes: Wishes::default().with(all, tiers, Tier::Rest), demand, ..Wish::default() }
     }
 
     fn of_rows(budget: u64, rows: [(u64, u64, f64); 3]) -> Vec<u64> {
@@ -101,6 +111,26 @@ mod tests {
         assert_eq!(divide(300, [(1000.0, 50.0), hedged]), [200, 100]);
         assert_eq!(divide(120, [(1000.0, 50.0), turned_to]), [60, 60]);
         assert_eq!(divide(120, [(1000.0, 50.0), left]), [120, 0]);
+    }
+
+    #[test]
+    fn replicas_on_duty_keep_their_slices_while_batches_wait_for_another_of_their_graph() {
+        let shares = |duties: [Option<u64>; 2], (demand, latest)| {
+            let of = |demand, latest, duty: Option<u64>| {
+                let (latest, duty) = (Some(latest), duty.map(GraphId));
+                [
+                    Wish { latest, duty, ..wish(&[(Tier::Slices, 100)], 900, demand) },
+                    Wish::default(),
+                ]
+            };
+            let replicas = [of(1000.0, 50.0, duties[0]), of(demand, latest, duties[1])];
+            Vec::from_iter(divide(120, &replicas).iter().map(|it| it[0]))
+        };
+        for reads in [(900.0, 0.0), (20.0, 5.0)] {
+            assert_eq!(shares([Some(1), Some(1)], reads), [60, 60]);
+            assert!(shares([Some(1), Some(2)], reads)[0] >= 100);
+            assert!(shares([Some(1), None], reads)[0] >= 100);
+        }
     }
 
     #[test]

@@ -98,6 +98,8 @@ static MOST_LIST_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
 /// The replicas that share this server's memory and disk, including those that are warming and do not serve yet.
 pub struct Budget {
     replicas: Mutex<Vec<Weak<Replica>>>,
+    /// Those that clients ask for a history which does not fit.
+    on_duty: Mutex<Vec<Weak<Replica>>>,
     /// The most bytes of applied writes that one replica may hold in memory without having saved them.
     /// Beyond that it must write a checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
@@ -129,6 +131,7 @@ impl Default for Budget {
         let unsaved_bytes = UNSAVED_BYTES.start.into();
         Self {
             replicas,
+            on_duty: Mutex::default(),
             unsaved_bytes,
             loadable_bytes: u64::MAX.into(),
             are_nodes_in_the_way: false.into(),
@@ -156,6 +159,13 @@ impl Budget {
 
     pub(crate) fn add(&self, replica: &Arc<Replica>) {
         self.replicas.lock().push(Arc::downgrade(replica));
+    }
+
+    /// Notes whether clients should be asking a replica for its partition's history.
+    pub(crate) fn note_duty(&self, replica: &Arc<Replica>, is_on_duty: bool) {
+        let mut on_duty = self.on_duty.lock();
+        on_duty.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(replica));
+        on_duty.extend(is_on_duty.then(|| Arc::downgrade(replica)));
     }
 
     /// Fails while this server's member of the catalog is short of memory, and cannot fall behind. A server
@@ -441,8 +451,11 @@ impl Budget {
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
             let latest = replica.latest_announced_reads();
-            let of_rows = Wish { wishes, demand: replica.demand_for_old_rows(), latest };
-            [of_rows, Wish { wishes: lists.wishes, demand: lists.demand, latest }]
+            let is_on_duty =
+                self.on_duty.lock().iter().any(|it| it.as_ptr() == Arc::as_ptr(replica));
+            let duty = is_on_duty.then(|| replica.schema().graph);
+            let of_rows = Wish { wishes, demand: replica.demand_for_old_rows(), latest, duty };
+            [of_rows, Wish { wishes: lists.wishes, demand: lists.demand, ..of_rows }]
         });
         let wishes = Vec::from_iter(wishes);
         let of_nodes: u64 = replicas.iter().map(|it| it.node_memory()[0]).sum();

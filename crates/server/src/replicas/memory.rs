@@ -127,6 +127,9 @@ impl Replicas {
     /// versions that are no longer read. Blocks.
     fn evict(&self) {
         let state = self.ports.state();
+        for slot in self.slots().iter().filter(|it| it.has_history_on_disk()) {
+            slot.replica().inspect(|it| self.budget.note_duty(it, self.is_on_duty(slot)));
+        }
         let in_use = state.log.last_as_old_as(IN_USE, state.now);
         // The budget also has the replicas of other graphs. Skip those, since `in_use` is an epoch of
         // this graph.

@@ -23,6 +23,7 @@ pub(crate) mod answering;
 mod applying;
 mod backlog;
 mod chase;
+mod duty;
 mod earlier;
 mod erasing;
 mod follow;
@@ -118,8 +119,7 @@ pub struct Replicas {
     own_place: OwnPlace,
     copies_made: AtomicU64,
     traffic: Traffic,
-    /// The keeper of each partition, and the version of the layout for which that was worked out.
-    kept: Mutex<(Option<u64>, Vec<Option<ServerId>>)>,
+    duties: Mutex<duty::Duties>,
     /// Held while an upload's folder is changed, since two importers may send the same partition.
     upload_locks: Mutex<BTreeMap<PartitionId, Arc<Mutex<()>>>>,
 }
@@ -151,7 +151,7 @@ impl Replicas {
         let earlier = Arc::new(ports.disk.run(job).await?);
         let replicas = Arc::new(Self {
             traffic: Traffic::new(ports.disk.memory().total_bytes),
-            kept: Mutex::default(),
+            duties: Mutex::default(),
             lineage,
             earlier,
             ports,

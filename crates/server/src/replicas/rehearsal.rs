@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use shoal_graph::{Draw, EdgeData, ReadError, Replica, Subgraphs, take_disk_reads};
 use shoal_protocol::version::Level;
-use shoal_types::{Fanout, PartitionId};
+use shoal_types::Fanout;
 use tokio::time::{Instant, timeout};
 
 use super::Replicas;
@@ -115,19 +115,6 @@ impl Progress {
 }
 
 impl Replicas {
-    /// Whether clients would read a partition's history from this server, if it does not all fit in memory.
-    pub(super) fn is_keeper(&self, partition: PartitionId) -> bool {
-        let state = self.ports.state();
-        let mut known = self.kept.lock();
-        if known.0 != Some(state.layout.version) {
-            let placements = state.layout.placements().iter().map(|it| it.replicas.clone());
-            let has_times = state.schema().is_some_and(|it| it.timed.is_some());
-            let placement = Vec::from_iter(placements.filter(|_| has_times));
-            *known = (Some(state.layout.version), shoal_scheduler::keepers(&placement));
-        }
-        known.1.get(partition.index()) == Some(&Some(self.ports.me.server))
-    }
-
     /// Rehearses whenever this server keeps a slot's partition and a peer is read in its place, for ever.
     pub(super) async fn rehearse(&self, slot: &Arc<Slot>) {
         if self.ports.state().schema().is_some_and(|it| it.timed.is_none()) {
@@ -282,6 +269,8 @@ fn repeat(replica: &Replica, read: &PastRead, first: usize) -> Result<(), ReadEr
 
 #[cfg(test)]
 mod tests {
+    use shoal_types::PartitionId;
+
     use super::*;
 
     /// After how many rehearsals, one a second, a keeper with these reads of the disk is ready.

@@ -99,6 +99,7 @@ impl PageCache {
         // The pages that are evicted or not kept take the next reads, so that a full cache allocates little.
         let mut spare: Vec<Box<[u8]>> = Vec::new();
         for groups in missing.chunks(READ_TOGETHER) {
+            let turn = (reader == Reader::Past).then(precedence::give_way);
             let blank = |group: &&[Wanted<T>]| {
                 let bytes = group[0].segment.format.page_bytes();
                 spare.pop().filter(|it| it.len() == bytes).unwrap_or_else(|| vec![0; bytes].into())
@@ -108,7 +109,6 @@ impl PageCache {
                 let Wanted { segment, page, .. } = group[0];
                 (&segment.stored.file, u64::from(page) * bytes.len() as u64, &mut bytes[..])
             });
-            let turn = (reader == Reader::Past).then(precedence::give_way);
             scattered::read(reads.collect(), true, missing.len())?;
             drop(turn);
             for (group, bytes) in groups.iter().zip(pages) {
