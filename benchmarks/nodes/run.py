@@ -31,6 +31,8 @@ RELATIONS = {
     ("account", "uses", "device"): 0.09,
 }
 FILE_ROWS, WRITE_EDGES, WRITERS = 1 << 22, 2000, 4
+# Memory has reached its floor once it has not fallen for this long. A large index is swept slowly.
+FLOOR_PATIENCE_S = 20
 
 
 class Server:
@@ -65,7 +67,7 @@ class Server:
         """The bytes that stay when the server is told to keep to 128 MiB."""
         resource.prlimit(self.process.pid, resource.RLIMIT_RSS, (128 << 20, -1))
         least, since = 1 << 60, time.monotonic()
-        while time.monotonic() < since + 4:
+        while time.monotonic() < since + FLOOR_PATIENCE_S:
             if (now := self.count("status", "RssAnon") << 10) < least - (1 << 20):
                 least, since = now, time.monotonic()
             time.sleep(0.2)

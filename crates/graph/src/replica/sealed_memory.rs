@@ -58,6 +58,8 @@ pub(super) struct Plan {
     limit: Option<u64>,
     /// How far beyond that it may go while an excerpt and the one that it replaces are both in memory.
     pub overdraft: u64,
+    /// How much more memory is really free for excerpts, if that is known.
+    free_bytes: Option<u64>,
     /// Its `used_bytes` are only those of the whole segments.
     memory: ListMemory,
     /// The segments that are to be loaded, from the last on.
@@ -116,8 +118,9 @@ impl Plan {
 
     fn next_job(&self, cached: u64) -> Option<usize> {
         let most = self.limit.unwrap_or(u64::MAX).saturating_add(self.overdraft);
-        let taken = self.taken_bytes(cached);
-        self.jobs.iter().rposition(|it| taken + it.bytes <= most)
+        let free = self.free_bytes.unwrap_or(u64::MAX).saturating_sub(self.making_bytes);
+        let room = most.saturating_sub(self.taken_bytes(cached)).min(free);
+        self.jobs.iter().rposition(|it| it.bytes <= room)
     }
 }
 
@@ -126,7 +129,9 @@ pub(super) struct Making<'a>(&'a Mutex<Plan>, u64);
 
 impl Drop for Making<'_> {
     fn drop(&mut self) {
-        self.0.lock().making_bytes -= self.1;
+        let plan = &mut *self.0.lock();
+        plan.making_bytes -= self.1;
+        plan.free_bytes = plan.free_bytes.map(|it| it.saturating_sub(self.1));
     }
 }
 
@@ -172,10 +177,11 @@ impl Replica {
         }
     }
 
-    /// Lets the lists go so far beyond their limit for a moment, while a slice of time takes the place of the last.
-    /// They then need that much less room for it within the limit.
-    pub fn allow_list_overdraft(&self, bytes: u64) {
-        self.sealed.plan.lock().overdraft = bytes;
+    /// Says how much memory is `free` for slices of time until the next call, since others may still hold a part of
+    /// its limit. The lists may go beyond that limit by the `overdraft`, while a slice takes the place of the last.
+    pub fn allow_slices(&self, free: u64, overdraft: u64) {
+        let plan = &mut *self.sealed.plan.lock();
+        (plan.free_bytes, plan.overdraft) = (Some(free), overdraft);
     }
 
     /// Whether loaders are reading lists from the disk that [`Replica::warm`] would load.

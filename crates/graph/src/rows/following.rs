@@ -27,6 +27,8 @@ const COOLING_TICKS: usize = 240;
 const SWEPT: usize = 2048;
 /// The focus is gone through again once reads have added one in this many of its rows.
 const NEW_SHARE: u64 = 32;
+/// The focus asks for one in this many more frames than it has rows.
+const SPARE_SHARE: u64 = 12;
 /// In one tick the focus asks for no more than twice its rows, and this many.
 const LEAST_GROWTH: u64 = 4096;
 
@@ -62,7 +64,7 @@ impl RowStore {
         }
         // What the focus needs falls slowly, since the rows in frames above a lower limit must move. If reads
         // fetch rows that find no frame, it asks for room to grow, or has other rows make way.
-        let held = |last: u64, rows: u64| (rows + rows / 6).max(last - last.div_ceil(16));
+        let held = |last: u64, rows: u64| (rows + rows / SPARE_SHARE).max(last - last.div_ceil(16));
         let turned_away = self.past.turned_away.swap(0, Relaxed).min(extent.now + LEAST_GROWTH);
         let turned_away = if focus.is_empty() { 0 } else { turned_away };
         let is_full = 4 * (extent.now + extent.ahead) >= 3 * u64::from(self.past.arena.capacity());

@@ -472,12 +472,12 @@ impl Budget {
         let is_in_the_way = of_nodes > LEAST_EVICTION_BYTES.max(budget / NODE_SHARE)
             && needed >= budget - budget / 4;
         self.are_nodes_in_the_way.store(is_in_the_way, Relaxed);
-        let shares = division::divide(budget, &wishes);
+        let (shares, overdraft) = (division::divide(budget, &wishes), reserve / LOADING_SHARE);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));
             replica.limit_waking(loadable / 2 / replicas.len() as u64);
             replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));
-            replica.allow_list_overdraft(reserve / LOADING_SHARE);
+            replica.allow_slices(loadable.saturating_add(overdraft), overdraft);
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
