@@ -24,6 +24,7 @@ impl Schema {
         let fits = |it: &Relation| it.weight.iter().all(|own| own.index < it.attributes.dim());
         require(self.relations.iter().all(fits), "a weight is not among the attributes")?;
         require(self.are_former_rules_sound(), "the changes to its rules make no sense")?;
+        require(self.are_additions_sound(), "its added types make no sense")?;
         self.check_times()
     }
 
@@ -159,7 +160,7 @@ fn check_name(name: &str) -> Result<(), String> {
 }
 
 /// The first item that comes a second time.
-fn repeated<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {
+pub(crate) fn repeated<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {
     let mut seen = BTreeSet::new();
     items.find(|&item| !seen.insert(item))
 }
