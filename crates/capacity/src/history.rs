@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use shoal_graph::{Counts, History as RowHistory, ListHistory};
+use shoal_types::sizing::heirs;
 
 use crate::memory::{SPARE, node_bytes, overhead_bytes, string_bytes, weight_bytes};
 use crate::speed::USABLE;
@@ -62,6 +63,8 @@ pub struct History {
     pub quiet_bytes: f64,
     /// The memory with which `time_slice` needs no random reads, in all.
     pub training_memory_bytes: f64,
+    /// The same while a server is lost, and its peers hold its slices too.
+    pub stand_in_memory_bytes: f64,
     /// The further memory with which `time_slice` needs no random reads.
     pub slice_bytes: f64,
     /// The further memory with which reads of the newest graph find the rows of all active nodes, on every replica.
@@ -153,6 +156,8 @@ impl History {
         // Seeds with shuffled times share no version of a row, so a trainer's cache finds nothing.
         let uncached =
             Scenario { load: Load { cache_hits: Some(0.0), as_of: true, ..load }, ..*scenario };
+        let with_slices =
+            |duties: f64| least_memory_bytes + (duties * slice_bytes - quiet_bytes).max(0.0);
         Self {
             versions_per_day: per_s * DAY_S,
             days,
@@ -162,7 +167,10 @@ impl History {
             least_memory_bytes,
             overhead_bytes,
             quiet_bytes,
-            training_memory_bytes: least_memory_bytes + (slice_bytes - quiet_bytes).max(0.0),
+            training_memory_bytes: with_slices(1.0),
+            stand_in_memory_bytes: with_slices(
+                1.0 + 1.0 / f64::from(heirs(scenario.servers.count)),
+            ),
             slice_bytes,
             newest_row_bytes: shares * (imported + recent) * graph.row_bytes,
             all_memory_bytes: least_memory_bytes + all_bytes,

@@ -56,11 +56,14 @@ pub fn default_partitions(servers: u32, memory_bytes: u64, graph_bytes: u64) -> 
 pub fn default_timed_partitions(servers: u32, memory_bytes: u64, graph_bytes: u64) -> u32 {
     let all_memory = memory_bytes.saturating_mul(servers.into());
     match memory_bytes > 0 && graph_bytes > all_memory / REPLICAS {
-        true => servers
-            .saturating_mul(servers.saturating_sub(1).clamp(1, MOST_HEIRS))
-            .min(Schema::MAX_PARTITIONS),
+        true => servers.saturating_mul(heirs(servers)).min(Schema::MAX_PARTITIONS),
         false => default_partitions(servers, memory_bytes, graph_bytes),
     }
+}
+
+/// Among how many peers the duty of a lost server is then divided.
+pub fn heirs(servers: u32) -> u32 {
+    servers.saturating_sub(1).clamp(1, MOST_HEIRS)
 }
 
 #[cfg(test)]

@@ -275,6 +275,10 @@ fn describe_history(history: History) -> String {
         format!("{slice} for the slices of time_slice, for which quiet nodes give up {quiet}"),
         format!("{training} in all, for time_slice to need no random reads"),
         format!(
+            "{} in all, to keep that speed while a server is lost: buy this much",
+            size(history.stand_in_memory_bytes)
+        ),
+        format!(
             "{} more, for the newest features of all active nodes",
             size(history.newest_row_bytes)
         ),

@@ -156,6 +156,20 @@ fn it_expects_the_disk_and_the_reads_of_half_of_h() {
 }
 
 #[test]
+fn the_memory_to_buy_holds_a_share_of_a_lost_servers_slices() {
+    for (servers, share) in [(3, 0.5), (64, 0.25)] {
+        let history = &plan(&format!(
+            "--nodes 1e8 --edges 1e10 --dim 256 --row-step 1d --time-window 7d --servers {servers} \
+             --nodes-per-second 0"
+        ))["history"];
+        let [lost, whole, slices] =
+            ["stand_in_memory_bytes", "training_memory_bytes", "slice_bytes"]
+                .map(|it| number(&history[it]));
+        assert!(((lost - whole) / slices - share).abs() < 1e-6, "{history}");
+    }
+}
+
+#[test]
 fn a_history_grows_with_new_nodes_strings_and_cursors_and_shuffled_times_get_no_cache() {
     let history = |more: &str, key: &str| {
         let graph =

@@ -130,6 +130,40 @@ fn announced_lists_that_are_not_read_are_not_loaded_and_those_of_a_dead_job_are_
 }
 
 #[test]
+fn a_missing_slice_is_urgent_and_waits_until_its_memory_is_really_free() {
+    let pair = long_history();
+    let (replica, all) = (&pair.replica, pair.replica.list_memory().all_bytes);
+    limit(replica, all / 2);
+    replica.allow_slices(0, 0);
+    for _ in 0..3 {
+        announce(replica, 1, &[50], 20);
+        assert!(reads(&pair, 30, 50) > 0 && !replica.lacks_slices());
+    }
+    replica.allow_slices(all, 0);
+    assert!(replica.lacks_slices());
+    replica.warm(u64::MAX).unwrap();
+    assert!(reads(&pair, 30, 50) == 0 && !replica.lacks_slices());
+}
+
+#[test]
+fn with_an_overdraft_a_cursor_moves_on_in_the_memory_of_its_slices_alone() {
+    let steps_on_disk = |overdraft_share: u64| {
+        let pair = long_history();
+        let (replica, all) = (&pair.replica, pair.replica.list_memory().all_bytes);
+        // The window, the present slice and the next are 22 times of a hundred.
+        limit(replica, all * 24 / 100);
+        let is_on_disk = |&at: &Time| {
+            replica.allow_slices(all, overdraft_share * all / 4);
+            announce(replica, 1, &[at], 20);
+            reads(&pair, at - 20, at) > 0
+        };
+        (30..60).filter(is_on_disk).count()
+    };
+    assert_eq!(steps_on_disk(1), 1);
+    assert!(steps_on_disk(0) > 10);
+}
+
+#[test]
 fn a_reader_of_the_past_evicts_nothing_that_the_newest_graph_needs() {
     // With no room for whole segments, the newest graph has single pages.
     for room in [0, 3 << 20] {
