@@ -60,6 +60,7 @@ in the history, at the commit that its entry names.
 | [many-nodes](many-nodes.md) | The tables of nodes stay in memory but are packed, load side by side, and are saved by range. |
 | [returning-keeper](returning-keeper.md) | A stand-in gets memory at once, and a server that returns copies what it keeps first, and repeats its peer's reads before it takes the clients back. |
 | [cold-start](cold-start.md) | Loaders wait for servers that are loading their rows, and a job that may read the disk begins with one turn. |
+| [short-slices](short-slices.md) | Slices are renewed out of the reserve, and replicas on duty do not evict each other. A batch reads about all the lists that are missing. |
 | [quiet-nodes](quiet-nodes.md) | A quiet node keeps a few bytes of the row index, and its id, life and directory entry go to a temporary file. |
 | [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
 | [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
