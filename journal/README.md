@@ -63,7 +63,7 @@ in the history, at the commit that its entry names.
 | [short-slices](short-slices.md) | Slices are renewed out of the reserve, and replicas on duty do not evict each other. A batch reads about all the lists that are missing. |
 | [quiet-nodes](quiet-nodes.md) | A quiet node keeps a few bytes of the row index, and its id, life and directory entry go to a temporary file. |
 | [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
-| [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
+| [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. On H it passed once it had cores of its own. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |

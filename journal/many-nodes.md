@@ -60,3 +60,11 @@ By their size, the 27 s were not work, but 3.4 GB at the rate limit of 128 MiB/s
 ## The window's clock
 
 Each move of the clock read one word for every 64 slots of each relation: 730,000 words. A second level has one for every 16,384, so a move reads 2,900 and then 256 for each run in which something expires. It was not timed alone.
+
+## At full size
+
+[The first run with 47 million](../benchmarks/nodes) restarted in 7.7 s, and in 9.4 s with a log. A profile of the latter has 1.7 s for the catalog, 5 s on the one thread that fills the slots and replays the log into them, and 1.4 s for the counts of the window.
+The three columns of the slots could be filled side by side, which would save about a second. Nothing was changed.
+
+**Its memory was not measured properly.** The script stopped at 4.66 GB, after four seconds without a fall. With 16 million nodes the fall pauses for one or two seconds at a time, and ends after 15 s at 50 bytes a node, as it does with 6 million at 53.
+So the pauses were probably three times as long, and the earlier 84 bytes at 10 million may have had the same cause. The script now waits longer, but a second run at full size had to be stopped during its import, for lack of disk. About half of the 50 bytes are the lists.

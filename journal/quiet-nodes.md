@@ -74,3 +74,8 @@ Now the directory takes the whole log on up to six threads, and the lists and th
 - **A start still loads every node,** so their room cannot go to writes, and a restart grows with the nodes and the log. What is left of its longest chain is the former activity and the tables of times.
 - **The lists are now most of a node.** In the benchmark they take 36 bytes a node. In the plan of 180 days, the least memory is still 400 bytes a node, mostly for the indexes of sealed data and for entries that are yet to be sealed.
 - **Imported strings** of a graph without `--drop-idle` gain only what any node with a row does, and that import's directory stays in memory.
+
+## Under faults
+
+[`faults.py`](../benchmarks/nodes#faults-while-nodes-are-on-disk) was run three times. The first read 2,500 nodes a second from anywhere, and stopped before its check: a restarted server never got 30 bytes a node to the disk, since such reads touch every run of slots.
+The second read from one region at a time, but had only the directory on disk. Its 256,503 reads were right. The third squeezes for longer, and is the one that is reported.

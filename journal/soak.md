@@ -96,3 +96,12 @@ No read failed, of 34,764, and a random 300 were right. That check took about a 
 
 The speed rose and did not fall, with batches of the same size. Other work on the machine may be the cause, but that is not shown.
 The status adds the newest rows that are on disk for lack of room to the resident memory. Since [unread rows give way to history](announced-slices.md), those two need not agree on H.
+
+### The first pass
+
+`soak run --history --divisor 16` ran `dd923ab8` once, and [passed](../benchmarks/history#the-soak). Two things differed from the run above.
+
+- **It had six cores of its own, and its files were in a tmpfs.** The rest of the machine had a load of 100 to 210, and builds were using its disk. The speed then stayed within 6% and followed no trend, with no change to reads made for that. So the earlier rise was probably the crowded cores'.
+- **The status counted some memory twice.** An unread row that has given way to a slice was added to the resident memory, which already has that slice. Rows now count only as far as they would not fit in place of the sealed data. The forecast of the days left had always allowed for that, and is unchanged.
+
+A sixteenth was the most that we had room for. The whole of H on a real disk has not been run, and nor has the soak since [the changes to short slices](short-slices.md).
