@@ -2,7 +2,8 @@
 
 The graph has three types, three relations with their reverses, times and `--drop-idle`.
 The first run imports it, and each later one measures it as the last has left it.
-47 million nodes need 12 GB of a real disk in FOLDER. Run it with a Python that can import shoal.
+Importing 47 million nodes takes over 22 GB of a real disk in FOLDER.
+Run it with a Python that can import shoal.
 """
 
 import argparse
