@@ -66,7 +66,7 @@ class Cluster:
         return size
 
     def squeeze(self, server: int) -> None:
-        """Leaves a server no memory for rows, until its directory and its quiet slots are on disk."""
+        """Leaves a server no memory for rows, so that its quiet nodes go to the disk."""
         self.limit(server, 32)
         time.sleep(SQUEEZE_SECONDS)
         deadline = time.monotonic() + 60
