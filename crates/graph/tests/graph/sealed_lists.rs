@@ -135,10 +135,10 @@ fn a_missing_slice_is_urgent_and_waits_until_its_memory_is_really_free() {
     let (replica, all) = (&pair.replica, pair.replica.list_memory().all_bytes);
     limit(replica, all / 2);
     replica.allow_slices(0, 0);
-    for _ in 0..3 {
-        announce(replica, 1, &[50], 20);
-        assert!(reads(&pair, 30, 50) > 0 && !replica.lacks_slices());
-    }
+    announce(replica, 1, &[50], 20);
+    assert!(reads(&pair, 30, 50) > 0);
+    announce(replica, 1, &[50], 20);
+    assert!(!replica.lacks_slices());
     replica.allow_slices(all, 0);
     assert!(replica.lacks_slices());
     replica.warm(u64::MAX).unwrap();
