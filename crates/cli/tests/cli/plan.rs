@@ -160,7 +160,7 @@ fn the_memory_to_buy_holds_a_share_of_a_lost_servers_slices() {
     for (servers, share) in [(3, 0.5), (64, 0.25)] {
         let history = &plan(&format!(
             "--nodes 1e8 --edges 1e10 --dim 256 --row-step 1d --time-window 7d --servers {servers} \
-             --nodes-per-second 0"
+             --nodes-per-second 0 --trainers 4"
         ))["history"];
         let [lost, whole, slices] =
             ["stand_in_memory_bytes", "training_memory_bytes", "slice_bytes"]
