@@ -40,6 +40,7 @@ in the history, at the commit that its entry names.
 | [wide-writes](wide-writes.md) | In a large cluster several gateways call through relays, and mirrors feed each other differences. |
 | [feeding-readers](feeding-readers.md) | A voter feeds one reader, large writes meet at gateways too, and where the CPU of writes goes. |
 | [write-overload](write-overload.md) | A busy gateway is waited for, and a write has one reservation. |
+| [cheap-writes](cheap-writes.md) | A stream commits in order of time, since a late record costs at every later step. |
 | [small-writes](small-writes.md) | A writer that waits for each acknowledgement gets shorter timers. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
 | [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |
@@ -60,9 +61,10 @@ in the history, at the commit that its entry names.
 | [many-nodes](many-nodes.md) | The tables of nodes stay in memory but are packed, load side by side, and are saved by range. |
 | [returning-keeper](returning-keeper.md) | A stand-in gets memory at once, and a server that returns copies what it keeps first, and repeats its peer's reads before it takes the clients back. |
 | [cold-start](cold-start.md) | Loaders wait for servers that are loading their rows, and a job that may read the disk begins with one turn. |
+| [short-slices](short-slices.md) | Slices are renewed out of the reserve, and replicas on duty do not evict each other. A batch reads about all the lists that are missing. |
 | [quiet-nodes](quiet-nodes.md) | A quiet node keeps a few bytes of the row index, and its id, life and directory entry go to a temporary file. |
 | [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
-| [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
+| [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. On H it passed once it had cores of its own. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |
@@ -107,6 +109,7 @@ in the history, at the commit that its entry names.
 | [feeds-together](feeds-together.md) | Feeds cost the trainers two fifths of their rate, by needless look-ups and an epoch for each write. |
 | [serving-u](serving-u.md) | Where the servers' time goes in a typed and timed batch, what was cut, and what stands in the way. |
 | [flat-picks](flat-picks.md) | A block's picks are one flat list, a trainer's cores get their connections, and what gained nothing in the transport. |
+| [short-times](short-times.md) | A draw's times travel short, new connections use tables, and what else a read could still spare. |
 | [fixed-costs](fixed-costs.md) | Sealing and merging cost in proportion to the entries that they move. |
 | [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |

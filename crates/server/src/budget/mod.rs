@@ -54,6 +54,8 @@ const UNPROMISED_BYTES: u64 = 48 << 20;
 const LEAST_EVICTION_BYTES: u64 = 8 << 20;
 /// The tables of nodes stay in memory while they take less than the rows' memory divided by this.
 const NODE_SHARE: u64 = 64;
+/// Loads may take the reserve of the rows divided by this, for a moment.
+const LOADING_SHARE: u64 = 8;
 /// How soon room is asked for again, while other requests or rows have it.
 const ASK_AGAIN: Duration = Duration::from_millis(25);
 
@@ -96,6 +98,8 @@ static MOST_LIST_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
 /// The replicas that share this server's memory and disk, including those that are warming and do not serve yet.
 pub struct Budget {
     replicas: Mutex<Vec<Weak<Replica>>>,
+    /// Those that clients ask for a history which does not fit.
+    on_duty: Mutex<Vec<Weak<Replica>>>,
     /// The most bytes of applied writes that one replica may hold in memory without having saved them.
     /// Beyond that it must write a checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
@@ -127,6 +131,7 @@ impl Default for Budget {
         let unsaved_bytes = UNSAVED_BYTES.start.into();
         Self {
             replicas,
+            on_duty: Mutex::default(),
             unsaved_bytes,
             loadable_bytes: u64::MAX.into(),
             are_nodes_in_the_way: false.into(),
@@ -154,6 +159,13 @@ impl Budget {
 
     pub(crate) fn add(&self, replica: &Arc<Replica>) {
         self.replicas.lock().push(Arc::downgrade(replica));
+    }
+
+    /// Notes whether clients should be asking a replica for its partition's history.
+    pub(crate) fn note_duty(&self, replica: &Arc<Replica>, is_on_duty: bool) {
+        let mut on_duty = self.on_duty.lock();
+        on_duty.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(replica));
+        on_duty.extend(is_on_duty.then(|| Arc::downgrade(replica)));
     }
 
     /// Fails while this server's member of the catalog is short of memory, and cannot fall behind. A server
@@ -209,8 +221,19 @@ impl Budget {
         Err(Shortage::Full(Resource::Memory, figures))
     }
 
-    /// The bytes of the rows that reads of recent epochs may need, and that are not in memory.
+    /// The bytes of the newest rows for which there is no room. Those that have only lent theirs to sealed data
+    /// do not count, since the process already holds that memory.
     pub(crate) fn lacking_bytes(&self) -> u64 {
+        self.absent_bytes().saturating_sub(self.history_bytes())
+    }
+
+    /// The memory that sealed data takes, beyond what the newest rows have lent it.
+    pub(crate) fn spare_history_bytes(&self) -> u64 {
+        self.history_bytes().saturating_sub(self.absent_bytes())
+    }
+
+    /// The bytes of the rows that reads of recent epochs may need, and that are not in memory.
+    fn absent_bytes(&self) -> u64 {
         let rows = self.replicas().into_iter().map(|replica| replica.row_memory());
         rows.map(|rows| rows.wanted_bytes.saturating_sub(rows.used_bytes)).sum()
     }
@@ -339,7 +362,7 @@ impl Budget {
     }
 
     /// The memory that sealed data takes.
-    pub(crate) fn history_bytes(&self) -> u64 {
+    fn history_bytes(&self) -> u64 {
         self.replicas()
             .iter()
             .map(|it| it.row_memory().past_bytes + it.list_memory().used_bytes)
@@ -402,7 +425,8 @@ impl Budget {
         // Merges are counted first, so that what they allocate meanwhile is counted at least once.
         let (merging, memory) = (self.merges.now(), disk.memory());
         let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
-        let loadable = available_bytes.saturating_sub(reserve - reserve / 8 + merging.pending);
+        let loadable =
+            available_bytes.saturating_sub(reserve - reserve / LOADING_SHARE + merging.pending);
         self.loadable_bytes.store(loadable, Relaxed);
         let unsaved = reserve / 4 / replicas.len().max(1) as u64;
         self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);
@@ -427,8 +451,11 @@ impl Budget {
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
             let latest = replica.latest_announced_reads();
-            let of_rows = Wish { wishes, demand: replica.demand_for_old_rows(), latest };
-            [of_rows, Wish { wishes: lists.wishes, demand: lists.demand, latest }]
+            let is_on_duty =
+                self.on_duty.lock().iter().any(|it| it.as_ptr() == Arc::as_ptr(replica));
+            let duty = is_on_duty.then(|| replica.schema().graph);
+            let of_rows = Wish { wishes, demand: replica.demand_for_old_rows(), latest, duty };
+            [of_rows, Wish { wishes: lists.wishes, demand: lists.demand, ..of_rows }]
         });
         let wishes = Vec::from_iter(wishes);
         let of_nodes: u64 = replicas.iter().map(|it| it.node_memory()[0]).sum();
@@ -445,11 +472,12 @@ impl Budget {
         let is_in_the_way = of_nodes > LEAST_EVICTION_BYTES.max(budget / NODE_SHARE)
             && needed >= budget - budget / 4;
         self.are_nodes_in_the_way.store(is_in_the_way, Relaxed);
-        let shares = division::divide(budget, &wishes);
+        let (shares, overdraft) = (division::divide(budget, &wishes), reserve / LOADING_SHARE);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));
             replica.limit_waking(loadable / 2 / replicas.len() as u64);
             replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));
+            replica.allow_slices(loadable.saturating_add(overdraft), overdraft);
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
