@@ -92,7 +92,7 @@ A store no longer waits for the last one's sync, so a replica with a slow disk g
 | A member's own mirror is fed without the network. | Five messages fewer for each epoch, by count. With the last, and no beat, 0.2 cores at most. |
 
 **A feed that has stopped** did not make them fall behind. With the clock standing still for 10 s, 600 writes a second on four cores took 21/48 ms, against 34/63 just before without feeds, on a crowded machine.
-What waits for the clock took under 3% of the CPU. A lagging feed with M's stream was not run.
+What waits for the clock took under 3% of the CPU. Nor did a feed that lagged by 4 s, beside S's stream: at 200 payments a second on four overloaded cores, writes took 136/378 and 103/257 ms, against 56/648 and 109/575 without feeds. None failed, and no answer was wrong. That was not run on quiet cores, or on M.
 
 ## What stands in the way
 
