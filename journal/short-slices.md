@@ -48,6 +48,15 @@ Single runs, in this order on one folder, with faults after 22 to 26 s. Each run
 On the throttled quarter, 1 and 4 together left the time to the first batch at 6 or 7 s. On all of H the full rate came after 7, 9 and 14 s in place of 10 and 15, which is within the noise.
 Most of that time goes to rows, at the disk's limit on reads. The gain of 3 was not measured apart.
 
+**The build with all of them has not been run on the whole of H.** A development build was wiped twice on a quarter of it, with two hops, two cores and the whole disk. No batch failed, no server was lost, and eight random batches of the first run were right.
+
+| two servers have, of what they ask for | batches/s before | after |
+| --- | --- | --- |
+| 165 to 190 MiB of 140 | 13.1 | 10.2 |
+| 80 to 100 MiB of 140 | 7.2 | 2.7 |
+
+So a wipe keeps 78% where the slices fit in the peers, and it is memory that decides.
+
 ## What failed, and wrong guesses
 
 - **That loading first was the main step.** It was the step that had been noted, but two servers were short for as long as the third was away.
