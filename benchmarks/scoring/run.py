@@ -8,6 +8,7 @@ A case is `python`, `grpc` or `nobody`, and then any of these, each after a `+`:
     trainers    16 trainers saturate the servers
     paused      one server is stopped for 200 ms of each second
     together    Python's scorers put all the payments that have arrived into one call
+    realtime    the scorers run under `chrt`, as is advised where they share cores with trainers
     pinned      each scorer's process keeps to one core
     spread      gRPC's scorers take all servers in turn, in place of one each: first the paused one
     normal      Python's scorers have no priority
@@ -192,7 +193,7 @@ def play(program, seed, case, folder, graph, pairs, servers):
             command += ["--payments", files[0], "--out", files[1]]
             command += [f"--home={(-1 - 2 * at) % SERVERS}"] * ("spread" not in words)
         command = ["taskset", "-c", str(CORES[2 * at % len(CORES)])] * ("pinned" in words) + command
-        scorers.append(subprocess.Popen(command))
+        scorers.append(subprocess.Popen(["chrt", "-r", "2"] * ("realtime" in words) + command))
     time.sleep(max(0, payments[rate * WARM_UP, 0] / 1e6 - time.time()))
     groups, began = (servers, [it.pid for it in scorers]), time.time()
     cores, threads = -np.array([cpu_seconds(it) for it in groups]), threads_of(chain(*groups))

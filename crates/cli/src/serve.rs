@@ -130,6 +130,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers())
         .on_thread_start(shoal_server::be_prompt)
+        .on_thread_unpark(shoal_server::be_brief)
         .enable_all()
         .build()?;
     let ending = runtime.block_on(async {

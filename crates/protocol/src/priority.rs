@@ -63,6 +63,10 @@ impl FromStr for Priority {
     }
 }
 
+/// The nice value of a thread that [goes ahead](go_ahead).
+#[cfg(target_os = "linux")]
+const AHEAD: i32 = -10;
+
 /// Has the calling thread run as soon as it wakes, with a nice value of -10. It then gets nine times the share of a
 /// trainer's thread on the same core. It keeps its nice value if that is not allowed, or if it has been given one.
 /// Returns whether it has got that value.
@@ -70,7 +74,7 @@ pub fn go_ahead() -> bool {
     #[cfg(target_os = "linux")]
     {
         let nice = rustix::process::getpriority_process(None).unwrap_or(0);
-        let is_ahead = nice == 0 && wake_promptly(-10);
+        let is_ahead = nice == 0 && wake_promptly(AHEAD);
         if !is_ahead {
             wake_promptly(nice);
         }
@@ -89,20 +93,32 @@ pub fn go_ahead() -> bool {
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 fn wake_promptly(nice: i32) -> bool {
+    // SAFETY: it takes no pointer.
+    let policy = unsafe { libc::sched_getscheduler(0) } & !libc::SCHED_RESET_ON_FORK;
+    policy == libc::SCHED_OTHER && schedule(0, None, nice)
+}
+
+/// Gives a thread a real-time `rank`, or without one makes it as it was when it [went ahead](go_ahead). The id 0 means
+/// the calling thread. Returns whether that was allowed.
+#[cfg(target_os = "linux")]
+pub fn set_real_time(thread: i32, rank: Option<u32>) -> bool {
+    schedule(thread, rank, AHEAD)
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn schedule(thread: i32, rank: Option<u32>, nice: i32) -> bool {
     const SLICE: std::time::Duration = std::time::Duration::from_micros(300);
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
+        sched_policy: rank.map_or(libc::SCHED_OTHER, |_| libc::SCHED_RR) as u32,
         sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
         sched_nice: nice,
-        sched_priority: 0,
+        sched_priority: rank.unwrap_or(0),
         sched_runtime: SLICE.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };
-    // SAFETY: the first call takes no pointer. The second only reads `attributes`, which has its size.
-    unsafe {
-        libc::sched_getscheduler(0) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_OTHER
-            && libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0
-    }
+    // SAFETY: it only reads `attributes`, which has its size.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, thread, &raw const attributes, 0) == 0 }
 }

@@ -69,6 +69,6 @@ pub use disk_space::Space;
 pub use error::StartError;
 pub use import_worker::{become_backup_worker, become_import_worker};
 pub use life::serve;
-pub use priority::be_prompt;
+pub use priority::{be_brief, be_prompt};
 pub use shoal_graph::LOST_SCRATCH;
 pub use shortage::{Declined, Shortage};

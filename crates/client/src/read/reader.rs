@@ -15,7 +15,7 @@ use super::device::DeviceCaches;
 use super::erased::Spares;
 use super::plan::Plan;
 use super::session::{Session, Stop};
-use super::shuttle::RIDER_NODES;
+use super::shuttle::most_rider_nodes;
 use super::steps::{Given, Scratch, Steps};
 use super::times::{check_request, require_times};
 use super::turn::wait_for_turn;
@@ -165,7 +165,7 @@ impl<'a> Reader<'a> {
         let (is_seen, options) = (epoch <= self.cluster.seen.mark().epoch, &self.cluster.options);
         let always = options.always_teamwork;
         let is_plain = self.agree.is_none() && self.workspaces.own_buffers.is_none();
-        if nodes(u32::MAX) <= RIDER_NODES
+        if nodes(u32::MAX) <= most_rider_nodes(options.priority)
             && (is_seen && is_plain && !sample.induced && !self.deadline.is_patient)
             && (!always || options.priority == Priority::High)
         {

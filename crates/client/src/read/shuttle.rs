@@ -5,8 +5,9 @@
 //! samples for all of them as one batch, in which each has its own subgraphs, and [splits](super::split) that.
 //! A rider's thread wakes only once, and a read that finds no other under way never waits.
 //!
-//! A scorer's reads all have one shape. While a shuttle of theirs has only just left, they wait for its return too. So
-//! the busier the cores are, the fuller the shuttles get, and the less each read costs.
+//! A scorer's reads all have one shape, and their shuttles keep a few milliseconds apart, so the more reads there are, the
+//! less each costs. One leaves sooner if it is full, or if as many wait as were under way when the last returned.
+//! So threads that each make one read after another lose no time.
 //!
 //! One rider's lost partition must not fail the others. So a shared batch gets little time, and if anything goes
 //! wrong, each read goes alone. So does one that has waited long for a shuttle, or that must fail for an unknown seed.
@@ -31,57 +32,100 @@ use crate::process::lock;
 use crate::{Subgraphs, TimeRules, TypedBatch, TypedSample};
 
 /// The most nodes that a rider, and that all on one shuttle, are likely to get.
-pub const RIDER_NODES: usize = 8192;
+const RIDER_NODES: usize = 8192;
 const SHUTTLE_NODES: usize = 8 * RIDER_NODES;
 const MOST_RIDERS: usize = 32;
-/// Few nodes have enough neighbors to fill their fanouts in every relation. So a scorer's shuttle may take this many times more.
-const OVERBOOKING: usize = 3;
+/// Few nodes have enough neighbors to fill their fanouts in every relation. So a scorer's read, and its shuttle, may
+/// have this many times more.
+const OVERBOOKING: (usize, usize) = (8, 3);
 /// A shared batch gets at most this long, and this share of its driver's time.
 const LONGEST_TRIP: (Duration, u32) = (Duration::from_millis(250), 8);
-/// A shuttle has only just left for the first of these, and the second for each rider, up to the third.
+/// A scorer's next shuttle leaves after the first of these, and the second for each rider of the last, up to the third.
 const SPACING: [Duration; 3] =
-    [Duration::from_millis(2), Duration::from_millis(1), Duration::from_millis(6)];
+    [Duration::from_millis(3), Duration::from_micros(500), Duration::from_millis(6)];
 /// A shuttle that has been away for this long is not waited for.
 const OVERDUE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Shuttles(Mutex<State>);
 
+/// The most nodes that a read of this priority may be able to get, if it is to take a shuttle.
+pub fn most_rider_nodes(priority: Priority) -> usize {
+    RIDER_NODES * if priority == Priority::High { OVERBOOKING.0 } else { 1 }
+}
+
 #[derive(Default)]
 struct State {
     /// When each shuttle that is away left.
     away: Vec<Instant>,
-    /// When the last of them left, and with what shape.
-    latest: Option<(Instant, Shape)>,
+    latest: Option<Latest>,
     /// How many rode on the last one that has been filled.
     last_riders: usize,
     waiting: VecDeque<Rider>,
     arrivals: u64,
 }
 
+/// The last shuttle to leave, if it is a scorer's.
+struct Latest {
+    left: Instant,
+    shape: Shape,
+    /// How many reads were on it or waiting when it returned.
+    company: Option<usize>,
+}
+
 impl State {
     fn depart(&mut self, now: Instant, shape: &Shape, is_scorer: bool) {
         self.away.push(now);
-        self.latest = is_scorer.then(|| (now, shape.clone()));
+        self.latest = is_scorer.then(|| Latest { left: now, shape: shape.clone(), company: None });
     }
 
-    /// For how much longer a read of this shape is to wait for the return of a shuttle that has just left.
-    fn spacing(&self, shape: &Shape, now: Instant) -> Duration {
+    fn waiting_with(&self, shape: &Shape) -> impl Iterator<Item = &Rider> {
+        self.waiting.iter().filter(move |it| it.shape == *shape)
+    }
+
+    /// For how much longer the next shuttle of this shape waits for riders, if so many `more` have come than are waiting.
+    fn spacing(&self, shape: &Shape, more: usize, now: Instant) -> Duration {
+        let Some(latest) = self.latest.as_ref().filter(|it| it.shape == *shape) else {
+            return Duration::ZERO;
+        };
+        let (reads, nodes) = (self.waiting_with(shape))
+            .fold((more, 0), |(reads, nodes), it| (reads + 1, nodes + it.nodes));
+        let enough = latest.company.unwrap_or(usize::MAX).min(MOST_RIDERS + 1);
+        if reads >= enough || nodes >= OVERBOOKING.1 * SHUTTLE_NODES {
+            return Duration::ZERO;
+        }
         let spacing = (SPACING[0] + SPACING[1] * self.last_riders as u32).min(SPACING[2]);
-        let latest = self.latest.as_ref().filter(|it| it.1 == *shape && self.away.contains(&it.0));
-        latest.map_or(Duration::ZERO, |it| spacing.saturating_sub(now - it.0))
+        spacing.saturating_sub(now - latest.left)
     }
 
-    /// Notes the return of the shuttle that `left` then. Returns the read that is to drive the next, if one is due.
-    fn arrive(&mut self, left: Instant, now: Instant, is_scorer: bool) -> Option<Rider> {
-        let at = self.away.iter().position(|&it| it == left)?;
-        self.away.swap_remove(at);
-        let is_full = self.waiting.len() > MOST_RIDERS;
-        let is_due = |it: &Rider| is_full || self.spacing(&it.shape, now).is_zero();
-        let next = self.waiting.remove(self.waiting.iter().position(is_due)?)?;
-        self.depart(now, &next.shape, is_scorer);
+    /// Notes the return of the shuttle that `left` then, with so many `reads`.
+    fn arrive(&mut self, left: Instant, reads: usize) {
+        self.away.retain(|&it| it != left);
+        let waiting = self.latest.as_ref().map_or(0, |it| self.waiting_with(&it.shape).count());
+        if let Some(latest) = self.latest.as_mut().filter(|it| it.left == left) {
+            latest.company = Some(reads + waiting);
+        }
+    }
+
+    /// Returns the read that is to drive the next shuttle, if one is free and due.
+    fn next_driver(&mut self, now: Instant, manner: Manner) -> Option<Rider> {
+        let is_due = |it: &Rider| it.was_passed || self.spacing(&it.shape, 0, now).is_zero();
+        let at = self.is_free(manner).then(|| self.waiting.iter().position(is_due))??;
+        let next = self.waiting.remove(at)?;
+        self.depart(now, &next.shape, manner.is_scorer);
         Some(next)
     }
+
+    fn is_free(&self, manner: Manner) -> bool {
+        self.away.len() < if manner.dawdles { 1 } else { CONNECTIONS_PER_SERVER }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Manner {
+    is_scorer: bool,
+    /// Whether a driver always waits for riders, which is only for tests.
+    dawdles: bool,
 }
 
 /// What the reads on one shuttle have in common.
@@ -105,6 +149,8 @@ struct Rider {
     times: Vec<Time>,
     seed: u64,
     tell: Sender<Word>,
+    /// Whether a shuttle of its shape has left without it.
+    was_passed: bool,
 }
 
 enum Word {
@@ -124,38 +170,40 @@ enum Boarding<'a> {
 struct Trip<'a> {
     shuttles: &'a Shuttles,
     left: Instant,
-    is_scorer: bool,
+    manner: Manner,
     riders: Vec<Rider>,
+    /// How many reads it has, with the driver's.
+    reads: usize,
     /// The epochs that they and the driver all accept.
     wanted: Wanted,
 }
 
 impl Shuttles {
-    /// Waits for a shuttle, for a read of about this many `nodes`. A driver that `dawdles` waits for riders,
-    /// which is only for tests.
+    /// Waits for a shuttle, for a read of about this many `nodes`.
     fn board(
         &self,
         (sample, shape, nodes): (&TypedSample, &Shape, usize),
         wanted: Wanted,
         deadline: &Deadline,
-        (is_scorer, dawdles): (bool, bool),
+        manner @ Manner { is_scorer, dawdles }: Manner,
     ) -> Result<Boarding<'_>, Error> {
         let drive = |left| {
             dawdles.then(|| std::thread::sleep(OVERDUE / 2));
-            let mut trip = Trip { shuttles: self, left, is_scorer, riders: Vec::new(), wanted };
+            let mut trip = Trip { shuttles: self, left, manner, riders: vec![], reads: 1, wanted };
             trip.fill(shape, nodes);
+            self.send_next(manner);
             Ok(Boarding::Drive(trip))
         };
         let (mut state, now) = (lock(&self.0), Instant::now());
         state.away.retain(|&left| now < left + OVERDUE);
-        let is_free = state.away.len() < if dawdles { 1 } else { CONNECTIONS_PER_SERVER };
-        let spacing = state.spacing(shape, now);
-        if is_free && spacing.is_zero() {
+        let spacing = state.spacing(shape, 1, now);
+        if state.is_free(manner) && spacing.is_zero() {
             state.depart(now, shape, is_scorer);
             drop(state);
             return drive(now);
         }
-        let is_first = is_free && state.waiting.is_empty();
+        // Only the first keeps the time, so that the others wake but once.
+        let is_first = !spacing.is_zero() && state.waiting_with(shape).all(|it| it.was_passed);
         state.arrivals += 1;
         let ((tell, told), number, seed) = (channel(), state.arrivals, sample.seed);
         let seeds = sample.seeds.iter().map(|&(nodes, ids)| (nodes, ids.to_vec())).collect();
@@ -169,13 +217,16 @@ impl Shuttles {
             times,
             seed,
             tell,
+            was_passed: false,
         });
         drop(state);
 
-        let mut word = deadline
-            .share(LONGEST_TRIP.1)
-            .within(if is_first { spacing } else { OVERDUE })
-            .receive(&told);
+        let patience = deadline.share(LONGEST_TRIP.1).within(OVERDUE);
+        let mut word = if is_first { patience.within(spacing).receive(&told) } else { Ok(None) };
+        if matches!(word, Ok(None)) {
+            is_first.then(|| self.send_next(manner));
+            word = patience.receive(&told);
+        }
         if !matches!(word, Ok(Some(_))) {
             let (mut state, now) = (lock(&self.0), Instant::now());
             if let Some(at) = state.waiting.iter().position(|it| it.number == number) {
@@ -194,6 +245,14 @@ impl Shuttles {
             None => Ok(Boarding::Alone),
         }
     }
+
+    /// Sends off the next shuttle, if one is free and due.
+    fn send_next(&self, manner: Manner) {
+        let (mut state, now) = (lock(&self.0), Instant::now());
+        let next = state.next_driver(now, manner);
+        drop(state);
+        next.inspect(|it| drop(it.tell.send(Word::Drive(now))));
+    }
 }
 
 /// The part of a read's time that may go to a shared batch.
@@ -205,7 +264,7 @@ impl Trip<'_> {
     /// Takes on the waiting reads that can go with the driver's, which has this `shape` and this many `nodes`.
     fn fill(&mut self, shape: &Shape, mut nodes: usize) {
         let State { waiting, last_riders, .. } = &mut *lock(&self.shuttles.0);
-        let most_nodes = SHUTTLE_NODES * if self.is_scorer { OVERBOOKING } else { 1 };
+        let most_nodes = SHUTTLE_NODES * if self.manner.is_scorer { OVERBOOKING.1 } else { 1 };
         for rider in std::mem::take(waiting) {
             let has_room = nodes + rider.nodes <= most_nodes && self.riders.len() < MOST_RIDERS;
             match both(self.wanted, rider.wanted).filter(|_| has_room && rider.shape == *shape) {
@@ -213,10 +272,13 @@ impl Trip<'_> {
                     (self.wanted, nodes) = (wanted, nodes + rider.nodes);
                     self.riders.push(rider);
                 }
-                None => waiting.push_back(rider),
+                None => {
+                    let was_passed = rider.was_passed || rider.shape == *shape;
+                    waiting.push_back(Rider { was_passed, ..rider });
+                }
             }
         }
-        *last_riders = self.riders.len();
+        (*last_riders, self.reads) = (self.riders.len(), 1 + self.riders.len());
     }
 
     /// Frees the shuttle, and gives each rider its batch.
@@ -229,10 +291,8 @@ impl Trip<'_> {
 
 impl Drop for Trip<'_> {
     fn drop(&mut self) {
-        let (mut state, now) = (lock(&self.shuttles.0), Instant::now());
-        let next = state.arrive(self.left, now, self.is_scorer);
-        drop(state);
-        next.inspect(|it| drop(it.tell.send(Word::Drive(now))));
+        lock(&self.shuttles.0).arrive(self.left, self.reads);
+        self.shuttles.send_next(self.manner);
     }
 }
 
@@ -267,7 +327,8 @@ impl Reader<'_> {
         let (process, own) = (self.process.clone(), [(sample.seed_count(), *seed)]);
         let read = (sample, &shape, plan.most_nodes(own[0].0, u32::MAX));
         let options = &self.cluster.options;
-        let manner = (options.priority == Priority::High, options.always_teamwork);
+        let is_scorer = options.priority == Priority::High;
+        let manner = Manner { is_scorer, dawdles: options.always_teamwork };
         // A read that is alone keeps its shuttle until it ends.
         let (shared, _trip) = match process.shuttles.board(read, wanted, &self.deadline, manner)? {
             Boarding::Done(batch) => (Some(*batch), None),
@@ -339,9 +400,12 @@ mod tests {
         Shape { are_disjoint, ..Shape::default() }
     }
 
-    fn rider(number: u64, shape: Shape) -> Rider {
+    const SCORER: Manner = Manner { is_scorer: true, dawdles: false };
+
+    fn rider(shape: Shape) -> Rider {
         let (wanted, tell) = (Wanted::Newest(Epoch(1)), channel().0);
-        Rider { number, shape, nodes: 1, wanted, seeds: vec![], times: vec![], seed: 0, tell }
+        let (seeds, times) = Default::default();
+        Rider { number: 1, shape, nodes: 1, wanted, seeds, times, seed: 0, tell, was_passed: false }
     }
 
     #[test]
@@ -349,13 +413,37 @@ mod tests {
         let (mut state, start, own) = (State::default(), Instant::now(), shape(true));
         state.depart(start, &own, true);
         state.depart(start + 2 * MS, &own, true);
-        state.waiting.push_back(rider(1, own.clone()));
-        assert!(state.arrive(start, start + 3 * MS, true).is_none());
-        assert!(state.arrive(start + 2 * MS, start + 3 * MS, true).is_some());
+        state.waiting.push_back(rider(own.clone()));
+        state.arrive(start, 1);
+        assert!(state.next_driver(start + 3 * MS, SCORER).is_none());
+        assert!(state.next_driver(start + 5 * MS, SCORER).is_some());
         // Its driver has not woken yet, and no other read sets out meanwhile.
-        assert_eq!(state.spacing(&own, start + 3 * MS), 2 * MS);
+        assert_eq!(state.spacing(&own, 1, start + 5 * MS), 3 * MS);
         state.last_riders = 20;
-        assert_eq!(state.spacing(&own, start + 4 * MS), 5 * MS);
+        assert_eq!(state.spacing(&own, 1, start + 6 * MS), 5 * MS);
+    }
+
+    #[test]
+    fn a_shuttle_waits_only_until_all_threads_are_back() {
+        for threads in 1..5 {
+            let (mut state, start, own) = (State::default(), Instant::now(), shape(true));
+            state.depart(start, &own, true);
+            state.arrive(start, threads);
+            for back in 1..=threads {
+                assert_eq!(state.spacing(&own, 1, start + MS).is_zero(), back == threads);
+                state.waiting.push_back(rider(own.clone()));
+            }
+        }
+    }
+
+    #[test]
+    fn a_read_that_found_no_room_takes_the_next_free_shuttle() {
+        let (mut state, start, own) = (State::default(), Instant::now(), shape(true));
+        (0..3).for_each(|it| state.depart(start + it * MS, &own, true));
+        state.waiting.push_back(Rider { was_passed: true, ..rider(own) });
+        assert!(state.next_driver(start + 2 * MS, SCORER).is_none());
+        state.arrive(start, 1);
+        assert!(state.next_driver(start + 2 * MS, SCORER).is_some());
     }
 
     #[test]
@@ -364,8 +452,9 @@ mod tests {
             let (mut state, start) = (State::default(), Instant::now());
             state.depart(start, &shape(true), is_scorer);
             state.depart(start + MS, &shape(true), is_scorer);
-            state.waiting.push_back(rider(1, shape(are_disjoint)));
-            assert!(state.arrive(start, start + MS, is_scorer).is_some());
+            state.waiting.push_back(rider(shape(are_disjoint)));
+            state.arrive(start, 1);
+            assert!(state.next_driver(start + MS, Manner { is_scorer, ..SCORER }).is_some());
         }
     }
 }

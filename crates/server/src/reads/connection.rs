@@ -56,6 +56,7 @@ pub async fn run(
             Request::Read(mut read) => {
                 let priority = grant.priority(read.urgency.priority);
                 read.urgency.priority = Some(priority);
+                crate::priority::note_call(priority);
                 let mut call = Call::new(shared, stream, &read);
                 if let Some(denial) = denial(read.graph) {
                     call.receive(&mut Vec::new(), body_bytes, false).await?;

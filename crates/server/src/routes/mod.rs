@@ -114,7 +114,9 @@ fn grant_of(extensions: &Extensions) -> &Grant {
 fn priority_of<T>(request: &tonic::Request<T>) -> Result<Priority, Error> {
     let asked = request.metadata().get(PRIORITY_HEADER);
     let asked = asked.map(|it| it.to_str().unwrap_or_default().parse()).transpose()?;
-    Ok(grant_of(request.extensions()).priority(asked))
+    let priority = grant_of(request.extensions()).priority(asked);
+    crate::priority::note_call(priority);
+    Ok(priority)
 }
 
 fn deadline_of(headers: &HeaderMap) -> Instant {

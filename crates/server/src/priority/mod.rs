@@ -6,10 +6,15 @@
 //! one for each core, however many trainers there are. Only while trainers are few does each of
 //! their connections get a thread, up to four for each core.
 
+mod real_time;
+
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use shoal_protocol::priority::{Priority, go_ahead};
+
+use self::real_time::{Rank, enlist};
 
 /// How much nicer than the async runtime the read threads are at least.
 pub(crate) const READS: i32 = 5;
@@ -20,6 +25,11 @@ pub(crate) const UPKEEP: i32 = 11;
 
 /// Whether the async runtime's threads are ahead of other programs.
 static ARE_WRITES_AHEAD: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    /// Whether this thread [is prompt](be_prompt), and has yet to show that it runs async tasks.
+    static MAY_ANSWER: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Makes the calling thread nicer than the process was started, whichever thread has started it.
 ///
@@ -39,13 +49,29 @@ pub(crate) fn lower(by: i32) {
 pub fn be_prompt() {
     if go_ahead() {
         ARE_WRITES_AHEAD.store(true, Relaxed);
+        MAY_ANSWER.set(true);
+        enlist(Rank::Works);
+    }
+}
+
+/// Says that the calling thread runs async tasks, which never work for long.
+pub fn be_brief() {
+    if MAY_ANSWER.take() {
+        enlist(Rank::Answers);
+    }
+}
+
+/// Notes a call that has come with this priority.
+pub(crate) fn note_call(priority: Priority) {
+    if priority == Priority::High && ARE_WRITES_AHEAD.load(Relaxed) {
+        real_time::note_call();
     }
 }
 
 /// Readies the calling thread to serve reads of a priority.
 pub(crate) fn serve(priority: Priority) {
     match priority {
-        Priority::High => drop(go_ahead()),
+        Priority::High => drop(go_ahead().then(|| enlist(Rank::Answers))),
         Priority::Normal => lower(READS),
         Priority::Low => lower(UPKEEP),
     }
