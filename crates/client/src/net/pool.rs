@@ -9,7 +9,8 @@
 //! server is on this host, all its later connections go there.
 
 use std::io::{self, ErrorKind};
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::Mutex;
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -28,12 +29,14 @@ use crate::process::lock;
 pub const CONNECTIONS_PER_SERVER: usize = 3;
 /// A process that has cores for more large batches than that [may have](Connections::allow_for) up to this many.
 const MOST_PER_SERVER: usize = 8;
+/// A lease that ends wakes this many reads, since one may have changed its plan. If it woke all, a process with many
+/// threads would spend its time on that, and never catch up once it was behind.
+const WOKEN: usize = 2;
 
 /// The connections to every server.
 #[derive(Default)]
 pub struct Connections {
     state: Mutex<State>,
-    freed: Condvar,
     names: Names,
 }
 
@@ -46,7 +49,8 @@ struct State {
     max_idle: usize,
     /// Counts the leases that have ended, so that a waiting read cannot miss one.
     leases_ended: u64,
-    waiting_reads: usize,
+    /// The reads that wait for a connection, the earliest first, each with the servers that it needs.
+    waiting: Vec<(Thread, Vec<ServerId>)>,
     /// How many connections to one server are allowed beyond the usual.
     more: usize,
 }
@@ -141,13 +145,16 @@ impl Connections {
         lock(&self.state).leases_ended
     }
 
-    /// Blocks until some lease has ended since `leases_ended` was taken.
-    pub fn wait(&self, leases_ended: u64, timeout: Duration) {
-        let mut state = lock(&self.state);
-        state.waiting_reads += 1;
-        let unchanged = |state: &mut State| state.leases_ended == leases_ended;
-        let waited = self.freed.wait_timeout_while(state, timeout, unchanged);
-        waited.unwrap_or_else(PoisonError::into_inner).0.waiting_reads -= 1;
+    /// Blocks until a connection to one of these `servers` may be free, unless some lease has ended since
+    /// `leases_ended` was taken.
+    pub fn wait(&self, leases_ended: u64, servers: Vec<ServerId>, timeout: Duration) {
+        let (mut state, own) = (lock(&self.state), thread::current());
+        if state.leases_ended == leases_ended {
+            state.waiting.push((own.clone(), servers));
+            drop(state);
+            thread::park_timeout(timeout);
+            lock(&self.state).waiting.retain(|it| it.0.id() != own.id());
+        }
     }
 
     /// Starts to connect to an address over the network.
@@ -289,9 +296,10 @@ impl Drop for Lease<'_> {
             state.idle += 1;
         }
         state.leases_ended += 1;
-        if state.waiting_reads > 0 {
-            self.connections.freed.notify_all();
-        }
+        let waiting = state.waiting.extract_if(.., |it| it.1.contains(&self.server));
+        let woken = Vec::from_iter(waiting.take(WOKEN));
+        drop(state);
+        woken.iter().for_each(|it| it.0.unpark());
     }
 }
 
@@ -316,6 +324,17 @@ mod tests {
             let leases = std::iter::from_fn(|| connections.lease(ServerId(1), false));
             assert_eq!(Vec::from_iter(leases.take(20)).len(), expected);
         }
+    }
+
+    #[test]
+    fn a_lease_that_ends_wakes_only_the_first_reads_that_need_its_server() {
+        let connections = Connections::default();
+        let needs = [vec![2], vec![1, 2], vec![1], vec![1, 3]];
+        let read = |ids: Vec<u32>| (thread::current(), ids.into_iter().map(ServerId).collect());
+        lock(&connections.state).waiting = needs.map(read).into();
+        drop(connections.lease(ServerId(1), false));
+        let left = Vec::from_iter(lock(&connections.state).waiting.drain(..).map(|it| it.1));
+        assert_eq!(left, [vec![ServerId(2)], vec![ServerId(1), ServerId(3)]]);
     }
 
     #[test]

@@ -104,7 +104,8 @@ impl Fetcher {
             section.usual = lookout.caching.as_ref().and_then(|it| it.usual.get());
             let count = want.nodes.len();
             let any_local = want.work == Work::Rows && pieces.count(&lookout.partitions) < count;
-            let writers = if any_local { Writers::Servers(halftime) } else { Writers::Client };
+            let is_shared = any_local && session.may_share(count);
+            let writers = if is_shared { Writers::Servers(halftime) } else { Writers::Client };
             let rows: Buffer<u8> = buffers.take(count * section.row_bytes(), writers)?;
             fetched.push((buffers.take(count, Writers::Client)?, rows));
             lookouts.push(lookout);

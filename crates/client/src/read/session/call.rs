@@ -26,7 +26,7 @@ const READS_A_TURN: usize = 64;
 /// read's time divided by the first of these, or after the second if that is sooner.
 const REDIAL_AFTER: (u32, Duration) = (3, Duration::from_secs(1));
 
-const SMALL_CALL_NODES: usize = 4096;
+pub(super) const SMALL_CALL_NODES: usize = 8192;
 
 /// The I/O of one call in flight.
 pub(super) struct Call<'a> {

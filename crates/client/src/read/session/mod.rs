@@ -11,7 +11,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::reads::{Report, Work};
-use shoal_protocol::{ClusterMap, Error};
+use shoal_protocol::{ClusterMap, Error, Priority};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema, TableId};
@@ -186,6 +186,12 @@ impl<'a> Session<'a> {
     /// The cache for a group's rows as this type.
     pub fn caching_of(&self, group: TableId, dtype: Dtype) -> Arc<Caching> {
         self.process.caches.of((group, dtype), &self.tables, &self.cluster.options)
+    }
+
+    /// Whether servers on this host may write so many rows in place. For a scorer's few, that would save little, and a
+    /// call that was late would cost it the array and the connection.
+    pub fn may_share(&self, rows: usize) -> bool {
+        self.cluster.options.priority != Priority::High || rows > 2 * call::SMALL_CALL_NODES
     }
 
     /// When half of the time that the read has left will have passed.

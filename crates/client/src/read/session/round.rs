@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Work};
-use shoal_protocol::{Error, edge_data};
+use shoal_protocol::{Error, ServerId, edge_data};
 use shoal_scheduler::{Action, Stop};
 
 use super::Session;
@@ -64,10 +64,10 @@ impl Session<'_> {
         let mut may_suspect = true;
         self.map = self.cluster.map.load_full();
         loop {
-            let (leases_ended, mut lacks_connection) = (connections.leases_ended(), false);
+            let (leases_ended, mut lacking) = (connections.leases_ended(), Vec::new());
             let mut take_connection = |server| {
                 let lease = connections.lease(server, starved > INSIST_AFTER);
-                lacks_connection |= lease.is_none();
+                lacking.extend(lease.is_none().then_some(server));
                 lease.map(|lease| leases.push_back(lease)).is_some()
             };
             match self.schedule(|read, cx| read.round().poll(cx, &mut take_connection)) {
@@ -102,7 +102,8 @@ impl Session<'_> {
                     }
                 }
                 Action::Wait(timeout) => {
-                    let lacking = lacks_connection.then_some(leases_ended);
+                    let lacks_connection = !lacking.is_empty();
+                    let lacking = lacks_connection.then_some((leases_ended, lacking));
                     let (ready, waited) = self.wait(&mut calls, lacking, timeout);
                     starved += if lacks_connection { waited } else { Duration::ZERO };
                     for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
@@ -124,22 +125,22 @@ impl Session<'_> {
     }
 
     /// Waits until some calls can make progress, and returns them and the time waited. If the round
-    /// is waiting for a connection, `leases_ended` is the pool's count from before it asked for
-    /// one.
+    /// is waiting for a connection, `lacking` has the pool's count of ended leases from before it asked for
+    /// one, and the servers.
     fn wait(
         &mut self,
         calls: &mut [Call],
-        leases_ended: Option<u64>,
+        lacking: Option<(u64, Vec<ServerId>)>,
         timeout: Duration,
     ) -> (Vec<bool>, Duration) {
         let (before, mut timeout) = (Instant::now(), timeout.min(Deadline::TICK));
-        let ready = match leases_ended {
-            Some(leases_ended) if calls.is_empty() => {
-                self.process.connections.wait(leases_ended, timeout);
+        let ready = match lacking {
+            Some((leases_ended, servers)) if calls.is_empty() => {
+                self.process.connections.wait(leases_ended, servers, timeout);
                 Vec::new()
             }
             _ => {
-                timeout = if leases_ended.is_some() { timeout.min(LEASE_TICK) } else { timeout };
+                timeout = if lacking.is_some() { timeout.min(LEASE_TICK) } else { timeout };
                 wait_for_any(calls, timeout)
             }
         };
