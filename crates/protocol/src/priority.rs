@@ -98,11 +98,27 @@ fn wake_promptly(nice: i32) -> bool {
     policy == libc::SCHED_OTHER && schedule(0, None, nice)
 }
 
-/// Gives a thread a real-time `rank`, or without one makes it as it was when it [went ahead](go_ahead). The id 0 means
-/// the calling thread. Returns whether that was allowed.
+/// How a thread that has [gone ahead](go_ahead) stands against others, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// It has the usual share.
+    Level,
+    /// It is as it was.
+    Ahead,
+    /// It interrupts all ordinary threads, and those of a lower rank than this.
+    RealTime(u32),
+}
+
 #[cfg(target_os = "linux")]
-pub fn set_real_time(thread: i32, rank: Option<u32>) -> bool {
-    schedule(thread, rank, AHEAD)
+impl Standing {
+    /// Gives it to a thread, or with the id 0 to the calling one. Returns whether that was allowed.
+    pub fn give(self, thread: i32) -> bool {
+        match self {
+            Self::Level => schedule(thread, None, 0),
+            Self::Ahead => schedule(thread, None, AHEAD),
+            Self::RealTime(rank) => schedule(thread, Some(rank), AHEAD),
+        }
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use shoal_protocol::priority::{Priority, go_ahead};
 
-use self::real_time::{Rank, enlist};
+use self::real_time::{Job, enlist};
 
 /// How much nicer than the async runtime the read threads are at least.
 pub(crate) const READS: i32 = 5;
@@ -50,14 +50,14 @@ pub fn be_prompt() {
     if go_ahead() {
         ARE_WRITES_AHEAD.store(true, Relaxed);
         MAY_ANSWER.set(true);
-        enlist(Rank::Works);
+        enlist(Job::Works);
     }
 }
 
 /// Says that the calling thread runs async tasks, which never work for long.
 pub fn be_brief() {
     if MAY_ANSWER.take() {
-        enlist(Rank::Answers);
+        enlist(Job::RunsTasks);
     }
 }
 
@@ -71,7 +71,7 @@ pub(crate) fn note_call(priority: Priority) {
 /// Readies the calling thread to serve reads of a priority.
 pub(crate) fn serve(priority: Priority) {
     match priority {
-        Priority::High => drop(go_ahead().then(|| enlist(Rank::Answers))),
+        Priority::High => drop(go_ahead().then(|| enlist(Job::Scores))),
         Priority::Normal => lower(READS),
         Priority::Low => lower(UPKEEP),
     }

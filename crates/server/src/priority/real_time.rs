@@ -2,42 +2,95 @@
 //!
 //! A nice value gives a thread its share, but not at once: on a busy core it often waits for the next tick, and a score
 //! wakes dozens of threads. A real-time thread takes a core from any ordinary one as it wakes. It could also keep
-//! all cores for ever. So a *warden* keeps asking an ordinary thread for a sign of life, and if that is late, it makes
-//! them all ordinary again for a while.
+//! all cores for ever, so a *warden* watches what they use. It also keeps asking an ordinary thread for a sign of life,
+//! since other servers may share these cores.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::channel;
-use std::thread::{Builder, Thread, park, sleep};
+use std::thread::{Builder, Thread, available_parallelism, park, sleep};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use shoal_protocol::priority::{go_ahead, set_real_time};
+use shoal_protocol::priority::{Standing, go_ahead};
 
-/// How often the warden asks, how long it waits for the answer, and for how long the threads are then ordinary.
-const ASKS_EVERY: Duration = Duration::from_millis(25);
-const PATIENCE: Duration = Duration::from_millis(50);
+/// How often the warden looks, and how long it waits for a sign of life.
+const TICK: Duration = Duration::from_millis(50);
+/// The weight of the last tick in a thread's load.
+const GAIN: f32 = 0.25;
+/// One thread, and all together, are real-time only while they use less than this share of a core, and of all cores.
+const MOST_OF_A_CORE: f32 = 0.8;
+const MOST_OF_ALL: f32 = 0.6;
+/// Threads that score have no advantage at all while they use more than this share of the cores.
+const MOST_FOR_SCORING: f32 = 0.5;
+/// A thread that has been set back stays so for this long.
 const REST: Duration = Duration::from_secs(1);
-/// They are also ordinary once no call of high priority has come for this long.
+/// No thread is real-time once no call of high priority has come for this long.
 const LINGERS: Duration = Duration::from_secs(10);
 
-/// A thread interrupts those of a lower rank.
-#[derive(Clone, Copy)]
-pub(super) enum Rank {
-    /// It may work for milliseconds at a time, as when it applies an epoch.
-    Works = 1,
-    Answers,
-    Warden,
+/// What an urgent thread does.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Job {
+    /// It may work for milliseconds at a time, as when it applies an epoch. So the others interrupt it.
+    Works,
+    RunsTasks,
+    Scores,
 }
 
-/// The urgent threads, by their ids in the kernel.
+const WARDEN: Standing = Standing::RealTime(3);
+
 struct Urgent {
-    threads: BTreeMap<i32, Rank>,
-    are_raised: bool,
+    job: Job,
+    clock: CpuClock,
+    used: Duration,
+    /// The share of a core that it has lately used.
+    load: f32,
+    standing: Standing,
+    /// Until when its standing may not rise.
+    rests_until: Option<Instant>,
 }
 
-static URGENT: Mutex<Urgent> = Mutex::new(Urgent { threads: BTreeMap::new(), are_raised: false });
+/// The load of all urgent threads and of those that score, as shares of the cores.
+#[derive(Clone, Copy)]
+struct Loads {
+    all: f32,
+    scoring: f32,
+    /// Whether real time is wanted, and ordinary threads still run.
+    may_interrupt: bool,
+}
+
+impl Loads {
+    fn standing(self, job: Job, own_load: f32) -> Standing {
+        if job == Job::Scores && self.scoring > MOST_FOR_SCORING {
+            Standing::Level
+        } else if !self.may_interrupt || self.all > MOST_OF_ALL || own_load > MOST_OF_A_CORE {
+            Standing::Ahead
+        } else {
+            Standing::RealTime(if job == Job::Works { 1 } else { 2 })
+        }
+    }
+}
+
+impl Urgent {
+    fn review(&mut self, id: i32, loads: Loads, now: Instant) {
+        let due = loads.standing(self.job, self.load);
+        if due < self.standing {
+            self.rests_until = Some(now + REST);
+        } else if due == self.standing || self.rests_until.is_some_and(|until| now < until) {
+            return;
+        }
+        if !due.give(id) {
+            Standing::Ahead.give(id);
+        }
+        self.standing = due;
+    }
+}
+
+/// The urgent threads by their ids in the kernel, and what the warden saw last.
+static URGENT: Mutex<(BTreeMap<i32, Urgent>, Loads)> =
+    Mutex::new((BTreeMap::new(), Loads { all: 0.0, scoring: 0.0, may_interrupt: false }));
 /// Whether a call of high priority has come since the warden last looked.
 static HAS_CALLS: AtomicBool = AtomicBool::new(false);
 
@@ -46,27 +99,20 @@ struct Place(i32);
 
 impl Drop for Place {
     fn drop(&mut self) {
-        URGENT.lock().threads.remove(&self.0);
+        URGENT.lock().0.remove(&self.0);
     }
 }
 
-/// Counts the calling thread as urgent until it ends, or changes its rank. It must have [gone ahead](go_ahead).
-pub(super) fn enlist(rank: Rank) {
+/// Counts the calling thread as urgent until it ends, or changes its job. It must have [gone ahead](go_ahead).
+pub(super) fn enlist(job: Job) {
     thread_local!(static PLACE: Place = Place(rustix::thread::gettid().as_raw_pid()));
-    let (id, mut urgent) = (PLACE.with(|it| it.0), URGENT.lock());
-    urgent.threads.insert(id, rank);
-    if urgent.are_raised {
-        set_real_time(id, Some(rank as u32));
-    }
-}
-
-fn raise_all(raises: bool) {
-    let mut urgent = URGENT.lock();
-    if std::mem::replace(&mut urgent.are_raised, raises) != raises {
-        for (&id, &rank) in &urgent.threads {
-            set_real_time(id, raises.then_some(rank as u32));
-        }
-    }
+    let Some(clock) = CpuClock::own() else { return };
+    let (id, used, standing) = (PLACE.with(|it| it.0), clock.read(), Standing::Ahead);
+    let (threads, loads) = &mut *URGENT.lock();
+    let new = Urgent { job, clock, used, load: 0.0, standing, rests_until: None };
+    let own = threads.entry(id).or_insert(new);
+    own.job = job;
+    own.review(id, *loads, Instant::now());
 }
 
 /// Notes a call of high priority.
@@ -80,9 +126,6 @@ pub(super) fn note_call() {
 }
 
 fn watch() {
-    if !set_real_time(0, Some(Rank::Warden as u32)) {
-        return;
-    }
     let ((ask, questions), (answer, answers)) = (channel(), channel());
     let show_life = move || {
         go_ahead();
@@ -91,21 +134,91 @@ fn watch() {
     if Builder::new().name("shoal-ordinary".into()).spawn(show_life).is_err() {
         return;
     }
-    let mut last_call = Instant::now();
+    go_ahead();
+    let (is_allowed, cores) = (WARDEN.give(0), available_parallelism().map_or(1, NonZero::get));
+    let (mut last_call, mut last_look, mut is_alive) = (Instant::now(), Instant::now(), true);
     loop {
         if HAS_CALLS.swap(false, Relaxed) {
             last_call = Instant::now();
         }
-        if last_call.elapsed() > LINGERS {
-            raise_all(false);
-            park();
-            continue;
-        }
-        let is_alive = ask.send(()).is_ok() && answers.recv_timeout(PATIENCE).is_ok();
-        raise_all(is_alive);
-        if !is_alive {
-            answers.recv().ok();
-        }
-        sleep(if is_alive { ASKS_EVERY } else { REST });
+        is_alive = (!is_alive || ask.send(()).is_ok()) && answers.recv_timeout(TICK).is_ok();
+        let (now, is_wanted) = (Instant::now(), last_call.elapsed() < LINGERS);
+        let span = now - std::mem::replace(&mut last_look, now);
+        let is_settled = review_all(span, cores, is_wanted && is_allowed && is_alive);
+        if is_settled && !is_wanted { park() } else { sleep(TICK) }
+    }
+}
+
+/// Gives each thread its due, by what it has used in this `span`. Returns whether all are just ahead.
+fn review_all(span: Duration, cores: usize, may_interrupt: bool) -> bool {
+    let (threads, loads) = &mut *URGENT.lock();
+    *loads = Loads { all: 0.0, scoring: 0.0, may_interrupt };
+    for it in threads.values_mut() {
+        let before = std::mem::replace(&mut it.used, it.clock.read());
+        let load = it.used.saturating_sub(before).div_duration_f32(span.max(TICK)).min(1.0);
+        it.load += GAIN * (load - it.load);
+        loads.all += it.load / cores as f32;
+        loads.scoring += if it.job == Job::Scores { it.load / cores as f32 } else { 0.0 };
+    }
+    let now = Instant::now();
+    threads.iter_mut().for_each(|(&id, it)| it.review(id, *loads, now));
+    threads.values().all(|it| it.standing == Standing::Ahead)
+}
+
+/// The clock of one thread's CPU time.
+#[derive(Clone, Copy)]
+struct CpuClock(libc::clockid_t);
+
+#[allow(unsafe_code)]
+impl CpuClock {
+    fn own() -> Option<Self> {
+        let mut id = 0;
+        // SAFETY: the thread is alive, and the call writes only `id`.
+        let error = unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut id) };
+        (error == 0).then_some(Self(id))
+    }
+
+    fn read(self) -> Duration {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: it writes only `time`.
+        unsafe { libc::clock_gettime(self.0, &raw mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CALM: Loads = Loads { all: 0.3, scoring: 0.2, may_interrupt: true };
+
+    fn standings(loads: Loads, own_load: f32) -> [Standing; 3] {
+        [Job::Works, Job::RunsTasks, Job::Scores].map(|job| loads.standing(job, own_load))
+    }
+
+    #[test]
+    fn threads_are_real_time_only_while_that_leaves_the_others_their_share() {
+        use Standing::{Ahead, Level, RealTime};
+        assert_eq!(standings(CALM, 0.5), [RealTime(1), RealTime(2), RealTime(2)]);
+        assert_eq!(standings(CALM, 0.9), [Ahead; 3]);
+        assert_eq!(standings(Loads { may_interrupt: false, ..CALM }, 0.1), [Ahead; 3]);
+        assert_eq!(standings(Loads { all: 0.7, ..CALM }, 0.1), [Ahead; 3]);
+        assert_eq!(standings(Loads { all: 0.9, scoring: 0.7, ..CALM }, 0.1), [Ahead, Ahead, Level]);
+    }
+
+    #[test]
+    fn a_thread_that_was_set_back_rests_before_it_rises_again() {
+        // No thread has this id, so the kernel changes nothing.
+        let (id, now, clock) = (i32::MAX, Instant::now(), CpuClock::own().unwrap());
+        let (job, used, standing) = (Job::Scores, Duration::ZERO, Standing::Ahead);
+        let mut thread = Urgent { job, clock, used, load: 0.1, standing, rests_until: None };
+        let mut after = |loads, span| {
+            thread.review(id, loads, now + span);
+            thread.standing
+        };
+        assert_eq!(after(CALM, Duration::ZERO), Standing::RealTime(2));
+        assert_eq!(after(Loads { all: 0.7, ..CALM }, TICK), Standing::Ahead);
+        assert_eq!(after(CALM, REST), Standing::Ahead);
+        assert_eq!(after(CALM, TICK + REST), Standing::RealTime(2));
     }
 }
