@@ -12,6 +12,7 @@ use shoal_protocol::limits::{
     DEFAULT_GRAPH, GATEWAY_HEADER, MAP_HEADER, MAX_FEEDS, MAX_NAME_BYTES,
 };
 use shoal_protocol::proto::graph_server::Graph;
+use shoal_protocol::proto::{AddEdgeTypeRequest, AddNodeTypeRequest};
 use shoal_protocol::proto::{
     AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, ChangeRulesReply,
     ChangeRulesRequest, DescribeReply, DescribeRequest, DropFeaturesRequest, ListBookmarksReply,
@@ -301,6 +302,22 @@ impl Graph for Server {
     ) -> Result<Response<AwaitErasureReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
         Ok(Response::new(self.await_purge(graph, request.into_inner(), deadline).await?))
+    }
+
+    async fn add_node_type(
+        &self,
+        request: Request<AddNodeTypeRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        self.add_nodes(graph, request.into_inner(), deadline).await.map(Response::new)
+    }
+
+    async fn add_edge_type(
+        &self,
+        request: Request<AddEdgeTypeRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        self.add_relation(graph, request.into_inner(), deadline).await.map(Response::new)
     }
 
     async fn change_rules(
