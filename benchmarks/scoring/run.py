@@ -7,6 +7,7 @@ A case is `python`, `grpc` or `nobody`, and then any of these, each after a `+`:
     write       each payment is written first, and a fifth of the payers are new
     trainers    16 trainers saturate the servers
     paused      one server is stopped for 200 ms of each second
+    stalled     all servers are stopped for the first half second, so that a backlog must be worked off
     together    Python's scorers put all the payments that have arrived into one call
     realtime    the scorers run under `chrt`, as is advised where they share cores with trainers
     pinned      each scorer's process keeps to one core
@@ -199,6 +200,10 @@ def play(program, seed, case, folder, graph, pairs, servers):
     cores, threads = -np.array([cpu_seconds(it) for it in groups]), threads_of(chain(*groups))
     with ThreadPoolExecutor(1) as pool:
         syncs = pool.submit(fsync, folder, SECONDS - 1)
+        for number in [signal.SIGSTOP, signal.SIGCONT] * ("stalled" in words):
+            for pid in servers:
+                os.kill(pid, number)
+            time.sleep(0.5 * (number == signal.SIGSTOP))
         for _ in range(SECONDS - 1):
             for number, seconds in [(signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.8)]:
                 os.kill(servers[-1], number if "paused" in words else 0)

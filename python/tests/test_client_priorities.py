@@ -1,6 +1,9 @@
 """Priorities, the tokens that cap them, and `min_epoch`."""
 
+import os
 import pickle
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -9,7 +12,7 @@ import pytest
 
 import shoal
 import typed_graph
-from cluster import BIN, run
+from cluster import BIN, eventually, run
 from typed_graph import USES
 
 
@@ -19,6 +22,35 @@ def threads_of(cluster):
         with suppress(OSError):
             names.add(path.read_text().strip())
     return names
+
+
+def real_time_threads(cluster):
+    names = set()
+    for path in Path(f"/proc/{cluster.servers[0]['pid']}/task").iterdir():
+        with suppress(OSError):
+            if os.sched_getscheduler(int(path.name)) & ~os.SCHED_RESET_ON_FORK == os.SCHED_RR:
+                names.add((path / "comm").read_text().strip())
+    return names
+
+
+def test_urgent_threads_are_real_time_only_while_somebody_scores(start_cluster):
+    trials = ["chrt -r 3 true", '[ "$(nice -n -10 nice)" = -10 ]']
+    if os.nice(0) or subprocess.run(["sh", "-c", " && ".join(trials)], check=False).returncode:
+        pytest.skip("real-time scheduling is not allowed here")
+    cluster = start_cluster(1)
+    shoal.import_graph(cluster.address, edges={"src": [0], "dst": [1]}).sample([1], [1])
+    assert real_time_threads(cluster) == set()
+
+    def score(graph):
+        assert graph.sample([1], [1]).n_id.tolist() == [1, 0]
+        names = real_time_threads(cluster)
+        assert "shoal-read" not in names
+        return "shoal-read-high" in names
+
+    with ThreadPoolExecutor(1) as scorer:
+        graph = scorer.submit(cluster.connect, priority="high").result()
+        eventually(lambda: scorer.submit(score, graph).result())
+    eventually(lambda: real_time_threads(cluster) == {"shoal-warden"})
 
 
 def test_min_epoch_and_each_priority(cluster, reference, new_ids):

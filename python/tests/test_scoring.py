@@ -98,6 +98,23 @@ def test_grpc_samples_while_the_catalog_has_no_majority(start_cluster, files, ca
     assert call(server, "Sample", bound, **asked).nodes == before.nodes
 
 
+def test_grpc_learns_of_a_new_group_without_the_catalog(start_cluster, files, call):
+    cluster = start_cluster(5).load(files, "--partitions", 1)
+
+    def replicas():
+        return cluster.status()["partitions"][0]["replicas"]
+
+    holders = [it["server"] for it in replicas()[:2]]
+    server, high = cluster.servers[holders[0]]["address"], {"shoal-priority": "high"}
+    before = call(server, "Sample", high, seeds=[{"ids": [1]}])
+    epoch = cluster.connect().add_features("risk", dim=1)
+    eventually(lambda: all(it["epoch"] >= epoch for it in replicas()))
+    cluster.signal(signal.SIGKILL, *set(range(5)) - set(holders))
+    bound = high | {"shoal-graph": before.graph, "shoal-mark": before.mark}
+    reply = call(server, "Features", bound, nodes={"ids": [1]}, features=["risk"], min_epoch=epoch)
+    assert reply.features[0].rows == bytes(4)
+
+
 def test_grpc_writes_string_ids(start_cluster, call):
     cluster = start_cluster(1)
     nodes = {"id": ["ann", "bob"], "x": np.float32([1, 2])}

@@ -3,6 +3,7 @@
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::version::Level;
 use shoal_protocol::{Channel, Error, proto};
+use shoal_scheduler::Wanted;
 use shoal_types::{Column, ColumnSet, Dtype, Epoch, NewRelation, Repeats, Schema};
 
 use crate::options::Deadline;
@@ -84,7 +85,11 @@ impl Client {
         has: impl Fn(&Schema) -> bool,
         deadline: Deadline,
     ) -> Result<Schema, Error> {
-        let known = self.known_schema();
-        if has(&known) { Ok(known) } else { self.newest_schema(&deadline.rest()) }
+        let known = || Some(self.known_schema()).filter(&has);
+        // Any read brings the schema of its epoch, and needs no catalog.
+        let probe = || self.reader_until(deadline.share(2)).probe(Wanted::Newest(self.seen()));
+        let call = || Call { timeout: Some(deadline.left()), ..deadline.rest() };
+        let found = known().or_else(|| probe().ok().and_then(|_| known()));
+        found.map_or_else(|| self.newest_schema(&call()), Ok)
     }
 }

@@ -10,7 +10,6 @@ use shoal_protocol::proto::{
     FeatureRows, FeaturesReply, FeaturesRequest, GroupName, NodeIds, SampleReply, SampleRequest,
     SampledEdges, SampledNodes,
 };
-use shoal_scheduler::Wanted;
 use shoal_types::{Epoch, Group, NodeType, Schema, TableId, Time};
 
 use crate::options::Deadline;
@@ -223,8 +222,10 @@ impl Client {
             let asked = |groups| Asked { source, seeds: &seeds, groups, times, zeros_for_missing };
             let outcome = chosen.clone().and_then(|it| read(asked(it), &deadline.rest()));
             if matches!(&outcome, Err(error @ InvalidArgument(_)) if *error != Error::too_large()) {
-                let heard = self.hear_of_changes(deadline, || choose() != chosen);
-                heard.or_else(|error| if chosen.is_ok() { Ok(()) } else { Err(error) })?;
+                match self.schema_that(|_| choose() != chosen, deadline.share(2)) {
+                    Err(unknown) if chosen.is_err() => return Err(unknown),
+                    _ => {}
+                }
             }
             if choose() != chosen {
                 continue;
@@ -241,20 +242,6 @@ impl Client {
                 return Ok(answer);
             }
         }
-    }
-
-    /// Learns of a newer schema, until it `is_enough`. Without the catalog, it learns that of the newest readable epoch.
-    fn hear_of_changes(
-        &self,
-        deadline: Deadline,
-        is_enough: impl Fn() -> bool,
-    ) -> Result<(), Error> {
-        let probed = self.reader_until(deadline.share(2)).probe(Wanted::Newest(self.seen()));
-        if is_enough() {
-            return Ok(());
-        }
-        let call = Call { timeout: Some(deadline.left() / 2), ..deadline.rest() };
-        self.newest_schema(&call).map(drop).or(probed.map(drop))
     }
 
     fn source_for(&self, request: &SampleRequest, deadline: Deadline) -> Result<Source, Error> {

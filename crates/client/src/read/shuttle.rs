@@ -11,6 +11,7 @@
 //!
 //! One rider's lost partition must not fail the others. So a shared batch gets little time, and if anything goes
 //! wrong, each read goes alone. So does one that has waited long for a shuttle, or that must fail for an unknown seed.
+//! But reads that succeed slowly mean overload, which lone reads would make worse. Then all these times stretch.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -45,6 +46,8 @@ const SPACING: [Duration; 3] =
     [Duration::from_millis(3), Duration::from_micros(500), Duration::from_millis(6)];
 /// A shuttle that has been away for this long is not waited for.
 const OVERDUE: Duration = Duration::from_millis(20);
+/// Both times are at least this multiple of what the last read that succeeded took, which counts up to the second value.
+const STRETCH: (u32, Duration) = (3, Duration::from_secs(1));
 
 #[derive(Default)]
 pub struct Shuttles(Mutex<State>);
@@ -61,6 +64,8 @@ struct State {
     latest: Option<Latest>,
     /// How many rode on the last one that has been filled.
     last_riders: usize,
+    /// How long a read may now take without anything having gone wrong.
+    stretch: Duration,
     waiting: VecDeque<Rider>,
     arrivals: u64,
 }
@@ -195,7 +200,8 @@ impl Shuttles {
             Ok(Boarding::Drive(trip))
         };
         let (mut state, now) = (lock(&self.0), Instant::now());
-        state.away.retain(|&left| now < left + OVERDUE);
+        let overdue = OVERDUE.max(state.stretch);
+        state.away.retain(|&left| now < left + overdue);
         let spacing = state.spacing(shape, 1, now);
         if state.is_free(manner) && spacing.is_zero() {
             state.depart(now, shape, is_scorer);
@@ -221,7 +227,7 @@ impl Shuttles {
         });
         drop(state);
 
-        let patience = deadline.share(LONGEST_TRIP.1).within(OVERDUE);
+        let patience = deadline.share(LONGEST_TRIP.1).within(overdue);
         let mut word = if is_first { patience.within(spacing).receive(&told) } else { Ok(None) };
         if matches!(word, Ok(None)) {
             is_first.then(|| self.send_next(manner));
@@ -237,7 +243,7 @@ impl Shuttles {
                 return drive(now);
             }
             drop(state);
-            word = word.and_then(|_| for_trip(deadline).receive(&told));
+            word = word.and_then(|_| self.for_trip(deadline).receive(&told));
         }
         match word? {
             Some(Word::Drive(left)) => drive(left),
@@ -253,11 +259,16 @@ impl Shuttles {
         drop(state);
         next.inspect(|it| drop(it.tell.send(Word::Drive(now))));
     }
-}
 
-/// The part of a read's time that may go to a shared batch.
-fn for_trip<'a>(deadline: &Deadline<'a>) -> Deadline<'a> {
-    deadline.share(LONGEST_TRIP.1).within(LONGEST_TRIP.0)
+    /// The part of a read's time that may go to a shared batch.
+    fn for_trip<'a>(&self, deadline: &Deadline<'a>) -> Deadline<'a> {
+        let (left, stretch) = (deadline.left(), lock(&self.0).stretch);
+        deadline.within((left / LONGEST_TRIP.1).min(LONGEST_TRIP.0).max(stretch.min(left / 2)))
+    }
+
+    fn note_success(&self, began: Instant) {
+        lock(&self.0).stretch = STRETCH.0 * began.elapsed().min(STRETCH.1);
+    }
 }
 
 impl Trip<'_> {
@@ -336,10 +347,12 @@ impl Reader<'_> {
             Boarding::Drive(trip) => (self.drive(trip, (sample, &shape), plan)?, None),
             Boarding::Alone => (None, None),
         };
-        match shared.filter(|it| *zeros_for_missing || it.missing.is_empty()) {
-            Some(batch) => Ok(batch),
-            None => self.read(&sample.seeds, wanted, |steps| steps.sample_all(sample, plan, &own)),
+        if let Some(batch) = shared.filter(|it| *zeros_for_missing || it.missing.is_empty()) {
+            return Ok(batch);
         }
+        let began = Instant::now();
+        self.read(&sample.seeds, wanted, |steps| steps.sample_all(sample, plan, &own))
+            .inspect(|_| process.shuttles.note_success(began))
     }
 
     /// Samples for a driver and its riders. Returns the driver's batch, unless anything has gone wrong.
@@ -369,12 +382,14 @@ impl Reader<'_> {
         };
         let memory_bytes = self.focus.memory_bytes.saturating_mul(reads.len());
         let focus = Focus { memory_bytes, ..self.focus.clone() };
-        let reader = Reader::new(self.cluster, self.workspaces, &focus, for_trip(&self.deadline));
+        let (deadline, began) = (trip.shuttles.for_trip(&self.deadline), Instant::now());
+        let reader = Reader::new(self.cluster, self.workspaces, &focus, deadline);
         let whole =
             reader.read(&all.seeds, trip.wanted, |steps| steps.sample_all(&all, plan, &reads));
         let (schema, pool) = (&self.cluster.newest_schema.load_full(), &self.process.buffers);
         match whole.and_then(|it| split(it, (&reads, shape.are_disjoint), schema, pool)) {
             Ok(mut batches) => {
+                trip.shuttles.note_success(began);
                 trip.end(batches.drain(1..));
                 Ok(batches.pop())
             }
@@ -444,6 +459,21 @@ mod tests {
         assert!(state.next_driver(start + 2 * MS, SCORER).is_none());
         state.arrive(start, 1);
         assert!(state.next_driver(start + 2 * MS, SCORER).is_some());
+    }
+
+    #[test]
+    fn a_shared_batch_gets_longer_only_while_reads_succeed_slowly() {
+        let (shuttles, call) = (Shuttles::default(), crate::Call::default());
+        let options = crate::Options { timeout: 100_000 * MS, ..Default::default() };
+        let (deadline, hour) = (Deadline::new(&call, &options), Duration::from_secs(3600));
+        let allowed = || shuttles.for_trip(&deadline).at;
+        assert!(allowed() <= Instant::now() + LONGEST_TRIP.0);
+        lock(&shuttles.0).stretch = 2000 * MS;
+        assert!(Instant::now() + 2000 * MS <= allowed());
+        lock(&shuttles.0).stretch = hour;
+        assert!(allowed() < deadline.at - 10_000 * MS);
+        shuttles.note_success(Instant::now());
+        assert!(lock(&shuttles.0).stretch <= STRETCH.0 * STRETCH.1);
     }
 
     #[test]
