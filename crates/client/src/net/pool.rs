@@ -66,6 +66,8 @@ struct Server {
     /// Each with the time at which it was last used.
     idle: Vec<(Link, Instant)>,
     leased: usize,
+    /// When a lease last ended.
+    freed: Option<Instant>,
     /// The connections whose cancelled calls have yet to end, the oldest first.
     draining: Vec<Link>,
     /// The Unix socket that the server last named with its pass, and the server's process if it opened.
@@ -138,6 +140,17 @@ impl Connections {
         let mut state = lock(&self.state);
         state.max_idle = files::room_for(servers * state.per_server());
         state.max_idle
+    }
+
+    /// Whether a lease of a connection to this server has ended in the last `span`.
+    pub fn has_turned_over(&self, server: ServerId, span: Duration) -> bool {
+        let freed = lock(&self.state).servers.get(&server).and_then(|it| it.freed);
+        freed.is_some_and(|it| it.elapsed() < span)
+    }
+
+    /// How many reads have nothing to do but wait for a connection.
+    pub fn crowd(&self) -> u32 {
+        lock(&self.state).waiting.len() as u32
     }
 
     /// A number to pass to [`Connections::wait`]. Take it before asking for leases.
@@ -283,7 +296,7 @@ impl Drop for Lease<'_> {
         let mut state = lock(&self.connections.state);
         let (has_room, most) = (state.idle < state.max_idle, state.per_server());
         let entry = state.servers.entry(self.server).or_default();
-        entry.leased -= 1;
+        (entry.leased, entry.freed) = (entry.leased - 1, Some(Instant::now()));
         let is_local = entry.local_socket.is_some_and(|(_, process)| process.is_some());
         let wanted = |link: &mut Link| {
             self.keep

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Work};
-use shoal_protocol::{Error, ServerId, edge_data};
+use shoal_protocol::{Error, Priority, ServerId, edge_data};
 use shoal_scheduler::{Action, Stop};
 
 use super::Session;
@@ -16,9 +16,11 @@ use super::call::{Call, wait_for_any};
 use crate::options::Deadline;
 use crate::read::task::{Sink, Task};
 
-/// A round that is waiting both for replies and for a free connection looks for the latter this often.
+/// A round that is waiting both for replies and for a free connection looks for the latter this often, and less
+/// often the more others are waiting.
 const LEASE_TICK: Duration = Duration::from_millis(1);
-/// If a round has waited this long for a free connection, it opens an extra one.
+/// If a round has waited this long for a free connection, it opens an extra one. A scorer's does so only if none has
+/// come free meanwhile: under overload, each of its many threads would.
 const INSIST_AFTER: Duration = Duration::from_millis(250);
 
 /// A round that lacks a majority asks whether the graph has been restored on other servers. It does so once,
@@ -60,13 +62,16 @@ impl Session<'_> {
         // How long the round has been waiting for a connection since it last got one.
         let mut starved = Duration::ZERO;
         let mut has_looked_beyond = false;
+        let is_scorer = self.cluster.options.priority == Priority::High;
         let last_part = (self.allowed / SUSPECT_RESTORE_WITH.0).min(SUSPECT_RESTORE_WITH.1);
         let mut may_suspect = true;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacking) = (connections.leases_ended(), Vec::new());
             let mut take_connection = |server| {
-                let lease = connections.lease(server, starved > INSIST_AFTER);
+                let insists = starved > INSIST_AFTER
+                    && !(is_scorer && connections.has_turned_over(server, INSIST_AFTER));
+                let lease = connections.lease(server, insists);
                 lacking.extend(lease.is_none().then_some(server));
                 lease.map(|lease| leases.push_back(lease)).is_some()
             };
@@ -140,7 +145,8 @@ impl Session<'_> {
                 Vec::new()
             }
             _ => {
-                timeout = if lacking.is_some() { timeout.min(LEASE_TICK) } else { timeout };
+                let tick = |_| LEASE_TICK * (1 + self.process.connections.crowd() / 2);
+                timeout = lacking.map(tick).map_or(timeout, |tick| timeout.min(tick));
                 wait_for_any(calls, timeout)
             }
         };
