@@ -8,14 +8,16 @@ A case is `python`, `grpc` or `nobody`, and then any of these, each after a `+`:
     trainers    16 trainers saturate the servers
     paused      one server is stopped for 200 ms of each second
     stalled     all servers are stopped for the first half second, so that a backlog must be worked off
-    together    Python's scorers put all the payments that have arrived into one call
+    together    each of Python's scorers has one thread, and puts all that have arrived into one call
+    killed      one server is killed after two seconds, and stays dead
     realtime    the scorers run under `chrt`, as is advised where they share cores with trainers
     pinned      each scorer's process keeps to one core
     spread      gRPC's scorers take all servers in turn, in place of one each: first the paused one
     normal      Python's scorers have no priority
 
-Afterwards the oracle recomputes every answer. With FEED_LAG=4, the stream comes from four feeds, of
-which one lags by 4 s. THREADS=1 adds the busiest kinds of thread to each line.
+Afterwards the oracle recomputes every answer, unless UNCHECKED=1.
+With FEED_LAG=4, the stream comes from four feeds, of which one lags by 4 s.
+THREADS=1 adds the busiest kinds of thread to each line.
 SIZE=S, CORES, DURATION and TRAINERS are for a rehearsal.
 """
 
@@ -52,7 +54,7 @@ START_UP, WARM_UP = 2, 2
 ADDRESSES = ",".join(f"127.0.0.1:{PORT + it}" for it in range(SERVERS))
 PAYS, PAID = ("account", "pays", "merchant"), ("merchant", "rev_pays", "account")
 # The payments a second that one process is given, and the most that it scores in one call.
-SHARES, MOST_TOGETHER = {"python": 1250, "grpc": 2500}, 32
+SHARES, MOST_TOGETHER = {"python": 1250, "together": 2500, "grpc": 2500}, 64
 
 
 @cache
@@ -81,7 +83,7 @@ def score_in_python(words, given, out):
     attributes = np.zeros((MOST_TOGETHER, 2), np.float32)
     rows = np.ones((MOST_TOGETHER, 256), np.uint8).view(np.float32)
     options = {"edge_type": PAYS, "time_window": 15 * DAY, "missing": "zeros"}
-    threads, most = (4, MOST_TOGETHER) if "together" in words else (48, 1)
+    threads, most = (1, MOST_TOGETHER) if "together" in words else (48, 1)
     # The collector would stop every thread to look through what the run has kept.
     gc.disable()
 
@@ -97,6 +99,8 @@ def score_in_python(words, given, out):
         due, src, dst, when = dues[own.start], payers[own], payees[own], times[own]
         if (early := due / 1e6 - time.time()) > 0:
             time.sleep(early)
+        elif early < -5:
+            return
         begun = time.time()
         if are_written[0]:
             ids, since = list(compress(src, are_new[own])), list(compress(when, are_new[own]))
@@ -183,7 +187,8 @@ def play(program, seed, case, folder, graph, pairs, servers):
             time.sleep(0.02)
     rng = np.random.default_rng([seed, int(label)])
     payments = payments_for(graph, pairs, rng, rate, "write" in words)
-    shares = 0 if how == "nobody" else -(-rate * (1 + ("write" in words)) // SHARES[how])
+    share = SHARES.get("together" if "together" in words else how)
+    shares = -(-rate * (1 + ("write" in words)) // share) if share else 0
     scorers = []
     for at in range(shares):
         files = [f"{folder}/{name}{at}" for name in ("in", "out")]
@@ -204,12 +209,14 @@ def play(program, seed, case, folder, graph, pairs, servers):
             for pid in servers:
                 os.kill(pid, number)
             time.sleep(0.5 * (number == signal.SIGSTOP))
-        for _ in range(SECONDS - 1):
+        for second in range(SECONDS - 1):
+            if second == 2 and "killed" in words:
+                os.kill(servers.pop(), signal.SIGKILL)
             for number, seconds in [(signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.8)]:
                 os.kill(servers[-1], number if "paused" in words else 0)
                 time.sleep(seconds)
         seconds = time.time() - began
-        cores = (cores + [cpu_seconds(it) for it in groups]) / seconds
+        cores = (cores + [cpu_seconds(it) for it in groups]).clip(0) / seconds
         threads = busiest(threads, threads_of(chain(*groups)), seconds)
     assert {it.wait() for it in scorers + trainers} <= {0}
 
@@ -273,8 +280,8 @@ def check(program, folder):
 
 
 def main(program, seed, *cases):
-    def command(words):
-        subprocess.run([program, *words.split()], check=True, capture_output=True)
+    def command(words, *before):
+        subprocess.run([*before, program, *words.split()], check=True, capture_output=True)
 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     os.sched_setaffinity(0, CORES)
@@ -290,7 +297,8 @@ def main(program, seed, *cases):
             command(f"up --dir={folder}/cluster --servers={SERVERS} --port={PORT}")
             options = f"--generate=payments --nodes={NODES} --edges={20 * NODES} --seed={seed}"
             options += f" --with-types --with-times=all --row-step={DAY}"
-            command(f"import --cluster={ADDRESSES} {options}")
+            everywhere = "taskset", "-c", ",".join(map(str, ALL_CORES))
+            command(f"import --cluster={ADDRESSES} {options}", *everywhere)
             layout = json.loads((folder / "cluster/cluster.json").read_text())
             graph = shoal.connect(ADDRESSES, 60)
             accounts = np.concatenate(list(graph.ids("account")))
@@ -311,7 +319,7 @@ def main(program, seed, *cases):
                 assert stream.poll() is None, (folder / "stream.log").read_text()
                 play(program, int(seed), case, folder, graph, pairs, servers)
             end(stream)
-        return check(program, folder)
+        return "UNCHECKED" not in os.environ and check(program, folder)
 
 
 if __name__ == "__main__":
