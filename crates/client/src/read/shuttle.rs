@@ -46,8 +46,9 @@ const SPACING: [Duration; 3] =
     [Duration::from_millis(3), Duration::from_micros(500), Duration::from_millis(6)];
 /// A shuttle that has been away for this long is not waited for.
 const OVERDUE: Duration = Duration::from_millis(20);
-/// Both times are at least this multiple of what the last read that succeeded took, which counts up to the second value.
+/// Both times are at least this multiple of what the slowest recent success took, which counts up to the second value.
 const STRETCH: (u32, Duration) = (3, Duration::from_secs(1));
+const RECENT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Shuttles(Mutex<State>);
@@ -64,8 +65,9 @@ struct State {
     latest: Option<Latest>,
     /// How many rode on the last one that has been filled.
     last_riders: usize,
-    /// How long a read may now take without anything having gone wrong.
+    /// How long a read may now take without anything having gone wrong, and since when.
     stretch: Duration,
+    stretched: Option<Instant>,
     waiting: VecDeque<Rider>,
     arrivals: u64,
 }
@@ -119,6 +121,13 @@ impl State {
         let next = self.waiting.remove(at)?;
         self.depart(now, &next.shape, manner.is_scorer);
         Some(next)
+    }
+
+    fn note_success(&mut self, took: Duration, now: Instant) {
+        let stretch = STRETCH.0 * took.min(STRETCH.1);
+        if stretch >= self.stretch || self.stretched.is_none_or(|then| then + RECENT < now) {
+            (self.stretch, self.stretched) = (stretch, Some(now));
+        }
     }
 
     fn is_free(&self, manner: Manner) -> bool {
@@ -267,7 +276,7 @@ impl Shuttles {
     }
 
     fn note_success(&self, began: Instant) {
-        lock(&self.0).stretch = STRETCH.0 * began.elapsed().min(STRETCH.1);
+        lock(&self.0).note_success(began.elapsed(), Instant::now());
     }
 }
 
@@ -383,6 +392,8 @@ impl Reader<'_> {
         let memory_bytes = self.focus.memory_bytes.saturating_mul(reads.len());
         let focus = Focus { memory_bytes, ..self.focus.clone() };
         let (deadline, began) = (trip.shuttles.for_trip(&self.deadline), Instant::now());
+        // A scorer's caller that has hedged leaves often, which must not send the riders off alone.
+        let deadline = if trip.manner.is_scorer { deadline.for_threads()() } else { deadline };
         let reader = Reader::new(self.cluster, self.workspaces, &focus, deadline);
         let whole =
             reader.read(&all.seeds, trip.wanted, |steps| steps.sample_all(&all, plan, &reads));
@@ -472,8 +483,13 @@ mod tests {
         assert!(Instant::now() + 2000 * MS <= allowed());
         lock(&shuttles.0).stretch = hour;
         assert!(allowed() < deadline.at - 10_000 * MS);
-        shuttles.note_success(Instant::now());
-        assert!(lock(&shuttles.0).stretch <= STRETCH.0 * STRETCH.1);
+
+        let (mut state, start) = (State::default(), Instant::now());
+        for (took, at, stretch) in [(100, 0, 300), (1, 1000, 300), (1, 2001, 3), (9000, 2002, 3000)]
+        {
+            state.note_success(took * MS, start + at * MS);
+            assert_eq!(state.stretch, stretch * MS);
+        }
     }
 
     #[test]
