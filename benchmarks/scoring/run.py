@@ -7,8 +7,8 @@ A case is `python`, `grpc` or `nobody`, and then any of these, each after a `+`:
     write       each payment is written first, and a fifth of the payers are new
     trainers    16 trainers saturate the servers
     paused      one server is stopped for 200 ms of each second
-    stalled     all servers are stopped for the first half second, so that a backlog must be worked off
-    together    each of Python's scorers has one thread, and puts all that have arrived into one call
+    stalled     all servers are stopped for the first half second, which leaves a backlog
+    together    each Python scorer has one thread, and puts all that have arrived into one call
     killed      one server is killed after two seconds, and stays dead
     realtime    the scorers run under `chrt`, as is advised where they share cores with trainers
     pinned      each scorer's process keeps to one core

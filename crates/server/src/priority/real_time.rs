@@ -2,14 +2,14 @@
 //!
 //! A nice value gives a thread its share, but not at once: on a busy core it often waits for the next tick, and a score
 //! wakes dozens of threads. A real-time thread takes a core from any ordinary one as it wakes. It could also keep
-//! all cores for ever, so a *warden* watches what they use. It also keeps asking an ordinary thread for a sign of life,
+//! all cores for ever, so a *warden* watches what they use. It also keeps asking two other threads for a sign of life,
 //! since other servers may share these cores.
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::channel;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{Builder, Thread, available_parallelism, park, sleep};
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,8 @@ const MOST_OF_A_CORE: f32 = 0.8;
 const MOST_OF_ALL: f32 = 0.6;
 /// Threads that score have no advantage at all while they use more than this share of the cores.
 const MOST_FOR_SCORING: f32 = 0.5;
+/// Nor while an ordinary thread has waited for a core for so many ticks.
+const STARVED_TICKS: u32 = 4;
 /// A thread that has been set back stays so for this long.
 const REST: Duration = Duration::from_secs(1);
 /// No thread is real-time once no call of high priority has come for this long.
@@ -59,11 +61,14 @@ struct Loads {
     scoring: f32,
     /// Whether real time is wanted, and ordinary threads still run.
     may_interrupt: bool,
+    starves_others: bool,
 }
+
+const IDLE: Loads = Loads { all: 0.0, scoring: 0.0, may_interrupt: false, starves_others: false };
 
 impl Loads {
     fn standing(self, job: Job, own_load: f32) -> Standing {
-        if job == Job::Scores && self.scoring > MOST_FOR_SCORING {
+        if job == Job::Scores && (self.scoring > MOST_FOR_SCORING || self.starves_others) {
             Standing::Level
         } else if !self.may_interrupt || self.all > MOST_OF_ALL || own_load > MOST_OF_A_CORE {
             Standing::Ahead
@@ -89,8 +94,7 @@ impl Urgent {
 }
 
 /// The urgent threads by their ids in the kernel, and what the warden saw last.
-static URGENT: Mutex<(BTreeMap<i32, Urgent>, Loads)> =
-    Mutex::new((BTreeMap::new(), Loads { all: 0.0, scoring: 0.0, may_interrupt: false }));
+static URGENT: Mutex<(BTreeMap<i32, Urgent>, Loads)> = Mutex::new((BTreeMap::new(), IDLE));
 /// Whether a call of high priority has come since the warden last looked.
 static HAS_CALLS: AtomicBool = AtomicBool::new(false);
 
@@ -125,34 +129,56 @@ pub(super) fn note_call() {
     }
 }
 
-fn watch() {
-    let ((ask, questions), (answer, answers)) = (channel(), channel());
-    let show_life = move || {
-        go_ahead();
-        questions.into_iter().try_for_each(|()| answer.send(()))
-    };
-    if Builder::new().name("shoal-ordinary".into()).spawn(show_life).is_err() {
-        return;
+/// A thread that only answers.
+struct Sign {
+    ask: Sender<()>,
+    answers: Receiver<()>,
+    missed_ticks: u32,
+}
+
+impl Sign {
+    fn start(is_ahead: bool) -> Option<Self> {
+        let ((ask, questions), (answer, answers)) = (channel(), channel());
+        answer.send(()).ok();
+        let show_life = move || {
+            is_ahead.then(go_ahead);
+            questions.into_iter().try_for_each(|()| answer.send(()))
+        };
+        Builder::new().name("shoal-sign".into()).spawn(show_life).ok()?;
+        Some(Self { ask, answers, missed_ticks: 0 })
     }
+
+    /// For how many ticks it has not answered.
+    fn silence(&mut self) -> u32 {
+        let has_answered = self.answers.try_recv().is_ok() && self.ask.send(()).is_ok();
+        self.missed_ticks = if has_answered { 0 } else { self.missed_ticks + 1 };
+        self.missed_ticks
+    }
+}
+
+fn watch() {
+    // The first is late only if real-time threads have the cores. The second is like any other program's.
+    let Some((mut ahead, mut ordinary)) = Sign::start(true).zip(Sign::start(false)) else { return };
     go_ahead();
     let (is_allowed, cores) = (WARDEN.give(0), available_parallelism().map_or(1, NonZero::get));
-    let (mut last_call, mut last_look, mut is_alive) = (Instant::now(), Instant::now(), true);
+    let (mut last_call, mut last_look) = (Instant::now(), Instant::now());
     loop {
         if HAS_CALLS.swap(false, Relaxed) {
             last_call = Instant::now();
         }
-        is_alive = (!is_alive || ask.send(()).is_ok()) && answers.recv_timeout(TICK).is_ok();
         let (now, is_wanted) = (Instant::now(), last_call.elapsed() < LINGERS);
         let span = now - std::mem::replace(&mut last_look, now);
-        let is_settled = review_all(span, cores, is_wanted && is_allowed && is_alive);
+        let starves_others = ordinary.silence() >= STARVED_TICKS && is_wanted;
+        let may_interrupt = ahead.silence() == 0 && is_wanted && is_allowed && !starves_others;
+        let is_settled = review_all(span, cores, Loads { may_interrupt, starves_others, ..IDLE });
         if is_settled && !is_wanted { park() } else { sleep(TICK) }
     }
 }
 
-/// Gives each thread its due, by what it has used in this `span`. Returns whether all are just ahead.
-fn review_all(span: Duration, cores: usize, may_interrupt: bool) -> bool {
+/// Gives each thread its due, by what it has used in this `span` and by the `signs`. Returns whether all are just ahead.
+fn review_all(span: Duration, cores: usize, signs: Loads) -> bool {
     let (threads, loads) = &mut *URGENT.lock();
-    *loads = Loads { all: 0.0, scoring: 0.0, may_interrupt };
+    *loads = signs;
     for it in threads.values_mut() {
         let before = std::mem::replace(&mut it.used, it.clock.read());
         let load = it.used.saturating_sub(before).div_duration_f32(span.max(TICK)).min(1.0);
@@ -190,7 +216,7 @@ impl CpuClock {
 mod tests {
     use super::*;
 
-    const CALM: Loads = Loads { all: 0.3, scoring: 0.2, may_interrupt: true };
+    const CALM: Loads = Loads { all: 0.3, scoring: 0.2, may_interrupt: true, ..IDLE };
 
     fn standings(loads: Loads, own_load: f32) -> [Standing; 3] {
         [Job::Works, Job::RunsTasks, Job::Scores].map(|job| loads.standing(job, own_load))
@@ -203,6 +229,7 @@ mod tests {
         assert_eq!(standings(CALM, 0.9), [Ahead; 3]);
         assert_eq!(standings(Loads { may_interrupt: false, ..CALM }, 0.1), [Ahead; 3]);
         assert_eq!(standings(Loads { all: 0.7, ..CALM }, 0.1), [Ahead; 3]);
+        assert_eq!(standings(Loads { starves_others: true, ..IDLE }, 0.1), [Ahead, Ahead, Level]);
         assert_eq!(standings(Loads { all: 0.9, scoring: 0.7, ..CALM }, 0.1), [Ahead, Ahead, Level]);
     }
 
