@@ -86,6 +86,8 @@ in the history, at the commit that its entry names.
 | [convoys](convoys.md) | On wide clusters a process's batches share their calls, and a lone batch takes its rows on several threads. |
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
 | [scoring](scoring.md) | Each priority has its own threads, and small reads and writes share their calls. |
+| [real-time](real-time.md) | A nice value does not get a core at once, so urgent threads run in real time while somebody scores. |
+| [shuttles](shuttles.md) | A scorer's shuttles wait for riders, and do not break up under overload. |
 | [scoring-costs](scoring-costs.md) | A small read is nearly all fixed cost, so a scorer has one shuttle away at a time. |
 | [separate-machines](separate-machines.md) | What 248 machines gave, before and after their voters were relieved. |
 | [tellers](tellers.md) | In a large cluster, one roll call of the voters confirms many batches. |

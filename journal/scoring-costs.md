@@ -4,7 +4,7 @@
 
 **The decision.** Nearly all of a small read's cost is fixed, so share it more: a scorer has one shuttle away at a time, unless that is late. Reads through gRPC that name a new epoch now share shuttles too.
 
-**The result.** [The targets are still missed](../benchmarks/scoring), and the gains on S [did not show on M](#what-came-of-it).
+**The result.** The targets were still missed, and the gains on S [did not show on M](#what-came-of-it). [Shuttles that wait](shuttles.md) and [real time](real-time.md) came next.
 
 ## The limit
 
@@ -93,7 +93,7 @@ One run on M, on another machine of the same kind, and with a changed benchmark.
 | trainers alone, in batches/s | 20.2 | 8.6 |
 
 The trainers use none of this, so the machine was slower, or the cluster was behind, or another change has cost them. But **the changes may have lengthened the tail:** with one shuttle away, a late call holds up every read.
-The benchmark's gRPC callers now also keep to the paused server, and its Python writers have 96 threads where they had 256. Run both builds alternately before anything else, and try `spread`.
+The benchmark's gRPC callers now also keep to the paused server, and its Python writers have 96 threads where they had 256. [Run alternately](shuttles.md#nothing-had-got-worse), the two builds did not differ.
 
 **A wrong guess:** that busy cores would fill the shuttles by themselves. Far behind, a sample still made 4.4 to 5 calls. Probably the Python processes were short of cores, so their reads trickled in, and the servers spent those cores on nearly empty shuttles.
 A shuttle may have to wait for riders even when none is away.

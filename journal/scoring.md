@@ -28,7 +28,7 @@ Small reads with the same fanouts and features go as the subgraphs of one batch 
 If a shared batch fails, each read is made again alone, so one unknown node fails no other. A server answers gRPC with the ordinary client (`server/src/samplers.rs`), so its callers share shuttles too.
 
 The prototype answered 3,680 of 10,000 gRPC calls a second, with a p99 of 409 ms. Its caller took the servers in turn, so they had little to share, and it repeated every slow call without limit.
-Now shuttles [wait to fill](scoring-costs.md#fuller-shuttles), and the benchmark's caller limits its repeats. A server also refuses a call that has waited for a quarter of its deadline, so that it does not work on answers that nobody wants.
+Now shuttles [wait to fill](shuttles.md), and the benchmark's caller limits its repeats. A server also refuses a call that has waited for a quarter of its deadline, so that it does not work on answers that nobody wants.
 
 A shuttle asks the voters once. One of 4,096 nodes or more, which a dozen scores fill, counts as a batch and asks a [teller](tellers.md). Smaller ones do not, since a roll call can take longer than a score may.
 So many processes that each score a little can still overwhelm the voters of a large cluster.
