@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Work};
-use shoal_protocol::{Error, edge_data};
+use shoal_protocol::{Error, Priority, ServerId, edge_data};
 use shoal_scheduler::{Action, Stop};
 
 use super::Session;
@@ -16,9 +16,11 @@ use super::call::{Call, wait_for_any};
 use crate::options::Deadline;
 use crate::read::task::{Sink, Task};
 
-/// A round that is waiting both for replies and for a free connection looks for the latter this often.
+/// A round that is waiting both for replies and for a free connection looks for the latter this often, and less
+/// often the more others are waiting.
 const LEASE_TICK: Duration = Duration::from_millis(1);
-/// If a round has waited this long for a free connection, it opens an extra one.
+/// If a round has waited this long for a free connection, it opens an extra one. A scorer's does so only if none has
+/// come free meanwhile: under overload, each of its many threads would.
 const INSIST_AFTER: Duration = Duration::from_millis(250);
 
 /// A round that lacks a majority asks whether the graph has been restored on other servers. It does so once,
@@ -60,14 +62,17 @@ impl Session<'_> {
         // How long the round has been waiting for a connection since it last got one.
         let mut starved = Duration::ZERO;
         let mut has_looked_beyond = false;
+        let is_scorer = self.cluster.options.priority == Priority::High;
         let last_part = (self.allowed / SUSPECT_RESTORE_WITH.0).min(SUSPECT_RESTORE_WITH.1);
         let mut may_suspect = true;
         self.map = self.cluster.map.load_full();
         loop {
-            let (leases_ended, mut lacks_connection) = (connections.leases_ended(), false);
+            let (leases_ended, mut lacking) = (connections.leases_ended(), Vec::new());
             let mut take_connection = |server| {
-                let lease = connections.lease(server, starved > INSIST_AFTER);
-                lacks_connection |= lease.is_none();
+                let insists = starved > INSIST_AFTER
+                    && !(is_scorer && connections.has_turned_over(server, INSIST_AFTER));
+                let lease = connections.lease(server, insists);
+                lacking.extend(lease.is_none().then_some(server));
                 lease.map(|lease| leases.push_back(lease)).is_some()
             };
             match self.schedule(|read, cx| read.round().poll(cx, &mut take_connection)) {
@@ -102,7 +107,8 @@ impl Session<'_> {
                     }
                 }
                 Action::Wait(timeout) => {
-                    let lacking = lacks_connection.then_some(leases_ended);
+                    let lacks_connection = !lacking.is_empty();
+                    let lacking = lacks_connection.then_some((leases_ended, lacking));
                     let (ready, waited) = self.wait(&mut calls, lacking, timeout);
                     starved += if lacks_connection { waited } else { Duration::ZERO };
                     for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
@@ -124,22 +130,23 @@ impl Session<'_> {
     }
 
     /// Waits until some calls can make progress, and returns them and the time waited. If the round
-    /// is waiting for a connection, `leases_ended` is the pool's count from before it asked for
-    /// one.
+    /// is waiting for a connection, `lacking` has the pool's count of ended leases from before it asked for
+    /// one, and the servers.
     fn wait(
         &mut self,
         calls: &mut [Call],
-        leases_ended: Option<u64>,
+        lacking: Option<(u64, Vec<ServerId>)>,
         timeout: Duration,
     ) -> (Vec<bool>, Duration) {
         let (before, mut timeout) = (Instant::now(), timeout.min(Deadline::TICK));
-        let ready = match leases_ended {
-            Some(leases_ended) if calls.is_empty() => {
-                self.process.connections.wait(leases_ended, timeout);
+        let ready = match lacking {
+            Some((leases_ended, servers)) if calls.is_empty() => {
+                self.process.connections.wait(leases_ended, servers, timeout);
                 Vec::new()
             }
             _ => {
-                timeout = if leases_ended.is_some() { timeout.min(LEASE_TICK) } else { timeout };
+                let tick = |_| LEASE_TICK * (1 + self.process.connections.crowd() / 2);
+                timeout = lacking.map(tick).map_or(timeout, |tick| timeout.min(tick));
                 wait_for_any(calls, timeout)
             }
         };
