@@ -222,7 +222,10 @@ impl Client {
             let asked = |groups| Asked { source, seeds: &seeds, groups, times, zeros_for_missing };
             let outcome = chosen.clone().and_then(|it| read(asked(it), &deadline.rest()));
             if matches!(&outcome, Err(error @ InvalidArgument(_)) if *error != Error::too_large()) {
-                self.newest_schema(&Call { timeout: Some(deadline.left() / 2), ..*call }).ok();
+                match self.schema_that(|_| choose() != chosen, deadline.share(2)) {
+                    Err(unknown) if chosen.is_err() => return Err(unknown),
+                    _ => {}
+                }
             }
             if choose() != chosen {
                 continue;
