@@ -16,7 +16,6 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 | [moved_cluster_waits_for_the_full_disk_with_the_longest_log](moved_cluster_waits_for_the_full_disk_with_the_longest_log.md) | A moved cluster waits for a full disk, if that alone has the longest log | no |
 | [sealing_after_an_upgrade_doubles_the_disk_in_use](sealing_after_an_upgrade_doubles_the_disk_in_use.md) | Sealing after an upgrade from format 11 can double the disk in use for a while | no |
 | [graph_backfilled_under_format_11_cannot_change_its_row_step](graph_backfilled_under_format_11_cannot_change_its_row_step.md) | A graph that was backfilled under format 11 cannot change its row step | no |
-| [pin_lacks_nodes_in_a_long_history](pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [large_write_is_refused_late](large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 | [writes_wait_while_the_leader_loses_packets](writes_wait_while_the_leader_loses_packets.md) | Writes can wait for over three seconds while the leader loses many packets (fixed in part) | no |
 | [damaged_parts_of_every_snapshot_stop_the_catalog](damaged_parts_of_every_snapshot_stop_the_catalog.md) | The catalog waits for good if every member's files are damaged in the same place (fixed in part) | no |
@@ -36,6 +35,7 @@ Others have only their script in [known_bugs](../../python/tests/known_bugs) so 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [pin_lacks_nodes_in_a_long_history](pin_lacks_nodes_in_a_long_history.md) | The checker saw a pin lack two nodes, in a long history | no |
 | [removal_outgrows_memory](removal_outgrows_memory.md) | One removal took a server past its memory | no |
 | [erasing_a_hub_outgrows_memory](erasing_a_hub_outgrows_memory.md) | Erasing a hub took a server past its memory | no |
 | [copy_drops_the_other_end_of_an_erased_link](copy_drops_the_other_end_of_an_erased_link.md) | A copy dropped a node that an erased link had kept | no |

@@ -1,6 +1,6 @@
 # The checker saw a pin lack two nodes, in a long history
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** `shoal check --long-history --seed 2 --seeds 1 --faults 14 --servers 5,3`, once, at `1ca165d3`.
 
@@ -8,7 +8,7 @@
 
 **Cause.** Very likely [the checker's mistake](check_blames_a_pin_for_a_node_that_came_later.md), which gives the same message.
 
-**Fix.** That is fixed. This stays open until the command has passed twenty times. It has passed thirteen times.
+**Fix.** That is fixed. The command had to pass twenty times to close this, and it has.
 
 **Runs.** At 28813b8f, two at a time, six of six passed. Fourteen more ran up to six at a time, and all failed: together they stalled and then filled the disk, which needs several gigabytes for each.
 They missed deadlines and lost servers, and one could not make its last reads. None had a wrong answer, but they do not count.
@@ -43,5 +43,8 @@ Then 22 ran one at a time, all with the release build of 239b0ff6, on three shar
 Each failure is the checker's wait of 60 s for a status without problems, which ended on "the memory of server 0 is full". Only in run 19 was a replica also still being built.
 So it is a time limit, but probably not slowness alone. A server samples its room once a minute (`monitoring/measuring.rs`), and one sample without room shows that warning until the next. That is as long as the checker waits.
 These servers have 256 MiB. In run 3, whose logs were read, the replicas moved steadily, and the last move ended a few seconds after the first such sample was due. [The warning counted memory that was not the graph's](../compaction-share.md#the-memory-of-server-0-is-full).
+
+At e027503d it passed once on quiet cores. Shortly before that commit it passed once and failed twice on starved ones, with late calls and no wrong answer, and those runs are not counted.
+At c91f1c81, six of six passed, two at a time on three cores each, with 117,715 reads, in 307 to 365 s.
 
 **Test.** None but that command.
