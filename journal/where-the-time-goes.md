@@ -80,3 +80,24 @@ The run cost twice what was planned, because of the refining, so none of this ha
 **The question.** U8 has run on 32 machines with 25 trainers, unchecked, and only shuffled. The target has 200 trainers on 64 servers, at home with cursors, at a barrier and beside scoring.
 One machine cannot show what a batch costs when it has 64 partitions and each round waits for the slowest of 64 machines, nor what four feeds with one call each can write through such a crowd, nor what the loss of 16 servers does to both.
 So what do 200 trainers get on L, and does `shoal plan` know it? The target's own counts are the smallest that answer this. A rehearsal has an eighth of everything.
+
+### The rehearsal
+
+The code is e027503d, built without LTO. Eight machines of four cores held 6.9 million nodes and 138 million edges, beside 25 trainers, and took 25,000 edges a second from four feeds.
+Each row is 45 s of one run. Bare TCP moved 250 MB/s out of each machine. The limit is the rate at which a row's batches would send that much, less any servers that are down.
+
+| phase | batches/s | limit | typical batch and slowest 1%, s | trainers' means: half, 90%, last, s | computing, sending, on disk, stolen, idle (%) | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| shuffled, in four runs | 12.2, 11.6, 13.0, 13.7 | 12.5 | 3.9, 5.7 | 3.9, 4.8, 4.8 | 31, 39, 0, 19, 11 | One machine lost 44% of its time to the hypervisor |
+| with a barrier | 10.6 | 12.1 | 3.1, 5.6 | 3.2, 4.0, 4.1 | 27, 36, 0, 13, 22 | The same |
+| balanced | 14.5 | 12.6 | 2.9, 3.6 | 2.9, 2.9, 2.9 | 33, 44, 0, 11, 11 | |
+| at home with four cursors | 18.8 | 21.5 | 2.5, 3.6 | 2.6, 2.9, 3.0 | 42, 40, 0, 14, 4 | The cores |
+| with a barrier | 16.7 | 20.5 | 2.3, 3.4 | 2.3, 2.6, 2.6 | 38, 37, 0, 12, 13 | |
+| beside 125 payments a second | 12.0 | 12.0 | 3.8, 5.8 | 3.9, 4.5, 4.7 | 35, 43, 0, 15, 8 | |
+| a zone of two servers paused | 9.6 | 7.9 | 4.7, 7.3 | 4.9, 5.6, 6.4 | 28, 40, 0, 14, 19 | |
+| a zone killed | 8.1, 8.4 | 7.7 | 5.6, 10.9 | 6.5, 8.1, 8.7 | 23, 34, 0, 17, 25 | One server sent twice the mean |
+
+The limit is passed in places, since bare TCP pays for sending and receiving on the same cores, and was measured once.
+
+**Scoring collapsed once.** Alone, 1,257 payments a second took 21 ms, and 62 at p99. Then the trainers started beside them: 88% of the payments failed, the trainers made 5.2 batches a second, one of their reads failed, and writes took 10 s.
+On the slowest machine the process that carries the network had 2% of the cores, where it usually has 28%. We take it that the servers' urgent threads, at a nice value of -10, crowded it out. That was not tried without the priority.
