@@ -95,9 +95,11 @@ Each row is 45 s of one run. Bare TCP moved 250 MB/s out of each machine. The li
 | with a barrier | 16.7 | 20.5 | 2.3, 3.4 | 2.3, 2.6, 2.6 | 38, 37, 0, 12, 13 | |
 | beside 125 payments a second | 12.0 | 12.0 | 3.8, 5.8 | 3.9, 4.5, 4.7 | 35, 43, 0, 15, 8 | |
 | a zone of two servers paused | 9.6 | 7.9 | 4.7, 7.3 | 4.9, 5.6, 6.4 | 28, 40, 0, 14, 19 | |
-| a zone killed | 8.1, 8.4 | 7.7 | 5.6, 10.9 | 6.5, 8.1, 8.7 | 23, 34, 0, 17, 25 | One server sent twice the mean |
+| a zone killed | 8.1, 8.4 | 7.7 | 5.6, 10.9 | 6.5, 8.1, 8.7 | 23, 34, 0, 17, 25 | One server sent 1.5 times the mean of those left |
 
 The limit is passed in places, since bare TCP pays for sending and receiving on the same cores, and was measured once.
+
+A random 30 batches of each of the seven runs were right, and so was every scored payment.
 
 **Scoring collapsed once.** Alone, 1,257 payments a second took 21 ms, and 62 at p99. Then the trainers started beside them: 88% of the payments failed, the trainers made 5.2 batches a second, one of their reads failed, and writes took 10 s.
 On the slowest machine the process that carries the network had 2% of the cores, where it usually has 28%. We take it that the servers' urgent threads, at a nice value of -10, crowded it out. That was not tried without the priority.
