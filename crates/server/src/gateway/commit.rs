@@ -80,11 +80,14 @@ impl Gateway {
             removals: split.removals,
             has_undated_removals: split.has_undated_removals,
             erased: job.erased,
-            erases: split.erases,
+            erases: split.erases.clone(),
             groups: split.row_tables.clone(),
             backfilled: name.backfilled,
         };
         let command = self.list(commit, split, deadline).await?;
+        if let Some(place) = job.place.take() {
+            place.leave(deadline).await;
+        }
         job.rows.attempt = Some((attempt.write, split.with_rows.clone()));
         attempt.decided = None;
         let outcome = self.ports().catalog.propose(command, deadline).await;
