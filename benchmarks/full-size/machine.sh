@@ -182,10 +182,10 @@ upgrade() {
 tcp() {
     local sources seconds=${TCP_SECONDS:-15}
     sources=$(printf "%s:$((port + 91))\n" "${hosts[@]}" | grep -v "^$NAME:" | paste -sd,)
-    [ -z "$index" ] || timeout $((seconds + 13)) "$SHOAL" bench tcp-source --listen "0.0.0.0:$((port + 91))" &
+    [ -z "$index" ] || timeout $((seconds + 25)) "$SHOAL" bench tcp-source --listen "0.0.0.0:$((port + 91))" &
     sleep 3
     for ((n = 0; n < trainers_here; n++)); do
-        "$SHOAL" bench tcp-pull --from "$sources" --duration "${seconds}s" "${@:2}" >>"$logs/$1.$NAME.tcp" &
+        timeout $((seconds + 22)) "$SHOAL" bench tcp-pull --from "$sources" --duration "${seconds}s" "${@:2}" >>"$logs/$1.$NAME.tcp" &
     done
     wait
 }

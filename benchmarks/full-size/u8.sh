@@ -24,15 +24,15 @@ score() {
 for case in "$@"; do
     case $case in
     import) SHOAL_LOG=info,shoal_cli=debug "$machine" import ;;
-    tcp) "$machine" tcp bare --batch-bytes 250000000 ;;
+    tcp) "$machine" tcp bare ;;
     shuffled) run shuffled --phases throughput,barrier ;;
     home) run home --seeds home --day-batches 20 --time-cursors 4 --phases throughput,barrier ;;
+    half) run half --phases waits --throughput "$((60 / share))" ;;
     balanced) run balanced --phases balanced ;;
     scoring) score 1000 scoring --phases beside-scoring,scoring ;;
-    payments) WARM_UP=5s DURATION=15s score 10000 payments --phases scoring ;;
     zone-paused) FAULT="2 STOP zone-1" run zone-paused --phases throughput,throughput && "$machine" resume ;;
     zone-killed) FAULT="2 KILL zone-2" run zone-killed --phases throughput,throughput,throughput ;;
-    cold) "$machine" stop && WARM= run cold --phases throughput ;;
+    cold) "$machine" stop && "$machine" serve && run cold --phases throughput ;;
     *) echo "there is no case $case" >&2 && exit 2 ;;
     esac
 done
