@@ -61,9 +61,10 @@ in the history, at the commit that its entry names.
 | [many-nodes](many-nodes.md) | The tables of nodes stay in memory but are packed, load side by side, and are saved by range. |
 | [returning-keeper](returning-keeper.md) | A stand-in gets memory at once, and a server that returns copies what it keeps first, and repeats its peer's reads before it takes the clients back. |
 | [cold-start](cold-start.md) | Loaders wait for servers that are loading their rows, and a job that may read the disk begins with one turn. |
+| [short-slices](short-slices.md) | Slices are renewed out of the reserve, and replicas on duty do not evict each other. A batch reads about all the lists that are missing. |
 | [quiet-nodes](quiet-nodes.md) | A quiet node keeps a few bytes of the row index, and its id, life and directory entry go to a temporary file. |
 | [compaction-share](compaction-share.md) | Compaction gets half of a core, writers slow down before memory is full, and a slow read no longer makes replicas differ. |
-| [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. |
+| [soak](soak.md) | The soak slowed because expiry searched past a pin's entries. On H it passed once it had cores of its own. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |
@@ -87,6 +88,8 @@ in the history, at the commit that its entry names.
 | [convoys](convoys.md) | On wide clusters a process's batches share their calls, and a lone batch takes its rows on several threads. |
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
 | [scoring](scoring.md) | Each priority has its own threads, and small reads and writes share their calls. |
+| [real-time](real-time.md) | A nice value does not get a core at once, so urgent threads run in real time while somebody scores. |
+| [shuttles](shuttles.md) | A scorer's shuttles wait for riders, and do not break up under overload. |
 | [scoring-costs](scoring-costs.md) | A small read is nearly all fixed cost, so a scorer has one shuttle away at a time. |
 | [separate-machines](separate-machines.md) | What 248 machines gave, before and after their voters were relieved. |
 | [tellers](tellers.md) | In a large cluster, one roll call of the voters confirms many batches. |
@@ -108,6 +111,7 @@ in the history, at the commit that its entry names.
 | [feeds-together](feeds-together.md) | Feeds cost the trainers two fifths of their rate, by needless look-ups and an epoch for each write. |
 | [serving-u](serving-u.md) | Where the servers' time goes in a typed and timed batch, what was cut, and what stands in the way. |
 | [flat-picks](flat-picks.md) | A block's picks are one flat list, a trainer's cores get their connections, and what gained nothing in the transport. |
+| [short-times](short-times.md) | A draw's times travel short, new connections use tables, and what else a read could still spare. |
 | [fixed-costs](fixed-costs.md) | Sealing and merging cost in proportion to the entries that they move. |
 | [lagging-feeds](lagging-feeds.md) | One index of what waits for the clock serves every epoch, so a feed that lags or stops costs the trainers little. |
 | [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |

@@ -9,7 +9,8 @@
 //! server is on this host, all its later connections go there.
 
 use std::io::{self, ErrorKind};
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::Mutex;
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -28,12 +29,14 @@ use crate::process::lock;
 pub const CONNECTIONS_PER_SERVER: usize = 3;
 /// A process that has cores for more large batches than that [may have](Connections::allow_for) up to this many.
 const MOST_PER_SERVER: usize = 8;
+/// A lease that ends wakes this many reads, since one may have changed its plan. If it woke all, a process with many
+/// threads would spend its time on that, and never catch up once it was behind.
+const WOKEN: usize = 2;
 
 /// The connections to every server.
 #[derive(Default)]
 pub struct Connections {
     state: Mutex<State>,
-    freed: Condvar,
     names: Names,
 }
 
@@ -46,7 +49,8 @@ struct State {
     max_idle: usize,
     /// Counts the leases that have ended, so that a waiting read cannot miss one.
     leases_ended: u64,
-    waiting_reads: usize,
+    /// The reads that wait for a connection, the earliest first, each with the servers that it needs.
+    waiting: Vec<(Thread, Vec<ServerId>)>,
     /// How many connections to one server are allowed beyond the usual.
     more: usize,
 }
@@ -62,6 +66,8 @@ struct Server {
     /// Each with the time at which it was last used.
     idle: Vec<(Link, Instant)>,
     leased: usize,
+    /// When a lease last ended.
+    freed: Option<Instant>,
     /// The connections whose cancelled calls have yet to end, the oldest first.
     draining: Vec<Link>,
     /// The Unix socket that the server last named with its pass, and the server's process if it opened.
@@ -136,18 +142,32 @@ impl Connections {
         state.max_idle
     }
 
+    /// Whether a lease of a connection to this server has ended in the last `span`.
+    pub fn has_turned_over(&self, server: ServerId, span: Duration) -> bool {
+        let freed = lock(&self.state).servers.get(&server).and_then(|it| it.freed);
+        freed.is_some_and(|it| it.elapsed() < span)
+    }
+
+    /// How many reads have nothing to do but wait for a connection.
+    pub fn crowd(&self) -> u32 {
+        lock(&self.state).waiting.len() as u32
+    }
+
     /// A number to pass to [`Connections::wait`]. Take it before asking for leases.
     pub fn leases_ended(&self) -> u64 {
         lock(&self.state).leases_ended
     }
 
-    /// Blocks until some lease has ended since `leases_ended` was taken.
-    pub fn wait(&self, leases_ended: u64, timeout: Duration) {
-        let mut state = lock(&self.state);
-        state.waiting_reads += 1;
-        let unchanged = |state: &mut State| state.leases_ended == leases_ended;
-        let waited = self.freed.wait_timeout_while(state, timeout, unchanged);
-        waited.unwrap_or_else(PoisonError::into_inner).0.waiting_reads -= 1;
+    /// Blocks until a connection to one of these `servers` may be free, unless some lease has ended since
+    /// `leases_ended` was taken.
+    pub fn wait(&self, leases_ended: u64, servers: Vec<ServerId>, timeout: Duration) {
+        let (mut state, own) = (lock(&self.state), thread::current());
+        if state.leases_ended == leases_ended {
+            state.waiting.push((own.clone(), servers));
+            drop(state);
+            thread::park_timeout(timeout);
+            lock(&self.state).waiting.retain(|it| it.0.id() != own.id());
+        }
     }
 
     /// Starts to connect to an address over the network.
@@ -276,7 +296,7 @@ impl Drop for Lease<'_> {
         let mut state = lock(&self.connections.state);
         let (has_room, most) = (state.idle < state.max_idle, state.per_server());
         let entry = state.servers.entry(self.server).or_default();
-        entry.leased -= 1;
+        (entry.leased, entry.freed) = (entry.leased - 1, Some(Instant::now()));
         let is_local = entry.local_socket.is_some_and(|(_, process)| process.is_some());
         let wanted = |link: &mut Link| {
             self.keep
@@ -289,9 +309,10 @@ impl Drop for Lease<'_> {
             state.idle += 1;
         }
         state.leases_ended += 1;
-        if state.waiting_reads > 0 {
-            self.connections.freed.notify_all();
-        }
+        let waiting = state.waiting.extract_if(.., |it| it.1.contains(&self.server));
+        let woken = Vec::from_iter(waiting.take(WOKEN));
+        drop(state);
+        woken.iter().for_each(|it| it.0.unpark());
     }
 }
 
@@ -316,6 +337,17 @@ mod tests {
             let leases = std::iter::from_fn(|| connections.lease(ServerId(1), false));
             assert_eq!(Vec::from_iter(leases.take(20)).len(), expected);
         }
+    }
+
+    #[test]
+    fn a_lease_that_ends_wakes_only_the_first_reads_that_need_its_server() {
+        let connections = Connections::default();
+        let needs = [vec![2], vec![1, 2], vec![1], vec![1, 3]];
+        let read = |ids: Vec<u32>| (thread::current(), ids.into_iter().map(ServerId).collect());
+        lock(&connections.state).waiting = needs.map(read).into();
+        drop(connections.lease(ServerId(1), false));
+        let left = Vec::from_iter(lock(&connections.state).waiting.drain(..).map(|it| it.1));
+        assert_eq!(left, [vec![ServerId(2)], vec![ServerId(1), ServerId(3)]]);
     }
 
     #[test]
