@@ -53,6 +53,27 @@ Four more things took memory without a price.
 
 An order that is taken over must not erase a node that was created anew. So whichever erasure finishes an id takes it out of all the orders.
 
+## A history on disk
+
+Hiding 1,000 nodes of H within 5 s was tried, and [missed by far](../benchmarks/erasing#size-h). A hole is kept for each entry, and both its cost and its memory follow from that.
+
+| measured | result |
+| --- | --- |
+| a twentieth of H in memory, on one server with three busy cores: 400 nodes with 1.7 million entries at both ends | 9.8 s, and 4.5 µs of CPU an entry |
+| the same, by function | flat: 7% searching segments by time, 4% copying, 4% in the map of counts by time, 2% sorting at the gateway |
+| H under 750 MiB, with trainers on the servers' host | neither refused nor hidden in about 250 s. The servers held 11 GB, probably the trainers' shared matrices, so the run says little |
+| H under 1,500 MiB, over sockets | still hiding after about 100 s |
+| the least limit at which one server took 2 million timed entries, and its peak | 480 to 510 MiB, and 220 to 330 |
+
+H's 3.9 million entries would thus take 17 s of CPU on each server, even in memory. On disk, each is found by its list and its time, and then counted, one list after another. The time was not broken down there.
+Their holes and counts take about 110 bytes each, where a sealed entry takes under one. So H's own limit has no room for them.
+
+Tuning would not close that gap. These were reasoned about, and not built:
+
+- The nodes' own lists need no holes, since no read reaches them. That halves both costs, but the counts of edges by time must then come from one scan that happens exactly once.
+- A segment could get a bitmap of its erased entries, made by one sequential scan and kept on disk beside it. That is 2 GB to read on each server, in place of millions of searches.
+- To hide within 5 s whatever the size, the nodes must go first, and live draws must pass over blanks until the holes are there. Batches of those epochs would not be those of a graph without the nodes.
+
 ## Strings of writes that are under way
 
 | case | decision |
