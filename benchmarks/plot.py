@@ -134,12 +134,8 @@ def draw_turnovers(path: Path) -> None:
 
 
 def draw_full_size() -> None:
-    runs, bars = rates(HERE / "full-size"), []
-    for words, label in FULL_SIZE.items():
-        bars.append((words, runs[label], BLUE))
-        if f"before-{label}" in runs:
-            bars.append(("the same, first version", runs[f"before-{label}"], GREY))
-    draw_bars("full-size", bars)
+    runs = rates(HERE / "full-size")
+    draw_bars("full-size", [(words, runs[label], BLUE) for words, label in FULL_SIZE.items()])
 
 
 def main() -> None:

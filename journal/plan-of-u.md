@@ -16,3 +16,17 @@ For 64 machines it said 272 and 450. `--time` changed only the memory and the ed
 | --- | --- |
 | Tell users to pass `--batch-nodes` and `--cache-hits` | They plan before they have a batch, and the default was five times too high. |
 | Derive the batch from each relation's degrees within the window | *Reasoned about.* It would follow a denser graph, which the constant does not. But the degrees' skew decides the result, and a user cannot state that. |
+
+## Against 64 machines
+
+The prediction was [committed](../benchmarks/full-size/capacity/predictions.txt) before the run, with the rehearsal's 2 Gbit/s.
+
+| | predicted | measured | |
+| --- | --- | --- | --- |
+| shuffled: batches/s; MB; calls | 53; 285; 272 | 59.4; 248; 246 | −11%; +15%; +11% |
+| at home: the same | 75; 203; 272 | 89.8; 155; 180 | −16%; +31%; +51% |
+
+The model gives every node the graph's mean width, but a batch has more of the narrow merchants. And home seeds kept 37% of the bytes at home, not 30%.
+We did not refit it, so that the figures for the target come from a model that has been tested. Both errors make those too low.
+With the 1.3 Gbit/s that bare TCP reached among the 64 it would have been 42% and 46% too low, because that test waits for the slowest machine.
+The model knows nothing of a barrier, of scoring, or of feeds that fall behind, and those were what went wrong.

@@ -102,4 +102,37 @@ The limit is passed in places, since bare TCP pays for sending and receiving on 
 A random 30 batches of each of the seven runs were right, and so was every scored payment.
 
 **Scoring collapsed once.** Alone, 1,257 payments a second took 21 ms, and 62 at p99. Then the trainers started beside them: 88% of the payments failed, the trainers made 5.2 batches a second, one of their reads failed, and writes took 10 s.
-On the slowest machine the process that carries the network had 2% of the cores, where it usually has 28%. We take it that the servers' urgent threads, at a nice value of -10, crowded it out. That was not tried without the priority.
+On the slowest machine the process that carries the network had 2% of the cores, where it usually has 28%. We guessed that the servers' urgent threads, at a nice value of -10, had crowded it out.
+
+### The 64 machines
+
+[The benchmarks](../benchmarks/full-size#the-fraud-models-batch) have the set-up, the writes and the failed reads. The limit is a batch's bytes at the rehearsal's 250 MB/s for each live server.
+Bare TCP among the 64 moved only 161 MB/s each, since it takes equal shares from every machine and so waits for the slowest. Batches choose among three replicas, and moved 231.
+
+| phase | batches/s | limit | typical batch and slowest 1%, s | trainers' means: half, 90%, last, s | computing, sending, on disk, stolen, idle (%) | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| shuffled | 59.4 | 64 | 6.3, 12.1 | 6.5, 8.1, 12.7 | 27, 43, 0, 14, 16 | Slow machines. The busiest could send only 17 MB/s |
+| with a barrier | 22.8 | 64 | 6.4, 14.5 | 6.1, 9.3, 15.7 | 14, 24, 0, 13, 49 | All wait for those. The busiest lost 52% of its time to the hypervisor |
+| balanced | 34.2 | 64 | 3.9, 10.4 | 4.4, 6.4, 10.1 | 18, 30, 0, 13, 38 | The same. It had only about 15 steps in which to settle |
+| at home with four cursors | 89.8 | 103 | 4.2, 7.9 | 4.3, 5.2, 10.3 | 38, 40, 0, 15, 7 | Slow machines |
+| with a barrier | 35.5 | 101 | 3.7, 9.3 | 3.8, 5.5, 10.0 | 18, 22, 0, 9, 50 | The busiest lost 56% |
+| at half load | 31.1 | 64 | 2.8, 7.2 | 2.9, 4.5, 9.4 | 17, 30, 0, 13, 40 | The slowest trainer was still at its limit |
+| a zone paused | 45.7 | 48 | 7.2, 16.6 | 8.0, 11.0, 17.6 | 24, 39, 0, 14, 23 | Some partitions had only a slow replica to spare. There were 20 hedges a batch, and 5 before |
+| a zone killed | 43.0 | 48 | 7.8, 16.9 | 8.7, 12.5, 15.8 | 23, 37, 0, 17, 22 | The same, with 38 hedges |
+| beside 1,000 payments a second | 15.6 | 64 | 11.2, 19.9 | 9.8, 18.1, 19.9 | 23, 38, 0, 13, 26 | Several servers were silent for 5 to 15 s, so partitions had no majority |
+| those payments alone | | | 0.082, 0.246 | | 13, 20, 1, 13, 54 | The servers used 48 cores, with the writes |
+
+The import took 290 s against a limit of about 20. 95 s passed on the importer before the first stage. Building and sending had half, 90% and all of the workers finished after 47, 75 and 122 s, with the cores 53% idle. The last had 4.3 times the median's CPU time, stolen time included.
+
+**What it says.**
+
+- **Free-running trainers are within 15% of the links, also without a zone.** 246 calls a batch did not bind. Only fewer bytes would help, and home seeds take off 37%.
+- **A barrier keeps two fifths of the rate,** where eight machines kept 87%. Outside the runs with scoring, the slowest trainer was always one of ranks 100 to 102, 166, or 184 to 186. A trainer's own machine is the one thing that hedging cannot avoid. Balancing gave 1.5 times.
+- **The feeds do not keep up on full links.** A feed has one call in flight, and the benchmark's carries at most a second of records. Each has a part for all 64 partitions, and waits for the second fastest replica of the slowest one, behind the batches in its queues.
+  Once that takes over a second, the feed falls behind. With a zone down there is no replica to spare. Larger calls or more feeds should keep up, but neither was tried. Beside the scorers alone a write took 336 ms.
+- **Scoring beside saturating trainers collapses, and our guess was wrong.** We restarted the servers without the right to raise their priority, and it collapsed again: 88% failed. This time it had not recovered 30 s after the trainers had stopped.
+  The servers' CPU for each batch rose from 1.0 s to 3.3 and 4.9, and scorers' TLS handshakes timed out. The scorers had a timeout of 20 s and no limit on their calls in flight.
+  So the likely cause is work on samples that wait too long to be of use, and the connections that they open. It was not traced. An eighth of the load on an eighth of the machines did no harm, so it grows with the partitions that a sample touches.
+- **The cold start** cost 27 failed reads, all of which were due in the first 22 s.
+
+**Not done.** The first test of bare TCP failed, because its sources ended before the slowest pullers had. It held up the next run for two minutes. 10,000 payments a second were not tried on the 64, since 1,000 took a fifth of the cores.
