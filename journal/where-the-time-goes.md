@@ -80,3 +80,59 @@ The run cost twice what was planned, because of the refining, so none of this ha
 **The question.** U8 has run on 32 machines with 25 trainers, unchecked, and only shuffled. The target has 200 trainers on 64 servers, at home with cursors, at a barrier and beside scoring.
 One machine cannot show what a batch costs when it has 64 partitions and each round waits for the slowest of 64 machines, nor what four feeds with one call each can write through such a crowd, nor what the loss of 16 servers does to both.
 So what do 200 trainers get on L, and does `shoal plan` know it? The target's own counts are the smallest that answer this. A rehearsal has an eighth of everything.
+
+### The rehearsal
+
+The code is e027503d, built without LTO. Eight machines of four cores held 6.9 million nodes and 138 million edges, beside 25 trainers, and took 25,000 edges a second from four feeds.
+Each row is 45 s of one run. Bare TCP moved 250 MB/s out of each machine. The limit is the rate at which a row's batches would send that much, less any servers that are down.
+
+| phase | batches/s | limit | typical batch and slowest 1%, s | trainers' means: half, 90%, last, s | computing, sending, on disk, stolen, idle (%) | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| shuffled, in four runs | 12.2, 11.6, 13.0, 13.7 | 12.5 | 3.9, 5.7 | 3.9, 4.8, 4.8 | 31, 39, 0, 19, 11 | One machine lost 44% of its time to the hypervisor |
+| with a barrier | 10.6 | 12.1 | 3.1, 5.6 | 3.2, 4.0, 4.1 | 27, 36, 0, 13, 22 | The same |
+| balanced | 14.5 | 12.6 | 2.9, 3.6 | 2.9, 2.9, 2.9 | 33, 44, 0, 11, 11 | |
+| at home with four cursors | 18.8 | 21.5 | 2.5, 3.6 | 2.6, 2.9, 3.0 | 42, 40, 0, 14, 4 | The cores |
+| with a barrier | 16.7 | 20.5 | 2.3, 3.4 | 2.3, 2.6, 2.6 | 38, 37, 0, 12, 13 | |
+| beside 125 payments a second | 12.0 | 12.0 | 3.8, 5.8 | 3.9, 4.5, 4.7 | 35, 43, 0, 15, 8 | |
+| a zone of two servers paused | 9.6 | 7.9 | 4.7, 7.3 | 4.9, 5.6, 6.4 | 28, 40, 0, 14, 19 | |
+| a zone killed | 8.1, 8.4 | 7.7 | 5.6, 10.9 | 6.5, 8.1, 8.7 | 23, 34, 0, 17, 25 | One server sent 1.5 times the mean of those left |
+
+The limit is passed in places, since bare TCP pays for sending and receiving on the same cores, and was measured once.
+
+A random 30 batches of each of the seven runs were right, and so was every scored payment.
+
+**Scoring collapsed once.** Alone, 1,257 payments a second took 21 ms, and 62 at p99. Then the trainers started beside them: 88% of the payments failed, the trainers made 5.2 batches a second, one of their reads failed, and writes took 10 s.
+On the slowest machine the process that carries the network had 2% of the cores, where it usually has 28%. We guessed that the servers' urgent threads, at a nice value of -10, had crowded it out.
+
+### The 64 machines
+
+[The benchmarks](../benchmarks/full-size#the-fraud-models-batch) have the set-up, the writes and the failed reads. The limit is a batch's bytes at the rehearsal's 250 MB/s for each live server.
+Bare TCP among the 64 moved only 161 MB/s each, since it takes equal shares from every machine and so waits for the slowest. Batches choose among three replicas, and moved 231.
+
+| phase | batches/s | limit | typical batch and slowest 1%, s | trainers' means: half, 90%, last, s | computing, sending, on disk, stolen, idle (%) | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| shuffled | 59.4 | 64 | 6.3, 12.1 | 6.5, 8.1, 12.7 | 27, 43, 0, 14, 16 | Slow machines. The busiest could send only 17 MB/s |
+| with a barrier | 22.8 | 64 | 6.4, 14.5 | 6.1, 9.3, 15.7 | 14, 24, 0, 13, 49 | All wait for those. The busiest lost 52% of its time to the hypervisor |
+| balanced | 34.2 | 64 | 3.9, 10.4 | 4.4, 6.4, 10.1 | 18, 30, 0, 13, 38 | The same. It had only about 15 steps in which to settle |
+| at home with four cursors | 89.8 | 103 | 4.2, 7.9 | 4.3, 5.2, 10.3 | 38, 40, 0, 15, 7 | Slow machines |
+| with a barrier | 35.5 | 101 | 3.7, 9.3 | 3.8, 5.5, 10.0 | 18, 22, 0, 9, 50 | The busiest lost 56% |
+| at half load | 31.1 | 64 | 2.8, 7.2 | 2.9, 4.5, 9.4 | 17, 30, 0, 13, 40 | The slowest trainer was still at its limit |
+| a zone paused | 45.7 | 48 | 7.2, 16.6 | 8.0, 11.0, 17.6 | 24, 39, 0, 14, 23 | Some partitions had only a slow replica to spare. There were 20 hedges a batch, and 5 before |
+| a zone killed | 43.0 | 48 | 7.8, 16.9 | 8.7, 12.5, 15.8 | 23, 37, 0, 17, 22 | The same, with 38 hedges |
+| beside 1,000 payments a second | 15.6 | 64 | 11.2, 19.9 | 9.8, 18.1, 19.9 | 23, 38, 0, 13, 26 | Several servers were silent for 5 to 15 s, so partitions had no majority |
+| those payments alone | | | 0.082, 0.246 | | 13, 20, 1, 13, 54 | The servers used 48 cores, with the writes |
+
+The import took 290 s against a limit of about 20. 95 s passed on the importer before the first stage. Building and sending had half, 90% and all of the workers finished after 47, 75 and 122 s, with the cores 53% idle. The last had 4.3 times the median's CPU time, stolen time included.
+
+**What it says.**
+
+- **Free-running trainers are within 15% of the links, also without a zone.** 246 calls a batch did not bind. Only fewer bytes would help, and home seeds take off 37%.
+- **A barrier keeps two fifths of the rate,** where eight machines kept 87%. Outside the runs with scoring, the slowest trainer was always one of ranks 100 to 102, 166, or 184 to 186. A trainer's own machine is the one thing that hedging cannot avoid. Balancing gave 1.5 times.
+- **The feeds do not keep up on full links.** A feed has one call in flight, and the benchmark's carries at most a second of records. Each has a part for all 64 partitions, and waits for the second fastest replica of the slowest one, behind the batches in its queues.
+  Once that takes over a second, the feed falls behind. With a zone down there is no replica to spare. Larger calls or more feeds should keep up, but neither was tried. Beside the scorers alone a write took 336 ms.
+- **Scoring beside saturating trainers collapses, and our guess was wrong.** We restarted the servers without the right to raise their priority, and it collapsed again: 88% failed. This time it had not recovered 30 s after the trainers had stopped.
+  The servers' CPU for each batch rose from 1.0 s to 3.3 and 4.9, and scorers' TLS handshakes timed out. The scorers had a timeout of 20 s and no limit on their calls in flight.
+  So the likely cause is work on samples that wait too long to be of use, and the connections that they open. It was not traced. An eighth of the load on an eighth of the machines did no harm, so it grows with the partitions that a sample touches.
+- **The cold start** cost 27 failed reads, all of which were due in the first 22 s.
+
+**Not done.** The first test of bare TCP failed, because its sources ended before the slowest pullers had. It held up the next run for two minutes. 10,000 payments a second were not tried on the 64, since 1,000 took a fifth of the cores.
