@@ -32,4 +32,6 @@ So we changed nothing but the class of those threads, from outside. These are si
 | A warden that only asks a thread of nice -10 for a sign of life. | The first version. It bounds a stall, but promises others no share: in overload, 512 threads of nice -10 kept the benchmark's own process from running for seconds. On separate machines they had starved the process that carried the network. |
 | It also reads each thread's CPU clock, asks a plain thread too, and takes the nice value back. | Chosen. [The rules](../docs/scoring.md#priorities). |
 
-A real-time thread wakes on its last core even if another is idle, and so interrupts an ordinary scorer on the same host. If that holds Python's lock, its other threads wait too.
+On M, at twice the capacity, the trainers kept a quarter of their rate, and the next case had no failure. The warden's limits are for one server, so several on a host can together use more, until a sign of life is late. It has not run on separate machines.
+
+A real-time thread may wake on its last core even if another is idle, and so interrupt an ordinary scorer on the same host. That was not measured apart. If that holds Python's lock, its other threads wait too.

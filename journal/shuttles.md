@@ -58,3 +58,17 @@ The caller's hedges then took that to the other seven servers. We stopped all se
 | A connection that comes free wakes two reads that need it, and not all. A scorer's rows come through the socket, so a late call costs no array and no connection. | 6,746 | 128 |
 | The limits are three times what the last success took. | 4,116 and 5,501 | 66 and 61 |
 | Reads look for a free connection less often when many wait, and open no extra one while those turn over. | 4,799 | 37 |
+| The slowest success counts for two seconds, since one quick read had reset the limits. A driver whose caller has left finishes the trip. Scoring [loses its nice value](real-time.md) while it starves others. | 0 | 9 |
+
+The last three changes were not measured apart. We had first blamed the waking, which was a cost and not the cause. At 6,000 a second those four cores now answer 1,900, and an ordinary thread that sleeps woke at most 34 ms late.
+
+## What stands in the way
+
+[The figures on M](../benchmarks/scoring) are single runs. A run of `e027503d` that was to take turns with them did not finish its import in time. Its last figures, on another machine, were a p99 of 17 ms from Python and 41 through gRPC at 1,000 a second, 126 at 10,000 with many in a call, and 496 through gRPC beside trainers.
+
+- **gRPC at 10,000 a second.** The servers took 13.1 cores and the callers 2.2, which is all there are. Reads took 3.2, the threads that sample 2.8, and the runtime 4.0, of which the stream has 2. Each call has a thread of its own, which was woken three times. A driver that answered all its riders' calls would need one.
+- **One payment in a call from Python.** Each costs the interpreter 0.6 ms of cold caches and handing over its lock, against 0.07 in a loop. At 10,000 that was 6.3 cores, and the servers took 9.
+- **Beside trainers.** Through gRPC the urgent threads still waited for cores, for 0.4 and 0.6 of one, where alone they did not. So the warden had probably set them back for a part of the run. We did not record that, nor why Python's calls began 187 ms late at p99.
+- **A paused server that is called itself.** The caller waits at least 10 ms before it asks another, and has only 16 such copies under way.
+- **Writes.** At 1,000 a second they take 6 cores more, so there is no room for trainers, and two fsyncs in a row alone can take 20 ms.
+- **Closed connections.** At twice the capacity, some gRPC connections were closed in the middle of a reply. We did not find out why.
