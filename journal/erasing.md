@@ -114,7 +114,11 @@ These were reasoned about and not built.
 
 - `shoal check --erasures` erases in a second graph, so the oracle does not model erasures, and no restore is among its faults.
 - A restore to an epoch before an erasure does not erase again.
-- `shoal check --erasures --time --servers 5 --seed 4` failed once on three cores of an overloaded machine. After a server was replaced, reads timed out and the catalog kept electing leaders. No answer was wrong. The cause is not known.
+- `shoal check --erasures --time --servers 5 --seed 4` has failed in two runs of three, both on shared cores of a machine with a load of over 100. From its ninth or tenth fault on, calls outlasted their timeouts, and each new leader
+  of the catalog stepped down for want of answers within 800 ms. The second time the cluster was not healthy after 60 s. No answer was wrong. Starved cores would explain that, but it has not been shown.
+- A seeded mixture of removals, weights, erasures, feeds, windows, restores and exports ran 314 seeds, and 296 agreed with its model to the end. Two found [a bug of exports](bugs/copy_drops_the_other_end_of_an_erased_link.md), and one matched
+  four bytes in a parity file. Fifteen timed out at loads of 100 to 250. In three of those, a purge had not ended 100 s after a `backup --follow` was killed. All three had `--row-step` and `--drop-idle`, as only 11 seeds with erasures had.
+  Two were played again to their end, and it did not recur. The cause is not known.
 - All entries of one spot go in one step, so an erasure is refused if a server cannot give 360 bytes to each of those at once.
-- While `shoal backup --follow` runs, some erasures take about 30 s in place of 6 s.
+- While `shoal backup --follow` runs, some erasures take about 30 s in place of 6 s. If it is killed, a purge waits for the minute in which the log is kept for it.
 - If two strings collide in 63 bits and the first is erased, the second is no longer found under its id.
