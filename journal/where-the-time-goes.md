@@ -135,4 +135,5 @@ The import took 290 s against a limit of about 20. 95 s passed on the importer b
   So the likely cause is work on samples that wait too long to be of use, and the connections that they open. It was not traced. An eighth of the load on an eighth of the machines did no harm, so it grows with the partitions that a sample touches.
 - **The cold start** cost 27 failed reads, all of which were due in the first 22 s.
 
-**Not done.** The first test of bare TCP failed, because its sources ended before the slowest pullers had. It held up the next run for two minutes. 10,000 payments a second were not tried on the 64, since 1,000 took a fifth of the cores.
+**Not done.** The oracle took 19 minutes and all of 64 GB to build, mostly on one thread. We had guessed five from the rehearsal, and stopped it before it had recomputed its sample.
+The first test of bare TCP failed, because its sources ended before the slowest pullers had. It held up the next run for two minutes. 10,000 payments a second were not tried on the 64, since 1,000 took a fifth of the cores.
