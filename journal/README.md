@@ -158,6 +158,7 @@ in the history, at the commit that its entry names.
 | [monitoring](monitoring.md) | What is worth waking someone for. |
 | [less-code](less-code.md) | The source has almost no repeated or unused code, and did not shrink. |
 | [checks-of-format-15](checks-of-format-15.md) | What the recorder, the testers and the review's scripts showed at format 15. |
+| [checks-of-level-2](checks-of-level-2.md) | The same for the release with added types, with the audit and the fault campaigns. |
 | [last-checks](last-checks.md) | What the long checks showed at format 14, and which leads are left. |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes since format 12 cost in speed. |
 | [ci](ci.md) | CI builds side by side, and runs one pool of tests. |
