@@ -41,6 +41,9 @@
 //! | 350 | replicas whose origin is in doubt | 360 | tables of subgraphs, and the ends of versions |
 //! | 370 | short times | | |
 //! | 390 | levels | 410 | stand-ins for a keeper |
+//! | 420 | the stores of backups, and restored lineages | 430 | whole records in proofs; removals and idle feeds |
+//! | 440 | admission and turns | 450 | room for what is ahead of the clock |
+//! | 460 | owners of erasures; strings within writes | 470 | listings and erased nodes in loaders |
 
 use std::fmt;
 use std::sync::LazyLock;
@@ -92,8 +95,20 @@ impl Level {
     pub const TABLES: Self = Self(1);
     /// Types of node and relations can be added to a live graph.
     pub const ADDED_TYPES: Self = Self(2);
+    /// The catalog keeps the state of a backup for each store, and a restored graph's lineage.
+    pub const BACKUP_STORES: Self = Self(3);
+    /// Proofs and bookmarks cover every field of a record, and removals outlast an idle feed.
+    pub const WHOLE_RECORDS: Self = Self(3);
+    /// An erasure has one owner, and spares a node that was created anew since its call.
+    pub const OWNED_ERASURES: Self = Self(3);
+    /// Writes that are ahead of the clock leave room for the slowest feed and for scoring.
+    pub const ROOM_AHEAD: Self = Self(3);
+    /// A few servers give all turns.
+    pub const SHARED_TURNS: Self = Self(3);
+    /// A snapshot's listing keeps the places of erased nodes.
+    pub const STEADY_LISTINGS: Self = Self(3);
     /// The level of this release.
-    const SUPPORTED: Self = Self(2);
+    const SUPPORTED: Self = Self(3);
 
     /// The level of this program.
     pub fn own() -> Self {
