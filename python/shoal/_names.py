@@ -93,7 +93,7 @@ class Names:
         A slower feed may yet create its node. The string is not stored.
         """
         if not self.exist or (strings := _strings(name, value)) is None:
-            return _checks.ids(name, value)
+            return self._ids_of_strings(name, value, deadline, "an edge's ends as strings")
         return _int64s(self._connect(deadline).ids_to_be(strings, deadline.left()))
 
     def hints(self, name: str, value: Any, deadline: Deadline) -> Any:
@@ -113,6 +113,10 @@ class Names:
             if revives:
                 return _int64s(table.ids(strings, True, deadline.left()))
             return _int64s(table.register_unless_erased(strings, deadline.left()))
+        return self._ids_of_strings(name, value, deadline, "a new node's id as a string")
+
+    def _ids_of_strings(self, name: str, value: Any, deadline: Deadline, remedy: str) -> Ids:
+        """Integer ids. With string ids, one that no string has is probably a string of digits."""
         ids = _checks.ids(name, value)
         if self.exist and len(ids):
             try:
@@ -120,7 +124,7 @@ class Names:
             except UnknownNode as error:
                 raise InvalidArgument(
                     f"{name} holds {error.ids[0]}, which is no {self._noun}'s id. This graph has"
-                    " string ids, so give a new node's id as a string"
+                    f" string ids, so give {remedy}"
                 ) from None
         return ids
 

@@ -32,6 +32,19 @@ class Sections:
         self._nodes = list(_sections("nodes", nodes, NODE_COLUMNS))
         self._edges = list(_sections("edges", edges, EDGE_COLUMNS))
         self.encoded_for: list[int] = []
+        for sections, key, names in [
+            (self._nodes, "ids", ("row_time", "row_known_at")),
+            (self._edges, "src", ("time", "known_at", "e_id")),
+        ]:
+            for _, own in sections:
+                # One value stands for all records, and would be dropped if there are none.
+                loose = [it for it in names if own.get(it) is not None and np.size(own[it])]
+                if loose and own.get(key) is None and own.get("dst") is None:
+                    raise InvalidArgument(
+                        f"{loose[0]} goes with {key}, and this write has none. A row's times are"
+                        " row_time and row_known_at, an edge's are time and known_at, and a"
+                        " removal's belong within remove"
+                    )
 
     def given_ids(self) -> list[Any]:
         """Every argument that names nodes."""

@@ -33,6 +33,8 @@ pub fn convert_texts(texts: Vec<String>, dtype: &str) -> PyResult<Vec<u8>> {
 
 fn convert<'a>(mut values: impl Iterator<Item = Given<'a>>, dtype: &str) -> PyResult<Vec<u8>> {
     let (dtype, mut bytes) = (dtype.parse::<Dtype>().map_err(PyValueError::new_err)?, Vec::new());
-    let pushed = values.try_for_each(|it| Casts::default().push(it, dtype, &mut bytes));
+    // Python has refused its own missing values by now, so a NaN is meant.
+    let casts = Casts { fill_nulls: Some(f64::NAN), ..Casts::default() };
+    let pushed = values.try_for_each(|it| casts.push(it, dtype, &mut bytes));
     pushed.map(|()| bytes).map_err(|unfit| PyValueError::new_err(unfit.problem))
 }

@@ -61,10 +61,12 @@ from_dictionary! {
     }
 }
 
-/// The earliest time of any edge or row.
+/// The earliest time of any edge or row. An edge of a relation without times goes by its `known_at`.
 pub fn earliest(nodes: &[Nodes], edges: &[Edges]) -> Option<i64> {
     let of_rows = nodes.iter().flat_map(|it| &it.row_time.0);
-    of_rows.chain(edges.iter().flat_map(|it| &it.time.0)).copied().min()
+    let of_edges =
+        edges.iter().map(|it| if it.time.0.is_empty() { &it.known_at } else { &it.time });
+    of_rows.chain(of_edges.flat_map(|it| &it.0)).copied().min()
 }
 
 /// Calls `send` with the write that these make.

@@ -13,11 +13,11 @@ use std::ops::Bound;
 use shoal_wire::Wire;
 
 use shoal_protocol::bookmarks::{
-    FILES_PREFIX, KINSHIP_PREFIX, WRITES_PREFIX, ingested_records, passed, writes_of,
+    FILES_PREFIX, KINSHIP_PREFIX, REMOVAL_ORDER, WRITES_PREFIX, ingested_records, passed, writes_of,
 };
 use shoal_protocol::history::Mark;
 
-use crate::{Digest, Refusal, State};
+use crate::{Digest, Refusal, State, removal_order};
 
 const MAX_BOOKMARKS: usize = 10_000;
 /// No bookmark can have this name. It holds the digest of each list of bookmarks that the import was given.
@@ -124,6 +124,9 @@ impl Bookmarks {
         }
         if by_identity && name.starts_with(KINSHIP_PREFIX) {
             return true;
+        }
+        if name == REMOVAL_ORDER {
+            return removal_order::has_reached(own, value);
         }
         let parse = |value| std::str::from_utf8(value).ok()?.parse::<Mark>().ok();
         let Some((wanted, own)) = parse(value).zip(parse(own)) else { return false };

@@ -30,6 +30,7 @@ mod placement;
 mod races;
 pub mod readers;
 mod refusal;
+mod removal_order;
 pub mod repair;
 mod replaced;
 mod retention;

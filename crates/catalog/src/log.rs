@@ -45,9 +45,11 @@ pub struct WriteRecord {
     pub reached: Option<shoal_types::Time>,
     /// Set if it is a step of an erasure. Its epoch then has no other write.
     pub erased: Option<crate::ErasedIds>,
+    /// As [`EpochRecord::floor`], just before this write.
+    pub floor: Option<shoal_types::Time>,
 }
 shoal_wire::message! {
-    WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes, 6: latest, 7: has_feeds, 60: reached, 1280: erased }
+    WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes, 6: latest, 7: has_feeds, 60: reached, 1280: erased, 1430: floor }
 }
 
 impl WriteRecord {
@@ -69,8 +71,10 @@ pub struct EpochRecord {
     pub writes: Vec<WriteRecord>,
     /// The graph's clock at the end of this epoch, if the epoch moved it.
     pub new_clock: Option<shoal_types::Time>,
+    /// The least time that all feeds had reached by then, if the clock had gone on without one that was idle.
+    pub floor: Option<shoal_types::Time>,
 }
-shoal_wire::message! { EpochRecord { 1: epoch, 2: at, 3: writes, 4: new_clock } }
+shoal_wire::message! { EpochRecord { 1: epoch, 2: at, 3: writes, 4: new_clock, 1430: floor } }
 
 impl EpochRecord {
     /// The writes that have a part for this partition, in commit order.
@@ -164,6 +168,14 @@ impl Log {
         let first =
             self.records.binary_search_by(|record| record.at.cmp(&at)).unwrap_or_else(|it| it);
         (first..self.records.len()).find_map(|index| self.records[index].writes.first()?.clock)
+    }
+
+    /// A time that all feeds have reached, be they idle or not. Without feeds, the clock has.
+    pub fn floor(&self) -> shoal_types::Time {
+        let newest = self.records.back();
+        let floor =
+            newest.and_then(|it| it.floor.or(it.new_clock).or_else(|| it.writes.last()?.clock));
+        floor.unwrap_or(shoal_types::Time::MIN)
     }
 
     /// The last epoch in the log that is at least `age` old at the catalog time `now`, or else the base.

@@ -87,6 +87,12 @@ pub enum Refusal {
     /// This epoch is an erasure's, of which the write's gateway had not heard. The same attempt may be committed again.
     #[error("nothing was written: nodes have just been erased: send the write again")]
     Erased(Epoch),
+    /// The replicas keep too many removals for the edges that this feed has yet to write.
+    #[error(
+        "nothing was written: too many removals are kept for the edges that the feed {0:?} has yet to write: send it \
+         again once that has caught up, or call set_feeds without it if it is gone for good"
+    )]
+    RemovalsKept(String),
 }
 shoal_wire::oneof! {
     Refusal {
@@ -94,5 +100,6 @@ shoal_wire::oneof! {
         6: Bookmark(1: it), 7: Time(1: it), 8: NoGraph, 9: AlreadyImported, 10: Expired(1: it),
         11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 25: SwappedOut, 20: Ahead(1: it),
         30: GroupChanged(1: it), 200: FeedsAreIdle, 201: MayBeIdle(1: it), 280: Erased(1: it),
+        430: RemovalsKept(1: it),
     }
 }

@@ -38,12 +38,12 @@ pub struct Args {
     // This accepts columns such as float64 as they are. The gain was not measured. It is off
     // because no value may change unless the user asks. Turn it on if the lost digits do not
     // matter. See journal/inputs.md.
-    /// Round values that the graph's type cannot hold exactly, such as most float64 values.
+    /// Round values that the graph's type cannot hold exactly, such as most float64 values. Integers stay exact.
     #[arg(long)]
     round: bool,
     // This accepts tables with missing features. The gain was not measured. It is off because no
     // number means "missing" to every model. Set it if yours has one. See journal/inputs.md.
-    /// Replace null features with this number, which may be nan [default: refuse nulls].
+    /// Replace null features, and NaN, with this number, which may be nan [default: refuse nulls].
     #[arg(long, value_name = "NUMBER", allow_hyphen_values = true)]
     fill_nulls: Option<f64>,
 }
@@ -109,6 +109,22 @@ pub fn report_left_out(tables: &Tables, title: Option<&str>) {
             eprintln!("note: these columns of {table} are left out: {names} (see {flags})");
         }
     }
+}
+
+/// Refuses times that look like a spreadsheet's dates, in a column whose name speaks of days. With another name they
+/// may as well count steps.
+pub fn check_serial_dates(tables: &Tables) -> anyhow::Result<()> {
+    let Some(name) = tables.column_of_serial_dates()? else { return Ok(()) };
+    let problem = format!(
+        "the column {name} seems to hold a spreadsheet's serial numbers of dates, and a graph of plain integers takes \
+         no date later. Save them as dates such as 2024-03-01"
+    );
+    anyhow::ensure!(
+        !["date", "day"].iter().any(|it| name.to_lowercase().contains(it)),
+        "{problem}. If they are to be plain integers, give the column a name without \"date\" or \"day\""
+    );
+    eprintln!("warning: {problem}");
+    Ok(())
 }
 
 /// Says how many rows of a table were left out.

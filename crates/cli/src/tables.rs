@@ -22,7 +22,7 @@ pub use shoal_import::source::TIME;
 use shoal_import::source::{
     FIRST_ROW, KNOWN_AT, LAST_ACTIVE, REMOVED_AT, ROW_TIME, TIME_IF_OLDER, WAITS,
 };
-use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit, Timed};
+use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit, Timed, format_span};
 
 /// The columns that `shoal export` writes edge data to, and that `shoal ingest` looks in.
 pub const EDGE_ATTR: &str = "edge_attr";
@@ -223,7 +223,10 @@ pub fn write_file(
 
 /// The options that give an import of the files the same rules as this graph has.
 pub fn import_flags(schema: &Schema) -> String {
-    let number = |flag: &str, value: Option<i64>| value.map(|value| format!("{flag} {value}"));
+    // A duration keeps its meaning if the import is given another --time-unit.
+    let unit = schema.timed.and_then(|it| it.unit);
+    let span =
+        |flag: &str, value: Option<i64>| Some(format!("{flag} {}", format_span(value?, unit)));
     let flags =
         [
             schema.directed().then(|| "directed".to_owned()),
@@ -240,12 +243,12 @@ pub fn import_flags(schema: &Schema) -> String {
     let time_flags = schema.timed.into_iter().flat_map(|timed| {
         [
             Some(format!("time {}", TIME)),
-            number("window", timed.window),
+            span("window", timed.window),
             timed.drop_idle.then(|| "drop-idle".to_owned()),
-            number("row-step", Some(timed.row_step).filter(|&step| step != 1)),
-            number("max-late", timed.max_late),
-            number("max-jump", timed.max_jump),
-            number("max-future", timed.max_future),
+            span("row-step", Some(timed.row_step).filter(|&step| step != 1)),
+            span("max-late", timed.max_late),
+            span("max-jump", timed.max_jump),
+            span("max-future", timed.max_future),
         ]
     });
     flags.into_iter().chain(time_flags).flatten().map(|flag| format!(" --{flag}")).collect()

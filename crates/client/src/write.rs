@@ -76,6 +76,8 @@ pub struct Write<'a> {
     /// order, and the write then has the same effect as if each had been written by itself in that
     /// order.
     pub edges_before: Option<&'a [u32]>,
+    /// With `edges_before`: its rows without a time are older than any that have one, and so keep none of those out.
+    pub rows_are_oldest: bool,
     /// Nodes by type, or with named features. Their rows come after those of `ids`, in this order.
     pub nodes: &'a [WriteNodes<'a>],
     /// Edges by relation. They come after those of `src` and `dst`, in this order. A relation may be here
@@ -260,9 +262,14 @@ impl Client {
         nodes.owner(&ends, &call).err().filter(|error| matches!(error, Error::UnknownNode { .. }))
     }
 
+    /// The level that the cluster was last known to use.
+    pub fn level(&self) -> Level {
+        self.cluster.map.load().level
+    }
+
     /// Whether the cluster uses a level. If the map says no, it asks for a newer one.
     pub(crate) fn has_level(&self, level: Level, deadline: Deadline) -> bool {
-        let has_level = || self.cluster.map.load().level >= level;
+        let has_level = || self.level() >= level;
         if !has_level() {
             let addresses = self.addresses();
             self.cluster
@@ -327,9 +334,11 @@ impl Client {
             nodes: write.nodes.iter().map(WriteNodes::encoded).collect(),
             edges: write.edges.iter().map(WriteEdges::encoded).collect(),
             remove: write.remove.iter().map(Removals::encoded).collect(),
-            sequence: write
-                .edges_before
-                .map(|it| proto::Sequence { edges_before: it.to_vec(), known_at_dates_rows: true }),
+            sequence: write.edges_before.map(|it| proto::Sequence {
+                edges_before: it.to_vec(),
+                known_at_dates_rows: true,
+                undated_rows_are_oldest: write.rows_are_oldest,
+            }),
             bookmark,
             backfill,
             encoded_for: write.encoded_for.to_vec(),

@@ -163,7 +163,10 @@ impl<'a> Plan<'a> {
             let (stage, slices) =
                 (Stage::DigestEdges { relation }, job.edge_slices(relation).all());
             let digests = runner.afresh::<u64>(stage, slices, Needs::reading(0))?;
-            let digest = digests.into_iter().fold(0, u64::wrapping_add);
+            // The first task adds the removals that wait, and a table without rows has no task.
+            let removals = job.outline.input.relations[relation].edges.removals_ahead();
+            let unread = digests.is_empty().then(|| Contents::digest_removals(&removals));
+            let digest = digests.into_iter().chain(unread).fold(0, u64::wrapping_add);
             all.add_edges(schema, &schema.relations[route.forward], digest);
         }
         Ok(all)
@@ -294,6 +297,7 @@ impl<'a> Plan<'a> {
 fn complete_schema(job: &Job<'_>, found: &Findings) -> Result<Schema> {
     let (mut schema, [earliest, latest]) = (job.outline.schema.clone(), found.times());
     let input = &job.outline.input;
+    time_options::check_units(input, found)?;
     schema.timed =
         schema.timed.map(|it| time_options::complete(it, input, earliest, latest)).transpose()?;
     for at in 0..job.types() {

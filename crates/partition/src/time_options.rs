@@ -2,9 +2,10 @@
 
 use std::time::SystemTime;
 
-use shoal_types::{Time, TimeUnit, Timed};
+use shoal_types::{Time, TimeUnit, Timed, seems_coarser};
 
 use crate::source::{Input, Place, RelationInput, Span};
+use crate::steps::sorting::Findings;
 use crate::{Error, Result};
 
 /// The least default of `--max-jump` for plain integers without a window.
@@ -120,6 +121,39 @@ pub(crate) fn complete(
     let span = first_time.zip(last_time).map_or(0, |(first, last)| last.saturating_sub(first));
     let max_jump = rules.max_jump.or(Some(span.max(LEAST_JUMP)));
     Ok(Timed { first_clock, first_time, last_time, last_edge_ahead, max_jump, ..rules })
+}
+
+/// Fails if all the times of one table seem to count a coarser unit than those of another. Every read of the past would
+/// see all of that table. An export is spared, since it must give the graph that it was taken from.
+pub(crate) fn check_units(input: &Input<'_>, found: &Findings) -> Result<()> {
+    let [[_, first_row], _] = found.times();
+    let (mut firsts, mut lasts) = (vec![("rows".to_owned(), first_row)], Vec::new());
+    for slices in &found.rows {
+        lasts.extend(
+            slices.iter().filter_map(|it| it.latest_time).max().map(|it| ("rows".to_owned(), it)),
+        );
+    }
+    for (relation, slices) in input.relations.iter().zip(&found.edges) {
+        let title = format!("edges {}", relation.key[1]).trim_end().to_owned();
+        firsts.extend(
+            slices.iter().filter_map(|it| it.earliest_time).min().map(|it| (title.clone(), it)),
+        );
+        lasts.extend(slices.iter().filter_map(|it| it.latest_time).max().map(|it| (title, it)));
+    }
+    for (coarse, last) in lasts.iter().filter(|_| input.clock().is_none()) {
+        if let Some((fine, first)) = firsts.iter().find(|it| seems_coarser(*last, it.1)) {
+            let problem = format!(
+                "the times of some {coarse} end at {last}, and those of the {fine} begin at {first}, so they seem to \
+                 be in different units"
+            );
+            return Err(Error::input(
+                "--time",
+                problem,
+                "Write all times in the same unit, or as timestamps",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the input's `latest` time has not come yet. It then reads the input again, to name the row.

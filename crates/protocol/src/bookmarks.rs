@@ -35,6 +35,15 @@ pub const LATEST_WRITER: &str = "writes to graph of kin: latest writer";
 const PASSED_PREFIX: &str = "writes to graph of kin: passed ";
 /// Holds a digest of the times that the graph gave to records without one, where other writers decided those.
 pub const GIVEN_TIMES: &str = "writes to graph without times";
+/// Holds a digest of how far the other writers had come at each removal, in a graph without feeds.
+pub const REMOVAL_ORDER: &str = "writes to graph beside removals";
+/// Holds the counts that this digest is made from.
+pub const EDGE_COUNTS: &str = "writes to graph of kin: counts of edges";
+/// Holds the last epoch in which the graph took records under an ingest's bookmark from before [`WHOLE_INGEST`].
+pub const PARTIAL_INGEST: &str = "writes to graph of kin: partial ingest";
+
+/// The first version of an ingest's bookmark whose digest covers `known_at`.
+pub const WHOLE_INGEST: u8 = 4;
 
 /// A refusal of a swap or a drop has these words if a running ingest may be about to give the proof.
 pub const NOT_YET_PASSED: &str = "has not shown that it passed the same records";
@@ -74,6 +83,11 @@ impl Parent {
         let (graph, mark) = std::str::from_utf8(value).ok()?.split_once(' ')?;
         Some(Self(GraphId(graph.parse().ok()?), mark.parse().ok()?))
     }
+}
+
+/// Whether this is the value of an ingest's bookmark whose digest leaves out `known_at`.
+pub fn is_partial_ingest(value: &[u8]) -> bool {
+    ingested_records(value).is_some() && value[0] < WHOLE_INGEST
 }
 
 /// How many records an ingest has written, and their digest, if this is the value of its bookmark. That is a

@@ -131,10 +131,17 @@ impl crate::proto::WriteRequest {
         self.remove.iter().map(|it| it.src.len()).sum()
     }
 
-    /// Every `time` of its edges, every `known_at` of its removals, and every `row_time`.
+    /// Every `time` of its edges, or in a relation without times every `known_at`.
+    pub fn edge_times(&self) -> impl Iterator<Item = &i64> + Clone {
+        let all = self.edges.iter().map(|it| (&it.time, &it.known_at));
+        let all = all.chain([(&self.time, &self.known_at)]);
+        let times = all.flat_map(|(time, known_at)| if time.is_empty() { known_at } else { time });
+        times.filter(|&&it| it != i64::MIN)
+    }
+
+    /// Those, every `known_at` of its removals, and every `row_time`.
     pub fn times(&self) -> impl Iterator<Item = &i64> + Clone {
-        let of_edges = self.edges.iter().flat_map(|it| &it.time).chain(&self.time);
-        let of_edges = of_edges.chain(self.remove.iter().flat_map(|it| &it.known_at));
+        let of_edges = self.edge_times().chain(self.remove.iter().flat_map(|it| &it.known_at));
         of_edges.chain(self.nodes.iter().flat_map(|it| &it.row_time)).chain(&self.row_time)
     }
 }

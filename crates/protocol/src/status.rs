@@ -174,10 +174,14 @@ pub struct ClockStatus {
     pub late_writes: u64,
     /// The most by which one was late in the last minute or two.
     pub lateness: u64,
+    /// The least time that all feeds have reached, if the clock has gone on without one that was idle.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor: Option<Time>,
 }
 shoal_wire::message! {
     ClockStatus {
-        1: time, 2: latest, 3: feeds, 4: idle_after_ms, 5: ahead_edges, 6: late_writes, 7: lateness
+        1: time, 2: latest, 3: feeds, 4: idle_after_ms, 5: ahead_edges, 6: late_writes, 7: lateness,
+        430: floor
     }
 }
 

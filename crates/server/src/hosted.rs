@@ -312,7 +312,7 @@ impl Hosted {
         // The reply counts the times that were earlier than the graph's clock. A write that is sent
         // again has the same times and is told the same clock, so it gets the same count.
         let times = Vec::from_iter(write.times().copied());
-        let edges = write.time.len() + write.edges.iter().map(|it| it.time.len()).sum::<usize>();
+        let edges = write.edge_times().count();
         let (ack, superseded) = self.gateway.write(write, call).await?;
         if let Some(clock) = ack.clock {
             let unit = self.mirror.state().schema().and_then(|schema| schema.timed?.unit);

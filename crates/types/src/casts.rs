@@ -16,9 +16,9 @@ const FLOAT8_OVERFLOW: f64 = 464.0;
 /// The changes to values that the user has asked for.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Casts {
-    /// Whether a value may be rounded to the nearest that its type holds.
+    /// Whether a value may be rounded to the nearest that its type holds. An integer never is, since it may be a code.
     pub round: bool,
-    /// The value that takes the place of a null.
+    /// The value that takes the place of a null, and of NaN.
     pub fill_nulls: Option<f64>,
     /// Whether to round to 16 bits as earlier releases did, which can miss the nearest value by one
     /// place. An ingest that one of them began must read its input as the same bytes again.
@@ -69,10 +69,18 @@ impl Casts {
                 Ok(small) => (small.into(), true, Some(it)),
                 Err(_) => (it as f64, it as f64 as i128 == it, Some(it)),
             },
+            Given::Float(it) if it.is_nan() && self.fill_nulls.is_some_and(|it| !it.is_nan()) => {
+                return self.push(Given::Null, dtype, bytes);
+            }
             Given::Float(it) => {
                 (it, true, (dtype.is_integer() && it.fract() == 0.0).then_some(it as i128))
             }
-            Given::Text(text) => match text.trim().parse() {
+            Given::Text(text) => match text.trim().parse::<f64>() {
+                // That is how NumPy, Polars and Spark write a missing value.
+                Ok(it) if it.is_nan() => {
+                    let pushed = self.push(Given::Null, dtype, bytes);
+                    return pushed.map_err(|it| Unfit { problem: text.trim().into(), ..it });
+                }
                 Ok(it) => (it, is_printed_as(it, text), integer_in(text.trim())),
                 Err(_) => {
                     let remedy =
@@ -113,8 +121,13 @@ impl Casts {
             let given = if value.is_finite() { format!("{value:e}") } else { given.to_string() };
             return refuse(format!("{given}, which is too large for {dtype}"), "Scale or clip it");
         }
-        match self.round || value.is_nan() || (is_exact && stored == value) {
+        let is_integer = integer.is_some() && !matches!(given, Given::Text(it) if it.contains('.'));
+        match value.is_nan() || (is_exact && stored == value) || (self.round && !is_integer) {
             true => Ok(()),
+            false if is_integer => refuse(
+                inexact(),
+                "Keep codes in a group of int64. If it is an amount, write it as a float and add --round",
+            ),
             false => refuse(inexact(), "Allow rounding with --round"),
         }
     }

@@ -28,7 +28,7 @@ use std::iter::repeat;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Time, Timed};
+use crate::{Time, Timed, Unfit};
 
 /// What the catalog knew when it committed a write, from which every replica dates that write's records alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +55,16 @@ impl Dating {
 #[inline]
 pub fn known_at(time: Time, arrived: Time) -> Time {
     time.max(arrived)
+}
+
+/// The same for the `known_at` that a file or a line `gives`. If it `is_bare_number` beside a timestamp, nothing shows its
+/// unit, and an earlier one is probably in a coarser unit. Raising that would let reads see the record too soon.
+pub fn read_known_at(time: Time, given: Time, is_bare_number: bool) -> Result<Time, Unfit> {
+    if is_bare_number && Time::MIN < given && given < time {
+        let problem = "known_at is a number, and is before the record's timestamp".into();
+        return Err(Unfit { problem, remedy: "Write both in the same way" });
+    }
+    Ok(known_at(time, given))
 }
 
 /// Stands for the time of an edge whose relation has none. Such an edge is before no row, and keeps its ends from

@@ -33,7 +33,7 @@ pub use owners::Owners;
 pub use rule_changes::{FormerRules, PastRules, RowSteps, RuleChange};
 pub use schema::Schema;
 pub use tables::{Column, ColumnSet, Group, Node, NodeType, Relation, Repeats, TableId};
-pub use time::{TimeUnit, Timed, format_span, format_time};
+pub use time::{TimeUnit, Timed, format_span, format_time, seems_coarser};
 pub use weights::Weight;
 
 /// The most neighbors that one hop samples for each node.

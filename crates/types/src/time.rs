@@ -133,6 +133,26 @@ impl Timed {
         }
     }
 
+    /// Says what is wrong with the `time` of an edge to remove, if it is too early for a graph with this `clock`. A
+    /// removal that matches nothing is no error, so nothing else would show a wrong unit.
+    pub fn check_made(&self, time: Time, clock: Time) -> Result<(), String> {
+        const TEN_YEARS: Duration = Duration::from_secs(3653 * 86_400);
+        let first = self.first_time.unwrap_or(clock);
+        let is_far = match self.unit.and_then(|unit| unit.count(TEN_YEARS)) {
+            Some(limit) => first.saturating_sub(time) > limit,
+            None => seems_coarser(time, first),
+        };
+        match is_far {
+            true => Err(format!(
+                "the time {} of an edge to remove is far before the graph's first ({}): check its unit, or remove \
+                 the edge without time",
+                format_time(time, self.unit),
+                format_time(first, self.unit),
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// Whether an edge or a row may have this time. The two extremes mean "no time" and "no bound".
     pub fn is_valid(time: Time) -> bool {
         time != Time::MIN && time != Time::MAX
@@ -210,6 +230,14 @@ impl fmt::Display for TimeUnit {
             Self::Nanos => "ns",
         })
     }
+}
+
+/// Whether two integers both look like times since 1970 in these decades, and the first counts a coarser unit.
+pub fn seems_coarser(time: Time, other: Time) -> bool {
+    /// The seconds from 1970 to 1990, and to 2100.
+    const OUR_TIME: std::ops::Range<Time> = 631_152_000..4_102_444_800;
+    let thousands = |time: Time| (0..4).find(|&it| OUR_TIME.contains(&(time / 1000_i64.pow(it))));
+    thousands(time).zip(thousands(other)).is_some_and(|(own, other)| own < other)
 }
 
 /// A time as an error message shows it: a date in UTC if the graph has timestamps, and otherwise the number.

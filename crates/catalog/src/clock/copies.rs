@@ -14,8 +14,9 @@ use std::time::Duration;
 use shoal_protocol::status::{ClockStatus, FeedState, FeedStatus};
 use shoal_types::{Time, Timed};
 
-use super::Clock;
 use super::feeds::Feed;
+use super::floor::Floor;
+use super::{Clock, Moment};
 
 /// When a feed of a copy counts as active, until that copy has its first write.
 pub(super) const PAUSED: crate::Time = crate::Time(u64::MAX - 1);
@@ -23,7 +24,7 @@ pub(super) const PAUSED: crate::Time = crate::Time(u64::MAX - 1);
 impl Clock {
     /// Goes on with the feeds of the graph that was exported. Their times count only if this has its clock.
     /// Before format 15 they also did if it was empty, and so was yet to be given its records.
-    pub fn resume(&mut self, exported: &ClockStatus, uses_15: bool) {
+    pub fn resume(&mut self, exported: &ClockStatus, Moment { uses_15, has_floor, .. }: Moment) {
         let held = exported.time.unwrap_or(Time::MIN);
         let (is_same, is_empty) =
             (held == self.now, !uses_15 && self.now == Time::MIN && !exported.feeds.is_empty());
@@ -37,6 +38,7 @@ impl Clock {
             )
         };
         self.feeds = exported.feeds.iter().map(feed).collect();
+        self.floor = exported.floor.filter(|_| is_same && has_floor).map(Floor::at);
         self.idle_after = Duration::from_millis(exported.idle_after_ms);
         (self.has_had_feeds, self.is_paused) = (self.has_feeds(), self.has_feeds());
         if let Some(latest) = exported.latest.filter(|&it| is_same && it > self.now) {

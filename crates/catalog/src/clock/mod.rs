@@ -2,7 +2,7 @@
 //!
 //! Ordinarily the clock is the latest time that has been written, so writers that overtake each other make each
 //! other late. Writers that are each in order of time can be declared as [`feeds`]. The clock then stays at the least
-//! time that all of them have reached, and what is written beyond it is [`ahead`]. [`copies`] carries all that from
+//! time that all of them have reached, and what is written beyond it is [`ahead`]. The [`floor`] stays behind for feeds that are idle. [`copies`] carries all that from
 //! an export to its copy, and [`shoal_types::dating`] says what the clock means for a record.
 //!
 //! These times are the user's own. Only the idleness of feeds is measured in [catalog time](crate::Time), which
@@ -11,6 +11,7 @@
 mod ahead;
 mod copies;
 mod feeds;
+mod floor;
 mod noted;
 
 pub(crate) use self::ahead::Room;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use shoal_types::{Time, Timed, format_span, format_time};
 
 use self::feeds::Feed;
+use self::floor::Floor;
 pub(crate) use self::noted::ClockNote;
 use crate::Refusal;
 
@@ -45,6 +47,8 @@ shoal_wire::message! { WriteTimes { 1: earliest, 2: latest, 3: first_row_after_e
 pub(crate) struct Moment {
     pub at: crate::Time,
     pub uses_15: bool,
+    /// Whether the clock has a [floor].
+    pub has_floor: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -78,12 +82,13 @@ pub(crate) struct Clock {
     /// Only formats 13 and 14 set this, while an export was ingested into an empty graph: its clock, and its latest time.
     /// The feeds hold nothing back before that clock, and the ingest's writes leave the graph paused.
     replayed: Option<(Time, Time)>,
+    floor: Option<Floor>,
 }
 shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
         8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled,
-        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed
+        21: backfills_from, 30: ahead_rows, 31: ahead_bytes, 45: is_paused, 50: filled_until, 55: replayed, 1430: floor
     }
 }
 
@@ -106,8 +111,15 @@ impl Clock {
         self.latest.max(self.backfilled.unwrap_or(Time::MIN))
     }
 
-    /// Refuses a write whose times break the graph's rules.
-    pub fn check(&self, times: WriteTimes, rules: &Timed) -> Result<(), Refusal> {
+    /// Refuses a write with the bookmark `name` if its times break the graph's rules.
+    pub fn check(
+        &self,
+        name: Option<&str>,
+        times: WriteTimes,
+        rules: &Timed,
+        now: Moment,
+    ) -> Result<(), Refusal> {
+        let expected = self.expected_of(name.filter(|_| now.has_floor));
         let WriteTimes { earliest, latest, first_row_after_edge } = times;
         let exceeds = |from: Time, to: Time, limit: i64| to.saturating_sub(from) > limit;
         let (date, span) = (|it| format_time(it, rules.unit), |it| format_span(it, rules.unit));
@@ -117,11 +129,12 @@ impl Clock {
                  give the row the time of the node's first edge, or an earlier one",
                 date(row)
             )
-        } else if let Some(limit) = rules.max_late.filter(|&it| exceeds(earliest, self.now, it)) {
+        } else if let Some(limit) = rules.max_late.filter(|&it| exceeds(earliest, expected, it)) {
             let (earliest, limit, clock) = (date(earliest), span(limit), date(self.now));
             format!(
                 "the time {earliest} is more than --max-late ({limit}) before the graph's clock \
-                 ({clock}): check its unit, or give it the time at which it became known"
+                 ({clock}): check its unit. If that is right, give the record the clock as its \
+                 known_at, since no earlier read can see it anyway"
             )
         } else if let Err(problem) = rules.check_jump(latest, self.now, self.latest_with_replayed())
         {
@@ -165,11 +178,15 @@ impl Clock {
     }
 
     fn follow(&mut self, now: Moment) {
+        let before = self.now;
         self.move_to(match (self.replayed, self.slowest(now.at)) {
             (Some((held, _)), _) => self.latest.min(held),
             (None, Some((_, held))) => held.unwrap_or(Time::MIN),
             (None, None) if self.has_feeds() && now.uses_15 => self.now,
             (None, None) => self.latest,
         });
+        if now.has_floor {
+            self.follow_feeds(before);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shoal_protocol::version::Level;
 use shoal_types::Time;
 
 use super::{Catalog, invalid};
@@ -14,17 +15,28 @@ impl Catalog {
         self.clock.as_ref().map(Clock::now)
     }
 
+    /// See [`Clock::floor`].
+    pub(super) fn floor(&self) -> Option<Time> {
+        self.clock.as_ref()?.floor()
+    }
+
     pub(super) fn has_feeds(&self) -> bool {
         self.clock.as_ref().is_some_and(Clock::has_feeds)
     }
 
     pub(super) fn moment(&self) -> Moment {
-        Moment { at: self.state.now, uses_15: self.state.layout.uses(15) }
+        let layout = &self.state.layout;
+        Moment {
+            at: self.state.now,
+            uses_15: layout.uses(15),
+            has_floor: layout.has(Level::WHOLE_RECORDS),
+        }
     }
 
     pub(super) fn move_clock(&mut self, to: Time) -> Verdict {
         let clock = self.require_clock()?;
         clock.move_to(to);
+        clock.raise_floor(to);
         Ok(Outcome::Clock(clock.now()))
     }
 

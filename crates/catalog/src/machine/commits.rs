@@ -63,7 +63,7 @@ impl Catalog {
         }
 
         self.clock.iter_mut().for_each(|clock| clock.filled_until.extend(filled));
-        self.note_given_time(commit);
+        self.note_for_proofs(commit, record.epoch);
         self.position.0 += 1;
         self.extend_history(record.epoch);
         let write =
@@ -86,6 +86,7 @@ impl Catalog {
             latest: admitted.dating.map(|it| it.latest),
             has_feeds: admitted.dating.is_some_and(|it| it.has_feeds),
             reached: admitted.dating.and_then(|it| it.reached),
+            floor: self.floor(),
             erased: commit.erases.as_ref().map(|step| self.erase(step, &nodes, record.epoch)),
         });
         self.note_times(commit, admitted);

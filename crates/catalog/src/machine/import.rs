@@ -116,8 +116,9 @@ impl Catalog {
             Register::new(self.state.schema().map_or(0, |it| it.node_types.len()), partitions);
         self.clock =
             self.state.schema().and_then(|schema| Some(Clock::at(schema.timed?.first_clock)));
+        let now = self.moment();
         if let (Some(exported), Some(clock)) = (self.imported_clock.take(), &mut self.clock) {
-            clock.resume(&exported, self.state.layout.uses(15));
+            clock.resume(&exported, now);
         }
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;

@@ -123,6 +123,7 @@ impl Catalog {
             at: self.state.now,
             writes: Vec::new(),
             new_clock: None,
+            floor: None,
         };
         // A step of an erasure comes first, since its epoch takes no other write.
         let is_erasure = |it: &(&Command, _)| it.0.commit().is_some_and(|it| it.erases.is_some());
@@ -157,6 +158,7 @@ impl Catalog {
         let now = self.moment();
         self.clock.iter_mut().for_each(|clock| clock.tick(now));
         record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
+        record.floor = self.floor();
         for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
             if let Command::ChangeRules { change, nonce, known_version } = command {
                 *verdict = self.in_turn(

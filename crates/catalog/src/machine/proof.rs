@@ -10,11 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_protocol::bookmarks::{
     EXPORTED_ORIGIN, FEEDS_PREFIX, FILES_PREFIX, GIVEN_TIMES, LATEST_WRITER, NOT_YET_PASSED,
-    ORIGIN, PARENT, Parent, WRITES_PREFIX, all_of, digest_of_name, ingested_records, writes_of,
+    ORIGIN, PARENT, PARTIAL_INGEST, Parent, REMOVAL_ORDER, WRITES_PREFIX, all_of, digest_of_name,
+    ingested_records, is_partial_ingest, writes_of,
 };
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
-use shoal_types::{GraphId, Schema, mix};
+use shoal_protocol::version::Level;
+use shoal_types::{Epoch, GraphId, Schema, mix};
 
 use super::{Catalog, invalid};
 use crate::{Commit, Refusal};
@@ -25,6 +27,8 @@ enum Lack<'a> {
     /// It has more records under this bookmark, which may be others.
     Digest(&'a str),
     Bookmark(&'a str),
+    /// One of them has had records under a bookmark whose digest leaves out `known_at`.
+    Partial,
     Clock,
     /// It has not declared this feed.
     Feed(String),
@@ -38,6 +42,7 @@ impl Catalog {
         let mut all = self.bookmarks.all();
         if self.state.layout.uses(13) {
             all.remove(ORIGIN);
+            all.remove(PARTIAL_INGEST);
             all.insert(EXPORTED_ORIGIN.into(), self.origin());
             all.insert(PARENT.into(), Parent(self.id(), self.state.mark()).encode());
             all.retain(|name, _| !name.starts_with(FEEDS_PREFIX));
@@ -49,9 +54,37 @@ impl Catalog {
         all
     }
 
+    /// Notes what a write of this `epoch` is about to do that its own bookmark does not show.
+    pub(super) fn note_for_proofs(&mut self, commit: &Commit, epoch: Epoch) {
+        self.note_given_time(commit);
+        if !self.state.layout.has(Level::WHOLE_RECORDS) {
+            return;
+        }
+        let writer = commit.bookmark.as_ref().map_or(0, |it| digest_of_name(&it.name));
+        // With feeds, a removal takes the same edges whichever writer is faster.
+        let removals = if self.has_feeds() { 0 } else { commit.removals };
+        self.bookmarks.note_order(writer, removals, commit.edges);
+        let is_partial = commit.bookmark.as_ref().is_some_and(|it| is_partial_ingest(&it.to));
+        if is_partial && self.clock.is_some() && commit.rows | commit.edges | commit.removals > 0 {
+            self.bookmarks.set(PARTIAL_INGEST, epoch.0.to_le_bytes());
+        }
+    }
+
+    /// Whether an ingest may have given this graph records, since its ways parted from those of an `other`, that have the
+    /// digest of the other's and differ in `known_at`. Before the level of whole records, any write may have been one.
+    fn has_partial_ingest_beside(&self, other: &Self) -> bool {
+        let parent = Parent::decode(other.bookmarks.get(PARENT)).filter(|it| it.0 == self.id());
+        let (parted, layout) = (parent.map_or(Epoch::IMPORT, |it| it.1.epoch), &self.state.layout);
+        let noted = self.bookmarks.get(PARTIAL_INGEST).try_into().map_or(0, u64::from_le_bytes);
+        layout.has(Level::WHOLE_RECORDS)
+            && self.clock.is_some()
+            && other.bookmarks.entries().any(|it| ingested_records(it.1).is_some())
+            && (Epoch(noted) > parted || !layout.has_at(Level::WHOLE_RECORDS, parted.next()))
+    }
+
     /// Notes the time that a write is about to get, if it has none and another writer decides it. The same records
     /// may get other times in a copy. The digest is a sum, so it does not depend on how they are cut into writes.
-    pub(super) fn note_given_time(&mut self, commit: &Commit) {
+    fn note_given_time(&mut self, commit: &Commit) {
         let Some(clock) = self.clock.as_ref().filter(|_| self.state.layout.uses(13)) else {
             return;
         };
@@ -118,6 +151,8 @@ impl Catalog {
         let lack = match bookmark {
             _ if self.is_unwritten_child_of(heir) => None,
             _ if heir.origin() != self.origin() => Some(Lack::Origin),
+            _ if heir.has_partial_ingest_beside(self) => Some(Lack::Partial),
+            Some(_) if self.has_partial_ingest_beside(heir) => Some(Lack::Partial),
             Some(name) if count(heir, name) > count(self, name) => Some(Lack::Digest(name)),
             Some(name) => Some(Lack::Bookmark(name)),
             None if heir.has_forgotten_times_of(self) => Some(Lack::TimeColumns),
@@ -209,6 +244,16 @@ impl Lack<'_> {
                 "records without a time got other times in {heir:?} than in {name:?}, which changes the \
                  past. Stop their writers at the same place in both graphs. If that does not do, pause them \
                  from a new export until the swap, or give each record its time"
+            ),
+            Self::Bookmark(REMOVAL_ORDER) => format!(
+                "removals have not come between the same edges of other writers in {heir:?} as in {name:?}, so an \
+                 edge that one has removed may be in the other. Pause the writer of removals from a new export until \
+                 the swap, or declare the writers as feeds"
+            ),
+            Self::Partial => format!(
+                "since the export, {name:?} or {heir:?} has had records from a `shoal ingest` of an earlier release, or \
+                 from before `shoal upgrade`, whose digest leaves out known_at. Run each ingest with this release, \
+                 and import a new export"
             ),
             Self::Bookmark(bookmark) if bookmark.starts_with(WRITES_PREFIX) => {
                 unproved("without a bookmark", "Pause those writers, and import a new export")

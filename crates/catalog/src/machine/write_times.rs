@@ -55,7 +55,10 @@ impl Catalog {
         let room = if commit.has_own_room { Room::Scoring } else { Room::Common };
         let (uses_14, memory) = (layout.uses(14), layout.least_memory_bytes());
         if let Some(times) = times {
-            clock.check(times, &rules)?;
+            clock.check(feed, times, &rules, now)?;
+            if commit.removals > 0 {
+                clock.admit_removals(feed, partitions, now)?;
+            }
             if uses_14 && clock.latest_with_copied(&rules) == Time::MIN {
                 let first = rules.check_first(times.earliest, times.latest);
                 first.map_err(|it| Refusal::Time(format!("nothing was written: {it}")))?;
@@ -109,6 +112,7 @@ impl Catalog {
                 commit.edges.saturating_add(commit.removals),
                 now,
             );
+            clock.note_removals(commit.removals, times.latest);
         } else if is_undated {
             clock.note_undated(commit.feed(), commit.edges > 0, now);
         }

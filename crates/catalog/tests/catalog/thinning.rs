@@ -176,7 +176,7 @@ proptest! {
                     // The catalog may cut an epoch at once if that changes nothing.
                     rig.entry(Duration::ZERO, writes);
                     let (epoch, at) = (newest.next(), rig.state().now);
-                    let empty = EpochRecord { epoch, at, writes: Vec::new(), new_clock: None };
+                    let empty = EpochRecord { epoch, at, writes: Vec::new(), new_clock: None, floor: None };
                     whole.push(rig.state().log.after(newest).next().cloned().unwrap_or(empty.into()));
                 }
                 Step::Save { partition, replica } => {

@@ -25,7 +25,7 @@ pub struct Scan<'a> {
     /// Changing the time affects no read, since reads from before the horizon are refused.
     earliest: Time,
     /// The last activity that an export gives a node which is never idle. Its edges without a time tell an import that, so
-    /// it needs none, unless they may have been erased.
+    /// it needs none, unless they may have been erased or left out.
     for_ever: Time,
     last_writes: Option<&'a LastWrites>,
     /// If it is of edges with times or dates, and some have been removed, the removals that are ahead of the clock.
@@ -48,8 +48,6 @@ impl<'a> Scan<'a> {
         let earliest =
             clock.filter(|_| schema.drops_idle()).map_or(Time::MIN, |it| schema.next_horizon(it));
         let far = schema.timed.and_then(|it| it.unit?.at(YEAR_2200)).unwrap_or(Time::MAX / 2);
-        let has_erasures = snapshot.client().last_erasure().0 > 0;
-        let for_ever = if has_erasures { far } else { Time::MIN };
         let scan = |part: &'a Part<'a>| {
             let is_imported_apart = matches!(part.content, Content::Nodes(nodes, Some(group))
                 if group.added.is_none() && nodes.groups[0].table != group.table);
@@ -62,13 +60,21 @@ impl<'a> Scan<'a> {
                 own,
                 part,
                 earliest,
-                for_ever,
+                for_ever: Time::MIN,
                 last_writes,
                 digest: Contents::digest_removals(removals.as_deref().unwrap_or_default()).into(),
                 removals,
             })
         };
-        parts.iter().map(scan).collect()
+        let mut all = parts.iter().map(scan).collect::<Result<Vec<_>>>()?;
+        let has_removed = |it: &Self| {
+            it.removals.is_some() && matches!(it.part.content, Content::Edges(it) if it.is_untimed)
+        };
+        let may_lack_edges = snapshot.client().last_erasure().0 > 0 || all.iter().any(has_removed);
+        if may_lack_edges && schema.drops_idle() {
+            all.iter_mut().for_each(|it| it.for_ever = far);
+        }
+        Ok(all)
     }
 
     pub fn nodes(&self, partition: PartitionId) -> impl Iterator<Item = Result<NodePage, Error>> {
@@ -106,7 +112,8 @@ impl<'a> Scan<'a> {
     }
 
     pub fn edges(&self, partition: PartitionId) -> impl Iterator<Item = Result<EdgePage, Error>> {
-        self.own.edges_with_removed(partition, self.removals.is_some()).inspect(|page| {
+        let pages = self.own.edges_with_removed(partition, self.removals.is_some());
+        pages.map(|page| page.map(without_unseen)).inspect(|page| {
             let Ok(EdgePage { src, dst, time, known_at, edge_attr, e_id, removed_at }) = page
             else {
                 return;
@@ -154,5 +161,24 @@ impl<'a> Scan<'a> {
             }
         }
         contents
+    }
+}
+
+/// Leaves out the edges that were removed before the graph had a clock. No read has them, and no time could say so.
+fn without_unseen(page: EdgePage) -> EdgePage {
+    fn keep<T: Copy>(column: &[T], removed_at: &[Time]) -> Vec<T> {
+        let records = column.chunks((column.len() / removed_at.len()).max(1)).zip(removed_at);
+        records.filter(|it| *it.1 != Time::MIN).flat_map(|it| it.0).copied().collect()
+    }
+    let EdgePage { src, dst, time, known_at, edge_attr, e_id, removed_at } = &page;
+    let Some(all) = removed_at.as_ref().filter(|it| it.contains(&Time::MIN)) else { return page };
+    EdgePage {
+        src: keep(src, all),
+        dst: keep(dst, all),
+        time: keep(time, all),
+        known_at: keep(known_at, all),
+        edge_attr: keep(edge_attr, all),
+        e_id: keep(e_id, all),
+        removed_at: Some(keep(all, all)),
     }
 }

@@ -1,7 +1,7 @@
 //! The options of `shoal import` for a graph with times.
 
 use shoal_import::partition::{Span, TimeOptions};
-use shoal_types::{TimeUnit, Timed};
+use shoal_types::{TimeUnit, Timed, format_span};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -47,13 +47,33 @@ impl Args {
         let Self { window, drop_idle, row_step, max_late, max_jump, max_future } = *self;
         TimeOptions { window, row_step, max_late, max_jump, max_future, drop_idle }
     }
+
+    /// Refuses the window as earlier releases printed it for an export, which in another `unit` would be another length.
+    pub fn check_unit(&self, exported: Timed, unit: Option<TimeUnit>) -> anyhow::Result<()> {
+        let is_changed = |&it: &i64| span_in_unit(it, exported.unit, unit) != it;
+        match exported.window.filter(is_changed).filter(|&it| self.window == Some(Span::Ticks(it)))
+        {
+            Some(window) => anyhow::bail!(
+                "--window {window} counts the export's unit, and --time-unit chooses another: write --window {}",
+                format_span(window, exported.unit)
+            ),
+            None => Ok(()),
+        }
+    }
 }
 
-/// An exported graph's rules, with their lengths of time in another unit.
-pub fn in_unit(rules: Timed, unit: TimeUnit) -> Timed {
-    let nanos = i128::from(rules.unit.unwrap_or(unit).nanos());
-    let convert = |span: i64| unit.at(i128::from(span) * nanos).unwrap_or(i64::MAX);
+/// An exported graph's rules, with their lengths of time as plain numbers in the `unit` of its copy.
+pub fn in_unit(rules: Timed, unit: Option<TimeUnit>) -> Timed {
+    let convert = |span| span_in_unit(span, rules.unit, unit);
     let [window, max_late, max_jump, max_future] =
         [rules.window, rules.max_late, rules.max_jump, rules.max_future].map(|it| it.map(convert));
-    Timed { window, row_step: convert(rules.row_step), max_late, max_jump, max_future, ..rules }
+    let row_step = convert(rules.row_step);
+    Timed { window, row_step, max_late, max_jump, max_future, unit: None, ..rules }
+}
+
+/// The same for one length of time.
+pub fn span_in_unit(span: i64, from: Option<TimeUnit>, to: Option<TimeUnit>) -> i64 {
+    from.zip(to).map_or(span, |(from, to)| {
+        to.at(i128::from(span) * i128::from(from.nanos())).unwrap_or(i64::MAX)
+    })
 }

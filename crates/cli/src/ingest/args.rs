@@ -58,7 +58,7 @@ pub struct Args {
     // This streams reversed payments exactly once. It is off because records add edges. Turn it on for an input of
     // chargebacks. See journal/removing.md.
     /// Remove these edges. Each has its ends, its id if the graph has those, and when the removal became known in
-    /// "known_at". With --time, it also has the time at which the edge was made.
+    /// "known_at". If it also has the time at which the edge was made, only edges of that time go.
     #[arg(long, conflicts_with_all = ["nodes", "node_type", "create_missing", "edge_attr", "src_near", "dst_near"])]
     pub remove: bool,
     #[command(flatten)]

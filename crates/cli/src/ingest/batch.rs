@@ -29,6 +29,8 @@ pub struct Rules {
     pub clock: Option<Time>,
     /// Whether feeds may keep the clock from following the records.
     pub has_feeds: bool,
+    /// Whether the bookmark may have the digest of [whole](super::record::Digests::whole) records.
+    pub digests_all: bool,
     /// The most records in a write. It is halved whenever a write is refused, until the record at fault
     /// is alone.
     pub most_records: usize,
@@ -56,6 +58,8 @@ pub struct Batch {
     times: Vec<(Time, Time)>,
     /// How many of the rows came with an edge, only to create its node. Either all did, or none.
     first_rows: usize,
+    /// See [`Write::rows_are_oldest`]. Either all are, or none.
+    rows_are_oldest: bool,
 }
 
 impl Batch {
@@ -78,6 +82,12 @@ impl Batch {
             + self.x.len()
             + self.edge_attr.len();
         let is_alike = match record {
+            // Only removals may differ in whether they have a time.
+            Record::Edge { time, .. }
+                if !self.src.is_empty() && time.is_some() == self.time.is_empty() =>
+            {
+                false
+            }
             // Either all of a write's edges say when they became known, or none do.
             // One that does not is given the latest time of this write. Alone it would get the graph's latest,
             // and without feeds that is the clock, to which the commit raises it.
@@ -87,7 +97,9 @@ impl Batch {
             Record::Edge { first_rows, .. } => {
                 first_rows.is_empty() || self.first_rows == self.ids.len()
             }
-            Record::Row { .. } => self.first_rows == 0,
+            Record::Row { is_first, .. } => {
+                self.first_rows == 0 && *is_first == self.rows_are_oldest
+            }
         };
         self.records() == 0
             || (self.records() < self.rules.most_records
@@ -108,7 +120,9 @@ impl Batch {
         Timed::is_valid(time)
             && (latest <= time || !self.rules.has_feeds)
             && timed.max_jump.is_none_or(|most| time.saturating_sub(clock) <= most)
-            && timed.max_late.is_none_or(|most| latest.max(clock).saturating_sub(time) <= most)
+            // With feeds the first record is the earliest, and so is the one that might be too late.
+            && (self.rules.has_feeds
+                || timed.max_late.is_none_or(|most| latest.max(clock).saturating_sub(time) <= most))
     }
 
     pub fn push(&mut self, record: &Record) {
@@ -128,7 +142,10 @@ impl Batch {
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
             }
-            Record::Row { id, x, near, time, .. } => self.push_row(*id, x, *near, *time, given),
+            Record::Row { id, x, near, time, is_first, .. } => {
+                self.rows_are_oldest = *is_first;
+                self.push_row(*id, x, *near, *time, given);
+            }
         }
     }
 
@@ -155,7 +172,7 @@ impl Batch {
         if self.records() == 0 {
             return send(&Write::default());
         }
-        if target.removes {
+        if target.removes() {
             let remove = &Vec::from_iter(self.removals(target));
             return send(&Write { remove, ..Write::default() });
         }
@@ -182,6 +199,7 @@ impl Batch {
         }
         let Write { edges_before, create_missing, keep_rows, ids_have_names, encoded_for, .. } =
             whole;
+        let rows_are_oldest = self.rows_are_oldest;
         let edges = &Vec::from_iter(self.edges(target));
         send(&Write {
             nodes,
@@ -189,6 +207,7 @@ impl Batch {
             edges_before,
             create_missing,
             keep_rows,
+            rows_are_oldest,
             ids_have_names,
             encoded_for,
             ..Write::default()
@@ -259,6 +278,7 @@ impl Batch {
             },
             create_missing: rules.create_missing,
             keep_rows: self.first_rows > 0,
+            rows_are_oldest: self.rows_are_oldest,
             ids_have_names: true,
             ..Write::default()
         };

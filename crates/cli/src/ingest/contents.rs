@@ -3,7 +3,7 @@
 use shoal_client::Time;
 use shoal_types::mix;
 
-use super::record::Record;
+use super::record::{Digests, Record};
 use super::tally::{FEW_EDGES, Tally};
 
 /// A file with no more records than this is small.
@@ -32,6 +32,8 @@ shoal_wire::message! { Sketch { 1: samples, 3: is_of_edges, 4: has_ids, 5: marks
 pub struct Contents {
     pub records: u64,
     pub digest: u64,
+    /// The same as earlier releases made it. It differs only for removals whose times they did not read.
+    pub partial_digest: u64,
     /// A digest of when they became known, if the input says so of any. `digest` has never covered that.
     pub arrivals: Option<u64>,
     /// The sum of their hashes, which does not depend on their order.
@@ -54,12 +56,13 @@ pub struct Contents {
 }
 
 impl Contents {
-    pub fn add(&mut self, hash: u64, record: Record, salt: u64) {
+    pub fn add(&mut self, hash: u64, record: Record, digests: Digests) {
         self.records += 1;
         self.has_times |= record.time().is_some();
         self.lacks_times |= record.known_at().is_none();
         self.earliest = self.earliest.into_iter().chain(record.time()).min();
-        self.digest = record.chain(self.digest ^ salt);
+        self.digest = digests.of_file(&record, self.digest);
+        self.partial_digest = digests.partial(&record, self.partial_digest);
         if let Some(time) = record.arrival() {
             let before = self.arrivals.unwrap_or(0) ^ self.records;
             self.arrivals = Some(mix(mix(before) ^ time as u64));

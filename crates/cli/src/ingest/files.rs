@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use shoal_client::Time;
 use shoal_import::source::{Columns, Source as _, Tables};
-use shoal_types::{Group, names};
+use shoal_types::{Group, is_same_name, names};
 
 use super::arrange::Arranger;
 use super::feed::Feed;
@@ -15,6 +15,7 @@ use super::names::Registrar;
 use super::order::{Order, Placed};
 use super::progress::{Check, Progress, Start};
 use super::record::Record;
+use super::removals::Unread;
 use super::saved::Saved;
 use super::sorted::SortedGroup;
 use super::target::Target;
@@ -90,6 +91,13 @@ impl Files {
         let has_a_past = schema.timed.is_some() && feed.clock()? > Time::MIN;
         let locations = Vec::from_iter(nodes.into_iter().chain(edges).map(str::to_owned));
         let mut source = Tables::open_feed(nodes, edges, columns.clone(), saved)?;
+        let has = |name: &str| source.unread_edge_columns().iter().any(|it| is_same_name(it, name));
+        let made =
+            schema.removals.as_ref().filter(|it| !it.is_time_named).and_then(|it| it.time(has));
+        if let Some(time) = made {
+            let columns = Columns { time: Some(time.clone()), ..columns.clone() };
+            source = Tables::open_feed(nodes, edges, columns, saved)?;
+        }
         ensure!(
             source.has_files() || written.records > 0,
             "{}: there are no files here. Name a Parquet or CSV file, or a folder of them.",
@@ -98,8 +106,13 @@ impl Files {
         columns::report_left_out(&source, None);
         schema.check_unread(source.unread_node_columns())?;
         check_widths(&source, schema)?;
-        if source.shape().edges > 0 && !source.shape().edge_data.known_at {
-            schema.check_undated_removals(source.unread_edge_columns())?;
+        if let Some(removals) = schema.removals.as_ref().filter(|_| source.shape().edges > 0) {
+            let unread = source.unread_edge_columns().into_iter().map(|name| {
+                Ok(Unread { name, may_name_an_edge: source.edges_have_ids_or_times_in(name)? })
+            });
+            let (time, unread) =
+                (made.or(columns.time.as_ref()), unread.collect::<Result<Vec<_>>>()?);
+            removals.check(time.map(String::as_str), source.shape().edge_data.known_at, &unread)?;
         }
         if let Some(nodes) = nodes {
             dating::check_undated_rows(feed, &source, columns, nodes, edges.is_some())?;
@@ -124,7 +137,7 @@ impl Files {
         let mut groups = arranger.arrange([saved, parents], &files, rows_may_come_last)?;
         let fault = arranger.stop_at_fault(&mut groups)?;
         repeats::check(&source, schema, &groups)?;
-        if !schema.removes {
+        if !schema.removes() {
             let lookup = Lookup { client: &feed.client, patience: feed.patience };
             lookup.check(&source, schema, &groups, written.records)?;
         }

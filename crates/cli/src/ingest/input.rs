@@ -9,7 +9,7 @@ use shoal_import::source::{Source, Tables};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::contents::Contents;
-use super::record::{NO_HINT, Record};
+use super::record::{Digests, NO_HINT, Record};
 use super::target::Target;
 
 /// A hash of a file's table and of its path within that table's folder. It is never zero.
@@ -78,8 +78,10 @@ impl PieceSource {
     /// Reads it up to any record that is at fault, and notes its contents and that fault. A file that cannot be
     /// fetched is an error, since nothing is then known of its contents.
     pub fn survey(&mut self, source: &Tables, schema: &Target) -> Result<()> {
-        let (mut contents, salt) = (Contents::default(), schema.salt());
-        match read_piece(source, self, schema, |record| contents.add(record.hash(), record, salt)) {
+        let (mut contents, digests) = (Contents::default(), Digests::of(schema));
+        match read_piece(source, self, schema, |record| {
+            contents.add(record.hash(), record, digests)
+        }) {
             Err(error) if is_unreadable(&error) => return Err(error),
             read => (self.contents, self.fault) = (contents, read.err()),
         }

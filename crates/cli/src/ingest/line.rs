@@ -10,11 +10,14 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use shoal_client::{Dtype, Time};
-use shoal_import::source::{Casts, Columns, KNOWN_AT, Role, TIME, whole_number};
+use shoal_import::source::{
+    Casts, Columns, KNOWN_AT, Role, TIME, reads_as_id_or_time, whole_number,
+};
 use shoal_types::dating;
 use shoal_types::{ColumnMatch, ColumnSet, Given, Group, Unfit, is_same_name};
 
 use super::record::{NO_HINT, Record};
+use super::removals::Unread;
 use super::target::Target;
 use crate::clock::parse_time;
 
@@ -78,6 +81,24 @@ impl Fields<'_> {
         let whole =
             value.as_i64().or_else(|| whole_number(value.as_str().unwrap_or(text).as_bytes()));
         whole.map(Some).with_context(|| format!("the {name} {text} is not an integer"))
+    }
+
+    /// The names of the fields that are not among those that are `read`.
+    fn unread<'a>(
+        &self,
+        read: impl Iterator<Item = &'a str> + Clone,
+    ) -> impl Iterator<Item = &str> {
+        let names = self.0.iter().map(|(name, _)| &*name.0);
+        names.filter(move |name| !read.clone().any(|it| is_same_name(it, name)))
+    }
+
+    /// Whether a field holds an integer or a timestamp.
+    fn is_id_or_time(&self, name: &str) -> bool {
+        match self.value(name) {
+            Ok(Some(Value::Number(number))) => !number.is_f64(),
+            Ok(Some(Value::String(text))) => reads_as_id_or_time(&text),
+            _ => false,
+        }
     }
 
     /// The value of a field, unless it is missing or null.
@@ -174,11 +195,6 @@ pub struct Parser<'a> {
 impl<'a> Parser<'a> {
     pub fn new(schema: &'a Target, columns: &'a Columns) -> Result<Self> {
         ensure!(
-            (columns.edge_attr.is_empty() || schema.attr_dim() > 0)
-                && (columns.edge_id.is_none() || schema.edge_ids()),
-            "this graph was imported without --edge-attr or --edge-id, so it cannot keep them"
-        );
-        ensure!(
             schema.groups().len() <= 1,
             "a line has one group of features: ingest each by itself"
         );
@@ -220,25 +236,30 @@ impl<'a> Parser<'a> {
         let missing = |name: &str| format!("the edge has no {name:?}");
         let name =
             columns.times_of_edges().find(|it| line.has(it)).or(columns.times_of_edges().next());
+        let name = name.or_else(|| schema.removals.as_ref()?.time(|it| line.has(it)));
         let time =
             name.map(|name| self.time(line, name)?.with_context(|| missing(name))).transpose()?;
         let heeds_known_at = columns.heeds_known_at_of_edges(name.map(String::as_str));
-        let known_at = if heeds_known_at { self.known_at(line, time)? } else { None };
+        let known_at = if heeds_known_at {
+            self.known_at(line, name.map(String::as_str).zip(time))?
+        } else {
+            None
+        };
         let e_id = columns
             .edge_id
             .as_ref()
             .map(|it| line.integer(it)?.with_context(|| missing(it)))
             .transpose()?;
-        if known_at.is_none() {
-            let read = [
-                Some(&columns.src[..]),
-                Some(&columns.dst),
-                columns.edge_id.as_deref(),
-                Some(KNOWN_AT),
-            ];
-            let is_unread = |name: &&str| !read.iter().flatten().any(|it| is_same_name(it, name));
-            schema.check_undated_removals(
-                line.0.iter().map(|(name, _)| &*name.0).filter(is_unread),
+        if let Some(removals) = &schema.removals {
+            let read = [Some(&columns.src), Some(&columns.dst), columns.edge_id.as_ref(), name];
+            let read = read.into_iter().flatten().map(String::as_str);
+            let unread = line.unread(read.chain(heeds_known_at.then_some(KNOWN_AT)));
+            let unread =
+                unread.map(|name| Unread { name, may_name_an_edge: line.is_id_or_time(name) });
+            removals.check(
+                name.map(String::as_str),
+                known_at.is_some(),
+                &Vec::from_iter(unread),
             )?;
         }
         let attr = self.attributes.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
@@ -252,20 +273,22 @@ impl<'a> Parser<'a> {
 
     fn row(&mut self, line: &Fields) -> Result<Record> {
         let Self { schema, columns, .. } = *self;
-        ensure!(!schema.removes, "it is a node, and --remove takes only edges: see `shoal erase`");
+        ensure!(
+            !schema.removes(),
+            "it is a node, and --remove takes only edges: see `shoal erase`"
+        );
         ensure!(schema.node_type.is_some(), "it is a node: say its type with --node-type");
         let name = columns.times_of_rows().find(|it| line.has(it)).map(String::as_str);
         let heeds_known_at = columns.heeds_known_at_of_rows(name);
         let read = [Some(&columns.id[..]), name, heeds_known_at.then_some(KNOWN_AT), Some("near")];
-        let is_unread = |name: &&str| !read.iter().flatten().any(|it| is_same_name(it, name));
-        schema.check_unread(line.0.iter().map(|(name, _)| &*name.0).filter(is_unread))?;
+        schema.check_unread(line.unread(read.into_iter().flatten()))?;
         let x = self.features.as_ref().map(|it| it.read(line, columns.casts)).transpose()?;
         // A row needs no time, so nothing else would show that the name is wrong.
         if let Some(named) = columns.time.as_ref().filter(|it| name.is_none() && *it != TIME) {
             bail!("it has no {named:?}: give a row null to use the graph's latest time");
         }
         let time = name.map(|name| self.time(line, name)).transpose()?.flatten();
-        let known_at = if heeds_known_at { self.known_at(line, time)? } else { None };
+        let known_at = if heeds_known_at { self.known_at(line, name.zip(time))? } else { None };
         let id = self.node(line, &columns.id, schema.strings[0])?;
         let near = self.hint(line, "near", schema.strings[0])?;
         Ok(Record::Row { id, x: x.unwrap_or_default(), time, known_at, near, is_first: false })
@@ -281,9 +304,13 @@ impl<'a> Parser<'a> {
         })
     }
 
-    /// When a record of this `time` became known, if the line says so.
-    fn known_at(&self, line: &Fields, time: Option<Time>) -> Result<Option<Time>> {
-        Ok(self.time(line, KNOWN_AT)?.map(|it| dating::known_at(time.unwrap_or(Time::MIN), it)))
+    /// When a record became known, if the line says so. `own` is the field of its time, and that time.
+    fn known_at(&self, line: &Fields, own: Option<(&str, Time)>) -> Result<Option<Time>> {
+        let Some(given) = self.time(line, KNOWN_AT)? else { return Ok(None) };
+        let Some((name, time)) = own else { return Ok(Some(given)) };
+        let is_number = |name| line.integer(name).is_ok();
+        let known_at = dating::read_known_at(time, given, is_number(KNOWN_AT) && !is_number(name));
+        known_at.map(Some).map_err(|Unfit { problem, remedy }| anyhow!("{problem}. {remedy}."))
     }
 
     fn hint(&mut self, line: &Fields, field: &str, is_string: bool) -> Result<i64> {

@@ -8,7 +8,7 @@
 //!
 //! | job | modules |
 //! | --- | --- |
-//! | make records of the input | `target`, `record`, `names`; `line` and `lines` for JSON, `input` and `files` for files |
+//! | make records of the input | `target`, `record`, `removals`, `names`; `line` and `lines` for JSON, `input` and `files` for files |
 //! | know the files of earlier runs again | `order`, `saved`, `arrange`, `contents`, `tally` |
 //! | refuse old edges in new files | `repeats`, `returns`, `lookup` |
 //! | put files in order of time | `dating`, `sorted`, `oldest`, `scratch` |
@@ -31,6 +31,7 @@ mod order;
 mod passing;
 mod progress;
 mod record;
+mod removals;
 mod repeats;
 mod returns;
 mod saved;
@@ -53,6 +54,7 @@ use self::files::Files;
 use self::names::{Forgotten, Registrar};
 use self::passing::Passing;
 use self::progress::{Backlog, Progress, Start};
+use self::record::Digests;
 use self::saved::Saved;
 use self::target::Target;
 use self::writer::Writer;
@@ -121,7 +123,7 @@ fn ingest(feed: &Feed, args: &Args, earlier: &mut Option<u64>) -> Result<bool> {
     let start = files.as_ref().map_or(Start::after(args.after), Files::start);
 
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(target.row_bytes() + 64));
-    let mut backlog = Backlog::new(arrivals, start, registrar.clone(), target.salt());
+    let mut backlog = Backlog::new(arrivals, start, registrar.clone(), Digests::of(&target));
     let (schema, names) = (target.clone(), registrar.clone());
     let reader = std::thread::spawn(move || {
         // Sending fails only when the command has already failed, or is about to begin again.

@@ -147,7 +147,7 @@ impl Registrar {
     /// Connects to the graph's string ids, if the input has any `strings`.
     pub fn connect(
         (client, feed): (&Client, &str),
-        &Target { strings, removes, .. }: &Target,
+        target @ &Target { strings, .. }: &Target,
         args: &Args,
     ) -> Result<Option<Self>, Error> {
         let (create_missing, patience) = (args.create_missing, args.patience.into());
@@ -163,7 +163,7 @@ impl Registrar {
             names,
             strings,
             create_missing,
-            removes,
+            removes: target.removes(),
             patience,
             stand_ins,
             recent,

@@ -222,7 +222,10 @@ impl Piece {
 
     /// Whether these are its records.
     pub fn has(&self, contents: &Contents) -> bool {
-        (self.records, self.digest) == (contents.records, Some(contents.digest))
+        self.records == contents.records
+            && self
+                .digest
+                .is_some_and(|it| [contents.digest, contents.partial_digest].contains(&it))
             && self.arrivals.is_none_or(|it| Some(it) == contents.arrivals)
     }
 

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, ensure};
+use shoal_protocol::bookmarks::WHOLE_INGEST;
 
 use super::batch::{Batch, Rules};
 use super::names::Registrar;
 use super::passing::Passing;
-use super::record::Record;
+use super::record::{Digests, Record};
 
+/// The version of a progress without `whole_from`. With `rounds_once`, either version is one more.
 const VERSION: u8 = 2;
-/// The version of a progress that has `rounds_once`.
-const VERSION_ROUNDING_ONCE: u8 = 3;
 /// The most records whose stand-ins are replaced together.
 const MOST_REPLACED: u64 = 16_384;
 
@@ -23,6 +23,9 @@ const MOST_REPLACED: u64 = 16_384;
 pub struct Progress {
     pub records: u64,
     pub digest: u64,
+    /// After how many records the digest is of [whole](Digests::whole) ones. A graph without times needs none such,
+    /// and earlier releases cannot read a progress that has this.
+    pub whole_from: Option<u64>,
     /// The last page of the [saved order](super::saved) of the input's files, or 0.
     pub last_page: u64,
     /// While a group of files is partly written, the sum of the hashes of its written records, and otherwise 0.
@@ -38,34 +41,44 @@ impl Progress {
     pub fn encode(self) -> Vec<u8> {
         let last_page = (self.last_page != 0).then_some(self.last_page);
         let sum = last_page.and((self.sum != 0).then_some(self.sum));
-        let fields = [self.records, self.digest].into_iter().chain(last_page).chain(sum);
-        let version = if self.rounds_once { VERSION_ROUNDING_ONCE } else { VERSION };
-        let bytes = [version].into_iter().chain(fields.flat_map(u64::to_le_bytes));
+        let fields = [self.records, self.digest].into_iter().chain(self.whole_from);
+        let fields = fields.chain(last_page).chain(sum);
+        let version = if self.whole_from.is_some() { WHOLE_INGEST } else { VERSION };
+        let bytes = [version + u8::from(self.rounds_once)].into_iter();
+        let bytes = bytes.chain(fields.flat_map(u64::to_le_bytes));
         if self.records == 0 { Vec::new() } else { bytes.collect() }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let Some((&version, fields)) = bytes.split_first() else { return Some(Self::default()) };
-        let (VERSION | VERSION_ROUNDING_ONCE, (fields, [])) = (version, fields.as_chunks()) else {
+        let (VERSION | WHOLE_INGEST, (fields, [])) = (version & !1, fields.as_chunks()) else {
             return None;
         };
-        let rounds_once = version == VERSION_ROUNDING_ONCE;
-        let [records, digest, last_page, sum] =
-            match Vec::from_iter(fields.iter().copied().map(u64::from_le_bytes))[..] {
-                [records, digest] => [records, digest, 0, 0],
-                [records, digest, last_page] => [records, digest, last_page, 0],
-                [records, digest, last_page, sum] => [records, digest, last_page, sum],
-                _ => return None,
-            };
-        Some(Self { records, digest, last_page, sum, rounds_once })
+        let mut fields = fields.iter().copied().map(u64::from_le_bytes);
+        let (records, digest) = (fields.next()?, fields.next()?);
+        let whole_from = if version >= WHOLE_INGEST { Some(fields.next()?) } else { None };
+        let [last_page, sum] = [fields.next(), fields.next()].map(|it| it.unwrap_or(0));
+        let rounds_once = version & 1 == 1;
+        fields.next().is_none().then_some(Self {
+            records,
+            digest,
+            whole_from,
+            last_page,
+            sum,
+            rounds_once,
+        })
     }
 
-    fn add(&mut self, record: &Record, salt: u64, group_ends: &[u64]) {
+    fn add(&mut self, record: &Record, digests: Digests, group_ends: &[u64]) {
         if !group_ends.is_empty() {
             let before = if group_ends.contains(&self.records) { 0 } else { self.sum };
             self.sum = before.wrapping_add(record.hash());
         }
-        (self.records, self.digest) = (self.records + 1, record.chain(self.digest ^ salt));
+        self.digest = match self.whole_from.is_some_and(|it| it <= self.records) {
+            true => digests.whole(record, self.digest),
+            false => digests.partial(record, self.digest),
+        };
+        self.records += 1;
     }
 }
 
@@ -113,8 +126,7 @@ pub struct Backlog {
     held: VecDeque<Record>,
     /// Set if the graph has string ids.
     registrar: Option<Arc<Registrar>>,
-    /// Sets the digest apart from that of the same records in other tables.
-    salt: u64,
+    digests: Digests,
     /// The progress just before the first of these records.
     passed: Progress,
     /// What in `passed` can be compared with the bookmark. Its digest can, once the bookmark's has been adopted.
@@ -129,7 +141,7 @@ impl Backlog {
         arrivals: Receiver<Record>,
         Start { records, check, sum, group_ends }: Start,
         registrar: Option<Arc<Registrar>>,
-        salt: u64,
+        digests: Digests,
     ) -> Self {
         let digest = if let Check::Digest(digest) = check { digest } else { 0 };
         let passed = Progress { records, digest, sum, ..Progress::default() };
@@ -137,7 +149,7 @@ impl Backlog {
             arrivals,
             held: VecDeque::new(),
             registrar,
-            salt,
+            digests,
             passed,
             check,
             group_ends,
@@ -171,6 +183,7 @@ impl Backlog {
             passed <= count,
             "{count} records are in the graph, but the input goes on from {passed}"
         );
+        self.passed.whole_from = written.whole_from;
         let mut trail = self
             .passing
             .as_ref()
@@ -182,7 +195,7 @@ impl Backlog {
             let short =
                 || format!("the input ends before the {count} records that are in the graph");
             let record = self.held.pop_front().with_context(short)?;
-            self.passed.add(&record, self.salt, &self.group_ends);
+            self.passed.add(&record, self.digests, &self.group_ends);
         }
         let are_the_same = match self.check {
             Check::Digest(_) => self.passed.digest == written.digest,
@@ -210,6 +223,7 @@ impl Backlog {
             return Ok(None);
         }
         let (mut batch, mut progress) = (Batch::new(rules), self.passed);
+        progress.whole_from = progress.whole_from.or(rules.digests_all.then_some(progress.records));
         for place in 0.. {
             if place == self.held.len() {
                 self.held.extend(self.arrivals.try_recv());
@@ -219,7 +233,7 @@ impl Backlog {
                 break;
             }
             batch.push(record);
-            progress.add(record, self.salt, &self.group_ends);
+            progress.add(record, self.digests, &self.group_ends);
         }
         Ok(Some((batch, self.as_saved(progress))))
     }

@@ -3,6 +3,8 @@
 use shoal_client::Time;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::target::Target;
+
 /// The value that stands for no placement hint.
 pub const NO_HINT: i64 = -1;
 
@@ -29,15 +31,61 @@ pub enum Record {
         /// When it became known, if the input says so.
         known_at: Option<Time>,
         near: i64,
-        /// Whether an export marks it as its node's first.
+        /// Whether it is older than its node's other rows, since an export marks it so or it has no time and is put first.
         is_first: bool,
     },
 }
 
+/// Makes the digests by which a bookmark knows its records.
+#[derive(Clone, Copy)]
+pub struct Digests {
+    /// Sets them apart from those of the same records in other tables.
+    salt: u64,
+    /// Whether the records are removals, whose edges' times earlier releases did not read.
+    omits_times: bool,
+}
+
+impl Digests {
+    pub fn of(target: &Target) -> Self {
+        let omits_times = target.removals.as_ref().is_some_and(|it| !it.is_time_named);
+        Self { salt: target.salt(), omits_times }
+    }
+
+    /// Extends `before`, the digest of all earlier records, with every field of a record that changes the graph. The
+    /// patterns name all fields, so a new one does not compile until it has a place here.
+    pub fn whole(self, record: &Record, before: u64) -> u64 {
+        // Hints change nothing that a read returns, and the first rows of an edge are records of their own too.
+        let (numbers, bytes) = match record {
+            Record::Edge { src, dst, time, known_at, attr, e_id, near: _, first_rows: _ } => {
+                ([Some(*src), Some(*dst), *time, known_at.or(*time), *e_id], attr)
+            }
+            Record::Row { id, x, time, known_at, near: _, is_first: _ } => {
+                ([Some(*id), None, *time, known_at.or(*time), None], x)
+            }
+        };
+        let given = numbers.iter().fold(0, |bits, it| 2 * bits + i64::from(it.is_some()));
+        digest(digest(before ^ self.salt, &[Some(given)], &[]), &numbers, bytes)
+    }
+
+    /// The same as releases before format level 3 did it, without `known_at`.
+    pub fn partial(self, record: &Record, before: u64) -> u64 {
+        match record {
+            Record::Edge { src, dst, attr, e_id, .. } if self.omits_times => {
+                digest(before ^ self.salt, &[Some(*src), Some(*dst), *e_id], attr)
+            }
+            _ => record.chain(before ^ self.salt),
+        }
+    }
+
+    /// The same for a file, whose `known_at` has a digest of its own.
+    pub fn of_file(self, record: &Record, before: u64) -> u64 {
+        record.chain(before ^ self.salt)
+    }
+}
+
 impl Record {
-    /// Extends `before`, the digest of all earlier records, with this record. Hints are left out,
-    /// since they change nothing that a read returns.
-    pub fn chain(&self, before: u64) -> u64 {
+    /// Extends a digest with what the graph stores of this record, which leaves out when it became known.
+    fn chain(&self, before: u64) -> u64 {
         let (numbers, bytes) = match self {
             Self::Edge { src, dst, time, attr, e_id, .. } => {
                 ([Some(*src), Some(*dst), *time, *e_id], attr)

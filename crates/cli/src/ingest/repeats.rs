@@ -18,7 +18,7 @@ use shoal_import::source::Tables;
 use super::contents::{Contents, Sketch};
 use super::input::{File, PieceSource, Standing, read_piece};
 use super::order::{Piece, Placed};
-use super::record::Record;
+use super::record::{Digests, Record};
 use super::tally::FEW_EDGES;
 use super::target::Target;
 
@@ -37,21 +37,27 @@ pub fn repeated(file: &File) -> anyhow::Error {
 pub struct Latest {
     pub time: Option<Time>,
     pub known_at: Option<Time>,
+    /// Whether a record of that very `known_at` counts as behind. Two payments may be alike, but no two removals are.
+    counts_ties: bool,
 }
 
 impl Latest {
     /// Whether either of a record's times is behind.
     pub fn is_past(self, record: &Record) -> bool {
         record.time() < self.time || record.known_at() < self.known_at
+            || (self.counts_ties && record.known_at().is_some() && record.known_at() == self.known_at)
     }
 }
 
-/// Edges without times of their own are never behind, since nothing tells an old one from a new one.
+/// Edges without times of their own are never behind, since nothing tells an old one from a new one. A removal
+/// goes by its `known_at` alone, since the edge that it names may be of any age.
 pub fn latest(schema: &Target, groups: &[Placed]) -> Latest {
-    let groups = if schema.timed.is_some() { groups } else { &[] };
+    let groups = if schema.timed.is_some() || schema.removes() { groups } else { &[] };
+    let time = groups.iter().filter_map(|it| it.group.latest_own.or(it.group.latest)).max();
     Latest {
-        time: groups.iter().filter_map(|it| it.group.latest_own.or(it.group.latest)).max(),
+        time: time.filter(|_| !schema.removes()),
         known_at: groups.iter().filter_map(|it| it.group.latest).max(),
+        counts_ties: schema.removes(),
     }
 }
 
@@ -151,7 +157,8 @@ impl<'a> Old<'a> {
         let has_old = !self.by_digest.is_empty()
             || (from.contents.is_of_edges() && !self.sketches.is_empty());
         let Some(file) = from.file.as_ref().filter(|_| has_old) else { return Ok(false) };
-        let (mut read, salt, mut is_repeated) = (Contents::default(), schema.salt(), false);
+        let (mut read, digests, mut is_repeated) =
+            (Contents::default(), Digests::of(schema), false);
         // For each sketch, the samples that have been met, and whether any of them was late.
         let mut met = HashMap::<usize, (HashSet<u64>, bool)>::new();
         // For each place where a run of deleted pieces would end, the sum there and the changes before that run.
@@ -174,7 +181,7 @@ impl<'a> Old<'a> {
                 let end = awaited.entry(read.records + records).or_default();
                 end.push((read.sum.wrapping_add(*sum), read.changes));
             }
-            read.add(hash, record, salt);
+            read.add(hash, record, digests);
             for (sum, changes) in awaited.remove(&read.records).into_iter().flatten() {
                 is_repeated |= sum == read.sum && read.changes - changes > FEW_EDGES;
             }

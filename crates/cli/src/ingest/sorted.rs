@@ -153,7 +153,7 @@ impl SortedGroup {
                     time,
                     known_at,
                     near: near[0],
-                    is_first: false,
+                    is_first: known_at.is_none() && key != Time::MAX,
                 },
                 Table::Edges => {
                     let e_id = schema.edge_ids().then_some(e_id);

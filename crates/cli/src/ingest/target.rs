@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use shoal_client::{Schema, Timed};
-use shoal_import::source::{Columns, KNOWN_AT, Source as _, Tables};
+use shoal_import::source::{Columns, Source as _, Tables};
 use shoal_types::{Group, NodeType, Relation, is_same_name};
 
+use super::removals::RemovalFields;
 use crate::tables;
 
 #[derive(clap::Args)]
@@ -36,8 +37,8 @@ pub struct Target {
     pub ends_have_rows: [bool; 2],
     /// The graph's rules for times, which hold for the `known_at` of a relation without times too.
     pub graph_times: Option<Timed>,
-    /// Whether the edges are to be removed.
-    pub removes: bool,
+    /// Set if the edges are to be removed.
+    pub removals: Option<RemovalFields>,
     /// See [`Columns::of_any_group`].
     of_any_group: Vec<String>,
     /// See [`Columns::usual_times`].
@@ -61,7 +62,7 @@ impl Target {
         let groups = self.schema.node_type().groups.iter().map(|group| &group.name);
         let names = types.chain(groups.filter(|name| *name != Group::DEFAULT));
         let names = names.filter(|name| !name.is_empty());
-        names.fold(self.removes.into(), |salt, name| {
+        names.fold(self.removes().into(), |salt, name| {
             xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), salt)
         })
     }
@@ -115,7 +116,7 @@ impl Target {
             has_had_groups: nodes.is_some_and(|it| !it.groups.is_empty()),
             schema,
             graph_times: graph.timed,
-            removes: false,
+            removals: None,
             node_type: nodes.map(|it| it.name.clone()),
             edge_type: relation.map(|it| <[&str; 3]>::from(graph.triple(it)).map(str::to_owned)),
             ends_have_rows: ends.map(|end| nodes.is_some_and(|it| Some(it.table) == end)),
@@ -123,33 +124,19 @@ impl Target {
         }
     }
 
-    /// The same relation, for records that remove its edges. Those have no attributes, and times only if the user names them.
+    /// The same relation, for records that remove its edges. Those have no attributes, and need times only if the user names them.
     pub fn removing(self, columns: &Columns) -> Result<Self> {
         ensure!(self.edge_type.is_some(), "say the type of the edges to remove with --edge-type");
+        let removals = RemovalFields::of(&self, &self.usual_times[1], columns);
         let timed = self.timed.filter(|_| columns.time.is_some());
         let schema = Schema { timed, ..self.schema }
             .with_relation(|it| (it.attributes, it.weight) = Default::default());
-        Ok(Self { schema, removes: true, ..self })
+        Ok(Self { schema, removals: Some(removals), ..self })
     }
 
-    /// Refuses removals without a `known_at` that have a time, or an `unread` column which may be one.
-    pub fn check_undated_removals<'a>(
-        &self,
-        unread: impl IntoIterator<Item = &'a str>,
-    ) -> Result<()> {
-        if !self.removes || self.graph_times.is_none() {
-            return Ok(());
-        }
-        ensure!(
-            self.timed.is_none(),
-            "with --remove, --time says when an edge was made. Give the time of its removal in {KNOWN_AT:?}"
-        );
-        unread.into_iter().next().map_or(Ok(()), |name| {
-            Err(anyhow!(
-                "these removals have {name:?} but no {KNOWN_AT:?}. Give the time at which each became known under that \
-                 name. To date them by the graph's latest time, give only their ends and ids"
-            ))
-        })
+    /// Whether the edges are to be removed.
+    pub fn removes(&self) -> bool {
+        self.removals.is_some()
     }
 
     /// The groups of features that a row has, side by side.
@@ -185,6 +172,11 @@ impl Target {
             columns.time.is_none() || self.timed.is_some(),
             "this {} was imported without --time, so it cannot keep times",
             if self.is_typed() { "relation" } else { "graph" }
+        );
+        ensure!(
+            (columns.edge_attr.is_empty() || self.attr_dim() > 0)
+                && (columns.edge_id.is_none() || self.edge_ids()),
+            "this graph was imported without --edge-attr or --edge-id, so it cannot keep them"
         );
         if self.timed.is_some() && columns.time.is_none() {
             columns.usual_times = self.usual_times.clone();

@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::Error;
+use shoal_protocol::version::Level;
 
 use super::batch::{Batch, Rules};
 use super::feed::Feed;
@@ -62,6 +63,8 @@ impl Writer<'_> {
             let is_outdated = || {
                 progress.records > 0 && !is_overtaken && order.is_some_and(|it| it != saved.bytes())
             };
+            rules.digests_all =
+                rules.timed.is_some() && feed.client.level() >= Level::WHOLE_RECORDS;
             let next = backlog.next_batch(rules).with_context(unwritten)?;
             let Some((batch, mut after)) =
                 next.or_else(|| is_outdated().then(|| (Batch::new(rules), backlog.unmoved())))

@@ -52,7 +52,7 @@ impl Part {
         self.rows.iter_mut().flat_map(|(_, rows)| &mut rows.row_times).for_each(delay);
         self.rows.iter_mut().filter(|_| !self.may_wait).for_each(|(_, rows)| rows.traits.clear());
         for (table, lists) in self.lists.iter_mut() {
-            if !lists.removals.is_empty() {
+            if !lists.removals.is_empty() || self.floor.is_some() {
                 let given = lists.given_dates.iter().chain(repeat(&Time::MIN));
                 let dated = lists.dates.iter().zip(given);
                 let all = dated.chain(lists.edges.known().iter().map(|it| (it, it)));
@@ -61,6 +61,9 @@ impl Part {
                     _ => time,
                 };
                 lists.unraised = all.map(unraised).collect();
+            }
+            if let Some(floor) = self.floor {
+                lists.overdue = lists.unraised.iter().map(|&time| time.max(floor)).collect();
             }
             lists.dates.iter_mut().for_each(delay);
             lists.removals.iter_mut().map(|it| &mut it.known_at).for_each(delay);
@@ -107,6 +110,7 @@ impl ListsPart {
         self.entries = order.iter().map(|&entry| self.entries[entry]).collect();
         self.neighbor_ids = in_order(&self.neighbor_ids, &order);
         self.unraised = in_order(&self.unraised, &order);
+        self.overdue = in_order(&self.overdue, &order);
     }
 }
 

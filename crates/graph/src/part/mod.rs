@@ -47,14 +47,18 @@ pub struct Part {
     pub edges_follow_latest: bool,
     /// Whether it was converted from a format that kept no `row_time`, so that its rows supersede no later ones.
     pub lifts_bars: bool,
+    /// Whether a row without a time counts as given the one from which it holds, and so supersedes older ones.
+    pub undated_rows_bar: bool,
     /// Whether what it has beyond the clock waits for slower feeds, as from format 13 on. [`Part::date`] sets it.
     pub may_wait: bool,
     /// What [`Part::date`] was given.
     pub dating: Option<Dating>,
+    /// The least time that all feeds had reached before the write, if an idle one had left that behind the clock.
+    pub floor: Option<Time>,
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps, 1201: fills_steps_ahead, 1280: erasure; may_wait, dating, position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps, 1201: fills_steps_ahead, 1280: erasure, 1430: undated_rows_bar; may_wait, dating, floor, position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.
@@ -171,8 +175,11 @@ pub struct ListsPart {
     /// Beside those, [`Part::stamp`] keeps here when each of `entries` became known before it raised that to the clock.
     /// One that the writer gave no time is not earlier than the clock here either.
     pub unraised: Vec<Time>,
+    /// If the write has a [floor](Part::floor), [`Part::stamp`] keeps the same here, raised to that. An entry is taken by
+    /// the earlier writes' removals that were given a later time.
+    pub overdue: Vec<Time>,
 }
-columns! { ListsPart { 1: entries, 3: dates, 60: given_dates, 270: neighbor_ids, 271: unraised; 2: edges, 1270: removals } }
+columns! { ListsPart { 1: entries, 3: dates, 60: given_dates, 270: neighbor_ids, 271: unraised, 430: overdue; 2: edges, 1270: removals } }
 
 impl NodesPart {
     /// The bytes that a write's parts have for its `new` nodes, and for naming `mentioned` ones.

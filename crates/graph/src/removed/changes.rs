@@ -15,12 +15,15 @@ pub(crate) struct Changes {
     pub counts: Vec<(Time, u64, u64)>,
     /// At least one more than the position of each of `by_time`.
     pub next_position: u64,
+    /// From each of these epochs on, the pending removals after this time stay pending, although the clock has reached
+    /// them. [`Time::MAX`] ends that.
+    pub floors: Vec<(Epoch, Time)>,
 }
 shoal_wire::message! {
-    Changes { 1: by_time, 2: by_commit, 3: marks, 4: pending, 5: counts, 6: next_position }
+    Changes { 1: by_time, 2: by_commit, 3: marks, 4: pending, 5: counts, 6: next_position, 430: floors }
 }
 
-/// A removal that takes the earlier entries which are written until the clock reaches it.
+/// A removal that takes the earlier entries which are written until every feed has reached it.
 ///
 /// It names its ends by their ids, since a slower feed may be yet to create them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,8 +50,8 @@ impl Pending {
 
 impl Changes {
     pub fn len(&self) -> usize {
-        let Self { by_time, by_commit, marks, pending, counts, next_position: _ } = self;
-        by_time.len() + by_commit.len() + marks.len() + pending.len() + counts.len()
+        let Self { by_time, by_commit, marks, pending, counts, next_position: _, floors } = self;
+        by_time.len() + by_commit.len() + marks.len() + pending.len() + counts.len() + floors.len()
     }
 
     /// The most memory that they take.

@@ -34,6 +34,7 @@ mod tree;
 pub(crate) mod weighed;
 pub(crate) mod writer;
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -62,8 +63,12 @@ pub(crate) struct Removed {
     pub marks: Table<Marks>,
     /// The time of each mark, with its slot.
     due: OrdSet<(Time, u32)>,
-    /// The removals that were ahead of the clock at some readable epoch.
+    /// The removals that some feed had not reached at some readable epoch.
     pending: OrdSet<Pending>,
+    /// The latest of those. One that every feed has reached may still count.
+    pub last_pending: Option<Time>,
+    /// See [`Changes::floors`].
+    floors: OrdMap<Epoch, Time>,
     /// No mark or pending removal is later than this.
     latest: Option<Time>,
     /// The removed entries that are in the window, by when they became known, and their sum.
@@ -87,7 +92,8 @@ impl Removed {
 
     /// Adds what an epoch changed, or a piece of a file.
     pub fn apply(&mut self, changes: &Changes) {
-        let Changes { by_time, by_commit, marks, pending, counts, next_position } = changes;
+        let Changes { by_time, by_commit, marks, pending, counts, next_position, floors } = changes;
+        self.floors.extend(floors.iter().copied());
         for (table, new, is_timed) in
             [(&mut self.by_time, by_time, true), (&mut self.by_commit, by_commit, false)]
         {
@@ -101,6 +107,7 @@ impl Removed {
             .change(marks, |old, new| Marks::new(old.into_iter().flat_map(Marks::iter).chain(new)));
         self.due.extend(marks.iter().map(|(slot, it)| (it.removed_at, *slot)));
         for &it in pending {
+            self.last_pending = self.last_pending.max(Some(it.known_at));
             self.checksum ^= if self.pending.insert(it).is_none() { digest(&it) } else { 0 };
         }
         let times = marks.iter().map(|it| it.1.removed_at);
@@ -124,6 +131,7 @@ impl Removed {
             self.pending.remove(&it);
             self.checksum ^= digest(&it);
         }
+        self.last_pending = self.pending.iter().map(|it| it.known_at).max();
     }
 
     /// Stops counting the entries that have left the window.
@@ -143,6 +151,16 @@ impl Removed {
     #[inline]
     pub fn reaches_past(&self, clock: Time) -> bool {
         self.latest > Some(clock)
+    }
+
+    /// The time after which removals stay pending at an epoch, if an idle feed holds that back. Otherwise it is [`Time::MAX`].
+    pub fn floor_at(&self, epoch: Epoch) -> Time {
+        self.floors.get_prev(&epoch).map_or(Time::MAX, |it| *it.1)
+    }
+
+    /// Whether it may have a mark or a pending removal that still matters after an epoch with this clock.
+    pub fn is_unsettled(&self, epoch: Epoch, clock: Time) -> bool {
+        self.reaches_past(clock) || self.floor_at(epoch) < Time::MAX
     }
 
     /// The marks that the clock reaches on its way from `before` to `clock`, each with its slot.
@@ -165,7 +183,8 @@ impl Removed {
 
     /// The removals that are pending at an epoch with this clock, in an order that all replicas share.
     pub fn pending_at(&self, epoch: Epoch, clock: Time) -> impl Iterator<Item = &Pending> {
-        self.pending.iter().filter(move |it| it.epoch <= epoch && it.known_at > clock)
+        let reached = self.floor_at(epoch).min(clock);
+        self.pending.iter().filter(move |it| it.epoch <= epoch && it.known_at > reached)
     }
 
     /// Forgets what no readable epoch needs. `first_from` gives the first of those that is not before an epoch, with its clock.
@@ -196,7 +215,13 @@ impl Removed {
         while self.due.get_min().is_some_and(|it| it.0 <= clock) {
             self.due.remove_min();
         }
-        let needless = self.pending.iter().filter(|it| !is_ahead(it.epoch, it.known_at));
+        // Of the floors that no readable epoch lies between, the last wins.
+        let readable = self.floors.iter().map(|(&epoch, &floor)| (first_from(epoch).0, floor));
+        let readable = BTreeMap::from_iter(readable).into_iter();
+        self.floors = readable.skip_while(|it| it.1 == Time::MAX).collect();
+        let is_kept = |it: &Pending| self.floor_at(first_from(it.epoch).0) < it.known_at;
+        let needless =
+            self.pending.iter().filter(|it| !is_ahead(it.epoch, it.known_at) && !is_kept(it));
         for it in Vec::from_iter(needless.copied()) {
             self.pending.remove(&it);
             self.checksum ^= digest(&it);
@@ -224,6 +249,10 @@ impl Removed {
                     .map(move |pending| Changes { pending, ..none() }),
             )
             .chain(chunks(counts).map(move |counts| Changes { counts, ..none() }))
+            .chain(
+                chunks(self.floors.clone().into_iter())
+                    .map(move |floors| Changes { floors, ..none() }),
+            )
             .chain((next_position > 0).then(|| Changes { next_position, ..none() }))
     }
 
@@ -247,6 +276,7 @@ impl Removed {
     pub fn bytes(&self) -> u64 {
         let of_sets = self.due.len() * (size_of::<(Time, u32)>() + Self::ITEM_OVERHEAD)
             + self.pending.len() * (size_of::<Pending>() + Self::ITEM_OVERHEAD)
+            + self.floors.len() * (size_of::<(Epoch, Time)>() + Self::ITEM_OVERHEAD)
             + self.counts.len() * (size_of::<(Time, EntryCount)>() + Self::ITEM_OVERHEAD);
         self.by_time.bytes
             + self.by_commit.bytes

@@ -63,7 +63,11 @@ impl RemovedWriter {
         if self.unwritten.len() < Self::PIECE { Ok(()) } else { self.flush() }
     }
 
-    pub fn push_pending(&mut self, pending: Pending) -> Result<(), StoreError> {
+    /// Adds a removal that is ahead of the `clock`, or was kept for an idle feed.
+    pub fn push_pending(&mut self, pending: Pending, clock: Time) -> Result<(), StoreError> {
+        if pending.known_at <= clock {
+            self.unwritten.floors = vec![(Epoch::IMPORT, Time::MIN)];
+        }
         self.unwritten.pending.push(pending);
         if self.unwritten.len() < Self::PIECE { Ok(()) } else { self.flush() }
     }

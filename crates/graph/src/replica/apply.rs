@@ -52,6 +52,16 @@ impl Replica {
         clock: Time,
         parts: impl IntoIterator<Item = &'a Part>,
     ) -> Result<(), ApplyError> {
+        self.apply_with_floor(epoch, (clock, None), parts)
+    }
+
+    /// The same, given the [floor](Part::floor) after the parts too.
+    pub fn apply_with_floor<'a>(
+        &self,
+        epoch: Epoch,
+        (clock, floor): (Time, Option<Time>),
+        parts: impl IntoIterator<Item = &'a Part>,
+    ) -> Result<(), ApplyError> {
         self.make_room(epoch)?;
         let mut applier = self.applier.lock();
         self.grow(&mut applier, epoch)?;
@@ -77,6 +87,7 @@ impl Replica {
             appenders,
             &written,
             erasure.zip(spots.as_deref()),
+            floor,
             &mut record,
         )?;
         record.erased = erasure.filter(|it| it.is_last).map(|it| erased::Changes {

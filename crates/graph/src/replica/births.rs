@@ -24,7 +24,7 @@ pub(super) struct Arrival<'a> {
     pub slot: u32,
     /// When it became known.
     pub time: Time,
-    /// Its `row_time`, if it was given one.
+    /// Its `row_time`, if it was given one or [counts as given one](Part::undated_rows_bar).
     pub given: Option<Time>,
     pub role: Role,
     /// See [`RowTraits::FOLLOWS_IMPORTED`].
@@ -173,7 +173,7 @@ impl<'a> Births<'a> {
         &self,
         group: &'a RowsState,
         (part, slots): Placed<'a, '_>,
-        &Part { position: write, is_backfill, fills_first_steps, fills_steps_ahead, .. }: &Part,
+        whole @ &Part { position: write, is_backfill, fills_first_steps, fills_steps_ahead, .. }: &Part,
         rows: &mut Vec<Arrival<'a>>,
     ) {
         let zeros = |slot, time| {
@@ -187,7 +187,11 @@ impl<'a> Births<'a> {
         let mut owed = HashMap::from_iter(self.created.iter().filter_map(creation));
         for (at, &slot) in slots.iter().enumerate() {
             let bytes = &part.rows[at * group.zeros.len()..][..group.zeros.len()];
-            let (time, given, traits) = (part.time(at), part.given_time(at), part.traits(at));
+            let (time, traits) = (part.time(at), part.traits(at));
+            let bars = whole.undated_rows_bar && !traits.contains(RowTraits::ONLY_IF_FIRST);
+            let given_from =
+                |time| part.given_time(at).or((bars && time > Time::MIN).then_some(time));
+            let given = given_from(time);
             let follows_imported = traits.contains(RowTraits::FOLLOWS_IMPORTED);
             let row =
                 Arrival { slot, time, given, role: Role::Plain, follows_imported, bytes, write };
@@ -215,7 +219,8 @@ impl<'a> Births<'a> {
             let may_be_first = !traits.contains(RowTraits::FOLLOWS)
                 && self.time_if_first(part, at, &self.open[&slot]) == created;
             if (may_be_first || is_stored_twice) && owed.remove(&slot).is_some() {
-                rows.push(Arrival { time: created, role: Role::First(created), ..row });
+                let (given, role) = (given_from(created), Role::First(created));
+                rows.push(Arrival { time: created, given, role, ..row });
                 if !is_stored_twice {
                     let otherwise = Arrival { role: Role::IfOlder(created), ..row };
                     rows.extend((self.may_wait && !is_for_new).then_some(otherwise));

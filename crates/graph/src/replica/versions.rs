@@ -98,7 +98,9 @@ impl<'a> Versions<'a, '_> {
         let mut tied = HashSet::default();
         for (row, newest) in rows.into_iter().zip(newest) {
             let follows = row.follows_imported && row.time <= newest && !(self.is_new)(row.slot);
-            row.time = if follows { newest } else { row.time };
+            if follows {
+                (row.time, row.given) = (newest, row.given.and(Some(newest)));
+            }
             row.follows_imported = follows
                 && !tied.contains(&row.slot)
                 && waiting.of_slot(row.slot, (epoch, clock), newest).next().is_none();

@@ -280,14 +280,15 @@ impl SegmentWriter {
         Ok(lists.removed.push((lists.count(), own), entries, clock)?)
     }
 
-    /// Adds a removal that is ahead of the clock.
+    /// Adds a removal that some feed has not reached.
     pub fn push_pending_removal(
         &mut self,
         relation: TableId,
         removal: PendingRemoval,
     ) -> io::Result<()> {
+        let clock = self.clock();
         let lists = self.lists.iter_mut().find(|it| it.schema.relation().table == relation);
-        Ok(lists.ok_or_else(no_table)?.removed.push_pending(removal)?)
+        Ok(lists.ok_or_else(no_table)?.removed.push_pending(removal, clock)?)
     }
 
     /// Adds the partition's share of a type's directory, which is each id with its node's handle. Call it

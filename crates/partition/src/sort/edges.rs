@@ -52,6 +52,7 @@ pub(crate) fn read(task: &Task<'_>, relation: usize, shards: &Range<u32>) -> Res
             read.summary.add(&run, columns, route.forward as u64)?;
         }
         run.check_weights(&job.outline.schema.relations[route.forward])?;
+        job.outline.schema.timed.iter().try_for_each(|rules| run.check_removals(rules))?;
         if route.refuses_mirroring {
             read.mirroring.add(&run);
         }

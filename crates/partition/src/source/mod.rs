@@ -35,7 +35,7 @@ pub use tables::{
     Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, Origin, Past,
     REMOVED_AT, ROW_TIME, Role, TIME, TIME_IF_OLDER, TableSpec, Tables, TypedTables, WAITS,
     bar_earlier_releases, checksum, checksums_of_files, folder_value, object_store_at,
-    parse_timestamp, read_small_file, seal_description, whole_number,
+    parse_timestamp, read_small_file, reads_as_id_or_time, seal_description, whole_number,
 };
 
 /// Nodes and edges to import.
@@ -291,6 +291,22 @@ pub struct EdgeRun<'a> {
 }
 
 impl EdgeRun<'_> {
+    /// Fails if any of them is said to have been removed at a time that has not come yet.
+    pub(crate) fn check_removals(&self, rules: &shoal_types::Timed) -> Result<()> {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let removed = self.removed_at.iter().enumerate().filter(|it| *it.1 < Time::MAX);
+        removed.max_by_key(|it| it.1).map_or(Ok(()), |(at, &time)| {
+            rules.check_future(time, now).map_err(|problem| {
+                let remedy = "Leave it empty for an edge that has not been removed";
+                crate::Error::input(
+                    self.place.after(at),
+                    format!("in {REMOVED_AT}, {problem}"),
+                    remedy,
+                )
+            })
+        })
+    }
+
     /// Fails if their relation has a weight, and any of theirs cannot be one.
     pub fn check_weights(&self, relation: &shoal_types::Relation) -> Result<()> {
         let flaw = relation

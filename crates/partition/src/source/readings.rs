@@ -39,12 +39,20 @@ pub(super) fn once<T: Serialize + DeserializeOwned>(
     question: impl Debug,
     read: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    let key = xxh3_128(format!("{question:?}").as_bytes());
-    let known = KEPT.lock().as_ref().and_then(|kept| decode(kept.0.get(&key)?).ok());
+    let (key, known) = (key_of(&question), known(&question));
     let keep = |found: &T| {
         KEPT.lock().iter_mut().for_each(|kept| drop(kept.0.insert(key, encode(found))));
     };
     known.map_or_else(|| read().inspect(keep), Ok)
+}
+
+/// The result of an earlier call of [`once`], in this process or in its importer.
+pub(super) fn known<T: DeserializeOwned>(question: impl Debug) -> Option<T> {
+    KEPT.lock().as_ref().and_then(|kept| decode(kept.0.get(&key_of(question))?).ok())
+}
+
+fn key_of(question: impl Debug) -> u128 {
+    xxh3_128(format!("{question:?}").as_bytes())
 }
 
 #[cfg(test)]

@@ -48,9 +48,9 @@ pub(crate) async fn refuse_future(
     })
 }
 
-/// Fails if the `latest` row of a backfill is later than a write's could be. It moves no clock, but it would
-/// supersede every row that its node is given from now on.
-pub(crate) async fn check_backfill(
+/// Fails if a time that moves no clock is later than a write's could be. A backfill's would supersede every row that its
+/// node is given from now on, and a removal's would match no edge.
+pub(crate) async fn check_unwritten(
     replicas: &Replicas,
     schema: &Schema,
     latest: Time,

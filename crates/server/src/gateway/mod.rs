@@ -92,7 +92,7 @@ use shoal_types::{Epoch, PartitionId, Schema};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::future::{check_backfill, refuse_future};
+use self::future::{check_unwritten, refuse_future};
 use self::held_up::HeldUp;
 use self::laggards::Laggards;
 use self::locate::Directory;
@@ -351,10 +351,11 @@ impl Gateway {
         write.outdated.take().map_or(Ok(()), |problem| Err(Error::InvalidArgument(problem)))?;
         if !write.removals.is_empty() {
             self.require_level(Level::REMOVALS, "removing edges", job.call.deadline).await?;
+            self.check_removals(job, &write.removals).await?;
         }
         self.check_times(job).await?;
         if let Some(times) = write.is_backfill.then(|| write.times.summary()).flatten() {
-            check_backfill(&self.replicas, &job.schema, times.latest, job.call.deadline).await?;
+            check_unwritten(&self.replicas, &job.schema, times.latest, job.call.deadline).await?;
             let note = shoal_catalog::Command::NoteBackfill(times.latest);
             self.ports().catalog.propose(note, job.call.deadline).await?;
         }

@@ -3,19 +3,21 @@
 //! A part names only the ends of such an edge, and the replicas find its entries. An end that does not exist has no edges.
 //! The commit lists it, and is refused if another write has created it by then.
 //!
-//! A removal that is ahead of the clock also takes edges that are written later. If a slower feed may yet create the node
+//! A removal that some feed has not reached, be it an idle one, also takes edges that are written later. If a slower feed may yet create the node
 //! that would list those, nobody knows its partition, and so every partition is told.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use shoal_graph::{Part, Removal};
+use shoal_protocol::version::Level;
 use shoal_protocol::{Error, proto};
 use shoal_types::dating::Undated;
 use shoal_types::{Epoch, Handle, Node, NodeId, Relation, Repeats, Schema, TableId, Time};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
+use super::future::check_unwritten;
 use super::resolved::Resolved;
 use super::runs::{check_times, forward_relation};
 use super::{Gateway, Job, fading};
@@ -41,6 +43,8 @@ pub(super) struct Ends {
     pub fading: Vec<Node>,
     /// The graph's clock is no earlier.
     pub clock: Time,
+    /// Nor is the time that any feed has reached.
+    pub floor: Time,
 }
 
 impl RemovalRun {
@@ -88,6 +92,11 @@ impl RemovalRun {
         &self.edges.known_at
     }
 
+    /// When the edges were made, if the writer said so.
+    pub fn made(&self) -> &[Time] {
+        &self.edges.time
+    }
+
     pub fn hash(&self, hasher: &mut Xxh3) {
         let proto::Removals { src, dst, e_id, time, known_at, .. } = &self.edges;
         let columns = [src, dst, e_id, time, known_at];
@@ -117,9 +126,10 @@ impl RemovalRun {
                     ends.found.get(&id).copied().or(unborn.get(&id).map(|&it| (it, Time::MIN)))
                 };
                 let home = find(own).map(|it| schema.owners().of(it.0).index());
-                let may_go =
-                    |active| schema.drops_idle() && active <= schema.next_horizon(known_at);
-                let is_ahead = given > Some(ends.clock);
+                let may_go = |active| {
+                    schema.drops_idle() && active <= schema.next_horizon(known_at.max(ends.clock))
+                };
+                let is_ahead = given > Some(ends.floor);
                 let is_for_all = is_ahead && find(own).is_none_or(|it| may_go(it.1));
                 let handles = find(own).zip(find(other)).map(|(own, other)| (own.0, other.0));
                 let home = home.filter(|_| is_ahead || handles.is_some());
@@ -151,9 +161,10 @@ impl Ends {
     /// About the most removals that the parts get, besides two for each that the write has.
     pub fn extra_copies(&self, runs: &[RemovalRun], schema: &Schema) -> usize {
         let is_settled = |id: &Node, known_at| {
-            let stays =
-                |it: &(_, Time)| !schema.drops_idle() || it.1 > schema.next_horizon(known_at);
-            known_at <= self.clock || self.found.get(id).is_some_and(stays)
+            let stays = |it: &(_, Time)| {
+                !schema.drops_idle() || it.1 > schema.next_horizon(self.clock.max(known_at))
+            };
+            known_at <= self.floor || self.found.get(id).is_some_and(stays)
         };
         let dated = runs.iter().flat_map(|run| run.ends().zip(run.known_at()));
         let unsettled =
@@ -163,6 +174,24 @@ impl Ends {
 }
 
 impl Gateway {
+    /// Refuses removals that name a time which no edge of the graph can have, as one in another unit is.
+    pub(super) async fn check_removals(&self, job: &Job, runs: &[RemovalRun]) -> Result<(), Error> {
+        let made = || runs.iter().flat_map(RemovalRun::made).copied();
+        let (Some(rules), Some((earliest, latest))) =
+            (job.schema.timed, made().min().zip(made().max()))
+        else {
+            return Ok(());
+        };
+        let clock = self.directory.clock().max(rules.first_clock);
+        let known = job.name.times.map_or(clock, |it| it.latest.max(clock));
+        let refusal = |problem| Error::InvalidArgument(format!("nothing was written: {problem}"));
+        rules.check_made(earliest, known).map_err(refusal)?;
+        if latest > known {
+            check_unwritten(&self.replicas, &job.schema, latest, job.call.deadline).await?;
+        }
+        Ok(())
+    }
+
     /// Looks up the ends of some removals at the epoch `at_least` or later, and adds them to what has been `resolved` of the
     /// write's other `ids`. Returns a time at or after which all of them were active, as a missing one counts.
     pub(super) async fn resolve_removals(
@@ -203,6 +232,8 @@ impl Gateway {
         }
         ends.clock =
             state.log.clock_since(state.now.before(LATELY)).unwrap_or(Time::MIN).max(clock);
+        let has_floor = state.layout.has(Level::WHOLE_RECORDS);
+        ends.floor = if has_floor { state.log.floor() } else { ends.clock };
         ends.fading.extend(fading.keys());
         resolved.looked = looks.into_iter().min().unwrap_or(resolved.looked);
         resolved.fading.append(&mut fading);

@@ -90,6 +90,10 @@ impl Split {
             fills_first_steps,
             fills_steps_ahead,
             edges_follow_latest,
+            undated_rows_bar: layout.has(Level::WHOLE_RECORDS)
+                && !is_backfill
+                && write.times.has_undated_rows()
+                && !write.times.undated_rows_are_oldest,
             ..Part::default()
         };
         let mut parts = vec![empty; schema.partitions as usize];

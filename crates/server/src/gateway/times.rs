@@ -32,6 +32,8 @@ pub(crate) struct Times {
     follows_latest: bool,
     /// See [`Sequence::known_at_dates_rows`].
     known_at_dates_rows: bool,
+    /// See [`Sequence::undated_rows_are_oldest`].
+    pub undated_rows_are_oldest: bool,
     first_row_after_edge: Option<Time>,
     /// The earliest and the latest `known_at` of its removals, if any has one.
     removals: Option<[Time; 2]>,
@@ -77,6 +79,7 @@ impl Times {
             follows_latest,
             known,
             known_at_dates_rows: sequence.is_some_and(|it| it.known_at_dates_rows),
+            undated_rows_are_oldest: sequence.is_some_and(|it| it.undated_rows_are_oldest),
             first_row_after_edge: None,
             removals,
             undated,

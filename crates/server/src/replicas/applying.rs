@@ -28,7 +28,7 @@ pub fn apply_epoch(
         // The part has passed its checksum, so these are the bytes that the gateway made. If they
         // cannot be decoded, that is a bug and not damage.
         let mut part = Part::decode(bytes.as_ref()).map_err(|error| broken(error.to_string()))?;
-        part.position = write.position;
+        (part.position, part.floor) = (write.position, write.floor);
         if let Some(dating) = write.dating() {
             part.date(dating, schema);
         }
@@ -39,5 +39,7 @@ pub fn apply_epoch(
         committed.push(part);
     }
     let clock = record.new_clock.unwrap_or(Time::MIN);
-    halt::catching_panics(epoch, || replica.apply_at(epoch, clock, &committed))
+    halt::catching_panics(epoch, || {
+        replica.apply_with_floor(epoch, (clock, record.floor), &committed)
+    })
 }

@@ -52,7 +52,7 @@ impl Removing<'_> {
         let mut by_ids = HashMap::<(NodeId, NodeId), Vec<Ordered>>::default();
         self.removals().for_each(|it| by_ids.entry(it.1.ends).or_default().push(it));
         let is_held = if self.merges() { self.appender.holds(self.ends()) } else { Vec::new() };
-        let has_pending = self.removed.reaches_past(self.view.clock());
+        let has_pending = self.removed.is_unsettled(self.epoch, self.view.clock());
         let (mut fresh, mut seen, mut places) = (Fresh::default(), HashSet::default(), Vec::new());
         let parts = self.written.iter().enumerate();
         let all = parts.flat_map(|(part, it)| (0..it.slots.len()).map(move |at| (part, it, at)));
@@ -67,6 +67,8 @@ impl Removing<'_> {
                 continue;
             }
             let (known_at, edges) = (written.known_at(at), &written.part.edges);
+            // An edge that an idle feed has made late is still taken by the removals that came before it.
+            let due = written.part.overdue.get(at).copied().unwrap_or(known_at);
             let own = (edges.ids.get(at).copied(), edges.times.get(at).copied());
             let ends = written.part.neighbor_ids.get(at).map(|&id| ((self.id_of)(slot), id));
             let removals =
@@ -74,7 +76,9 @@ impl Removing<'_> {
             let taking = removals.into_iter().flatten().filter(|&&(by, removal)| {
                 means((removal.e_id, removal.time), own)
                     && match by.cmp(&part) {
-                        std::cmp::Ordering::Less => known_at < removal.known_at,
+                        std::cmp::Ordering::Less => {
+                            known_at < removal.known_at || Some(due) < removal.given
+                        }
                         std::cmp::Ordering::Equal => written.is_before(at, removal),
                         std::cmp::Ordering::Greater => known_at <= removal.known_at,
                     }
@@ -83,8 +87,7 @@ impl Removing<'_> {
                 .filter(|_| has_pending)
                 .into_iter()
                 .flat_map(|it| self.removed.pending_for(it));
-            let pending =
-                pending.filter(|it| known_at < it.known_at && means((it.e_id, it.time), own));
+            let pending = pending.filter(|it| due < it.known_at && means((it.e_id, it.time), own));
             let taking =
                 taking.map(|(by, it)| (*by, it.known_at)).chain(pending.map(|it| (0, it.known_at)));
             let first = taking.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)));
@@ -94,6 +97,7 @@ impl Removing<'_> {
             }
             if let Some((_, removed_at)) = first {
                 let (place, is_self_loop) = ((known_at, 0), node == neighbor);
+                let removed_at = removed_at.max(known_at);
                 taken.push(Taken {
                     slot,
                     neighbor,

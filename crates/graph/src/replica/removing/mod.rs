@@ -2,7 +2,7 @@
 //!
 //! A removal takes the entries between its ends that became known before it. On a tie it takes those of earlier writes. It has
 //! three places to look: the list as the epoch before shows it (`stored`), the entries of its own epoch (`fresh`), and those of
-//! later epochs, for which it stays [`Pending`] until the clock has reached it. `hiding` turns what was taken into holes and marks.
+//! later epochs, for which it stays [`Pending`] until every feed has reached it. `hiding` turns what was taken into holes and marks.
 //! `matches` counts beforehand how many entries that will be. It and `stored` read the lists through `scan`.
 
 mod erased;
@@ -51,6 +51,8 @@ struct Removing<'a> {
     epoch: Epoch,
     /// The clock after the epoch.
     clock: Time,
+    /// The least time that all feeds have reached by then. It is the clock, unless one has been idle.
+    floor: Time,
 }
 
 /// What the epoch does to the relation.
@@ -89,6 +91,7 @@ pub(super) fn work_out<'a>(
     appenders: impl Iterator<Item = &'a Appender>,
     written: &[Vec<Written>],
     erasure: Option<(&Erasure, &[Spot])>,
+    floor: Option<Time>,
     record: &mut Record,
 ) -> Result<Vec<Vec<usize>>, ApplyError> {
     let (epoch, clock, mut all) = (record.epoch, record.clock, Vec::new());
@@ -98,7 +101,8 @@ pub(super) fn work_out<'a>(
         let (nodes, table) = (&state.nodes[lists.of_type], lists.table());
         let old = &state.times[lists.of_type].removed;
         let may_revive = lists.schema.repeats() == Repeats::Merge && !written.is_empty();
-        let is_due = |it: &Removed| may_revive || it.reaches_past(state.timeline().last().clock);
+        let is_due =
+            |it: &Removed| may_revive || it.is_unsettled(epoch, state.timeline().last().clock);
         if erasure.is_none()
             && written.iter().all(|it| it.part.removals.is_empty())
             && !old.get(table).is_some_and(is_due)
@@ -109,7 +113,9 @@ pub(super) fn work_out<'a>(
         let created = HashMap::from_iter(record.nodes[nodes.of_type].created.iter().copied());
         let id_of = &|slot| created.get(&slot).copied().unwrap_or_else(|| nodes.slots.id(slot));
         let (view, removed) = (&View::for_removing(state.clone(), at), &old[table]);
-        let removing = Removing { view, lists, appender, removed, written, id_of, epoch, clock };
+        let floor = floor.unwrap_or(clock);
+        let removing =
+            Removing { view, lists, appender, removed, written, id_of, epoch, clock, floor };
         let Outcome { changes, revived } =
             removing.outcome(erasure).map_err(|error| match error {
                 ReadError::Damaged(damage) => ApplyError::Disk(damage.into()),
@@ -145,10 +151,17 @@ impl Removing<'_> {
             bare.entries,
             bare.self_loops,
         )));
-        let ahead = self.removals().filter(|(_, it)| it.known_at > self.clock);
-        changes.pending.extend(ahead.map(|(_, &Removal { ends, known_at, e_id, time, .. })| {
-            Pending { ends, known_at, e_id, time, epoch: self.epoch }
-        }));
+        for (_, &Removal { ends, known_at, given, e_id, time, .. }) in self.removals() {
+            let known_at = if known_at > self.clock { Some(known_at) } else { given };
+            let kept = known_at.filter(|&it| it > self.floor);
+            let pending = |known_at| Pending { ends, known_at, e_id, time, epoch: self.epoch };
+            changes.pending.extend(kept.map(pending));
+        }
+        let has_kept = !changes.pending.is_empty() || self.removed.last_pending > Some(self.floor);
+        let floor = if has_kept && self.floor < self.clock { self.floor } else { Time::MAX };
+        changes
+            .floors
+            .extend((floor != self.removed.floor_at(self.epoch)).then_some((self.epoch, floor)));
         Ok(Outcome { changes, revived: fresh.revived })
     }
 

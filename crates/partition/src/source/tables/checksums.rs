@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use super::files::InputFile;
 use super::finding;
 use super::parquet::Parquet;
+use crate::source::{confinement, readings};
 use crate::{Error, Result};
 
 /// The field of a description that has the checksums of the others.
@@ -53,16 +54,33 @@ impl Found {
 
 fn read_files(location: &str) -> Result<BTreeMap<String, Found>> {
     let of_file = |file: Arc<InputFile>| {
-        let (name, reader, mut digest) = (&file.name, file.clone().open(), Xxh3::new());
-        for start in (0..reader.len()).step_by(READ_BYTES) {
-            let bytes = reader.get_bytes(start, READ_BYTES.min((reader.len() - start) as usize));
-            digest.update(&bytes.map_err(|cause| Error::unreadable(name, cause))?);
-        }
-        let path = name.strip_prefix(location).unwrap_or(name).trim_start_matches('/');
-        let checksum = format!("{:016x}{}", digest.digest(), length(reader.len()));
+        let checksum = readings::once((CHECKSUMS, &file.version), || checksum_of(&file))?;
+        let path = file.name.strip_prefix(location).unwrap_or(&file.name).trim_start_matches('/');
         Ok((path.to_owned(), Found { checksum, file }))
     };
     finding::find(location)?.into_par_iter().map(Arc::new).map(of_file).collect()
+}
+
+fn checksum_of(file: &Arc<InputFile>) -> Result<String> {
+    let (reader, mut digest) = (file.open(), Xxh3::new());
+    for start in (0..reader.len()).step_by(READ_BYTES) {
+        let bytes = reader.get_bytes(start, READ_BYTES.min((reader.len() - start) as usize));
+        digest.update(&bytes.map_err(|cause| Error::unreadable(&file.name, cause))?);
+    }
+    Ok(format!("{:016x}{}", digest.digest(), length(reader.len())))
+}
+
+/// On a worker, fails if its copy of an export's file is not the one that its importer has checked.
+pub(super) fn check_copy(file: &Arc<InputFile>) -> Result<()> {
+    let may_be_a_copy = confinement::is_confined() && file.is_local();
+    match may_be_a_copy.then(|| readings::known::<String>((CHECKSUMS, &file.version))).flatten() {
+        Some(checked) if checked != checksum_of(file)? => Err(Error::input(
+            &file.name,
+            "a server's copy of it is damaged",
+            "Copy the export to the servers again, or add --workers here",
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// Fails unless the files at `location` are those that were `written`. If the table `has_all_rows`, another program

@@ -1,18 +1,23 @@
 //! What a table says of its times, besides their values. No time is to be left out in silence.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
+use arrow_array::types::Int64Type;
 use arrow_schema::DataType;
 use shoal_types::Time;
-use shoal_types::dating::known_at;
+use shoal_types::dating::read_known_at;
 
 use super::columns::{Columns, KNOWN_AT};
+use super::ids::{holds_integers, whole_number};
 use super::table::Table;
 use super::times::{is_zoned_timestamp, optional_times, unit_for};
 use crate::source::Place;
 use crate::{Error, Result};
+
+/// The numbers by which a spreadsheet stores the days from 2000 to 2050.
+const SERIAL_DATES: RangeInclusive<i64> = 36_526..=55_153;
 
 impl Table {
     /// `None` unless a column holds timestamps, and then whether they have a zone. Text counts if any of its first values is one.
@@ -37,6 +42,40 @@ impl Table {
             }
         }
         Ok(zone)
+    }
+
+    /// Whether a column holds integers or timestamps. Text counts if any of its first values is one.
+    pub(super) fn holds_ids_or_times(&self, name: &str) -> Result<bool> {
+        if self
+            .types_of(name)
+            .any(|it| holds_integers(it) || (unit_for(it).is_some() && *it != DataType::Utf8))
+        {
+            return Ok(true);
+        }
+        for chunk in 0..self.chunks() {
+            let first = self.find_in_column(chunk, name, |_, column| {
+                let texts = column.as_string_opt::<i32>().into_iter().flatten().flatten();
+                Some(texts.into_iter().any(reads_as_id_or_time))
+            })?;
+            if first == Some(true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the table begins with a CSV file in which this column has what a spreadsheet makes of dates.
+    pub(super) fn holds_serial_dates(&self, name: &str) -> Result<bool> {
+        if self.chunks() == 0 || self.place(0, 0).lines.is_none() {
+            return Ok(false);
+        }
+        let other = self.find_in_column(0, name, |_, column| {
+            let days = column.as_primitive_opt::<Int64Type>();
+            let are_serial =
+                days.is_some_and(|it| it.iter().flatten().all(|it| SERIAL_DATES.contains(&it)));
+            (!are_serial).then_some(())
+        })?;
+        Ok(other.is_none() && self.has(name))
     }
 
     /// Fails if a column that is not being read holds timestamps. A table without times would leak them.
@@ -86,14 +125,15 @@ pub(super) fn known_times(
     let mut known =
         optional_times(column, KNOWN_AT, columns.time_unit, columns.casts.round, place)?;
     let Some((times, kind)) = times else { return Ok(known) };
-    let is_early = |(&known, &time): (&Time, &Time)| Time::MIN < known && known < time;
-    if let Some(at) = known.iter().zip(times).position(is_early)
-        && unit_for(kind).is_some()
-        && unit_for(column.data_type()).is_none()
-    {
-        let problem = format!("{KNOWN_AT} is a number, and is before the record's timestamp");
-        return Err(Error::input(place.after(at), problem, "Write both in the same way"));
+    let is_bare_number = unit_for(kind).is_some() && unit_for(column.data_type()).is_none();
+    for (at, (known, &time)) in known.iter_mut().zip(times).enumerate() {
+        *known = read_known_at(time, *known, is_bare_number)
+            .map_err(|it| Error::input(place.after(at), it.problem, it.remedy))?;
     }
-    known.iter_mut().zip(times).for_each(|(known, &time)| *known = known_at(time, *known));
     Ok(known)
+}
+
+/// Whether some text would be read as an edge's id or as a time.
+pub fn reads_as_id_or_time(text: &str) -> bool {
+    whole_number(text.as_bytes()).is_some() || is_zoned_timestamp(text).is_some()
 }

@@ -311,7 +311,7 @@ impl Origin {
 
     fn check_table(&self, path: &str, location: &str, has_all_rows: bool) -> Result<()> {
         let written = self.files_in(path);
-        // A worker takes part only if it sees the very files that its importer has checked.
+        // A worker checks only the files that it reads, as it does so.
         if written.is_empty() || crate::source::confinement::is_confined() {
             Ok(())
         } else {

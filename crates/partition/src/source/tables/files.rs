@@ -27,6 +27,7 @@ const LOCAL_WINDOW_BYTES: u64 = 16 << 10;
 const REMOTE_WINDOW_BYTES: u64 = 4 << 20;
 
 /// One file of the input.
+#[derive(Clone)]
 pub(super) struct InputFile {
     /// The file's path or URL, as shown in messages.
     pub name: String,
@@ -36,6 +37,7 @@ pub(super) struct InputFile {
     home: Home,
 }
 
+#[derive(Clone)]
 enum Home {
     /// The path, and what the file system said of it when it was found.
     Local(PathBuf, fs::Metadata),
@@ -53,6 +55,11 @@ impl InputFile {
     pub fn remote(name: String, store: Arc<Store>, object: ObjectMeta) -> Self {
         let version = format!("{name} {} {:?} {}", object.size, object.e_tag, object.last_modified);
         Self { name, version, bytes: object.size, home: Home::Remote(store, object) }
+    }
+
+    /// Whether it is on a disk, where another machine may have another file of the same name, size and time.
+    pub fn is_local(&self) -> bool {
+        matches!(self.home, Home::Local(..))
     }
 
     pub fn open(self: &Arc<Self>) -> Reader {

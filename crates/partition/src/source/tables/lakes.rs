@@ -3,23 +3,27 @@
 //! A Delta, Iceberg or Hudi table keeps the files that it has replaced, and only its log says which are current.
 //! Reading them all would repeat rows, and bring deleted ones back, so such a folder is refused.
 //!
-//! The log of a Spark stream, and the markers of a Databricks job, are plain lists of files. The folder must
+//! The log of a Spark stream, the markers of a Databricks job and the `_metadata` of Dask or pyarrow are plain lists of files. The folder must
 //! agree with its list. A file that is not listed may be a failed task's, whose rows are in another file too, or may have been
 //! added by another program and be the only copy of its rows. Nothing tells which, so it is refused.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Display;
 
+use bytes::Bytes;
+use parquet::file::metadata::ParquetMetaDataReader;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::files::InputFile;
 use super::listing::{Listing, is_aside};
+use super::parquet::Parquet;
 use super::store::Medium;
 use crate::{Error, Result};
 
 const SPARK_LOG: &str = "_spark_metadata";
+const SUMMARY: &str = "_metadata";
 
 /// The list of the files that have been committed to a folder.
 struct Log {
@@ -31,7 +35,9 @@ struct Log {
     committed: Vec<String>,
     /// The paths of the files that a later commit has replaced.
     replaced: BTreeSet<String>,
-    /// Whether it is a stream's, which governs the folders below it too, and lists files in the order of their commits.
+    /// Whether it governs the folders below it too.
+    is_deep: bool,
+    /// Whether it is a stream's, which lists files in the order of their commits.
     is_of_stream: bool,
 }
 
@@ -121,7 +127,34 @@ impl Lake<'_> {
             }
         }
         let streams = self.roots_of(SPARK_LOG).filter_map(|it| self.log_of_stream(it).transpose());
-        jobs.iter().map(|(root, markers)| self.log_of_jobs(root, markers)).chain(streams).collect()
+        let summaries = self.roots_of(SUMMARY).filter_map(|it| self.log_of_summary(it).transpose());
+        let jobs = jobs.iter().map(|(root, markers)| self.log_of_jobs(root, markers));
+        jobs.chain(streams).chain(summaries).collect()
+    }
+
+    /// The files whose footers a `_metadata` sums up. One that has only a schema, or is no Parquet, governs nothing.
+    fn log_of_summary(&self, root: &str) -> Result<Option<Log>> {
+        let path = format!("{root}/{SUMMARY}");
+        let summary = match self.medium.read(&path) {
+            Err(_) if self.names_in(&path)?.is_some() => None,
+            read => read.map_err(|cause| self.unreadable(&path, cause))?,
+        };
+        let Some(summary) = summary.filter(|it| it.starts_with(b"PAR1")) else { return Ok(None) };
+        let footer = ParquetMetaDataReader::new().parse_and_finish(&Bytes::from(summary));
+        let footer = footer.map_err(|cause| self.damaged(&path, cause))?;
+        let paths = footer.row_groups().iter().filter_map(|it| it.columns().first()?.file_path());
+        let paths = BTreeSet::from_iter(paths.filter(|it| !it.is_empty()));
+        // A path is relative to the folder, but some writers give the whole of it.
+        let whole =
+            |path: &str| if path.starts_with('/') { path.into() } else { format!("{root}/{path}") };
+        Ok((!paths.is_empty()).then(|| Log {
+            root: root.into(),
+            title: SUMMARY,
+            committed: paths.into_iter().map(whole).collect(),
+            replaced: BTreeSet::new(),
+            is_deep: true,
+            is_of_stream: false,
+        }))
     }
 
     /// What a Spark stream has committed to this folder, if one writes there.
@@ -149,7 +182,14 @@ impl Lake<'_> {
             }
         }
         let (root, replaced) = (root.into(), BTreeSet::new());
-        Ok(Some(Log { root, title: SPARK_LOG, committed, replaced, is_of_stream: true }))
+        Ok(Some(Log {
+            root,
+            title: SPARK_LOG,
+            committed,
+            replaced,
+            is_deep: true,
+            is_of_stream: true,
+        }))
     }
 
     /// What the jobs of Databricks that left these markers have committed to this folder.
@@ -172,6 +212,7 @@ impl Lake<'_> {
             title: "the `_committed_` markers",
             committed,
             replaced,
+            is_deep: false,
             is_of_stream: false,
         })
     }
@@ -197,7 +238,9 @@ impl Lake<'_> {
                 is_there[at] |= committed[at].ends_with(below);
                 is_listed |= committed[at].ends_with(below);
             }
-            if !is_listed && (log.is_of_stream || !below[1..].contains('/')) {
+            // A summary lists row groups, so it cannot name a file that has none.
+            let is_empty = || *title == SUMMARY && Parquet::has_no_rows(file);
+            if !is_listed && (log.is_deep || !below[1..].contains('/')) && !is_empty() {
                 let remedy = "If it is still being written, run this again later. If a failed task left it, \
                     delete it. If its rows belong to the table, move it to a folder of its own, and read that too";
                 return Some(Error::input(
@@ -231,10 +274,12 @@ impl Lake<'_> {
     }
 
     fn parse<T: DeserializeOwned>(&self, path: &str, json: &[u8]) -> Result<T> {
-        serde_json::from_slice(json).map_err(|cause| {
-            let problem = format!("{path} is not a list of files ({cause})");
-            Error::input(self.location, problem, "Copy it again")
-        })
+        serde_json::from_slice(json).map_err(|cause| self.damaged(path, cause))
+    }
+
+    fn damaged(&self, path: &str, cause: impl Display) -> Error {
+        let problem = format!("{path} is not a list of files ({cause})");
+        Error::input(self.location, problem, "Copy it again")
     }
 
     fn unreadable(&self, path: &str, cause: impl Display) -> Error {

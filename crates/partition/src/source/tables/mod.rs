@@ -52,6 +52,7 @@ pub use columns::{
     Columns, FIRST_ROW, GroupColumns, KNOWN_AT, LAST_ACTIVE, REMOVED_AT, ROW_TIME, TIME,
     TIME_IF_OLDER, WAITS,
 };
+pub use dates::reads_as_id_or_time;
 pub use description::{DESCRIPTION, Origin, bar_earlier_releases};
 pub use finding::Past;
 pub use ids::whole_number;
@@ -276,6 +277,18 @@ impl Tables {
     /// The columns of the edges that are not being read.
     pub fn unread_edge_columns(&self) -> Vec<&str> {
         self.edges.table.unread().collect()
+    }
+
+    /// Whether a column of the edges holds integers or timestamps.
+    pub fn edges_have_ids_or_times_in(&self, column: &str) -> Result<bool> {
+        self.edges.table.holds_ids_or_times(column)
+    }
+
+    /// The column of the edges' times, if its integers look like a spreadsheet's dates and nothing says what they count.
+    pub fn column_of_serial_dates(&self) -> Result<Option<&str>> {
+        let is_open = self.columns.time_unit.is_none() && self.description.has_zone().is_none();
+        let Some(name) = self.edges.time.as_deref().filter(|_| is_open) else { return Ok(None) };
+        Ok(self.edges.table.holds_serial_dates(name)?.then_some(name))
     }
 
     /// A row of the file that holds a chunk of edges, or else of nodes.

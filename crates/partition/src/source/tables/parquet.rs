@@ -13,7 +13,7 @@ use parquet::arrow::arrow_reader::{
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
 use parquet::basic::Type;
 
-use super::files::Reader;
+use super::files::{InputFile, Reader};
 use super::format::{Batches, Format};
 use crate::{Error, Result};
 
@@ -40,6 +40,12 @@ impl Parquet {
             footer: reader.decode(unreadable, || ArrowReaderMetadata::load(reader, options))?,
             declared: OnceLock::new(),
         })
+    }
+
+    /// Whether a file is Parquet, and is empty.
+    pub fn has_no_rows(file: &InputFile) -> bool {
+        let opened = Self::open(&file.name, &Arc::new(file.clone()).open());
+        opened.is_ok_and(|it| it.chunk_rows().iter().all(|&rows| rows == 0))
     }
 
     /// Whether it says that another library than this program's has written it.

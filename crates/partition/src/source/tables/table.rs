@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow_array::{ArrayRef, FixedSizeListArray, new_null_array};
 use arrow_schema::{DataType, Field};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use shoal_types::{ColumnMatch, is_same_name};
 use xxhash_rust::xxh3::Xxh3;
@@ -13,7 +14,7 @@ use super::csv::{Compression, Csv};
 use super::files::InputFile;
 use super::format::Format;
 use super::parquet::Parquet;
-use super::{finding, ids};
+use super::{checksums, finding, ids};
 use crate::source::Place;
 use crate::{Error, Result};
 
@@ -42,6 +43,8 @@ struct TableFile {
     format: Box<dyn Format>,
     /// Which of its columns has each of the table's `names`.
     columns: Vec<usize>,
+    /// Whether it has passed [`checksums::check_copy`].
+    is_checked: Mutex<bool>,
 }
 
 struct Chunk {
@@ -332,7 +335,11 @@ impl Table {
         chunk: &Chunk,
         run_rows: usize,
     ) -> Result<impl Iterator<Item = Result<(Place<'_>, Vec<ArrayRef>)>>> {
-        let TableFile { file, format, columns } = &self.files[chunk.file];
+        let TableFile { file, format, columns, is_checked } = &self.files[chunk.file];
+        if let is_checked @ false = &mut *is_checked.lock() {
+            checksums::check_copy(file)?;
+            *is_checked = true;
+        }
         let mut place = Place { lines: format.lines(), ..Place::new(&file.name, chunk.first_row) };
         let (reader, wanted) = (file.open(), Vec::from_iter(BTreeSet::from_iter(columns.clone())));
         let mut batches = reader.decode(
@@ -409,7 +416,7 @@ impl TableFile {
             Some(compression) => Box::new(Csv::open(&file, compression, key)?),
             None => Box::new(Parquet::open(&file.name, &file.open())?),
         };
-        Ok(Self { file, format, columns: Vec::new() })
+        Ok(Self { file, format, columns: Vec::new(), is_checked: Mutex::default() })
     }
 
     fn find(&self, name: &str) -> ColumnMatch {

@@ -1,6 +1,9 @@
 //! The file that `shoal import --schema` names. It has a table for each type of node and each relation.
 //!
-//! Its other keys are options of the command, and hold for every table that has their columns.
+//! Its other keys are options of the command, and hold for every table that has their columns. A table's own option wins
+//! over those, except in the file of an export, where each table has them all.
+
+mod exported;
 
 use std::collections::BTreeMap;
 
@@ -10,7 +13,7 @@ use shoal_import::source::{
     Columns, DESCRIPTION, GroupColumns, Origin, RelationOptions, TableSpec, TypedTables,
     read_small_file,
 };
-use shoal_types::{Dtype, Repeats};
+use shoal_types::{Dtype, Repeats, TimeUnit};
 use toml::{Spanned, Table, Value};
 
 use super::dtypes::Dtypes;
@@ -76,15 +79,17 @@ pub struct SchemaFile {
     location: String,
     contents: Contents,
     options: Table,
+    /// The export that wrote it, if one did.
+    export: Option<Origin>,
 }
 
 impl SchemaFile {
-    pub fn read(location: &str) -> Result<Self> {
-        if let Some(folder) = location.strip_suffix(SCHEMA)
-            && let Some(export) = Origin::read(&format!("{folder}{DESCRIPTION}"))?
-        {
-            export.check_files(SCHEMA, location)?;
-        }
+    /// Reads it for an import that has been given this `--time-unit`.
+    pub fn read(location: &str, unit: Option<TimeUnit>) -> Result<Self> {
+        let beside =
+            location.strip_suffix(SCHEMA).map(|it| Origin::read(&format!("{it}{DESCRIPTION}")));
+        let export = beside.transpose()?.flatten();
+        export.iter().try_for_each(|it| it.check_files(SCHEMA, location))?;
         let text =
             read_small_file(location)?.with_context(|| format!("there is no file {location}"))?;
         let parse = || -> Result<_> { Ok((toml::from_slice(&text)?, toml::from_slice(&text)?)) };
@@ -95,7 +100,7 @@ impl SchemaFile {
             contents.nodes.len() + contents.edges.len() > 0,
             "{location} has no tables: add [nodes.NAME] for a type of node, or [[edges]] for a relation"
         );
-        Ok(Self { location: location.into(), contents, options })
+        Ok(Self { location: location.into(), contents, options, export }.in_unit(unit))
     }
 
     /// The folder that the file is in, which its paths start from. It is empty or ends in a slash.
@@ -224,6 +229,9 @@ impl SchemaFile {
         let own_dtypes = Dtypes(parsed.collect::<Result<_>>()?);
         own_dtypes.check(columns.groups.iter())?;
         own_dtypes.apply(columns);
+        if self.export.is_some() && !self.options.contains_key("dtype") {
+            dtypes.apply(columns);
+        }
         Ok(spec)
     }
 
