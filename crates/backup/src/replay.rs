@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shoal_graph::{Epoch, Manifest, Order, Replica, RowPolicy, SaveMark, Schema, Work};
-use shoal_server::replicas::apply_epoch;
+use shoal_graph::{Epoch, Manifest, Order, Replica, SaveMark, Schema, Work};
+use shoal_protocol::version::Level;
+use shoal_server::replicas::{Circumstances, apply_epoch, due_work};
 use tokio::runtime::Handle;
 
 use crate::objects::{Checkpoint, Extent, Folder, PIECE_BYTES, Step, unpack};
@@ -39,11 +40,13 @@ pub struct Goal {
     pub pins: Vec<Epoch>,
     /// Whether these are the string ids of a graph that drops idle nodes.
     pub archives_names: bool,
+    /// The format level that the original used.
+    pub level: Level,
 }
 
 shoal_wire::message! {
     Recipe { 1: folder, 2: checkpoint, 3: extents }
-    Goal { 1: schema, 2: epoch, 3: horizon, 4: pins, 5: archives_names }
+    Goal { 1: schema, 2: epoch, 3: horizon, 4: pins, 5: archives_names, 420: level }
 }
 
 impl Recipe {
@@ -140,7 +143,6 @@ impl Goal {
         let replica = Replica::open(dir)?;
         replica.retain(self.horizon, &self.pins);
         replica.limit_row_memory(UNSAVED_BYTES);
-        replica.seal_lists();
         replica.learn(&Schema { graph: manifest.schema.graph, ..self.schema.clone() })?;
         if self.archives_names {
             replica.archive_names();
@@ -148,21 +150,24 @@ impl Goal {
         Ok(replica)
     }
 
-    /// Saves a replica, and does as much other work as a server must before it applies more.
+    /// Saves a replica, and does all the work that a server would find due. The same log always gives the same files.
     fn compact(&self, replica: &Replica) -> Result<()> {
-        self.save(replica, replica.due_move_of_waited())?;
-        while replica.is_merge_overdue()
-            && let Some(work) = replica.due_merge(false)
-        {
-            self.save(replica, Some(work))?;
+        let (mut now, mut done) = (
+            Circumstances { level: self.level, saves_anyway: true, ..Default::default() },
+            Vec::new(),
+        );
+        loop {
+            let work = due_work(replica, replica.last_order() + 1, now);
+            // A server would come back later to work that has achieved nothing.
+            let step = (work.clone(), replica.checkpoint().manifest().bytes());
+            let is_futile = done.contains(&step) && !replica.is_merge_overdue();
+            if !now.saves_anyway && (work.is_none() || is_futile) {
+                return Ok(());
+            }
+            self.save(replica, work)?;
+            done.push(step);
+            now.saves_anyway = false;
         }
-        let policy = RowPolicy { has_spans: true, has_groups: true, ..RowPolicy::default() };
-        while replica.row_memory().index_bytes > UNSAVED_BYTES
-            && let Some(work) = replica.due_rewrite(policy)
-        {
-            self.save(replica, Some(work))?;
-        }
-        Ok(())
     }
 
     /// Gives a replica the order that a catalog would, and carries it out.

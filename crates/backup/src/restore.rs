@@ -20,7 +20,7 @@ use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::version::{Level, Versions};
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cluster::Cluster;
 use crate::crew::{Crew, Task};
@@ -169,7 +169,9 @@ impl Partitions for Graph<'_> {
 
     fn fingerprint(&self) -> u64 {
         let manifests = Vec::from_iter(self.plan.recipes.iter().map(|it| it.checkpoint.digest));
-        xxh3_64(&shoal_wire::encode(&(manifests, self.plan.note.clone())))
+        // Another release may build other files, so it does not resume what this one has begun.
+        let release = Level::own().0.into();
+        xxh3_64_with_seed(&shoal_wire::encode(&(manifests, self.plan.note.clone())), release)
     }
 
     fn bytes(&self, partition: PartitionId) -> u64 {
@@ -202,6 +204,7 @@ impl Partitions for Graph<'_> {
             horizon: note.horizon(),
             pins: note.pinned(),
             archives_names: self.archives_names,
+            level: note.level(),
         };
         let done = |partition| progress.advance(self.bytes(partition));
         let rebuild_here = |partition: PartitionId| {

@@ -114,6 +114,11 @@ impl Server {
 }
 
 impl Layout {
+    /// The epoch that the graph's imported files are at. All its histories have that epoch in common.
+    pub fn imported_epoch(&self) -> Epoch {
+        self.restored_epoch.unwrap_or(Epoch::IMPORT)
+    }
+
     /// Whether the cluster uses this format version, or a later one.
     pub fn uses(&self, format: u8) -> bool {
         self.format >= Some(format)

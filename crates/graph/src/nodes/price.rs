@@ -16,6 +16,8 @@ const RECENT_ID_BYTES: u64 = 55;
 const PACKED_ID_BYTES: u64 = 12 + Packed::BUCKET_BYTES;
 /// What a written one takes besides: its epoch, and its share of the hash tables.
 const WRITTEN_ID_BYTES: u64 = 3 + 2;
+/// What one takes beyond that until the nodes are saved.
+pub(crate) const UNPACKED_ID_BYTES: u64 = RECENT_ID_BYTES - PACKED_ID_BYTES - WRITTEN_ID_BYTES;
 
 /// What a slot holds: the node's id, and its life if idle nodes are dropped.
 pub(super) fn slot_bytes(drops_idle: bool) -> u64 {

@@ -37,6 +37,7 @@ mod scrub;
 mod sealed_memory;
 mod sealing;
 mod sizes;
+mod unmerged;
 mod versions;
 mod waited;
 mod work;

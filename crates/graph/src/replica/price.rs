@@ -153,7 +153,7 @@ impl Manifest {
     }
 
     /// A restart reads the whole log, and decodes one large record at a time.
-    fn replaying_bytes(&self) -> u64 {
+    pub(super) fn replaying_bytes(&self) -> u64 {
         let largest = self.files_of(Kind::Log).map(|file| file.bytes).max().unwrap_or(0);
         self.bytes_of(&[Kind::Log]) + 2 * largest
     }

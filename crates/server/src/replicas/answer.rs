@@ -329,7 +329,7 @@ impl Replicas {
             let manifest = Manifest::read(&dir).ok()?;
             // A restart has forgotten this. An upload whose keys cannot be read will be copied from a peer,
             // and it must still be reported, since the importer is told that it need not send it.
-            let _ = footprints.learn(&manifest, || manifest.footprint(&dir));
+            let _ = footprints.learn(&manifest, || manifest.needed_memory(&dir));
             Some((partition, manifest))
         };
         let job = move || Vec::from_iter(dirs.into_iter().filter_map(read));

@@ -95,6 +95,19 @@ impl Home {
         Ok(found)
     }
 
+    /// The folders that have been [set aside](Generation::set_aside).
+    pub fn set_aside(&self) -> io::Result<Vec<PathBuf>> {
+        let entries = match fs::read_dir(&self.0) {
+            Err(error) if is_absence(&error) => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mut all: Vec<_> = entries.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
+        all.retain(|dir| {
+            dir.extension().is_some_and(|it| it.as_encoded_bytes().starts_with(b"lost-"))
+        });
+        Ok(all)
+    }
+
     /// The [limit](Generation::limit) that the generations are still to be given, if there is one. A
     /// damaged one reads as the lowest.
     pub fn limit(&self) -> io::Result<Option<Epoch>> {

@@ -19,9 +19,9 @@ use std::io::{self};
 use std::path::{Path, PathBuf};
 
 use shoal_catalog::State;
-use shoal_graph::{Epoch, StoreError};
+use shoal_graph::{Checkpoint, Epoch, StoreError};
 use shoal_protocol::history::{BranchId, Lineage};
-use shoal_replication::durable::replace_file;
+use shoal_replication::durable::{replace_file, sync_parent};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -91,7 +91,7 @@ impl LineageFile {
 }
 
 /// The last epoch that the history of `state` has in common with `before`, which is the lineage that
-/// this server's replicas followed.
+/// this server's replicas followed. A server that has applied no epoch since the import has recorded none.
 pub(crate) fn last_shared_epoch(before: Option<&Lineage>, state: &State) -> Epoch {
     let now = &state.layout.lineage;
     let is_lost = |epoch| match before {
@@ -102,12 +102,38 @@ pub(crate) fn last_shared_epoch(before: Option<&Lineage>, state: &State) -> Epoc
         None => now.is_restored(),
     };
     // Every epoch after a lost one is lost too, so the last shared one can be found by bisection.
-    let (mut shared, mut lost) = (Epoch::IMPORT.0, state.newest().0 + 1);
+    let (mut shared, mut lost) = (state.layout.imported_epoch().0, state.newest().0 + 1);
     while shared + 1 < lost {
         let middle = shared.midpoint(lost);
         if is_lost(Epoch(middle)) { lost = middle } else { shared = middle }
     }
     Epoch(shared)
+}
+
+/// Gives a partition back the files that it was restored from a backup with, if those have been set aside. Earlier releases
+/// took them for a lost history's. The graph's id and the epoch prove that they are not, since an id is restored only once.
+/// Like any old replica, it applies the later writes and erasures before it answers. Blocks.
+pub(super) fn bring_back_restored(home: &Home, state: &State) -> io::Result<()> {
+    let Some((epoch, schema)) = state.layout.restored_epoch.zip(state.schema()) else {
+        return Ok(());
+    };
+    for dir in home.set_aside()? {
+        let checkpoint = match Checkpoint::read(&dir) {
+            Err(error @ StoreError::Io { .. }) => return Err(error.into()),
+            Err(_) => continue,
+            Ok(checkpoint) => checkpoint,
+        };
+        let own = checkpoint.manifest();
+        if (own.schema.graph, Some(own.partition), own.epoch)
+            == (schema.graph, home.partition(), epoch)
+            && !origin::is_lost(&checkpoint, state)
+        {
+            tracing::warn!(replica = %dir.display(), "this replica is of the present history after all");
+            fs::rename(&dir, dir.with_extension(""))?;
+            return sync_parent(&dir);
+        }
+    }
+    Ok(())
 }
 
 /// A replica that may be of a lost history, and the folder of its partition.

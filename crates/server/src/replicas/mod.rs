@@ -79,6 +79,7 @@ use self::repair::tenancy::Tenancy;
 use self::repair::traffic::Traffic;
 pub(crate) use self::report::ReplicaReport;
 use self::reserved::Reserved;
+pub use self::saving::due::{Circumstances, due_work};
 use self::slot::Slot;
 use crate::budget::Budget;
 use crate::budget::headroom::{Claim, Headroom};

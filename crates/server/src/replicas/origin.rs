@@ -12,7 +12,6 @@ use shoal_catalog::State;
 use shoal_graph::Checkpoint;
 use shoal_protocol::history::{BranchId, Mark};
 use shoal_replication::durable::replace_file;
-use shoal_types::Epoch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const NAME: &str = "origin";
@@ -82,7 +81,9 @@ pub(super) fn judge(checkpoint: &Checkpoint, state: &State) -> Origin {
             Origin::Lost
         }
         // All histories of a graph begin with its import.
-        Err(doubt) if lineage.is_restored() && epoch > Epoch::IMPORT => Origin::InDoubt(doubt),
+        Err(doubt) if lineage.is_restored() && epoch > state.layout.imported_epoch() => {
+            Origin::InDoubt(doubt)
+        }
         _ => Origin::Present,
     }
 }

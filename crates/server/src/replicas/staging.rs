@@ -168,7 +168,7 @@ impl Staging {
 
     /// The memory that the replica will need. Its files must all be here.
     pub fn footprint(&self) -> io::Result<u64> {
-        match self.manifest.footprint(&self.dir) {
+        match self.manifest.needed_memory(&self.dir) {
             Ok(footprint) => Ok(footprint),
             Err(error) => {
                 // A wrong file is deleted, so that the next attempt fetches it again.

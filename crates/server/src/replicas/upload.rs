@@ -154,8 +154,7 @@ impl Replicas {
             return Ok(None);
         }
         // This server may not have heard yet that the import is a restore.
-        let is_its_epoch =
-            |it: &State| it.layout.restored_epoch.unwrap_or(Epoch::IMPORT) == manifest.epoch;
+        let is_its_epoch = |it: &State| it.layout.imported_epoch() == manifest.epoch;
         if manifest.schema != graph.schema
             || timeout(HEARING, self.ports.state_where(is_its_epoch)).await.is_err()
         {
@@ -243,7 +242,7 @@ impl Replicas {
         graph: GraphId,
         partition: PartitionId,
     ) -> Result<(), Error> {
-        // Only the files tell how much memory the versions of rows take.
+        // Only the files tell how much memory the versions of rows and recent writes take.
         let footprints = self.upload_footprints.clone();
         let measure = move |staging: Staging, _| {
             footprints.learn(&staging.manifest, || staging.footprint()).map(|()| staging.manifest)

@@ -105,7 +105,8 @@ impl Replay {
 
     /// The epochs of a graph that the log can be taken back to, each with the first entry to undo.
     fn ways_back(&self, graph: GraphId) -> impl Iterator<Item = (Epoch, LogIndex)> {
-        let made = self.made_by.range((graph, Epoch::IMPORT.next())..=(graph, Epoch(u64::MAX)));
+        let first = self.states().graphs[&graph].layout.imported_epoch().next();
+        let made = self.made_by.range((graph, first)..=(graph, Epoch(u64::MAX)));
         made.map(|(&(_, epoch), &index)| (Epoch(epoch.0 - 1), index))
     }
 }

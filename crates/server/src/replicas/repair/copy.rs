@@ -37,6 +37,7 @@ use crate::dirs;
 use crate::replicas::Replicas;
 use crate::replicas::follow::Follower;
 use crate::replicas::generation::Generation;
+use crate::replicas::lineage;
 use crate::replicas::memory::WARM_UP;
 use crate::replicas::origin::{self, Origin};
 use crate::replicas::slot::Slot;
@@ -180,7 +181,12 @@ impl Copier<'_> {
                     || it.checkpoint.as_ref().is_ok_and(|it| origin::is_lost(it, &state))
             };
             let (lost, kept): (Vec<_>, _) = home.generations()?.into_iter().partition(is_lost);
-            lost.iter().try_for_each(|lost| lost.set_aside(history)).map(|()| kept)
+            lost.iter().try_for_each(|lost| lost.set_aside(history))?;
+            if !kept.is_empty() {
+                return Ok(kept);
+            }
+            lineage::bring_back_restored(&home, &state)?;
+            home.generations()
         };
         ports.disk.run(self.turn.admit(job).await).await
     }

@@ -6,6 +6,7 @@
 //! [reclaiming].
 
 mod comparing;
+pub(super) mod due;
 mod proposing;
 mod reclaiming;
 mod steps;

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Save, State};
 use shoal_graph::{Replica, RowPolicy, Work};
-use shoal_protocol::version::Level;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::due::{Circumstances, due_work, row_policy};
 use crate::ports::next_beat;
 use crate::replicas::Replicas;
 use crate::replicas::slot::Slot;
@@ -80,30 +80,21 @@ impl Replicas {
         let replica = slot.compactable().filter(|_| may_propose)?;
         let number = next_save(state, slot, &replica, None)?.number;
         let saving = *slot.saving.lock();
-        replica.set_disk_short(self.headroom.is_disk_short());
-        replica.seal_lists();
-        if state.layout.has(Level::NODE_RANGES) {
-            replica.save_nodes_by_range();
-        }
         let saves_anyway = replica.wants_checkpoint()
             || replica.has_freed_slots()
             || replica.unsaved_bytes() >= self.budget.unsaved_bytes()
             || saving.of_peers > replica.last_order()
             || self.holds_wanted_memory(&replica)
             || self.has_old_writes(state, slot, &replica);
-        let widen = |work| replica.with_other_relations(work);
-        // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
-        let mut due = [
-            replica.due_merge(self.headroom.is_memory_short()).map(widen),
-            replica.due_rewrite(self.row_policy(saves_anyway)),
-        ];
-        due.rotate_left(number as usize % 2);
+        let now = Circumstances {
+            level: state.layout.level(),
+            is_memory_short: self.headroom.is_memory_short(),
+            is_disk_short: self.headroom.is_disk_short(),
+            saves_anyway,
+            purging: state.layout.purging().epoch,
+        };
         let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
-        // A purge takes two turns in three.
-        let purge = replica.due_purge(state.layout.purging().epoch).map(widen);
-        let purge = purge.filter(|_| number % 3 > 0 || due.iter().all(Option::is_none));
-        let first = replica.due_move_of_waited().or(purge);
-        let work = first.or(due.into_iter().flatten().next()).filter(|_| !is_resting);
+        let work = due_work(&replica, number, now).filter(|_| !is_resting);
         let is_due = saves_anyway || work.is_some();
         next_save(state, slot, &replica, work).filter(|save| is_due && save.number == number)
     }
@@ -114,12 +105,7 @@ impl Replicas {
     }
 
     pub(super) fn row_policy(&self, saves_anyway: bool) -> RowPolicy {
-        RowPolicy {
-            has_spans: true,
-            has_groups: true,
-            is_disk_short: self.headroom.is_disk_short(),
-            saves_anyway,
-        }
+        row_policy(self.headroom.is_disk_short(), saves_anyway)
     }
 
     fn has_old_writes(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
