@@ -8,14 +8,15 @@ Where the documents leave room, the model chooses:
 
 - Whether a node was idle is decided once for a plain write, and for each record of a sequence. For
   a writer that is no feed, it is decided by the clock.
-- A row without a `row_time` supersedes nothing. An imported row that is later supersedes it.
+- A row without a `row_time` counts as given the time from which it holds.
 - Where such a row follows its node's imported rows, each of its groups follows its own.
 - `ack.superseded` counts a row once for each of its groups, and `ack.late` counts it once.
 - Of two rows with one `row_time`, the one that became known later wins.
 - In the step in which it is created, a node has the rows that it had at its creation. Those are
   the ones of the write that created it, or in a sequence of the record, and any that are older.
 - Rows of one plain write take effect in order of their times.
-- `ack.late` goes by `time` and `row_time`, even beside a `known_at`.
+- `ack.late` goes by `time` and `row_time`, even beside a `known_at`. An edge of a relation without
+  times goes by its `known_at`.
 - `ack.late` counts a removal by its `known_at`. It dates other records as a row of that time does.
 - On a tie, a removal takes the edges of earlier writes, and spares those of later ones.
 - A change of the feeds moves the clock at once, to the latest time written if none is left.
@@ -168,8 +169,8 @@ class Life:
                 if commit > IMPORT and (known if row.time is None else row.time) < latest[group]:
                     self.superseded += 1
                     continue
-                if commit > IMPORT and row.time is not None:
-                    latest[group] = row.time
+                if commit > IMPORT:
+                    latest[group] = known if row.time is None else row.time
                 self.versions[group].append((known, row.value))
                 if commit == BACKFILL:
                     self.backfilled.add(group)
@@ -212,7 +213,10 @@ class Model:
 
     def write(self, write: Write) -> Ack:
         self.writes += 1
-        times = [it.known_at if isinstance(it, Removal) else it.time for it in write.records]
+        times = [
+            it.time if isinstance(it, Row) or it.time is not None else it.known_at
+            for it in write.records
+        ]
         late = sum(it is not None and it < self.clock for it in times)
         clock, superseded = self.clock, self._superseded(write)
         for records in [(it,) for it in write.records] if write.is_sequence else [write.records]:

@@ -396,3 +396,23 @@ fn a_copy_knows_that_a_feeds_rows_no_longer_count() {
     load_beside(&mut rig, 160);
     assert_eq!(status(&mut rig).time, Some(160));
 }
+
+#[test]
+fn removals_wait_once_too_many_are_kept_for_an_idle_feed() {
+    let mut rig = with_feeds();
+    let remove = |rig: &mut Rig, name: &str, time, removals| {
+        let bookmark = Some(BookmarkMove { name: name.into(), from: vec![], to: vec![] });
+        let commit = Commit { bookmark, removals, ..write(rig, time, time) };
+        rig.commit(&commit).map(drop)
+    };
+    pass(&mut rig, Duration::from_secs(1));
+    feed(&mut rig, "a", [110, 150], 1).unwrap();
+    pass(&mut rig, IDLE_AFTER - Duration::from_secs(1));
+    assert_eq!((status(&mut rig).time, status(&mut rig).floor), (Some(150), Some(100)));
+    remove(&mut rig, "a", 160, 1 << 20).unwrap();
+    assert_eq!(remove(&mut rig, "a", 170, 1), Err(Refusal::RemovalsKept("b".into())));
+    remove(&mut rig, "b", 120, 1).unwrap();
+    assert_eq!(rig.state().log.floor(), 120);
+    feed(&mut rig, "b", [120, 165], 1).unwrap();
+    assert_eq!((remove(&mut rig, "a", 170, 1), status(&mut rig).floor), (Ok(()), None));
+}
