@@ -171,7 +171,7 @@ fn open(args: &Args, client: &Client, names: Option<Arc<Names>>) -> Result<Table
         anyhow::bail!("the table has no column {time}: check the name given to --time");
     }
     if let Some(names) = names {
-        let look_up = move |strings: &[&str]| {
+        let look_up = move |strings: &[&str], _| {
             let ids = names.ids(strings, &Call::default()).map_err(|error| error.to_string())?;
             let unknown = |string| format!("the graph has no node {string:?}: create it first");
             ids.into_iter()

@@ -198,3 +198,29 @@ def test_a_known_at_in_another_unit_is_refused_in_lines_as_in_files(
             cluster, "ingest", "--graph", name, "--name", "a", *source, input=lines(record)
         )
         assert "known_at is a number, and is before" in said
+
+
+@pytest.mark.parametrize("more", ["--remove", "--create-missing"])
+def test_an_ingest_takes_an_integer_only_for_a_string_that_the_graph_has(
+    cluster: Servers, tmp_path: Path, more: str
+) -> None:
+    edges, name = {"src": ["07", "17"], "dst": ["18", "18"]}, next(NAMES)
+    shoal.import_graph(cluster.address, None, edges, string_ids=True, name=name)
+    pd.DataFrame({"src": [17, 7], "dst": [18, 18]}).to_parquet(tmp_path / "a")
+    said = refusal(cluster, "ingest", "--graph", name, "--name", "a", "--edges", tmp_path, more)
+    assert "the id 7 is an integer" in said
+    assert newest(cluster, name).num_edges == (1 if more == "--remove" else 3)
+
+
+def test_an_empty_hint_is_none_and_an_empty_id_stops_at_its_record(
+    cluster: Servers, tmp_path: Path
+) -> None:
+    records = [{"src": it, "dst": "bob", "src_near": ""} for it in ("cy", "dee", "")]
+    pd.DataFrame(records).to_parquet(tmp_path / "a")
+    for source in ([], ["--edges", tmp_path, "--src-near", "src_near"]):
+        shoal.import_graph(
+            cluster.address, None, {"src": ["ann"], "dst": ["bob"]}, name=(name := next(NAMES))
+        )
+        words = ["ingest", "--graph", name, "--name", "a", "--create-missing", *source]
+        assert "src is an empty string" in refusal(cluster, *words, input=lines(*records))
+        assert newest(cluster, name).num_edges == 3

@@ -123,7 +123,7 @@ impl Files {
             let hash = |name: &&str| names::candidate(name, 0);
             source.look_up_with(
                 schema.strings,
-                Box::new(move |names| Ok(names.iter().map(hash).collect())),
+                Box::new(move |names, _| Ok(names.iter().map(hash).collect())),
             );
         }
         let files = input::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
@@ -146,7 +146,14 @@ impl Files {
         if let Some(registrar) = registrar.cloned() {
             source.look_up_with(
                 schema.strings,
-                Box::new(move |names| registrar.ids(names).map_err(|error| error.to_string())),
+                Box::new(move |names, are_numbers| {
+                    let ids = if are_numbers {
+                        registrar.ids_of_numbers(names)
+                    } else {
+                        registrar.ids(names)
+                    };
+                    ids.map_err(|error| error.to_string())
+                }),
             );
         }
         let (skipped, check) = first_to_read(&groups, written.records);

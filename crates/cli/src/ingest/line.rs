@@ -314,7 +314,8 @@ impl<'a> Parser<'a> {
     }
 
     fn hint(&mut self, line: &Fields, field: &str, is_string: bool) -> Result<i64> {
-        line.value(field)?.map_or(Ok(NO_HINT), |_| self.node(line, field, is_string))
+        let given = line.value(field)?.filter(|it| !is_string || *it != "");
+        given.map_or(Ok(NO_HINT), |_| self.node(line, field, is_string))
     }
 
     fn node(&mut self, line: &Fields, field: &str, is_string: bool) -> Result<i64> {
@@ -327,6 +328,7 @@ impl<'a> Parser<'a> {
             Value::String(name) => name,
             value => bail!("the {field} {value} is not a string, as this graph's ids are"),
         };
+        ensure!(!name.is_empty(), "the {field} is an empty string");
         let width = table.width as usize;
         ensure!(
             name.len() <= width,

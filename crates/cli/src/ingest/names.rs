@@ -196,6 +196,24 @@ impl Registrar {
         Ok(ids)
     }
 
+    /// The id of each string that a file gives as an integer. As in a write, the graph must have that string already,
+    /// since 7 may stand for "007".
+    pub fn ids_of_numbers(&self, digits: &[&str]) -> anyhow::Result<Vec<i64>> {
+        let (call, _feeding) = (Call::default(), self.client.feeding(Some(&self.feed)));
+        let mut ids = patiently(self.patience, || self.names.ids(digits, &call))?;
+        if ids.contains(&None) {
+            ids = patiently(self.patience, || {
+                self.names.catch_up(&call).and_then(|()| self.names.ids(digits, &call))
+            })?;
+        }
+        let unknown = |it| {
+            anyhow::anyhow!(
+                "the id {it} is an integer, and the graph has no such string. Write the ids as strings"
+            )
+        };
+        ids.into_iter().zip(digits).map(|(id, it)| id.ok_or_else(|| unknown(it))).collect()
+    }
+
     fn remember(&self, ids: &[i64], names: &[&str]) {
         self.recent.iter().filter(|_| !ids.is_empty()).for_each(|it| it.lock().add(ids, names));
     }

@@ -44,8 +44,11 @@ pub struct Latest {
 impl Latest {
     /// Whether either of a record's times is behind.
     pub fn is_past(self, record: &Record) -> bool {
-        record.time() < self.time || record.known_at() < self.known_at
-            || (self.counts_ties && record.known_at().is_some() && record.known_at() == self.known_at)
+        record.time() < self.time
+            || record.known_at() < self.known_at
+            || (self.counts_ties
+                && record.known_at().is_some()
+                && record.known_at() == self.known_at)
     }
 }
 

@@ -20,8 +20,8 @@ use crate::source::{Names, Place};
 use crate::{Error, Result, threads};
 
 /// Looks up string ids in a graph that a cluster already holds. It returns the integer id of each, or
-/// an error message.
-pub(super) type LookUp = dyn Fn(&[&str]) -> Result<Vec<i64>, String> + Send + Sync;
+/// an error message. It is told whether the file declares them as integers, which may have lost their leading zeros.
+pub(super) type LookUp = dyn Fn(&[&str], bool) -> Result<Vec<i64>, String> + Send + Sync;
 
 /// How the input's ids of one type of node become the graph's.
 #[derive(Clone, Default)]
@@ -49,7 +49,17 @@ impl Naming {
                 .collect()),
             Self::LookedUp(look_up) => {
                 let names = ids::strings(column, title, place)?;
-                let found = look_up(&Vec::from_iter(names.iter().flatten()));
+                let names = Vec::from_iter(names.iter().flatten());
+                if let Some(at) = names.iter().position(|it| it.is_empty()) {
+                    let problem = format!("{title} is an empty string");
+                    return Err(Error::input(
+                        place.after(at),
+                        problem,
+                        "Fill it in, or drop the row",
+                    ));
+                }
+                let are_numbers = place.lines.is_none() && ids::holds_integers(column.data_type());
+                let found = look_up(&names, are_numbers);
                 found
                     .map(Cow::Owned)
                     .map_err(|cause| Error::input(place, cause, "Then run the command again"))
@@ -82,6 +92,7 @@ impl Naming {
             return ids::integers_or_none(column, title, place);
         }
         let names = ids::strings_or_nulls(column, title, place)?;
+        let names = Vec::from_iter(names.iter().map(|it| it.filter(|it| !it.is_empty())));
         let given: ArrayRef = Arc::new(StringArray::from_iter_values(names.iter().flatten()));
         let mut ids = self.ids(&given, title, place)?.into_owned().into_iter();
         Ok(names.iter().map(|name| name.and_then(|_| ids.next()).unwrap_or(-1)).collect())
