@@ -5,8 +5,8 @@ PYTHON ?= python3
 PROFILE ?= release
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shoal
 OLD := $(CACHE)/releases
-# The last release. Earlier ones are tested through python/tests/old_folders, and in place only if you add them here.
-RELEASES ?= 239b0ff6
+# The last two releases. Earlier ones are tested through python/tests/old_folders, and in place only if you add them here.
+RELEASES ?= e7b97da6 239b0ff6
 
 CORES := $(shell nproc)
 # Most tests run several servers, which miss their heartbeats if the machine is overloaded. Each also needs 2 GB.
@@ -62,8 +62,8 @@ simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted b
 test-python: build .venv/.test .venv/.torch ## Run only the Python tests
 	$(PYTEST)
 
-test-old-releases: build old-releases .venv/.test ## Build the last release from git, and upgrade its clusters in place
-	SHOAL_OLD_RELEASES=$(OLD) $(BIN)/pytest --numprocesses $$(($(JOBS) * 2)) --maxschedchunk 1 $(if $(word 2,$(RELEASES)),python/tests/test_old_folders.py) python/tests/test_old_programs.py python/tests/test_rolling_upgrade.py
+test-old-releases: build old-releases .venv/.test ## Build the last two releases from git, and upgrade their clusters in place
+	SHOAL_OLD_RELEASES=$(OLD) $(BIN)/pytest --numprocesses $$(($(JOBS) * 2)) --maxschedchunk 1 $(if $(word 3,$(RELEASES)),python/tests/test_old_folders.py) python/tests/test_old_programs.py python/tests/test_rolling_upgrade.py python/tests/test_upgrade_of_edits.py
 
 # They share one folder of built dependencies. Their files get new times, so that cargo builds each release's own.
 old-releases:

@@ -2,7 +2,7 @@
 
 `old_folders/` has what `record.py` got from each release. Servers know an unpacked folder for a
 copy, and begin a new history. To upgrade folders in place, build those releases too:
-`make test-old-releases RELEASES="239b0ff6 2c36274 3343da7 0a047371"`.
+`make test-old-releases RELEASES="e7b97da6 239b0ff6 2c36274 3343da7 0a047371"`.
 """
 
 import json

@@ -1,6 +1,6 @@
 """Upgrades of clusters that earlier releases are running. `make test-old-releases` runs these.
 
-It builds only the last release, so those of formats 8 to 10 are skipped: see `test_old_folders.py`.
+It builds the last two releases. Those of formats 8 to 10 are skipped: see `test_old_folders.py`.
 """
 
 import json
@@ -19,7 +19,9 @@ from cluster import BIN, PATIENCE, eventually, free_ports, run
 from old_folders.running import built
 from test_old_folders import RELEASES
 
-LAST = "239b0ff6"
+LAST = "e7b97da6"
+# The releases whose programs work beside this one's, by their newest format.
+RECENT = {14: "239b0ff6", 15: LAST}
 NEW, ALL, FIRST_ID = BIN / "shoal", range(5), 10**15
 # Eight threads create nodes without a pause, and print each write that is acknowledged.
 WRITERS = f"""
@@ -94,11 +96,11 @@ def old_cluster(release: str, folder: Path) -> Iterator[Upgrade]:
 
 @pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
 def upgrade(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]:
-    with old_cluster(RELEASES.get(request.param, LAST), tmp_path) as it:
+    with old_cluster((RELEASES | RECENT)[request.param], tmp_path) as it:
         yield it
 
 
-@pytest.mark.parametrize("upgrade", [*RELEASES, 14], indirect=True)
+@pytest.mark.parametrize("upgrade", [*RELEASES, *RECENT], indirect=True)
 def test_servers_that_were_killed_under_load_lose_no_write(upgrade: Upgrade) -> None:
     """Server 2 stops first, and gets this release only after the others have taken new writes."""
     writers = [sys.executable, "-c", WRITERS, upgrade.cluster]

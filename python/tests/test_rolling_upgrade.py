@@ -1,4 +1,4 @@
-"""Upgrades from the last release, with both releases' clients: `make test-old-releases`."""
+"""Upgrades from the last two releases, with old and new clients: `make test-old-releases`."""
 
 import json
 import os
@@ -16,7 +16,7 @@ import shoal
 from cluster import PATIENCE, eventually, run
 from old_folders import record, stories
 from old_folders.running import unpacked
-from test_old_programs import ALL, FIRST_ID, LAST, NEW, Upgrade, old_cluster
+from test_old_programs import ALL, FIRST_ID, NEW, RECENT, Upgrade, old_cluster
 from test_old_stories import NEWEST, OLDEST, check_epochs, format_of
 
 pytestmark = pytest.mark.timeout(900)
@@ -26,8 +26,8 @@ CLIENTS = ["old", "new"]
 class Rounds:
     """Writes to a graph of every kind, and remembers what each round's epochs held."""
 
-    def __init__(self, upgrade: Upgrade) -> None:
-        self.upgrade = upgrade
+    def __init__(self, upgrade: Upgrade, version: int) -> None:
+        self.upgrade, self.version = upgrade, version
         self.environments = {
             "old": upgrade.old_python | {"SHOAL_PROGRAM": str(upgrade.old)},
             "new": dict(os.environ),
@@ -67,10 +67,10 @@ class Rounds:
         self.upgrade.await_health(NEW)
 
 
-@pytest.fixture
-def rounds(tmp_path: Path) -> Iterator[Rounds]:
-    with old_cluster(LAST, tmp_path) as upgrade:
-        rounds = Rounds(upgrade)
+@pytest.fixture(params=RECENT, ids=lambda it: f"format-{it}")
+def rounds(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Rounds]:
+    with old_cluster(RECENT[request.param], tmp_path) as upgrade:
+        rounds = Rounds(upgrade, request.param)
         rounds.await_saves()
         rounds.advance("old")
         yield rounds
@@ -110,7 +110,7 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     rounds.await_saves()
     rounds.restart(upgrade.old, 0)
     rounds.restart(NEW, 0)
-    assert format_of(upgrade.cluster) == OLDEST
+    assert format_of(upgrade.cluster) == rounds.version
     run(NEW, "upgrade", "--cluster", upgrade.cluster)
     assert format_of(upgrade.cluster) == NEWEST
     # An import that was begun before goes on with the files of that version.
@@ -123,16 +123,17 @@ def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> No
     upgrade.kill(0)
     upgrade.start(upgrade.old, 0)
     assert upgrade.processes.pop(0).wait(PATIENCE) == 1
-    # The last release knows no levels, so the folder shows it a version that none supports.
-    assert "has format version 255" in upgrade.log(0)
+    # Format 14 knows no levels, so the folder shows its release a version that none supports.
+    refusal = {14: "has format version 255", 15: "has format level"}[rounds.version]
+    assert refusal in upgrade.log(0)
 
 
 @pytest.mark.parametrize("version", [12, 13])
-def test_a_cluster_of_the_last_release_that_uses_an_older_format_is_raised_as_it_serves(
+def test_a_cluster_that_uses_an_older_format_is_raised_as_it_serves(
     version: int, tmp_path: Path
 ) -> None:
     with unpacked(version, tmp_path) as answers, ExitStack() as cleanup:
-        upgrade = Upgrade(LAST, tmp_path, record.addresses(answers["first_port"]))
+        upgrade = Upgrade(RECENT[OLDEST], tmp_path, record.addresses(answers["first_port"]))
         cleanup.callback(lambda: upgrade.kill(*upgrade.processes))
         upgrade.options, cluster = ["--retention", "1h"], ["--cluster", upgrade.cluster]
         upgrade.start(upgrade.old, 0, 1, 2)
@@ -149,7 +150,7 @@ def test_a_cluster_of_the_last_release_that_uses_an_older_format_is_raised_as_it
         upgrade.await_writes(20)
         assert format_of(upgrade.cluster) == version
 
-        # The last release can still take a server back.
+        # The old release can still take a server back.
         for program, server in [(NEW, 0), (upgrade.old, 0), (NEW, 0), (NEW, 1), (NEW, 2)]:
             upgrade.kill(server)
             upgrade.start(program, server)
