@@ -150,7 +150,10 @@ impl Catalog {
                 clock.backfills_from.get_or_insert(epoch);
             }
         }
-        if schema.group_of(table).is_some_and(|it| it.added.is_none() && it.dropped.is_some()) {
+        // A restore brings along the groups that were added to its original.
+        let layout = &self.state.layout;
+        let restored = layout.restored_epoch.filter(|_| layout.has(Level::ORDERED_SWAPS));
+        if schema.group_of(table).is_some_and(|it| it.added <= restored && it.dropped.is_some()) {
             self.lose_origin();
         }
         self.edit().graph.iter_mut().for_each(|graph| graph.schema = schema.clone());

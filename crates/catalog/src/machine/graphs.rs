@@ -14,6 +14,7 @@ use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{DEFAULT_GRAPH, MAX_GRAPHS, check_graph_name};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
+use shoal_protocol::version::Level;
 use shoal_types::names::NameTable;
 use shoal_types::{Addition, GraphId, Schema};
 
@@ -454,9 +455,20 @@ impl Catalogs {
             }
         }
         self.require_histories(conditions)?;
-        // The names may come in either order if that leaves no doubt about which is in service.
-        let service = |name: &str| Ok((!self.named(name)?.is_swapped_out, name == DEFAULT_GRAPH));
-        let order = service(first)?.cmp(&service(second)?);
+        let is_ordered = self.root.state.layout.has(Level::ORDERED_SWAPS);
+        if is_ordered && first == second {
+            return invalid(format!("nothing was changed, since {first:?} is named twice"));
+        }
+        // The names may come in either order if that leaves no doubt about which is in service. The
+        // default name leaves some if it is the newer graph's, since a copy gets that name unless told otherwise.
+        let (one, other) = (self.named(first)?, self.named(second)?);
+        let is_in_doubt = is_ordered
+            && second == DEFAULT_GRAPH
+            && one.is_swapped_out == other.is_swapped_out
+            && one.begun < other.begun;
+        let service =
+            |it: &Catalog, name| (!it.is_swapped_out, name == DEFAULT_GRAPH && !is_in_doubt);
+        let order = service(one, first).cmp(&service(other, second));
         let (live, next) = if order.is_lt() { (second, first) } else { (first, second) };
         let (old, new) = (self.named(live)?, self.named(next)?);
         if !conditions.force {
@@ -467,6 +479,10 @@ impl Catalogs {
                 ));
             }
             old.require_heir(live, [(next.as_str(), new)])?;
+            let parent = Parent::decode(new.bookmarks.get(PARENT)).map(|it| it.0);
+            if is_in_doubt && parent != Some(self.id_of(live)?) {
+                new.require_heir(next, [(live.as_str(), old)])?;
+            }
             if old.state.layout.uses(13) {
                 let ((name, value), id) = (old.bequest(), self.id_of(next)?);
                 self.graphs.entry(id).and_modify(|heir| heir.bookmarks.set(&name, value));

@@ -11,7 +11,7 @@ use super::matching::Role;
 use super::naming::Naming;
 use super::numbers::Numbers;
 use super::table::{RUN_BYTES, Table};
-use super::times::{optional_times, times};
+use super::times::{is_dated_by, optional_times, times};
 use crate::source::{EdgeRun, EdgeSink};
 use crate::{Error, Result};
 
@@ -44,12 +44,13 @@ impl EdgeTable {
             table.require(time, "Check the name given to --time")?;
             table.expect(time, DataType::Int64);
         }
-        let has_known_at = table.has(KNOWN_AT) && columns.heeds_known_at_of_edges(time.as_deref());
+        let has_known_at =
+            is_dated_by(&table, KNOWN_AT) && columns.heeds_known_at_of_edges(time.as_deref());
         if has_known_at {
             table.require(KNOWN_AT, "Give all of the edges' files that column, or none")?;
             table.expect(KNOWN_AT, DataType::Int64);
         }
-        let has_removed_at = table.has(REMOVED_AT);
+        let has_removed_at = is_dated_by(&table, REMOVED_AT);
         if has_removed_at && time.is_none() && !columns.graph_has_times {
             let problem = "only a graph with times has edges that were removed";
             return Err(Error::input(

@@ -13,7 +13,7 @@ use super::naming::Naming;
 use super::numbers::{Numbers, side_by_side};
 use super::overtaken::Overtaken;
 use super::table::{RUN_BYTES, Table, folder_value};
-use super::times::{optional_times, times};
+use super::times::{is_dated_by, optional_times, times};
 use crate::Result;
 use crate::source::{NodeRun, NodeSink};
 
@@ -47,7 +47,8 @@ impl NodeTable {
         };
         let time = columns.times_of_rows().find(|it| table.has(it));
         let time = time.or_else(|| columns.times_of_rows().find(is_in_folders)).cloned();
-        let has_known_at = table.has(KNOWN_AT) && columns.heeds_known_at_of_rows(time.as_deref());
+        let has_known_at =
+            is_dated_by(&table, KNOWN_AT) && columns.heeds_known_at_of_rows(time.as_deref());
         for name in time.as_deref().into_iter().chain(has_known_at.then_some(KNOWN_AT)) {
             table.require(name, ALL_OR_NONE)?;
             table.expect(name, DataType::Int64);

@@ -11,8 +11,17 @@ use chrono::{Datelike, NaiveDate, NaiveTime};
 use shoal_types::{Time, TimeUnit, Timed};
 
 use super::ids;
+use super::table::Table;
 use crate::source::Place;
 use crate::{Error, Result};
+
+/// Whether a table is dated by a column whose name is reserved for that, such as `known_at`.
+///
+/// Spark, pandas and pyarrow move the column that they partition a table by into the names of its folders. It counts
+/// there too, so that [`Table::require`] refuses the table, whose records would otherwise be seen too soon.
+pub(super) fn is_dated_by(table: &Table, name: &str) -> bool {
+    table.has(name) || table.has_folder_of("", name)
+}
 
 /// The unit in which a graph keeps a column of this type, or `None` if it does not hold timestamps.
 pub(super) fn unit_for(column: &DataType) -> Option<TimeUnit> {
