@@ -6,7 +6,9 @@ use anyhow::Result;
 use indicatif::HumanCount;
 use shoal_client::admin::{Admin, ClusterStatus, GraphStatus};
 use shoal_protocol::bookmarks::NOT_YET_PASSED;
+use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::{Dialer, Error};
+use shoal_types::Epoch;
 
 use crate::cluster::Cluster;
 use crate::text::table;
@@ -62,12 +64,26 @@ pub struct SwapArgs {
 /// The graphs that a user is shown. Those whose names begin with a dot are hidden, since each only
 /// holds the string ids of another graph.
 pub fn listed(status: &ClusterStatus) -> impl Iterator<Item = &GraphStatus> {
-    status.graphs.iter().filter(|graph| !graph.name.starts_with('.'))
+    status.graphs.iter().filter(|graph| !graph.name.starts_with(COMPANION_PREFIX))
+}
+
+/// The graphs whose import or restore has got only as far as their string ids, which come first.
+fn barely_begun(status: &ClusterStatus) -> impl Iterator<Item = GraphStatus> {
+    let owners = status.graphs.iter().filter_map(|it| it.name.strip_prefix(COMPANION_PREFIX));
+    owners.filter(|&owner| listed(status).all(|it| it.name != owner)).map(|owner| GraphStatus {
+        name: owner.into(),
+        history: None,
+        epoch: Epoch(0),
+        nodes: 0,
+        edges: 0,
+        dim: 0,
+        healthy: false,
+    })
 }
 
 pub fn list(args: ListArgs) -> Result<()> {
     let status = admin(&args.cluster)?.status()?;
-    let graphs = Vec::from_iter(listed(&status));
+    let graphs = Vec::from_iter(listed(&status).cloned().chain(barely_begun(&status)));
     if !status.catalog.majority && !graphs.is_empty() {
         eprintln!(
             "warning: the catalog has no majority, so a recent swap or drop may not show yet"
@@ -79,7 +95,7 @@ pub fn list(args: ListArgs) -> Result<()> {
         anyhow::ensure!(status.catalog.majority, "the catalog does not answer: see `shoal status`");
         println!("The cluster has no graph yet: `shoal import` loads one.");
     } else {
-        let rows = [HEADINGS.map(String::from)].into_iter().chain(graphs.into_iter().map(cells));
+        let rows = [HEADINGS.map(String::from)].into_iter().chain(graphs.iter().map(cells));
         print!("{}", table(&Vec::from_iter(rows.map(Vec::from)), WORDS));
     }
     Ok(())

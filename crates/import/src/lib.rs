@@ -183,7 +183,7 @@ fn import_names(
     };
     match import() {
         Err(Error::Refused(why)) => Err(Error::Refused(format!(
-            "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {}`, or `shoal drop {graph}` if there is no such graph",
+            "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {}`",
             options.graph
         ))),
         outcome => outcome.map(drop),

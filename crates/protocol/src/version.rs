@@ -107,8 +107,8 @@ impl Level {
     pub const SHARED_TURNS: Self = Self(3);
     /// A snapshot's listing keeps the places of erased nodes.
     pub const STEADY_LISTINGS: Self = Self(3);
-    /// A swap heeds the order of its names, and a restored graph that drops a group is no whole copy.
-    pub const ORDERED_SWAPS: Self = Self(3);
+    /// A swap heeds the order of its names, a restored graph that drops a group is no whole copy, and an import deletes stray strings.
+    pub const CAREFUL_NAMES: Self = Self(3);
     /// The level of this release.
     const SUPPORTED: Self = Self(3);
 

@@ -152,7 +152,7 @@ impl Catalog {
         }
         // A restore brings along the groups that were added to its original.
         let layout = &self.state.layout;
-        let restored = layout.restored_epoch.filter(|_| layout.has(Level::ORDERED_SWAPS));
+        let restored = layout.restored_epoch.filter(|_| layout.has(Level::CAREFUL_NAMES));
         if schema.group_of(table).is_some_and(|it| it.added <= restored && it.dropped.is_some()) {
             self.lose_origin();
         }

@@ -326,7 +326,13 @@ impl Catalogs {
         width: u32,
     ) -> Verdict {
         check_graph_name(&name).or_else(|error| invalid(error.to_string()))?;
-        if self.is_left_over(&name, fingerprint) {
+        // A graph without strings would hide those that an unfinished import has left under its name.
+        let hides_strings = self.root.state.layout.has(Level::CAREFUL_NAMES)
+            && schema.names().is_none()
+            && self.named(&companion(&name)).is_ok()
+            && !self.named(&name).is_ok_and(|graph| graph.require_graph().is_ok());
+        let left_over = self.is_left_over(&name, fingerprint).then(|| name.clone());
+        for name in left_over.into_iter().chain(hides_strings.then(|| companion(&name))) {
             let id = self.root.edit().names.remove(&name);
             self.graphs.retain(|&other, _| Some(other) != id);
         }
@@ -455,7 +461,7 @@ impl Catalogs {
             }
         }
         self.require_histories(conditions)?;
-        let is_ordered = self.root.state.layout.has(Level::ORDERED_SWAPS);
+        let is_ordered = self.root.state.layout.has(Level::CAREFUL_NAMES);
         if is_ordered && first == second {
             return invalid(format!("nothing was changed, since {first:?} is named twice"));
         }

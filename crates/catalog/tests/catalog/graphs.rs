@@ -121,13 +121,9 @@ fn a_swap_or_a_drop_acts_once_and_takes_the_companion_along() {
     };
     (0..2).for_each(|_| assert_eq!(cluster.send(swap.clone()), Ok(Outcome::Done)));
     assert_eq!(cluster.names(), [(".b", 3), ("a", 2), ("b", 1)]);
-    cluster
-        .send(Order::Swap {
-            names: ["b".into(), "b".into()],
-            nonce: 101,
-            conditions: Conditions::default(),
-        })
-        .unwrap();
+    let (names, conditions) = (["b".into(), "b".into()], Conditions::default());
+    let verdict = cluster.send(Order::Swap { names, nonce: 101, conditions });
+    assert!(matches!(verdict, Err(Refusal::Invalid(why)) if why.contains("named twice")));
     assert_eq!(cluster.names(), [(".b", 3), ("a", 2), ("b", 1)]);
 
     let drop = Order::Drop { name: "b".into(), nonce: 102, conditions: Conditions::default() };

@@ -63,7 +63,20 @@ impl Server {
 
     /// Drops or swaps graphs. It returns once every server that answers has learned of the change, so
     /// that clients get the new names from them even if the catalog then loses its majority.
-    pub(super) async fn change_names(&self, order: Order, deadline: Instant) -> Result<(), Error> {
+    pub(super) async fn change_names(
+        &self,
+        mut order: Order,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        if let Order::Drop { name, .. } = &mut order {
+            // An import or a restore begins with the string ids, and may have got no further.
+            let state = self.proposer.newest_state(deadline).await?;
+            let strings = format!("{COMPANION_PREFIX}{name}");
+            let has = |name: &String| state.layout.names.contains_key(name);
+            if !has(name) && has(&strings) {
+                *name = strings;
+            }
+        }
         self.protect_string_ids(&order, deadline).await?;
         self.proposer.order(order, deadline).await.map_err(ProposeError::of_change)?;
         // The change has been made, so nothing that follows may be reported as a failure.
