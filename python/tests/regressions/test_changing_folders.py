@@ -302,13 +302,14 @@ def test_a_few_old_edges_among_many_new_ones_are_refused(feed, kind, is_kept):
 
 
 @pytest.mark.parametrize("kind", KINDS[:2])
-def test_a_finished_feed_has_a_bookmark_that_earlier_releases_read(feed, kind):
+def test_a_finished_feed_has_no_sum_in_its_bookmark(feed, kind):
     feed = feed(kind)
     feed.put("1.csv", [0, 1, (2, UNKNOWN)])
     assert str(UNKNOWN) in feed.run()
     feed.put("1.csv", [0, 1])
     assert not feed.run()
-    assert len(feed.graph.bookmark(feed.name)) == 1 + 3 * 8
+    # With times it also says from which record on its digest covers `known_at`.
+    assert len(feed.graph.bookmark(feed.name)) == 1 + (3 + (kind != KINDS[0])) * 8
 
 
 @pytest.mark.parametrize("kind", KINDS[1:3])

@@ -165,7 +165,7 @@ def test_a_write_refuses_masked_values(load):
         graph.write(ids=[1], x=np.ma.array([[-999]], np.float32, mask=True))
 
 
-@pytest.mark.parametrize("text", ["9007199254740993", "1e-400", "0.50000000000000000001"])
+@pytest.mark.parametrize("text", ["9007199254740993.0", "1e-400", "0.50000000000000000001"])
 def test_text_with_more_digits_than_are_kept_needs_round(load, file, text):
     nodes = file("nodes.csv", f"id,x\n1,0.5\n2,{text}\n")
     with pytest.raises(shoal.InvalidArgument, match=f"row 1: x is {text}, which"):

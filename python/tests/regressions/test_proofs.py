@@ -22,8 +22,8 @@ def one(servers: Any) -> Servers:
     return servers(1).up()
 
 
-def payments(cluster: Servers) -> shoal.Graph:
-    nodes = {"id": [1, 2], "code": [4111111111111111, 2]}
+def payments(cluster: Servers, code: int = 4111111111111111) -> shoal.Graph:
+    nodes = {"id": [1, 2], "code": [code, 2]}
     edges = {"src": [1], "dst": [2], "t": [10], "amount": [5.0], "n": [70]}
     options = {"features": "code", "dtype": "int64", "edge_attr": "amount", "edge_id": "n"}
     options |= {"time": "t", "window": 100, "directed": True, "partitions": 2}
@@ -54,7 +54,7 @@ def test_an_import_takes_its_options_from_the_export(one: Servers) -> None:
     "options", ["--window 30", "--dtype float32 --round", "--src dst --dst src", "--row-step 7"]
 )
 def test_an_option_that_changes_anything_takes_the_proof(one: Servers, options: str) -> None:
-    payments(one)
+    payments(one, code=4111)
     done = one.command("import", "--graph", "next", *export(one)[1], *options.split())
     assert (done.returncode, "differs from the one that was exported" in done.stderr) == (0, True)
     for order in ["swap default next", "swap next default", "drop default"]:
