@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use shoal_protocol::Error;
+use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
+use shoal_protocol::{Error, edge_data};
 use shoal_types::{Dtype, Group, Schema, TableId};
 
 use crate::announcing::Announcer;
@@ -19,7 +20,8 @@ pub struct Focus {
     pub dtype: Option<Dtype>,
     /// Which slices of time its reads are about, if it is a loader's.
     pub announcer: Option<Arc<Announcer>>,
-    /// About the most memory that a read may take.
+    /// About the most memory that a read may take. Whatever collects edges or rows asks [`Focus::most_edges`] or
+    /// [`Focus::check_row_bytes`].
     pub memory_bytes: usize,
 }
 
@@ -28,6 +30,21 @@ impl Focus {
     pub fn on(&self, table: TableId, whole: &Schema) -> Result<Self, Error> {
         let announcer = self.announcer.clone();
         Ok(Self { schema: only(whole, table)?, table: Some(table), announcer, ..*self })
+    }
+
+    /// The most edges that a batch may have, if they are of the relation that `schema` sees.
+    pub fn most_edges(&self, schema: &Schema) -> usize {
+        let width: usize = edge_data::widths(schema).iter().sum();
+        // A neighbor takes about 64 bytes in a batch, and its edge's values are copied a few times.
+        MAX_BATCH_EDGES
+            .min(MAX_BATCH_ROW_BYTES / width.max(1))
+            .min(self.memory_bytes / (64 + 4 * width))
+    }
+
+    /// Fails if a batch may not have so many bytes of rows.
+    pub fn check_row_bytes(&self, bytes: usize) -> Result<(), Error> {
+        let fits = bytes <= MAX_BATCH_ROW_BYTES.min(self.memory_bytes / 4);
+        fits.then_some(()).ok_or_else(Error::too_large)
     }
 
     /// The type in which rows that are stored as this one are read.

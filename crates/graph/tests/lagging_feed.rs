@@ -1,12 +1,13 @@
 //! While one feed is behind, reads stay right and build nothing large, and what waits takes no more than is charged.
 //!
 //! This is a program of its own, since it counts what each thread allocates.
-#![allow(unsafe_code, clippy::unwrap_used)]
+#![allow(clippy::unwrap_used)]
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
+mod counting;
 
 use shoal_graph::*;
+
+use self::counting::{Bytes, measure};
 
 const NODES: u64 = 20_000;
 const HUB: Handle = Handle(0);
@@ -14,56 +15,6 @@ const HUB: Handle = Handle(0);
 const ENTRIES: u64 = 1000;
 const ROWS: u64 = 100;
 const WRITES: u64 = 300;
-
-#[derive(Clone, Copy, Default)]
-struct Bytes {
-    allocated: i64,
-    held: i64,
-    peak: i64,
-}
-
-thread_local! {
-    static BYTES: Cell<Bytes> = const { Cell::new(Bytes { allocated: 0, held: 0, peak: 0 }) };
-}
-
-struct Counting;
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
-
-fn count(change: i64) {
-    let Bytes { allocated, held, peak } = BYTES.get();
-    let (allocated, held) = (allocated + change.max(0), held + change);
-    BYTES.set(Bytes { allocated, held, peak: peak.max(held) });
-}
-
-// SAFETY: the system's allocator does the work.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(layout.size() as i64);
-        // SAFETY: the caller's promise.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
-        count(-(layout.size() as i64));
-        // SAFETY: the caller's promise.
-        unsafe { System.dealloc(start, layout) }
-    }
-
-    unsafe fn realloc(&self, start: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        count(size as i64 - layout.size() as i64);
-        // SAFETY: the caller's promise.
-        unsafe { System.realloc(start, layout, size) }
-    }
-}
-
-/// What this thread's memory did during some work.
-fn measure(work: impl FnOnce()) -> Bytes {
-    BYTES.take();
-    work();
-    BYTES.get()
-}
 
 fn replica() -> (tempfile::TempDir, Replica) {
     let timed = Some(Timed { first_clock: 0, ..Timed::default() });

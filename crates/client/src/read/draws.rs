@@ -2,7 +2,6 @@
 
 use shoal_memory::{fetch_ahead, fetched_ahead};
 use shoal_protocol::Error;
-use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{self, Work};
 use shoal_types::{Handle, Owners};
 
@@ -34,10 +33,8 @@ pub fn fetch(
     outputs: &mut [(&mut Draws, &mut EdgeCollector)],
 ) -> Result<(), Stop> {
     outputs.iter_mut().for_each(|(draws, _)| draws.clear(session.schema.partitions));
-    let most = task.sections.iter().map(|it| EdgeCollector::max_edges(&it.schema));
-    let room = most
-        .fold(MAX_BATCH_EDGES.min(session.focus.memory_bytes / 64), usize::min)
-        .saturating_sub(earlier);
+    let most = task.sections.iter().map(|it| session.focus.most_edges(&it.schema)).min();
+    let room = most.unwrap_or(0).saturating_sub(earlier);
     let (sections, mut total, mut has_blanks) = (task.sections, 0, false);
     let sink: &mut Sink = &mut |Chunk { partition, section, nodes, body, .. }| {
         let (Section { schema, work, .. }, (draws, values)) =

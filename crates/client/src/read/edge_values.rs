@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use shoal_memory::{fetch_ahead, fetched_ahead};
 use shoal_protocol::frames::Malformed;
-use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::{Error, edge_data};
 use shoal_types::{Handle, PartitionId, Schema};
 use zerocopy::IntoBytes;
@@ -30,11 +29,6 @@ impl EdgeCollector {
         let partitions = if schema.has_edge_data() { schema.partitions as usize } else { 0 };
         self.0.resize_with(partitions, Default::default);
         self.0.iter_mut().flatten().for_each(Vec::clear);
-    }
-
-    /// The most edges whose values one batch may hold.
-    pub fn max_edges(schema: &Schema) -> usize {
-        MAX_BATCH_ROW_BYTES / edge_data::widths(schema).iter().sum::<usize>().max(1)
     }
 
     /// Takes the values of this many edges from what follows the neighbors in one chunk of a server's reply.

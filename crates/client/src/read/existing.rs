@@ -10,7 +10,6 @@ use std::ops::Range;
 use foldhash::HashMap;
 use shoal_protocol::Error;
 use shoal_protocol::columns::Table;
-use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Fanout, Handle, TableId, Time, mix};
 
@@ -110,9 +109,7 @@ pub fn draw(
         askers,
         neighbors: Creations(relation.schema.relation().source, HashMap::default()),
         kept: Attempt::new(session, relation),
-        room: MAX_BATCH_EDGES
-            .min(EdgeCollector::max_edges(&relation.schema))
-            .saturating_sub(earlier),
+        room: session.focus.most_edges(&relation.schema).saturating_sub(earlier),
         chosen: vec![0..0; askers.len()],
     };
     let (mut number, mut width) = (0, fanout);
@@ -139,7 +136,7 @@ impl Search<'_> {
         open: Vec<usize>,
         width: Fanout,
     ) -> Result<Vec<Vec<usize>>, Stop> {
-        let most = SLICE_ENTRIES.min(EdgeCollector::max_edges(&self.relation.schema) as u64);
+        let most = SLICE_ENTRIES.min(session.focus.most_edges(&self.relation.schema) as u64);
         if open.len() as u64 * u64::from(width.0) <= most {
             return Ok(vec![open]);
         }
@@ -173,6 +170,10 @@ impl Search<'_> {
         pieces.deal(session.schema.partitions, nodes, &session.deadline)?;
         let number = if self.relation.by_weight { 0 } else { number };
         let attempt = Attempt::draw(session, (self.relation, width), (askers, &pieces), number)?;
+        // Most of the neighbors that it has asked about may have been left out, so `room` does not bound them.
+        if self.neighbors.1.len() > session.focus.most_edges(&self.relation.schema) {
+            self.neighbors.1.clear();
+        }
         self.neighbors
             .learn(session, attempt.draws.0.iter().flat_map(|it| &it.neighbors).copied())?;
 

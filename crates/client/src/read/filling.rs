@@ -9,7 +9,6 @@ use shoal_cache::{Cache, DeviceSlots, Output, Piece, Price, VersionCache, Visit}
 use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
 use shoal_protocol::columns::Table;
-use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, PartitionId, TableId, Time};
 
@@ -78,9 +77,7 @@ pub fn deal(
         session.look_at(want.table)?;
         let section = Section::new(want.table, session.schema.clone(), want.work, Vec::new());
         bytes = bytes.saturating_add(want.nodes.len().saturating_mul(section.row_bytes()));
-        if bytes > MAX_BATCH_ROW_BYTES.min(session.focus.memory_bytes / 4) {
-            return Err(Error::too_large());
-        }
+        session.focus.check_row_bytes(bytes)?;
         sections.push(section);
     }
     // A server reads its disk for only a few hundred rows at a time. In the order of their handles, rows that lie

@@ -9,7 +9,6 @@ use shoal_protocol::version::Level;
 use shoal_protocol::{Error, edge_data};
 use shoal_types::{Fanout, PartitionId, Time};
 
-use super::edge_values::EdgeCollector;
 use super::entries::{Entries, entries};
 use super::session::{Session, Stop};
 use super::task::{Chunk, Section, Sink, Task};
@@ -113,7 +112,7 @@ fn whole_list(
         if all.neighbors.len() > fanout.0 as usize {
             return Err(Error::no_room().into());
         }
-        if all.neighbors.len() > MAX_BATCH_EDGES.min(EdgeCollector::max_edges(&session.schema)) {
+        if all.neighbors.len() > session.focus.most_edges(&session.schema) {
             return Err(Error::too_large().into());
         }
         if neighbors.len() < page {

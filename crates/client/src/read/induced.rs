@@ -5,7 +5,6 @@
 
 use foldhash::HashMap;
 use shoal_protocol::Error;
-use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Fanout, Handle};
 
@@ -19,11 +18,13 @@ use super::task::Task;
 /// The most lists that one round reads. There are fewer while they have too many entries together.
 const LISTS_AT_A_TIME: usize = 1 << 14;
 
-/// Replaces the edges in `all` by those from the nodes `sources` to the nodes `targets`, which are by label.
+/// Replaces the edges in `all` by those from the nodes `sources` to the nodes `targets`, which are by label. The
+/// batch has `earlier` edges of other relations.
 pub fn collect(
     session: &mut Session,
     relation: &Sampled,
     [sources, targets]: [&[Handle]; 2],
+    earlier: usize,
     all: &mut Collected,
 ) -> Result<(), Stop> {
     if relation.is_left_out {
@@ -64,7 +65,7 @@ pub fn collect(
             all.edges.counts.push((all.edges.neighbors.len() - before) as u32);
             taken[partition] = (list + 1, end);
         }
-        if all.edges.neighbors.len() > MAX_BATCH_EDGES {
+        if earlier + all.edges.neighbors.len() > session.focus.most_edges(&relation.schema) {
             return Err(Error::too_large().into());
         }
         (left, most) = (&left[nodes.len()..], LISTS_AT_A_TIME.min(2 * most));

@@ -87,6 +87,16 @@ impl Steps<'_> {
                 .group_of(table)
                 .map_or(0, |it| it.columns.dim() as usize * read_as(it.dtype).bytes())
         };
+        let lists = whole.seeds.iter().zip(cut(missing, whole.seeds.iter().map(|it| it.1.len())));
+        let mut bytes = 0;
+        for (&(table, _), missing) in lists {
+            let groups =
+                batch.nodes.iter().filter(|it| it.table == table).flat_map(|it| &it.features);
+            let width: usize = groups.map(|it| row_bytes(it.0)).sum();
+            bytes += (missing.len() - count_present(missing)) * width;
+        }
+        let fetched = batch.nodes.iter().flat_map(|it| &it.features).map(|it| it.1.len());
+        self.session.focus.check_row_bytes(bytes + fetched.sum::<usize>())?;
         put_back(&mut batch, (whole, reads), (schema, pool), row_bytes)?;
         Ok(batch)
     }

@@ -121,9 +121,11 @@ impl Steps<'_> {
         }
         if sample.induced {
             let Scratch { labels, relations, .. } = &mut *self.scratch;
+            let mut edges = 0;
             for (relation, all) in plan.relations.iter().zip(relations) {
                 let ends = [relation.source, relation.target].map(|at| labels[at].nodes());
-                induced::collect(&mut self.session, relation, ends, all)?;
+                induced::collect(&mut self.session, relation, ends, edges, all)?;
+                edges += all.edges.neighbors.len();
             }
             // One of the batch's own nodes may have been erased meanwhile, whose row a cache would still give.
             if self.session.has_blanks && self.session.cluster.erased() > known {
@@ -216,7 +218,7 @@ impl Steps<'_> {
         let (session, mut sections, mut outputs) = (&mut self.session, vec![], vec![]);
         // For each type, where its frontier is in the pieces, once a relation has dealt it.
         let mut dealt_at: Vec<Option<Vec<_>>> = vec![None; hop.frontiers.len()];
-        let (deadline, earlier) =
+        let (deadline, mut earlier) =
             (session.deadline, relations.iter().map(|it| it.edges.neighbors.len()).sum());
         pieces.clear(session.schema.partitions);
         for (relation, all) in
@@ -231,7 +233,14 @@ impl Steps<'_> {
                 let asker =
                     |(&node, &at)| (node, seeds[at as usize] ^ relation.salt, until[at as usize]);
                 let askers = Vec::from_iter(frontier.iter().zip(subgraphs).map(asker));
-                existing::draw(session, (relation, fanout), &askers, earlier, output)?;
+                existing::draw(
+                    session,
+                    (relation, fanout),
+                    &askers,
+                    earlier,
+                    (output.0, output.1),
+                )?;
+                earlier += output.0.edges();
                 continue;
             }
             // A node's place is the number of its subgraph, if it has one.

@@ -151,6 +151,8 @@ struct Shape {
     are_disjoint: bool,
     by_weight: bool,
     dtype: Option<Dtype>,
+    /// A shared batch may take the sum of its reads' allowances.
+    memory_bytes: usize,
 }
 
 /// A read that waits, and what sets it apart from others of its `shape`.
@@ -343,6 +345,7 @@ impl Reader<'_> {
             are_disjoint: !matches!(subgraphs, Subgraphs::Shared),
             by_weight: weight_attr.is_some(),
             dtype: self.focus.dtype,
+            memory_bytes: self.focus.memory_bytes,
         };
         let (process, own) = (self.process.clone(), [(sample.seed_count(), *seed)]);
         let read = (sample, &shape, plan.most_nodes(own[0].0, u32::MAX));

@@ -1,6 +1,5 @@
 //! An array of words with a checksum that every write keeps up to date.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -100,7 +99,7 @@ impl CheckedWords {
     }
 
     /// Moves one of those out, unless it is damaged. All who write hold the lock `writer`.
-    pub fn move_out<T>(&self, run: u64, to: &Arc<Scratch>, writer: &Mutex<T>) -> io::Result<u64> {
+    pub fn move_out<T>(&self, run: u64, to: &Arc<Scratch>, writer: &Mutex<T>) -> u64 {
         self.words.move_out(run, to, |leave| {
             let _writer = writer.lock();
             if self.blocks(Words::words_of(run)).all(|block| self.is_intact(block)) {

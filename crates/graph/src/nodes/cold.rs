@@ -3,7 +3,6 @@
 //! Memory keeps where each bucket begins, and for each life a *tag* of one byte, which is a hash of its id. So a
 //! look-up reads the disk once if the id is here, and about one time in ninety if it is not.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -47,12 +46,12 @@ fn digest(place: usize, tag: u8) -> u64 {
 
 impl Cold {
     /// The lives of one id must be oldest first.
-    pub fn new(lives: &[Life], scratch: &Arc<Scratch>) -> io::Result<Self> {
+    pub fn new(lives: &[Life], scratch: &Arc<Scratch>) -> Self {
         let mut shape = Packed::new(lives);
         let tags = shape.lives().map(|life| tag(life.id)).collect();
-        let region = Arc::new(scratch.write(&shape.take_bytes())?);
+        let region = Arc::new(scratch.write(&shape.take_bytes()));
         let new = Self { shape, region, tags, len: lives.len(), checksum: 0 };
-        Ok(Self { checksum: new.digest(), ..new })
+        Self { checksum: new.digest(), ..new }
     }
 
     pub fn len(&self) -> usize {

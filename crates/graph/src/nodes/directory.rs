@@ -196,7 +196,7 @@ impl Directory {
             let piece = self.pieces[at].upgradable_read();
             // Damage must stay where the scrub finds it.
             if piece.is_intact() {
-                let new = piece.cooled(scratch, tick)?;
+                let new = piece.cooled(scratch, tick);
                 let (written, mut piece) =
                     (new.bytes()[1], RwLockUpgradableReadGuard::upgrade(piece));
                 let old = self.resize(&mut piece, |piece| std::mem::replace(piece, new));

@@ -415,7 +415,7 @@ impl Nodes {
             for run in table.leaving_runs() {
                 let Range { start, end } = Words::words_of(run);
                 if is_quiet((start / each) as u32..(end / each) as u32)
-                    && !after_step(table.move_out(run, scratch, writer)?)?
+                    && !after_step(table.move_out(run, scratch, writer))?
                 {
                     return Ok(false);
                 }

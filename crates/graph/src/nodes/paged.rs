@@ -2,8 +2,10 @@
 //!
 //! The memory of a run that is *out* reads as zeros. So a reader that finds any other word has its answer, at no
 //! further cost. One that finds a zero looks at the run's state, and brings the run back if it is out.
+//!
+//! A few thousand scattered nodes would bring back every run, whose memory others have by then. So a run comes back only
+//! [as far as there is room](Region::may_come_back). Otherwise it is read on the disk, and a write to it is noted beside it.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -12,13 +14,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use crate::disk::scratch::{Region, Scratch};
+use crate::disk::scratch::{CHECKED_BYTES, Region, Scratch};
 use crate::machine::Words;
 
 /// A run that has come back stays for this many ticks. That is doubled, up to the second number, each time that it
 /// comes back within the third.
 const STAY: (u64, u64, u64) = (8, 2048, 60);
 const RUN_BYTES: u64 = 8 * Words::RUN_WORDS;
+/// A run with this many changes comes back in any case. Their writes have been charged more than it takes.
+const MOST_CHANGES: usize = 1024;
 
 /// One thread at a time writes or moves runs out, and any number read.
 #[derive(Default)]
@@ -29,6 +33,8 @@ pub(super) struct PagedWords {
     has_moved: AtomicBool,
     /// The runs that have ever been out. Its lock is held while one moves.
     runs: Mutex<HashMap<u64, Run>>,
+    /// The region and the offset that were last read without coming back, and the bytes from there. They serve a scan.
+    last_read: Mutex<Option<(Arc<Region>, usize, Vec<u8>)>>,
     out_bytes: AtomicU64,
     tick: AtomicU64,
 }
@@ -36,6 +42,8 @@ pub(super) struct PagedWords {
 struct Run {
     /// Its words as they were when it last went out.
     region: Arc<Region>,
+    /// The words that have been written since, while it is out, by their indices.
+    changes: HashMap<u64, u64>,
     /// The tick at which it last moved, and for how many it then stays in memory.
     moved_at: u64,
     stay: u64,
@@ -59,8 +67,11 @@ impl PagedWords {
     /// Sets a word, and returns the one that it replaces.
     #[inline(always)]
     pub fn replace(&self, index: u64, word: u64) -> u64 {
-        if self.has_moved.load(Relaxed) && self.is_out(index) {
-            self.bring_back(Words::run_of(index));
+        if self.has_moved.load(Relaxed)
+            && self.is_out(index)
+            && let Some(old) = self.replace_outside(index, word)
+        {
+            return old;
         }
         let old = self.words.get(index);
         self.words.set(index, word);
@@ -87,11 +98,60 @@ impl PagedWords {
         loop {
             let (moves, word) = (self.moves.get(run), self.words.get(index));
             if moves % 2 == 1 {
-                self.bring_back(run);
+                if let Some(word) = self.get_outside(index) {
+                    return word;
+                }
             } else if self.moves.get(run) == moves {
                 return word;
             }
         }
+    }
+
+    /// A word of a run that was out a moment ago. It is `None` if the run has come back, or does so now.
+    #[cold]
+    fn get_outside(&self, index: u64) -> Option<u64> {
+        let run = Words::run_of(index);
+        let (region, changed) = {
+            let runs = self.runs.lock();
+            let own = self.is_out(index).then(|| &runs[&run])?;
+            (own.region.clone(), own.changes.get(&index).copied())
+        };
+        if region.may_come_back() {
+            self.bring_back(run);
+            return None;
+        }
+        changed
+            .or_else(|| Some(self.read(region, 8 * (index - Words::words_of(run).start) as usize)))
+    }
+
+    /// The word at an offset in a region.
+    fn read(&self, region: Arc<Region>, offset: usize) -> u64 {
+        let (start, at) = (offset - offset % CHECKED_BYTES, offset % CHECKED_BYTES);
+        let word = |bytes: &[u8]| u64::from_le_bytes(bytes.as_chunks().0[at / 8]);
+        if let Some((last, offset, bytes)) = &*self.last_read.lock()
+            && Arc::ptr_eq(last, &region)
+            && *offset == start
+        {
+            return word(bytes);
+        }
+        let bytes = region.read(start..start + CHECKED_BYTES);
+        let found = word(&bytes);
+        *self.last_read.lock() = Some((region, start, bytes));
+        found
+    }
+
+    /// As [`PagedWords::replace`], if the word's run stays out. Otherwise it sets nothing.
+    #[cold]
+    fn replace_outside(&self, index: u64, word: u64) -> Option<u64> {
+        let (run, old) = (Words::run_of(index), self.get_outside(index)?);
+        let mut runs = self.runs.lock();
+        let changes = &mut runs.get_mut(&run).filter(|_| self.is_out(index))?.changes;
+        changes.insert(index, word);
+        if changes.len() >= MOST_CHANGES {
+            drop(runs);
+            self.bring_back(run);
+        }
+        Some(old)
     }
 
     #[cold]
@@ -106,10 +166,15 @@ impl PagedWords {
         let (bytes, mut runs) = (region.read(0..region.len()), self.runs.lock());
         if self.moves.get(run) == moves {
             let words = Words::words_of(run).zip(bytes.as_chunks().0);
-            words.for_each(|(index, &word)| self.words.set(index, u64::from_le_bytes(word)));
+            let (own, tick) = (runs.get_mut(&run).expect("it was out"), self.tick.load(Relaxed));
+            let changes = std::mem::take(&mut own.changes);
+            // A reader trusts any word but zero at once, so none may be set to its old value first.
+            for (index, &stored) in words {
+                let changed = changes.get(&index).copied();
+                self.words.set(index, changed.unwrap_or(u64::from_le_bytes(stored)));
+            }
             self.moves.set(run, moves + 1);
             self.out_bytes.fetch_sub(RUN_BYTES, Relaxed);
-            let (own, tick) = (runs.get_mut(&run).expect("it was out"), self.tick.load(Relaxed));
             let is_soon = tick - own.moved_at < STAY.2;
             (own.moved_at, own.stay) =
                 (tick, if is_soon { STAY.1.min(2 * own.stay) } else { STAY.0 });
@@ -129,32 +194,30 @@ impl PagedWords {
         run: u64,
         scratch: &Arc<Scratch>,
         exclude: impl FnOnce(&mut dyn FnMut()),
-    ) -> io::Result<u64> {
+    ) -> u64 {
         let words = |range: Range<u64>| range.map(|index| self.words.get(index).to_le_bytes());
         let copy = Vec::from_iter(words(Words::words_of(run)));
         let known = self.runs.lock().get(&run).map(|it| it.region.clone());
         if known.is_none() && copy.iter().all(|word| *word == [0; 8]) {
-            return Ok(0);
+            return 0;
         }
         let region = match known.filter(|it| it.has(copy.as_flattened())) {
             Some(region) => region,
-            None => Arc::new(scratch.write(copy.as_flattened())?),
+            None => Arc::new(scratch.write(copy.as_flattened())),
         };
         exclude(&mut || {
             let mut runs = self.runs.lock();
             if words(Words::words_of(run)).eq(copy.iter().copied()) {
                 let stay = runs.get(&run).map_or(STAY.0 / 2, |it| it.stay);
-                runs.insert(
-                    run,
-                    Run { region: region.clone(), moved_at: self.tick.load(Relaxed), stay },
-                );
+                let (region, moved_at) = (region.clone(), self.tick.load(Relaxed));
+                runs.insert(run, Run { region, changes: HashMap::default(), moved_at, stay });
                 self.has_moved.store(true, Release);
                 self.moves.set(run, self.moves.get(run) + 1);
                 self.out_bytes.fetch_add(RUN_BYTES, Relaxed);
                 self.words.release(run);
             }
         });
-        Ok(RUN_BYTES)
+        RUN_BYTES
     }
 }
 
@@ -163,9 +226,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn runs_stay_out_while_there_is_no_room_and_come_back_with_what_was_written() {
+        let (dir, allowance) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
+        let scratch = Scratch::new(dir.path(), allowance.clone()).unwrap();
+        let (table, indices) =
+            (PagedWords::default(), Words::words_of(1).start..Words::words_of(4).start);
+        indices.clone().for_each(|index| _ = table.replace(index, index));
+        (1..4).for_each(|run| _ = table.move_out(run, &scratch, |leave| leave()));
+        scratch.flush().unwrap();
+        let word = |index: u64| if index.is_multiple_of(100) { index % 200 } else { index };
+        for index in indices.clone().filter(|it| it.is_multiple_of(100)) {
+            assert_eq!([table.replace(index, 1), table.replace(index, word(index))], [index, 1]);
+        }
+        for (runs, out) in [(0, 3), (2, 1), (9, 0)] {
+            allowance.store(runs * RUN_BYTES, Relaxed);
+            assert!(indices.clone().all(|index| table.get(index) == word(index)));
+            assert_eq!(table.out_bytes(), out * RUN_BYTES);
+        }
+    }
+
+    #[test]
     fn readers_never_see_a_run_leave_or_come_back() {
-        let dir = tempfile::tempdir().unwrap();
-        let (scratch, table) = (Scratch::new(dir.path()).unwrap(), PagedWords::default());
+        let (dir, allowance) = (tempfile::tempdir().unwrap(), Arc::new(u64::MAX.into()));
+        let (scratch, table) =
+            (Scratch::new(dir.path(), allowance).unwrap(), PagedWords::default());
         let (runs, is_done) = (1..4, AtomicBool::new(false));
         let indices = Words::words_of(runs.start).start..Words::words_of(runs.end).start;
         // Each word tells its index, or is always zero.
@@ -186,7 +270,7 @@ mod tests {
             for turn in 1..=100 {
                 let index = indices.start + 5 * turn * 41 + 2;
                 for run in runs.clone().filter(|&run| table.moves.get(run).is_multiple_of(2)) {
-                    table.move_out(run, &scratch, |leave| leave()).unwrap();
+                    table.move_out(run, &scratch, |leave| leave());
                 }
                 assert_eq!(table.replace(index, word(index, turn)), word(index, 0));
                 assert_eq!(table.get(index), word(index, turn));
@@ -196,7 +280,7 @@ mod tests {
         assert!(indices.clone().all(|index| table.get(index) as u32 == word(index, 0) as u32));
         assert!(table.out_bytes() == 0 && !table.may_leave(1));
         (0..STAY.1).for_each(|_| table.count_tick());
-        assert!(table.may_leave(1) && table.move_out(1, &scratch, |leave| leave()).is_ok());
+        assert!(table.may_leave(1) && table.move_out(1, &scratch, |leave| leave()) > 0);
         assert_eq!((table.out_bytes(), table.resident().get(indices.start + 2)), (RUN_BYTES, 0));
     }
 }

@@ -5,7 +5,6 @@
 //! then looked up or written to is *woken*: its lives come back to memory. So those that stay there are the quiet ones.
 
 use std::collections::HashMap;
-use std::io;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
@@ -167,9 +166,9 @@ impl Piece {
     }
 
     /// The same piece with all its lives on the disk.
-    pub fn cooled(&self, scratch: &Arc<Scratch>, tick: u64) -> io::Result<Self> {
-        let cold = Some(Box::new(Cold::new(&self.lives(), scratch)?));
-        Ok(Self { cold, cooled_at: tick, ..Self::default() })
+    pub fn cooled(&self, scratch: &Arc<Scratch>, tick: u64) -> Self {
+        let cold = Some(Box::new(Cold::new(&self.lives(), scratch)));
+        Self { cold, cooled_at: tick, ..Self::default() }
     }
 
     /// Whether it holds the lives that it was given, and a look-up finds each of them.

@@ -34,9 +34,14 @@ impl Marks {
         self.0.iter().map(|it| it.0)
     }
 
+    /// No more than this many are later than a clock.
+    pub fn most_after(&self, clock: Time) -> usize {
+        self.0.len() - self.0.partition_point(|it| it.1 <= clock)
+    }
+
     /// Those that are later than a clock.
     pub fn after(&self, clock: Time) -> impl Iterator<Item = Mark> {
-        let rest = &self.0[self.0.partition_point(|it| it.1 <= clock)..];
+        let rest = &self.0[self.0.len() - self.most_after(clock)..];
         rest.iter().map(|it| it.0).filter(move |it| it.removed_at > clock)
     }
 

@@ -47,7 +47,7 @@ use self::holes::{Hole, Holes};
 use self::marks::{Mark, Marks};
 pub(crate) use self::table::Table;
 use crate::lists::count::EntryCount;
-use crate::price::{Cost, Owed};
+use crate::price::Cost;
 use crate::{Epoch, NodeId, Schema, Time};
 
 /// When an entry became known, and how many entries before it in its list did so at the same time.
@@ -236,11 +236,16 @@ impl Removed {
             && self.pending.iter().map(digest).fold(0, |sum, it| sum ^ it) == self.checksum
     }
 
-    /// What its marks will take when the clock reaches them, in an epoch that brings no room for that.
-    pub fn owed(&self, clock: Time) -> Owed {
-        let ahead = if self.reaches_past(clock) { self.marks.bytes } else { 0 };
-        let cost = Self::MATCH_COST * (ahead / size_of::<(Mark, Time)>() as u64);
-        Owed { memory: cost.lasting_memory, disk: cost.disk }
+    /// At most what its marks cost as the clock moves from `clock` to `until`.
+    pub fn cost_of_clock(&self, clock: Time, until: Time) -> Cost {
+        let due = match self.reaches_past(until) {
+            true => self.due(clock, until).len() as u64,
+            false if self.reaches_past(clock) => {
+                self.marks.bytes / size_of::<(Mark, Time)>() as u64
+            }
+            false => 0,
+        };
+        Self::MATCH_COST * due
     }
 
     /// The memory that it takes.

@@ -117,8 +117,11 @@ impl Replica {
                     !overlap(&it.times, times).is_empty() && !covers(times, &it.times)
                 };
                 let Some(old) = shelf.excerpts.iter().find(is_wider) else { continue };
-                // If its memory has been damaged, it is only dropped.
-                let new = Excerpt::of(&shelf, overlap(&old.times, times)).ok();
+                // If there is no room for the copy, or its memory has been damaged, it is only dropped.
+                let times = overlap(&old.times, times);
+                let fits = Excerpt::count_new_bytes(&shelf, &times)
+                    .is_ok_and(|it| self.sealed.plan.lock().has_room_to_trim(it));
+                let new = fits.then(|| Excerpt::of(&shelf, times).ok()).flatten();
                 self.put_excerpt(*relation, &shelf, new, Some(old), &choice.needed);
             }
         }
@@ -142,13 +145,15 @@ impl Replica {
     /// Makes the next excerpt for which there is room. Returns about how much it read, or `None` if there is none.
     fn warm_excerpt(&self) -> Result<Option<u64>, Damage> {
         self.free_unused_memory();
-        let Some((job, _room)) = self.begin_excerpt() else { return Ok(None) };
-        if let Some(shelf) = self.shelf(job.relation, job.shelf) {
-            let _first = job.is_urgent.then(precedence::go_first);
-            let new = self.unless_damaged(Excerpt::of(&shelf, job.times))?;
-            self.put_excerpt(job.relation, &shelf, new, None, &job.needed);
-        }
-        Ok(Some(job.bytes))
+        let Some(job) = self.take_job() else { return Ok(None) };
+        let Some(shelf) = self.shelf(job.relation, job.shelf) else { return Ok(Some(0)) };
+        let _first = job.is_urgent.then(precedence::go_first);
+        // The plan has only guessed its size. If that was too low, the next one knows better.
+        let bytes = self.unless_damaged(Excerpt::count_new_bytes(&shelf, &job.times))?;
+        let Some(_room) = bytes.and_then(|it| self.begin_excerpt(it)) else { return Ok(Some(0)) };
+        let new = self.unless_damaged(Excerpt::of(&shelf, job.times))?;
+        self.put_excerpt(job.relation, &shelf, new, None, &job.needed);
+        Ok(bytes)
     }
 
     /// Gives a shelf an excerpt that was `made_from` it a moment ago, and takes away those that it makes useless.

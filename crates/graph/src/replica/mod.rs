@@ -43,7 +43,7 @@ mod work;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
@@ -110,6 +110,8 @@ pub struct Replica {
     recalls: waited::Recalls,
     /// Its holder alone moves tables of nodes there. It is taken before `applier`.
     scratch: Mutex<Option<Arc<Scratch>>>,
+    /// How much of those tables may come back into memory. See [`Replica::limit_waking`].
+    returning_bytes: Arc<AtomicU64>,
     leftovers: Mutex<Leftovers>,
 }
 
@@ -293,6 +295,7 @@ impl Replica {
             sealed,
             recalls: Default::default(),
             scratch: Mutex::default(),
+            returning_bytes: Arc::new(u64::MAX.into()),
             leftovers: Mutex::new(leftovers),
             manifest: ArcSwap::new(manifest),
         };

@@ -1,6 +1,6 @@
 //! Moves the tables of quiet nodes to the [disk](crate::disk::scratch), while what is being read does not fit in memory.
 //!
-//! Whatever needs one of them later brings it back. They still count as [fixed](Replica::fixed_bytes), since a start
+//! Whatever needs one of them later brings it back if there is room, and otherwise reads the disk. They still count as [fixed](Replica::fixed_bytes), since a start
 //! loads them all.
 
 use std::io;
@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::Replica;
 use crate::disk::scratch::Scratch;
 
-/// The kernel holds no more than about this much that has yet to be written.
+/// No more than about this much waits in memory for its sync.
 const FLUSHED_BYTES: u64 = 8 << 20;
 
 impl Replica {
@@ -27,8 +27,11 @@ impl Replica {
         if self.is_disk_short.load(Relaxed) {
             return Ok(());
         }
-        let scratch = own.clone().map_or_else(|| Scratch::new(&self.folder.dir), Ok)?;
+        let new = || Scratch::new(&self.folder.dir, self.returning_bytes.clone());
+        let scratch = own.clone().map_or_else(new, Ok)?;
         let (scratch, mut unflushed) = (&*own.insert(scratch), 0);
+        // If the last flush failed, nothing more is moved until the disk works again.
+        scratch.flush()?;
         let mut after_step = |bytes| {
             unflushed += bytes;
             if unflushed >= FLUSHED_BYTES {
@@ -51,6 +54,6 @@ impl Replica {
                 break;
             }
         }
-        if unflushed > 0 { scratch.flush() } else { Ok(()) }
+        scratch.flush()
     }
 }

@@ -18,7 +18,7 @@ use crate::time::ahead::Ahead;
 use crate::time::dates::Dates;
 use crate::time::tables::TimeTables;
 use crate::time::waitlist::Waitlist;
-use crate::{Manifest, Schema, StoreError, TableId, lists, nodes, rows};
+use crate::{Manifest, Schema, StoreError, TableId, Time, lists, nodes, rows};
 
 impl Counts {
     /// The memory that so much takes once it has been compacted, without the feature rows.
@@ -238,26 +238,35 @@ impl Replica {
                 times.bytes(),
             )
         });
-        let clock = state.timeline().last().clock;
         let of_lists = state.lists.iter().map(|it| {
             let nodes = &state.nodes[it.of_type];
-            // Entries that are ahead of the clock have yet to be appended, by an epoch that brings no room for that.
-            let ahead = &state.times[it.of_type].ahead[it.table()];
-            let (index, ahead) = (ahead.index().live_bytes(), ahead.count_after(clock));
-            let ahead = lists::price::cost(&it.schema, nodes.slot_count.into(), ahead);
-            Owed { memory: ahead.lasting_memory + index, disk: ahead.disk }
+            let index = state.times[it.of_type].ahead[it.table()].index().live_bytes();
+            Owed { memory: index, disk: 0 }
                 + it.lists.owed(&it.schema, &it.filled, nodes.slot_count)
-                + state.times[it.of_type].removed[it.table()].owed(clock)
         });
         let of_rows = state.rows.iter().map(|it| it.store.owed());
-        // The same goes for rows.
-        let waiting =
-            state.times.iter().flat_map(|it| it.waiting.values()).map(|it| it.bytes_after(clock));
-        let waiting = waiting.map(|bytes| Owed { memory: bytes, disk: bytes });
-        of_nodes
-            .chain(of_lists)
-            .chain(of_rows)
-            .chain(waiting)
-            .fold(log + archive, |sum, it| sum + it)
+        // What is ahead of the clock has yet to be stored, by an epoch that brings no room for that.
+        let ahead = self.cost_of_clock(Time::MAX);
+        let ahead = Owed { memory: ahead.lasting_memory + ahead.passing_memory, disk: ahead.disk };
+        of_nodes.chain(of_lists).chain(of_rows).fold(log + archive + ahead, |sum, it| sum + it)
+    }
+
+    /// What it costs to store the entries, removals and rows that fall due if the clock moves on to `until`. All of
+    /// that is [owed](Replica::owed) already.
+    pub fn cost_of_clock(&self, until: Time) -> Cost {
+        let state = self.state.load();
+        let clock = state.timeline().last().clock;
+        if until <= clock {
+            return Cost::default();
+        }
+        let of_lists = state.lists.iter().map(|it| {
+            let (times, nodes) = (&state.times[it.of_type], state.nodes[it.of_type].slot_count);
+            let due = times.ahead[it.table()].count_between(clock, until);
+            lists::price::cost(&it.schema, nodes.into(), due)
+                + Ahead::DUE_COST * due
+                + times.removed[it.table()].cost_of_clock(clock, until)
+        });
+        let waiting = state.times.iter().flat_map(|it| it.waiting.values());
+        of_lists.chain(waiting.map(|it| it.cost_of_clock(clock, until))).sum()
     }
 }

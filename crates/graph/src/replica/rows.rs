@@ -96,7 +96,9 @@ impl Replica {
     }
 
     /// Sets how much the index may grow, until the next call, as reads bring the rows of quiet nodes into memory.
+    /// As much again of their tables may come back [from the disk](Replica::page_out_nodes).
     pub fn limit_waking(&self, bytes: u64) {
+        self.returning_bytes.store(bytes, std::sync::atomic::Ordering::Relaxed);
         let rows = &self.state.load().rows;
         rows.iter().for_each(|it| it.store.limit_waking(bytes / rows.len() as u64));
     }

@@ -58,7 +58,7 @@ pub(super) struct Plan {
     limit: Option<u64>,
     /// How far beyond that it may go while an excerpt and the one that it replaces are both in memory.
     pub overdraft: u64,
-    /// How much more memory is really free for excerpts, if that is known.
+    /// How much more memory is really free for excerpts and segments, if that is known.
     free_bytes: Option<u64>,
     /// Its `used_bytes` are only those of the whole segments.
     memory: ListMemory,
@@ -99,15 +99,32 @@ impl Plan {
 
     fn has_room_for(&self, bytes: u64, cached: u64) -> bool {
         self.limit.is_none_or(|limit| self.taken_bytes(cached) + bytes <= limit)
+            && bytes <= self.really_free_bytes()
+    }
+
+    fn loading_bytes(&self) -> u64 {
+        self.loading.iter().map(|it| it.memory_bytes()).sum::<u64>() + self.making_bytes
+    }
+
+    /// What may be loaded before the memory is measured again. Others may still hold a part of its limit.
+    fn really_free_bytes(&self) -> u64 {
+        self.free_bytes.unwrap_or(u64::MAX).saturating_sub(self.loading_bytes())
+    }
+
+    fn spend(&mut self, bytes: u64) {
+        self.free_bytes = self.free_bytes.map(|it| it.saturating_sub(bytes));
+    }
+
+    /// Whether an excerpt may be copied to a smaller one, which takes so many `bytes` beside it for a moment.
+    pub fn has_room_to_trim(&self, bytes: u64) -> bool {
+        bytes <= self.really_free_bytes().saturating_add(2 * self.overdraft)
     }
 
     fn taken_bytes(&self, cached: u64) -> u64 {
-        let loading: u64 = self.loading.iter().map(|it| it.memory_bytes()).sum();
         self.memory.used_bytes
             + self.excerpt_bytes
             + self.leaving_bytes()
-            + loading
-            + self.making_bytes
+            + self.loading_bytes()
             + cached.saturating_sub(LEAST_CACHE_BYTES)
     }
 
@@ -116,10 +133,13 @@ impl Plan {
         self.limit.unwrap_or(u64::MAX).saturating_sub(self.memory.newest_bytes)
     }
 
-    fn next_job(&self, cached: u64) -> Option<usize> {
+    fn room_for_job(&self, cached: u64) -> u64 {
         let most = self.limit.unwrap_or(u64::MAX).saturating_add(self.overdraft);
-        let free = self.free_bytes.unwrap_or(u64::MAX).saturating_sub(self.making_bytes);
-        let room = most.saturating_sub(self.taken_bytes(cached)).min(free);
+        most.saturating_sub(self.taken_bytes(cached)).min(self.really_free_bytes())
+    }
+
+    fn next_job(&self, cached: u64) -> Option<usize> {
+        let room = self.room_for_job(cached);
         self.jobs.iter().rposition(|it| it.bytes <= room)
     }
 }
@@ -131,7 +151,7 @@ impl Drop for Making<'_> {
     fn drop(&mut self) {
         let plan = &mut *self.0.lock();
         plan.making_bytes -= self.1;
-        plan.free_bytes = plan.free_bytes.map(|it| it.saturating_sub(self.1));
+        plan.spend(self.1);
     }
 }
 
@@ -147,7 +167,9 @@ pub(super) struct Loading<'a>(&'a Mutex<Plan>, Arc<Stored>);
 
 impl Drop for Loading<'_> {
     fn drop(&mut self) {
-        self.0.lock().loading.retain(|it| it.id != self.1.id);
+        let plan = &mut *self.0.lock();
+        plan.loading.retain(|it| it.id != self.1.id);
+        plan.spend(self.1.memory_bytes());
     }
 }
 
@@ -177,7 +199,7 @@ impl Replica {
         }
     }
 
-    /// Says how much memory is `free` for slices of time until the next call, since others may still hold a part of
+    /// Says how much memory is `free` for sealed lists until the next call, since others may still hold a part of
     /// its limit. The lists may go beyond that limit by the `overdraft`, while a slice takes the place of the last.
     pub fn allow_slices(&self, free: u64, overdraft: u64) {
         let plan = &mut *self.sealed.plan.lock();
@@ -282,13 +304,19 @@ impl Replica {
         Ok(())
     }
 
-    /// Takes the next excerpt that is to be made and has room.
-    pub(super) fn begin_excerpt(&self) -> Option<(Job, Making<'_>)> {
+    /// Takes the next excerpt that is to be made, and seems to have room.
+    pub(super) fn take_job(&self) -> Option<Job> {
         let mut plan = self.sealed.plan.lock();
-        let job = plan.next_job(self.sealed.cache.bytes()).map(|at| plan.jobs.remove(at))?;
-        plan.making_bytes += job.bytes;
-        let making = Making(&self.sealed.plan, job.bytes);
-        Some((job, making))
+        plan.next_job(self.sealed.cache.bytes()).map(|at| plan.jobs.remove(at))
+    }
+
+    /// Takes the room for an excerpt of so many new `bytes`, if there is any.
+    pub(super) fn begin_excerpt(&self, bytes: u64) -> Option<Making<'_>> {
+        let mut plan = self.sealed.plan.lock();
+        (bytes <= plan.room_for_job(self.sealed.cache.bytes())).then(|| {
+            plan.making_bytes += bytes;
+            Making(&self.sealed.plan, bytes)
+        })
     }
 
     /// Loads the segment that a step has just given a shelf, if its entries' readers would otherwise be new to the disk.

@@ -5,6 +5,7 @@
 //! cursors have left behind go at once, so that the focus keeps to the lowest frames, which a passing fall in the limit
 //! does not take.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +22,8 @@ use crate::outlooks::{Announced, FADING};
 
 /// The rows of this many slots are loaded ahead at a time.
 const AHEAD_SLOTS: u32 = 4096;
+/// But no more of their rows than take this much memory, since one node may have millions.
+const AHEAD_BYTES: usize = 8 << 20;
 /// Every row is cooled once in this many ticks, which is two minutes. So one that nobody reads stops being followed.
 const COOLING_TICKS: usize = 240;
 /// One tick looks at no more than this many [`TURNS`] of rows for those that the cursors have left behind.
@@ -176,18 +179,21 @@ impl RowStore {
         slots: Range<u32>,
         buffer: &mut Vec<u8>,
     ) -> Result<u64, Damage> {
-        let (mut missing, cell_bytes, arena) =
-            (Vec::new(), self.shape.cell_bytes, &self.past.arena);
-        slots.clone().for_each(|slot| focus.versions_of(sealed, slot, &mut missing));
-        missing.retain(|it| it.is_missing(sealed));
+        let (cell_bytes, arena, seen) = (self.shape.cell_bytes, &self.past.arena, Cell::new(0));
         self.recycle(&mut self.ledger.lock());
         let free = arena.capacity().saturating_sub(arena.frames.used()) as usize;
-        if missing.len() > free {
-            // It goes on with these slots once the next eviction has made room.
-            missing.truncate(free);
-            let work = &mut *self.past.work.lock();
-            let left = work.ahead.1.saturating_add(slots.len() as u32).min(sealed.slots());
-            (work.ahead, work.is_waiting) = ((slots.start, left), true);
+        let row_bytes = cell_bytes + size_of::<Followed>() + FrameTable::ROW_BYTES as usize;
+        let versions = slots.clone().flat_map(|slot| focus.versions_of(sealed, slot, &seen));
+        let mut lacking = versions.filter(|it| it.is_missing(sealed));
+        let mut missing =
+            Vec::from_iter(lacking.by_ref().take(free.min(AHEAD_BYTES.div_ceil(row_bytes))));
+        if let Some(Followed { slot, .. }) = lacking.next() {
+            // It goes on from this slot. If the frames have run out, that is once the next eviction has made room.
+            let (work, all) = (&mut *self.past.work.lock(), sealed.slots());
+            let (hand, left) = work.ahead;
+            let passed = if hand > slot { hand - slot } else { all - (slot - hand) };
+            work.ahead = (slot, left.saturating_add(passed).min(all));
+            work.is_waiting |= missing.len() == free;
         }
         missing.sort_unstable();
         for missing in missing.chunks((HUGE_PAGE_BYTES / cell_bytes).max(1)) {
@@ -203,7 +209,7 @@ impl RowStore {
             let rows = missing.iter().zip(&places).zip(buffer.chunks_exact(cell_bytes)).map(row);
             self.load_past(&rows.collect::<Result<Vec<_>, Damage>>()?, |at| missing[at].heat, None);
         }
-        Ok((missing.len() * cell_bytes + 8 * slots.len()) as u64)
+        Ok((missing.len() * row_bytes + 8 * slots.len()) as u64)
     }
 }
 

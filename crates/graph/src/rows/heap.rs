@@ -97,9 +97,13 @@ impl Heap {
     /// Whether [`Heap::begin_emptying`] would give back a useful amount of memory. It never is while
     /// other chunks are being emptied, so a slow reader cannot make the moved pages pile up.
     pub fn is_emptying_due(&self) -> bool {
+        self.gain() > 0 && !self.chunks.iter().any(|chunk| chunk.is_emptying)
+    }
+
+    /// How many records emptying will give back. It is zero while they are too few for that.
+    pub fn gain(&self) -> u64 {
         let gain: u64 = self.sparse().map(|at| self.chunks[at].freed).sum();
-        gain >= CHUNK.max(self.records() / GAIN_SHARE)
-            && !self.chunks.iter().any(|chunk| chunk.is_emptying)
+        if gain >= CHUNK.max(self.records() / GAIN_SHARE) { gain } else { 0 }
     }
 
     fn sparse(&self) -> impl Iterator<Item = usize> {

@@ -35,6 +35,9 @@ pub(super) struct Index {
     homes: Homes,
     /// How many slots have a history with pages.
     histories: AtomicU64,
+    /// How many of those have several versions, and how many blocks they keep awake.
+    long_histories: AtomicU64,
+    sleepless_blocks: AtomicU64,
     /// For each place: the id, then the epoch, [`IS_ONLY`] and the frame. The id is set when one of the
     /// node's rows first comes into memory.
     heads: Words,
@@ -203,7 +206,19 @@ impl Index {
     pub fn sparse(is_timed: bool) -> Self {
         let (places, homes, histories, heads, roots, resting) = Default::default();
         let pages = Pages::new(is_timed);
-        Self { imported: 0, places: Some(places), homes, histories, heads, roots, pages, resting }
+        let (long_histories, sleepless_blocks) = Default::default();
+        Self {
+            imported: 0,
+            places: Some(places),
+            homes,
+            histories,
+            long_histories,
+            sleepless_blocks,
+            heads,
+            roots,
+            pages,
+            resting,
+        }
     }
 
     /// Its homes, unless few of its nodes may have rows.
@@ -308,6 +323,14 @@ impl Index {
     pub fn node_bytes(&self, slots: u32) -> u64 {
         self.places.as_ref().map_or_else(|| self.homes.bytes(slots), Places::bytes)
             + self.resting.bytes()
+    }
+
+    /// The memory that it gives up once no row is in memory, and its nodes have gone to rest and its blocks to sleep.
+    pub fn woken_bytes(&self) -> u64 {
+        let Some(homes) = self.homes() else { return 0 };
+        let [all, long] = [&self.histories, &self.long_histories].map(|it| it.load(Relaxed));
+        let sleepless = self.sleepless_blocks.load(Relaxed) * Homes::HOME_BYTES;
+        all.saturating_sub(long) * self.record_bytes() + homes.bytes(0).saturating_sub(sleepless)
     }
 
     /// What it may yet take for them, that no write is charged for.
@@ -554,10 +577,21 @@ impl Index {
 
     fn set_root(&self, slot: u32, root: Root) {
         let place = self.own_home(slot);
-        let [had, has] =
-            [Root::of_word(self.roots.get(place)), root].map(|it| u64::from(it.length > 0));
-        if had != has {
-            self.histories.store(self.histories.load(Relaxed) + has - had, Relaxed);
+        let length_at = |place| Root::of_word(self.roots.get(place)).length;
+        let lengths = [length_at(place), root.length];
+        let recount = |count: &AtomicU64, least: u32| {
+            let [had, has] = lengths.map(|it| u64::from(it >= least));
+            if had != has {
+                count.store(count.load(Relaxed) + has - had, Relaxed);
+            }
+            had != has
+        };
+        recount(&self.histories, 1);
+        if self.places.is_none() && recount(&self.long_histories, 2) {
+            let block = (place - u64::from(slot % BLOCK_SLOTS)..).take(BLOCK_SLOTS as usize);
+            if block.filter(|&it| it != place).all(|it| length_at(it) < 2) {
+                recount(&self.sleepless_blocks, 2);
+            }
         }
         self.roots.set(place, root.word());
     }

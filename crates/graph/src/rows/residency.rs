@@ -56,6 +56,8 @@ pub struct RowMemory {
     pub unsaved_bytes: u64,
     /// Each row in memory has a checksum in the index. Evicting all rows frees at least this much of those.
     pub checksum_bytes: u64,
+    /// It also frees about this much of the rest of the index, a few ticks later.
+    pub woken_bytes: u64,
     row_bytes: u64,
 }
 
@@ -72,6 +74,7 @@ impl std::iter::Sum for RowMemory {
             all.index_bytes += group.index_bytes;
             all.unsaved_bytes += group.unsaved_bytes;
             all.checksum_bytes += group.checksum_bytes;
+            all.woken_bytes += group.woken_bytes;
             all.row_bytes = all.row_bytes.max(group.row_bytes);
             rows += group.wanted_bytes.checked_div(group.row_bytes).unwrap_or(0);
         }
@@ -105,6 +108,7 @@ impl RowStore {
             sealed.table_bytes(),
         );
         let given_back = frames.map(|frames| frames.saturating_sub(LEAST_GIVEN_BACK.into()));
+        let woken = self.index.woken_bytes() + ledger.heap.gain() * self.index.record_bytes();
         let mut wishes = newest;
         wishes += past;
         RowMemory {
@@ -116,6 +120,7 @@ impl RowStore {
             index_bytes: index + sealed.index_bytes() + all_frames * CHECKSUM_BYTES + table_bytes,
             unsaved_bytes: ledger.unsaved.len() as u64 * self.shape.version_bytes(),
             checksum_bytes: given_back.iter().sum::<u64>() * CHECKSUM_BYTES + table_bytes,
+            woken_bytes: if row_bytes > 0 { woken } else { 0 },
             row_bytes,
         }
     }

@@ -109,6 +109,9 @@ impl Ahead {
     /// The memory that a run takes besides its entries, with what the allocator adds to its columns.
     const RUN_BYTES: u64 = 128;
 
+    /// What [`Ahead::sort_out`] takes for an entry that falls due.
+    pub const DUE_COST: Cost = Cost::new(0, 3 * size_of::<(&NewEntries, usize)>() as u64, 0);
+
     /// What an entry costs besides its place in its list, if it has to wait. That is its copy here, and its pointer
     /// both before and after a merge of the index.
     pub fn cost(schema: &Schema) -> Cost {
@@ -136,9 +139,9 @@ impl Ahead {
         [&all[..due], &all[due..]].map(|entries| NewEntries::gather(entries, schema))
     }
 
-    /// How many entries are later than `clock`.
-    pub fn count_after(&self, clock: Time) -> u64 {
-        self.beyond(clock).map(|run| run.between(clock, Time::MAX).len() as u64).sum()
+    /// How many entries are later than `clock`, and not later than `until`.
+    pub fn count_between(&self, clock: Time, until: Time) -> u64 {
+        self.beyond(clock).map(|run| run.between(clock, until).len() as u64).sum()
     }
 
     /// The slot and the neighbor of every entry that is later than `clock`.

@@ -321,10 +321,14 @@ impl Waitlist {
         self.runs.is_intact() && self.withdrawn == self.withdrawals().collect()
     }
 
-    /// At least the memory that the items which are later than `clock` will take once they are stored.
-    pub fn bytes_after(&self, clock: Time) -> u64 {
-        self.beyond(clock)
-            .map(|Run { items, .. }| items.bytes() + items.zero_rows * items.row_bytes)
-            .sum()
+    /// What it costs to store the items that are later than `clock`, and not later than `until`.
+    pub fn cost_of_clock(&self, clock: Time, until: Time) -> Cost {
+        let of_run = |run: &Run<Changes>| {
+            let (items, due) = (&run.items, run.between(clock, until).len() as u64);
+            let bytes = (items.bytes() + items.zero_rows * items.row_bytes) * due
+                / (items.len() as u64).max(1);
+            Cost::new(bytes, due * Self::ITEM_BYTES, bytes)
+        };
+        self.beyond(clock).map(of_run).sum()
     }
 }

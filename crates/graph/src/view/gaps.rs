@@ -23,6 +23,9 @@ use crate::removed::{Removed, Table};
 use crate::state::ListsState;
 use crate::{Damage, EdgeData, Handle, ReadError, Time};
 
+/// A block ends before its lists have more marks than this, since a read works on all of a block's at once.
+const BLOCK_MARKS: usize = 1 << 14;
+
 /// The holes within the range of one list that a read may see.
 pub(super) struct Gap<'a> {
     pub hidden: Hidden<'a>,
@@ -46,7 +49,34 @@ struct Marked {
 struct Lack {
     entries: u64,
     gap: Option<usize>,
-    marked: Range<usize>,
+    marked: Option<Rc<[Marked]>>,
+}
+
+impl Lack {
+    #[inline(always)]
+    fn marked(&self) -> &[Marked] {
+        self.marked.as_deref().unwrap_or_default()
+    }
+}
+
+/// The marks of a list that the request has met. All subgraphs that reach a hub share them.
+#[derive(Default)]
+struct Met {
+    /// Each with how many entries of the window are before it.
+    marks: Vec<(Mark, u64)>,
+    /// None hides its entry only after this time.
+    latest: Option<Time>,
+    /// Those that the last subgraph did not see. The next one shares them if it has the same sight.
+    last: Option<(Sight, Rc<[Marked]>)>,
+}
+
+/// All that decides which of a list's marks a subgraph heeds, and what their numbers and ranks are.
+#[derive(PartialEq)]
+struct Sight {
+    since: Time,
+    until: Time,
+    /// The holes within its range, and how many of those hide their entries.
+    holes: Option<(Range<usize>, u64)>,
 }
 
 /// Finds the hidden entries of one request.
@@ -61,12 +91,10 @@ pub(super) struct Gaps<'a> {
     horizon: Time,
     with_holes: Vec<(usize, &'a Holes)>,
     gaps: Vec<Gap<'a>>,
-    marked: Vec<Marked>,
+    has_marked: bool,
     /// For each list of the block.
     lacks: Vec<Lack>,
-    /// The marks of the lists that the request has met, each with how many entries of the window are before it. All
-    /// subgraphs that reach a hub share them.
-    met: HashMap<u32, Rc<[(Mark, u64)]>>,
+    met: HashMap<u32, Met>,
 }
 
 impl<'a> Gaps<'a> {
@@ -87,7 +115,7 @@ impl<'a> Gaps<'a> {
         let marks =
             (is_by_time && is_late && removed.reaches_past(clock)).then_some(&removed.marks);
         let (window, horizon) = (window.filter(|_| is_timed), view.horizon_of(lists));
-        let (with_holes, gaps, marked, lacks, met) = Default::default();
+        let (with_holes, gaps, has_marked, lacks, met) = Default::default();
         (marks.is_some() || !holes.is_empty()).then_some(Self {
             view,
             lists,
@@ -98,9 +126,30 @@ impl<'a> Gaps<'a> {
             horizon,
             with_holes,
             gaps,
-            marked,
+            has_marked,
             lacks,
             met,
+        })
+    }
+
+    /// Divides a request's slots into blocks, each with the number of its first node.
+    #[inline]
+    pub fn blocks<'s>(
+        gaps: Option<&Self>,
+        mut slots: &'s [u32],
+    ) -> impl Iterator<Item = (usize, &'s [u32])> + use<'a, 's> {
+        let (marks, all) = (gaps.and_then(|it| Some((it.marks?, it.view.when.clock))), slots.len());
+        std::iter::from_fn(move || {
+            let (first, mut len) = (all - slots.len(), slots.len().min(BLOCK));
+            if let Some((table, clock)) = marks {
+                let mut count = 0;
+                let is_over = |&slot: &u32| {
+                    count += table.get(slot).map_or(0, |it| it.most_after(clock));
+                    count > BLOCK_MARKS
+                };
+                len = slots[..len].iter().position(is_over).map_or(len, |at| at.max(1));
+            }
+            slots.split_off(..len).filter(|it| !it.is_empty()).map(|block| (first, block))
         })
     }
 
@@ -148,7 +197,7 @@ impl<'a> Gaps<'a> {
                 anchored.push(self.gaps.len());
                 leads.push((slots[list], since..all.place(holes.start).0));
             }
-            self.lacks[list] = Lack { entries, gap: Some(self.gaps.len()), marked: 0..0 };
+            self.lacks[list] = Lack { entries, gap: Some(self.gaps.len()), marked: None };
             self.gaps.push(Gap { hidden, holes, before, first: 0 });
         }
         if !leads.is_empty() {
@@ -167,29 +216,37 @@ impl<'a> Gaps<'a> {
         first: usize,
         slots: &[u32],
     ) -> Result<(), Damage> {
-        self.marked.clear();
+        self.has_marked = false;
         let is_late = |&list: &usize| self.times(first + list).1 > self.view.when.clock;
         let lists = (0..slots.len()).filter(|&it| table.get(slots[it]).is_some()).filter(is_late);
         let mut lists = Vec::from_iter(lists);
         self.meet(table, lists.iter().map(|&list| slots[list]))?;
-        lists.retain(|&list| !self.met[&slots[list]].is_empty());
+        lists.retain(|&list| !self.met[&slots[list]].marks.is_empty());
         let skipped = |&list: &usize| (slots[list], self.horizon..self.times(first + list).0);
         let skipped =
             self.view.count_known(self.lists, &Vec::from_iter(lists.iter().map(skipped)))?;
         for (list, skipped) in lists.into_iter().zip(skipped) {
-            let ((since, until), start) = (self.times(first + list), self.marked.len());
-            let gap = self.lacks[list].gap.map(|at| &self.gaps[at]);
-            let marks = self.met[&slots[list]].iter();
-            for (mark, before) in
-                marks.filter(|it| it.0.place.0 >= since && it.0.removed_at <= until)
-            {
-                let number = before - skipped;
-                let passed = gap.map_or(0, |it| it.hidden_before(number));
-                let rank = number - passed - (self.marked.len() - start) as u64;
-                self.marked.push(Marked { number, rank, removed_at: mark.removed_at });
-            }
-            self.lacks[list].marked = start..self.marked.len();
-            self.lacks[list].entries += (self.marked.len() - start) as u64;
+            let ((since, until), lack) = (self.times(first + list), &mut self.lacks[list]);
+            let gap = lack.gap.map(|at| &self.gaps[at]);
+            let Met { marks, latest, last } =
+                self.met.get_mut(&slots[list]).expect("it has been met");
+            let (until, holes) =
+                (until.min(latest.unwrap_or(until)), gap.map(|it| it.holes.clone()));
+            let sight = Sight { since, until, holes: holes.map(|it| (it, lack.entries)) };
+            last.take_if(|it| it.0 != sight);
+            let (_, marked) = last.get_or_insert_with(|| {
+                let heeded =
+                    marks.iter().filter(|it| it.0.place.0 >= since && it.0.removed_at <= until);
+                let marked = heeded.zip(0..).map(|((mark, before), earlier)| {
+                    let number = before - skipped;
+                    let rank = number - gap.map_or(0, |it| it.hidden_before(number)) - earlier;
+                    Marked { number, rank, removed_at: mark.removed_at }
+                });
+                (sight, marked.collect())
+            });
+            lack.entries += marked.len() as u64;
+            lack.marked = Some(marked.clone());
+            self.has_marked |= !marked.is_empty();
         }
         Ok(())
     }
@@ -205,7 +262,7 @@ impl<'a> Gaps<'a> {
             if self.met.contains_key(&slot) {
                 continue;
             }
-            self.met.insert(slot, Rc::default());
+            self.met.insert(slot, Met::default());
             let has_hole = |mark: &Mark| {
                 let holes = self.holes.get(slot);
                 holes.is_some_and(|it| {
@@ -221,7 +278,8 @@ impl<'a> Gaps<'a> {
         let mut earlier = self.view.count_known(self.lists, &Vec::from_iter(earlier))?.into_iter();
         for new in new.chunk_by(|a, b| a.0 == b.0) {
             let marks = new.iter().zip(earlier.by_ref()).map(|((_, it), n)| (*it, n + it.place.1));
-            self.met.insert(new[0].0, marks.collect());
+            let latest = new.iter().map(|it| it.1.removed_at).max();
+            self.met.insert(new[0].0, Met { marks: marks.collect(), latest, last: None });
         }
         Ok(())
     }
@@ -240,15 +298,14 @@ impl<'a> Gaps<'a> {
 
     /// What hides entries of a list of the block: its holes, and the numbers of those that are marked.
     pub fn of(&self, list: usize) -> (Option<&Gap<'a>>, impl Iterator<Item = u64>) {
-        let Lack { gap, ref marked, .. } = self.lacks[list];
-        (gap.map(|at| &self.gaps[at]), self.marked[marked.clone()].iter().map(|it| it.number))
+        let lack = &self.lacks[list];
+        (lack.gap.map(|at| &self.gaps[at]), lack.marked().iter().map(|it| it.number))
     }
 
     /// Gives the numbers of some entries of a list, in place of their ranks among those that are not hidden.
     #[inline(always)]
     pub fn locate(&self, list: usize, entries: &mut [u64]) {
-        let Lack { gap, ref marked, .. } = self.lacks[list];
-        let marked = &self.marked[marked.clone()];
+        let (gap, marked) = (self.lacks[list].gap, self.lacks[list].marked());
         for entry in entries.iter_mut().filter(|_| !marked.is_empty()) {
             *entry += marked.partition_point(|it| it.rank <= *entry) as u64;
         }
@@ -265,7 +322,7 @@ impl<'a> Gaps<'a> {
         for (lack, &count) in self.lacks.iter().zip(counts) {
             let start = removed_at.len();
             removed_at.resize(start + count as usize, Time::MAX);
-            let marked = self.marked[lack.marked.clone()].iter();
+            let marked = lack.marked().iter();
             let holes = lack.gap.into_iter().flat_map(|at| self.gaps[at].hidden_from(from));
             let holes = holes.take_while(|it| it.0 - from < count.into());
             for (number, time) in holes.chain(marked.map(|it| (it.number, it.removed_at))) {
@@ -294,7 +351,7 @@ impl<'a> Gaps<'a> {
     /// Whether the block has no hidden entry.
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.gaps.is_empty() && self.marked.is_empty()
+        self.gaps.is_empty() && !self.has_marked
     }
 }
 

@@ -130,7 +130,7 @@ impl View {
             }
             let mut answer = Answer::new(&lists.schema, neighbors, edges, is_listing);
             return self.with_slots(nodes, |slots| {
-                (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)).try_for_each(|(first, slots)| {
+                Gaps::blocks(choice.gaps.as_ref(), slots).try_for_each(|(first, slots)| {
                     wholes.find(first, slots)?;
                     choice.find_gaps(first, slots)?;
                     let total = choice.count(wholes.found.iter().map(|it| it.len))?;
@@ -146,7 +146,7 @@ impl View {
         let mut found = Default::default();
         let is_dated = !until.is_empty() && self.times().dates.get(lists.table()).is_some();
         self.with_slots(nodes, |slots| {
-            for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
+            for (first, slots) in Gaps::blocks(choice.gaps.as_ref(), slots) {
                 let block = spans.find(first, slots);
                 choice.find_gaps(first, slots)?;
                 if is_dated {

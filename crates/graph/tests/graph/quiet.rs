@@ -180,3 +180,52 @@ fn rows_keep_their_ids_while_their_nodes_fall_asleep_wake_and_move() {
         assert!(used_bytes > 0 && index_bytes <= asleep + 10_000 + 8 * used_bytes / 4);
     }
 }
+
+#[test]
+fn quiet_nodes_are_read_and_written_on_the_disk_while_there_is_no_room_to_bring_them_back() {
+    for schema in schemas() {
+        let mut pair = Pair::new(schema, &[], 1);
+        pair.write(60_000, 0, 0);
+        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        squeeze(&pair.replica, 20);
+        pair.replica.limit_waking(0);
+        let (view, out) = (pair.replica.view(Epoch(2)).unwrap(), pair.replica.node_memory()[1]);
+        let scattered = Vec::from_iter(pair.model.handles.iter().copied().step_by(100));
+        view.ids(&scattered, &mut Vec::new()).unwrap();
+        assert!(out > 0 && pair.replica.node_memory()[1] == out);
+
+        pair.write(0, 300, 300);
+        assert!(pair.replica.node_memory()[1] > out * 9 / 10);
+        for room in [0, u64::MAX] {
+            pair.replica.limit_waking(room);
+            pair.check(pair.replica.applied());
+            pair.replica.scrub_memory(&mut |_| ()).unwrap();
+            pair.replica.compact_fully(&mut |_| ()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_index_says_how_much_of_it_leaves_with_the_rows() {
+    const NODES: usize = 400_000;
+    let mut pair = Pair::new(with_step(timed_schema(None, false), 1), &vec![0; NODES], 1);
+    // Nodes with several versions cannot rest, and keep their blocks awake.
+    pair.write(0, 3000, 0);
+    let replica = &pair.replica;
+    replica.save_alone(None, &mut |_| ()).unwrap();
+    replica.warm(u64::MAX).unwrap();
+    let lasting = || {
+        let RowMemory { index_bytes, checksum_bytes, woken_bytes, .. } = replica.row_memory();
+        (index_bytes - checksum_bytes - woken_bytes, index_bytes)
+    };
+    let (expected, awake) = lasting();
+    for _ in 0..10 {
+        squeeze(replica, 4);
+        replica.tidy(&mut |_| ()).unwrap();
+    }
+    let (_, asleep) = lasting();
+    assert!(
+        asleep < awake / 3 && asleep.abs_diff(expected) < awake / 10,
+        "{awake}, {expected}, {asleep}"
+    );
+}

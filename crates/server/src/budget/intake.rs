@@ -26,6 +26,7 @@ use tonic::Status;
 use tonic::body::Body;
 
 use super::Budget;
+use super::decoding::Growth;
 use super::headroom::{Promise, Shortage};
 use crate::gzip::{self, Unpacked};
 use crate::ports::Disk;
@@ -42,6 +43,9 @@ const PACKED_KEY_BYTES: usize = 4 << 10;
 /// A message up to this size is of no concern by itself. On a line it is not even charged, since a line
 /// reads one message at a time.
 const SMALL_BYTES: usize = 256 << 10;
+/// A write may [grow](Growth) by this much without a further promise, for which it waits this long.
+const SMALL_GROWTH_BYTES: u64 = 16 << 10;
+const GROWTH_PATIENCE: Duration = Duration::from_secs(1);
 /// A sender that stops for this long in the middle of a message loses the room that it was promised.
 const STALL: Duration = Duration::from_secs(10);
 /// The large writes that are arriving at one moment may have the free memory divided by this. The rest
@@ -69,13 +73,38 @@ pub(crate) struct Intake {
 /// The room of a write that is arriving.
 pub(crate) struct Arrival {
     _room: Promise,
+    /// For its [`Growth`], once all of it has arrived.
+    _further_room: Option<Promise>,
     bytes: usize,
-    arriving: Arc<AtomicUsize>,
+    intake: Intake,
+}
+
+impl Arrival {
+    /// Counts a `piece` of the write. The decoder begins once it has the last, so that one needs the further room.
+    async fn count(
+        &mut self,
+        growth: &mut Growth,
+        piece: &[u8],
+        is_last: bool,
+    ) -> Result<(), Error> {
+        growth.add(piece)?;
+        if is_last && growth.bytes() > SMALL_GROWTH_BYTES {
+            let (Intake { budget, disk, .. }, until) =
+                (&self.intake, Instant::now() + GROWTH_PATIENCE);
+            self._further_room = match budget.promise(disk, growth.bytes(), until).await {
+                Err(never @ Shortage::Never { .. }) => {
+                    return Err(Error::TooLarge(never.to_string()));
+                }
+                room => Some(room?),
+            };
+        }
+        Ok(())
+    }
 }
 
 impl Drop for Arrival {
     fn drop(&mut self) {
-        self.arriving.fetch_sub(self.bytes, SeqCst);
+        self.intake.arriving.fetch_sub(self.bytes, SeqCst);
     }
 }
 
@@ -122,7 +151,7 @@ impl Announced {
         };
         let packed = self.reader.skip_all_but(usize::MAX).await?;
         self.reader.drain().await?;
-        room.arriving.fetch_sub(std::mem::take(&mut room.bytes), SeqCst);
+        room.intake.arriving.fetch_sub(std::mem::take(&mut room.bytes), SeqCst);
         let plain = Unpacked::new(packed)?;
         check_length(plain.left)?;
         let frames = plain.map(move |piece| {
@@ -154,15 +183,22 @@ impl Announced {
     /// The body of the write, which holds its `room` until it has been decoded.
     pub fn accept(self, room: Arrival) -> Body {
         let Self { reader, head } = self;
-        let pass = |(mut reader, head, room): (Reader, Option<Bytes>, _)| async move {
+        let state = (Some(head), Growth::new(reader.left), reader, room);
+        let pass = |(head, mut growth, mut reader, mut room): (_, _, Reader, Arrival)| async move {
             let piece = match head {
                 None if reader.left == 0 => return reader.drain().await.map(|()| None),
-                None => reader.piece().await?,
+                None => {
+                    let piece = reader.piece().await?;
+                    if let Err(error) = room.count(&mut growth, &piece, reader.left == 0).await {
+                        return reader.drain().await.and(Err(error.into()));
+                    }
+                    piece
+                }
                 Some(head) => head,
             };
-            Ok(Some((Frame::data(piece), (reader, None, room))))
+            Ok(Some((Frame::data(piece), (None, growth, reader, room))))
         };
-        Body::new(StreamBody::new(try_unfold((reader, Some(head), room), pass)))
+        Body::new(StreamBody::new(try_unfold(state, pass)))
     }
 
     /// Reads the write to its end, and keeps only its key, if its message began with that.
@@ -215,7 +251,8 @@ impl Intake {
         Reader::new(body).drain().await.ok();
     }
 
-    /// The decoder gathers a write's message, and copies its numbers to arrays that grow by doubling.
+    /// The decoder gathers a write's message, and copies its numbers to arrays that grow by doubling. What
+    /// [grows more](Growth) is charged when it has arrived.
     pub fn bytes_to_read(length: usize) -> u64 {
         3 * length as u64
     }
@@ -225,7 +262,7 @@ impl Intake {
         let _room = self.budget.promise(&self.disk, Self::bytes_to_read(length), until).await?;
         let bytes = if length > SMALL_BYTES { length } else { 0 };
         let others = self.arriving.fetch_add(bytes, SeqCst);
-        let arrival = Arrival { _room, bytes, arriving: self.arriving.clone() };
+        let arrival = Arrival { _room, _further_room: None, bytes, intake: self.clone() };
         let share = (self.budget.headroom.free_memory() / ARRIVING_SHARE) as usize;
         let fits = bytes == 0 || others == 0 || others + bytes <= share.min(MAX_MESSAGE_BYTES);
         if fits { Ok(arrival) } else { Err(Shortage::Busy) }

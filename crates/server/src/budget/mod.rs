@@ -11,6 +11,7 @@
 
 mod backlog;
 mod brake;
+mod decoding;
 mod division;
 pub(crate) mod headroom;
 pub(crate) mod intake;
@@ -79,7 +80,7 @@ fn gauge(
     let held = settled_bytes + 2 * PROCESS_BYTES;
     let taken = fixed_bytes + owed_bytes + PROCESS_BYTES / 2;
     let at_rest = memory.total_bytes.saturating_sub(taken).max(free);
-    Gauge { reserve, at_rest, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
+    Gauge { reserve, at_rest, spare, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
 }
 
 /// The most memory that this server's replicas can have.
@@ -329,13 +330,14 @@ impl Budget {
         self.headroom.check_at_rest(bytes, purpose, expected).or(Err(shortage))
     }
 
-    /// Promises the memory to apply committed parts now. Blocks, but waits for no other request.
+    /// Promises the memory to apply an epoch now. Blocks, but waits for no other request.
     pub(crate) fn promise_to_apply(
         &self,
+        purpose: Purpose,
         disk: &dyn Disk,
         memory: u64,
     ) -> Result<Promise, Shortage> {
-        let (need, purpose) = (Need { disk: 0, memory }, Purpose::Committed);
+        let need = Need { disk: 0, memory };
         let answer = self.headroom.promise_at_once(need, purpose);
         answer.unwrap_or_else(|| self.make_room(purpose, disk, need))
     }
@@ -387,7 +389,8 @@ impl Budget {
         if require(bytes, 0).is_err() {
             allocator::release_freed();
             // No row is evicted for a merge that would not fit anyway.
-            require(bytes, self.replicas().iter().map(|it| it.row_memory().used_bytes).sum())?;
+            let rows = self.replicas().into_iter().map(|it| it.row_memory());
+            require(bytes, rows.map(|it| it.used_bytes + it.woken_bytes).sum())?;
         }
         // From this measurement on, requests and rows leave the room alone.
         self.merges.add(room);
@@ -447,6 +450,9 @@ impl Budget {
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         // The copies are made for a moment now and then, as much else is that the reserve is for.
         let kept = reserve.max(reserve / 2 + copies);
+        // A checkpoint copies what is unsaved. The reserve covers only the usual amount, which one epoch may far exceed.
+        let unsaved: u64 = replicas.iter().map(|it| it.unsaved_bytes()).sum();
+        let kept = kept + unsaved.saturating_sub(reserve / 2);
         let budget = spare.saturating_sub(kept + promised + merging.pending);
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
@@ -475,25 +481,30 @@ impl Budget {
         let (shares, overdraft) = (division::divide(budget, &wishes), reserve / LOADING_SHARE);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));
-            replica.limit_waking(loadable / 2 / replicas.len() as u64);
+            replica.limit_waking(loadable / 3 / replicas.len() as u64);
             replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));
             replica.allow_slices(loadable.saturating_add(overdraft), overdraft);
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
+        // A row in memory also takes room in the index, which for a narrow one is several times its size.
+        let woken: u64 = rows.iter().map(|rows| rows.woken_bytes).sum();
         // Only rows and slices may have the memory that quiet nodes have left.
-        let spare = spare.saturating_sub(sum(|replica| replica.node_memory()[1]));
+        let spare =
+            spare.saturating_add(woken).saturating_sub(sum(|replica| replica.node_memory()[1]));
         // A large snapshot of the catalog is replaced only as writes go on, so it must not stop them all.
         let owed = sum(|replica| replica.owed().memory) + copies.min(memory.total_bytes / 16);
         // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
         // for, such as the buffers of connections.
-        let at_hand = match used > LEAST_EVICTION_BYTES {
+        let at_hand = match used + woken > LEAST_EVICTION_BYTES {
             true => available_bytes
                 .saturating_sub((reserve / 3).max(UNPROMISED_BYTES.min(reserve)) + merging.pending),
             false => u64::MAX,
         };
-        let fixed =
-            u64::saturating_sub(sum(|it| it.fixed_bytes() + it.overhead_bytes()), checksums);
+        let fixed = u64::saturating_sub(
+            sum(|it| it.fixed_bytes() + it.overhead_bytes()),
+            checksums + woken,
+        );
         let settled = sum(Replica::settled_bytes);
         let largest = replicas.iter().map(|it| it.largest_merge_bytes()).max().unwrap_or(0);
         let owed = owed + merging.pending;

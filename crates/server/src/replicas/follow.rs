@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Log, Save, SaveRecord, Sources, State, WriteId};
+use shoal_catalog::{EpochRecord, Log, Save, SaveRecord, Sources, State, WriteId};
 use shoal_graph::{ApplyError, Order, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_protocol::hedging::Hedged;
@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::slot::Slot;
 use super::{Replicas, apply_epoch, halt};
-use crate::budget::headroom::{Promise, Shortage};
+use crate::budget::headroom::{Promise, Purpose, Shortage};
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::Fetch;
 
@@ -388,6 +388,10 @@ fn apply(
             Ok(None) => return Ok(None),
             Err(shortage) => return Ok(Some(shortage)),
         };
+        let room_for_due = match promise_due(replicas, replica, log.record(*epoch)) {
+            Ok(room) => room,
+            Err(shortage) => return Ok(Some(shortage)),
+        };
         match log.record(*epoch) {
             Some(record) => apply_epoch(replica, schema, record, sealed)?,
             // The log has been thinned of it, so it changes nothing here.
@@ -395,7 +399,7 @@ fn apply(
         }
         slot.wake_readers();
         unsaved.retain(|write, _| !writes.contains(write));
-        drop(room);
+        drop((room, room_for_due));
         writes.iter().for_each(|&write| replicas.reserved.end(name(write)));
     }
     Ok(None)
@@ -432,6 +436,19 @@ fn free_saved(replica: &Replica) -> Result<(), StoreError> {
     if replica.wants_tidying() { replica.tidy(&mut |_| ()) } else { Ok(()) }
 }
 
+/// Promises the memory to store what has waited for an epoch's clock. When a feed goes idle, that is all that the
+/// others have ahead. Blocks.
+fn promise_due(
+    replicas: &Replicas,
+    replica: &Replica,
+    record: Option<&EpochRecord>,
+) -> Result<Option<Promise>, Shortage> {
+    let cost = record.and_then(|it| it.new_clock).map(|it| replica.cost_of_clock(it));
+    let bytes = cost.map(|it| it.lasting_memory + it.passing_memory).filter(|&it| it > 0);
+    let promise = |it| replicas.budget.promise_to_apply(Purpose::Due, &*replicas.ports.disk, it);
+    bytes.map(promise).transpose()
+}
+
 /// Reads the parts of an epoch, and promises the memory to apply them. `None` means that one is
 /// missing. Blocks.
 fn read_parts(
@@ -441,7 +458,8 @@ fn read_parts(
     writes: &[WriteId],
 ) -> Result<Option<(Vec<SealedPart>, Promise)>, Shortage> {
     let (store, partition) = (&replicas.parts, replica.partition());
-    let promise = |bytes| replicas.budget.promise_to_apply(&*replicas.ports.disk, bytes);
+    let promise =
+        |bytes| replicas.budget.promise_to_apply(Purpose::Committed, &*replicas.ports.disk, bytes);
     let sizes = writes.iter().filter_map(|&write| store.size(PartName { write, partition }));
     let room_to_read = promise(sizes.sum::<usize>() as u64)?;
     let read =

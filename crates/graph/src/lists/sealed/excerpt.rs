@@ -45,6 +45,13 @@ impl Excerpt {
         Ok(Self { times, shelf: Arc::new(shelf.with_segments(segments, index)) })
     }
 
+    /// Exactly how much new memory an excerpt of these times takes. It may read a few pages.
+    pub fn count_new_bytes(shelf: &Shelf, times: &Range<Time>) -> Result<u64, StoreError> {
+        parts(shelf, times)
+            .try_for_each(|(at, wanted)| shelf.segments[at].count_within(&wanted))?;
+        Ok(Self::bytes_of(shelf, times)[1])
+    }
+
     /// About how much memory an excerpt of these times takes, and how much of that it cannot share with what is there.
     pub fn bytes_of(shelf: &Shelf, times: &Range<Time>) -> [u64; 2] {
         let column = (u64::from(shelf.layout.nodes) + 1) * size_of::<Start>() as u64;

@@ -1,5 +1,6 @@
 //! One segment: the entries that a shelf's lists have in one range of times, in order of slot.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -22,6 +23,8 @@ use crate::{Damage, StoreError, Time};
 
 /// A [`Scan`] reads this many pages at a time.
 const SCAN_PAGES: usize = 64;
+/// A segment remembers how many entries it has before this many times.
+const COUNTED_TIMES: usize = 64;
 
 /// Whom a read is for. A read of the past never takes memory from those of the newest graph.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,6 +52,9 @@ pub(crate) struct Stored {
     dir: PathBuf,
     count: EntryCount,
     tally: Tally,
+    /// The times that its entries may have, and how many of those are before some of them.
+    times: Range<Time>,
+    counted: Mutex<BTreeMap<Time, u64>>,
     /// With weights, the sum of those before each page.
     pub sums: Option<Arc<Loaded>>,
     /// Its format, and where the weight is in an entry's data.
@@ -87,6 +93,8 @@ impl Segment {
             dir: dir.to_owned(),
             count: layout.count,
             tally: Tally::new(tally.clone(), layout.count.entries),
+            times: format.first..format.last.saturating_add(1),
+            counted: Mutex::default(),
             sums: sums.map(|it| Loaded::read(dir, Some(it)).map(Arc::new)).transpose()?,
             weight: weight.map(|offset| (format, offset)),
             cuts: OnceLock::new(),
@@ -110,11 +118,31 @@ impl Segment {
         self.format.first..self.format.last.saturating_add(1)
     }
 
-    /// About the size of its entries with some of its times, if they are spread evenly.
+    /// The size of its entries with some of its times. It is a guess, which may be far too low, unless those times
+    /// have just been [counted](Segment::count_within).
     pub fn bytes_within(&self, times: &Range<Time>) -> u64 {
-        let all = self.memory.as_ref().map_or(self.stored.memory_bytes(), |it| it.memory_bytes());
-        let span = |times: &Range<Time>| u128::from(times.end.abs_diff(times.start));
-        (u128::from(all) * span(times) / span(&self.times()).max(1)) as u64
+        if *times == self.times() {
+            return self.memory.as_ref().map_or(self.stored.memory_bytes(), |it| it.memory_bytes());
+        }
+        let [before, through] = [times.start, times.end].map(|it| self.stored.estimate_before(it));
+        let entries = through.saturating_sub(before);
+        self.format.bytes(entries) + self.stored.weight.map_or(0, |_| sums_bytes(entries))
+    }
+
+    /// Counts its entries with some of its times, which reads a few pages of its tally.
+    pub fn count_within(&self, times: &Range<Time>) -> Result<(), StoreError> {
+        let Stored { tally, dir, counted, times: all, .. } = &*self.stored;
+        let ends = [times.start, times.end];
+        if counted.lock().len() >= COUNTED_TIMES {
+            counted.lock().clear();
+        }
+        for time in ends.into_iter().filter(|&it| all.start < it && it < all.end) {
+            if !counted.lock().contains_key(&time) {
+                let count = tally.read_before(dir, time)?;
+                counted.lock().insert(time, count);
+            }
+        }
+        Ok(())
     }
 
     /// The segment whose `memory` has just its entries with some of its times.
@@ -153,6 +181,17 @@ impl Segment {
 }
 
 impl Stored {
+    /// How many entries are before a time, if they are spread evenly between the times that have been counted.
+    fn estimate_before(&self, time: Time) -> u64 {
+        let (Range { start, end }, counted) = (self.times.clone(), self.counted.lock());
+        let point = |(&time, &count): (&Time, &u64)| (time, count);
+        let time = time.clamp(start, end);
+        let low = counted.range(..=time).next_back().map_or((start, 0), point);
+        let high = counted.range(time..).next().map_or((end, self.count.entries), point);
+        let [part, span] = [time, high.0].map(|it| u128::from(it.abs_diff(low.0)));
+        low.1 + (u128::from(high.1 - low.1) * part / span.max(1)) as u64
+    }
+
     /// Reads and checks all of it.
     pub fn load(&self) -> Result<Arc<Loaded>, StoreError> {
         Loaded::read(&self.dir, Some(&self.entry))

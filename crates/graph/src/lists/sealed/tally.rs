@@ -148,10 +148,28 @@ impl Tally {
         }
     }
 
+    /// Counts the entries before a time from the disk, and leaves the pages that [`Tally::before`] uses.
+    pub fn read_before(&self, dir: &Path, time: Time) -> Result<u64, StoreError> {
+        (0..self.last.len()).map(|lot| Ok(self.read(dir, lot, time, None)?.0.entries)).sum()
+    }
+
     fn search(&self, dir: &Path, lot: usize, time: Time) -> Result<EntryCount, StoreError> {
+        let next = self.last[lot].lock().as_ref().map(|it| it.number + 1);
+        let (count, answer) = self.read(dir, lot, time, next)?;
+        *self.last[lot].lock() = answer;
+        Ok(count)
+    }
+
+    /// Searches the file, from the page `next` if that is likely to have the time.
+    fn read(
+        &self,
+        dir: &Path,
+        lot: usize,
+        time: Time,
+        mut next: Option<u32>,
+    ) -> Result<(EntryCount, Option<Answer>), StoreError> {
         let (file, path) = (self.file.open(dir)?, dir.join(&self.file.name));
         let mut pages = 0..(self.file.bytes / PAGE_BYTES as u64) as u32;
-        let mut next = self.last[lot].lock().as_ref().map(|it| it.number + 1);
         let (mut count, mut answer) = (EntryCount::default(), None);
         while !pages.is_empty() {
             let at = next.take().filter(|it| pages.contains(it));
@@ -169,8 +187,7 @@ impl Tally {
             }
             answer = Some(Answer { time, count, number: at, page });
         }
-        *self.last[lot].lock() = answer;
-        Ok(count)
+        Ok((count, answer))
     }
 }
 
@@ -237,6 +254,7 @@ mod tests {
                     all.clone().filter(is_before).count() as u64,
                     loops.clone().filter(is_before).count() as u64,
                 );
+                assert_eq!(tally.read_before(dir.path(), sought).unwrap(), entries);
                 tally.prepare(dir.path(), sought).unwrap();
                 assert_eq!(tally.before(sought), EntryCount { entries, self_loops });
             }

@@ -5,6 +5,7 @@
 //! a node takes the disk, and from then on its new rows are loaded ahead of the cursor, day after day. A node that
 //! nobody reads is never loaded, however many rows it has.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use super::steps::Sealed;
@@ -13,6 +14,10 @@ use crate::outlooks::{Announced, merged, overlap};
 
 /// This many slots are sampled to estimate how many rows a focus has.
 const SAMPLES: u32 = 4096;
+/// No further slot is sampled once this many versions have been looked at, since one node may have millions.
+const SAMPLED_VERSIONS: u64 = 1 << 18;
+/// Stepping by this prime visits the samples in a scattered order, so that the first of them stand for all.
+const SCATTER: u64 = 2_654_435_761;
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(in crate::rows) struct Focus(Vec<Cursor>);
@@ -65,22 +70,38 @@ impl Focus {
         self.0.is_empty()
     }
 
-    /// Appends a slot's versions that it has, each once.
-    pub fn versions_of(&self, sealed: &Sealed, slot: u32, found: &mut Vec<Followed>) {
-        let first = found.len();
-        for Cursor { now, next } in &self.0 {
+    /// A slot's versions that it has, each once and oldest first. It adds those that it looks at to `seen`.
+    pub fn versions_of<'a>(
+        &'a self,
+        sealed: &'a Sealed,
+        slot: u32,
+        seen: &'a Cell<u64>,
+    ) -> impl Iterator<Item = Followed> + 'a {
+        let within = move |times| within(sealed, slot, times).inspect(|_| seen.set(seen.get() + 1));
+        let (mut followers, mut heat) = (Vec::new(), 0);
+        for cursor in &self.0 {
             let heats =
-                within(sealed, slot, now).filter_map(|(it, key)| sealed.tables[it].heat(key));
-            let Some(heat @ 1..) = heats.max() else { continue };
-            for (times, is_ahead) in next.iter().map(|it| (it, true)).chain([(now, false)]) {
-                for (step, key) in within(sealed, slot, times) {
-                    match found[first..].iter_mut().find(|it| (it.step, it.key) == (step, key)) {
-                        Some(same) => same.is_ahead &= is_ahead,
-                        None => found.push(Followed { step, key, is_ahead, slot, heat }),
-                    }
-                }
+                within(cursor.now.clone()).filter_map(|(it, key)| sealed.tables[it].heat(key));
+            if let Some(own @ 1..) = heats.max() {
+                heat = heat.max(own);
+                followers.push(cursor);
             }
         }
+        let ranges = merged(followers.iter().flat_map(|it| it.times()).cloned());
+        let versions = ranges.into_iter().flat_map(move |times| {
+            let start = times.start;
+            within(times).scan(start, |start, (step, key)| {
+                let end = sealed.steps[step].end_of(key);
+                Some((step, key, std::mem::replace(start, end)..end))
+            })
+        });
+        // A version that outlasts the gap between two ranges is the last of one, and the first of the next.
+        let mut last = None;
+        let distinct = versions.filter(move |it| last.replace((it.0, it.1)) != Some((it.0, it.1)));
+        distinct.map(move |(step, key, times)| {
+            let is_ahead = followers.iter().all(|it| overlap(&it.now, &times).is_empty());
+            Followed { step, key, is_ahead, slot, heat }
+        })
     }
 
     /// Whether the version with this key in a step holds at any of its times, followed or not.
@@ -99,27 +120,41 @@ impl Focus {
     }
 
     pub fn extent(&self, sealed: &Sealed) -> Extent {
-        let (stride, mut found) = (sealed.slots().div_ceil(SAMPLES).max(1), Vec::new());
-        for slot in (0..sealed.slots()).step_by(stride as usize) {
-            self.versions_of(sealed, slot, &mut found);
+        let stride = sealed.slots().div_ceil(SAMPLES).max(1);
+        let (samples, seen) = (u64::from(sealed.slots().div_ceil(stride)), Cell::new(0));
+        let (mut found, mut taken) = (Extent::default(), 0);
+        while taken < samples && seen.get() < SAMPLED_VERSIONS {
+            let slot = (taken * SCATTER % samples) as u32 * stride;
+            for version in self.versions_of(sealed, slot, &seen) {
+                *if version.is_ahead { &mut found.ahead } else { &mut found.now } += 1;
+                found.missing += u64::from(version.is_missing(sealed));
+            }
+            taken += 1;
         }
-        let count = |test: &dyn Fn(&Followed) -> bool| {
-            found.iter().filter(|it| test(it)).count() as u64 * u64::from(stride)
+        // A few busy nodes may have ended the sample early, and they do not stand for all the others.
+        let scaled = |count: u64| {
+            (count * u64::from(stride) * samples / taken.max(1)).min(sealed.versions())
         };
         Extent {
-            now: count(&|it| !it.is_ahead),
-            ahead: count(&|it| it.is_ahead),
-            missing: count(&|it| it.is_missing(sealed)),
+            now: scaled(found.now),
+            ahead: scaled(found.ahead),
+            missing: scaled(found.missing),
         }
     }
 
     fn times(&self) -> impl Iterator<Item = &Range<Time>> {
-        self.0.iter().flat_map(|it| it.next.iter().chain([&it.now]))
+        self.0.iter().flat_map(Cursor::times)
+    }
+}
+
+impl Cursor {
+    fn times(&self) -> impl Iterator<Item = &Range<Time>> {
+        self.next.iter().chain([&self.now])
     }
 }
 
 /// The step and the key of each of a slot's sealed versions that hold at some of these `times`.
-fn within(sealed: &Sealed, slot: u32, times: &Range<Time>) -> impl Iterator<Item = (usize, u32)> {
+fn within(sealed: &Sealed, slot: u32, times: Range<Time>) -> impl Iterator<Item = (usize, u32)> {
     let (mut is_done, end) = (false, times.end);
     sealed.versions_after(slot, times.start).take_while(move |&(step, key)| {
         !std::mem::replace(&mut is_done, sealed.steps[step].end_of(key) >= end)

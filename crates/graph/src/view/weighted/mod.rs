@@ -17,7 +17,6 @@ use super::answer::Answer;
 use super::dated::DatedPicks;
 use super::gaps::Gaps;
 use super::picks::{Pick, Picker, Picks};
-use super::spans::BLOCK;
 use super::{Draw, View};
 use crate::lists::weights::Units;
 use crate::machine::prefetch_all;
@@ -102,7 +101,7 @@ impl View {
             (Gaps::new(self, state, until, window), Default::default());
         let mut drawer = Drawer { view: self, draw, lists, gaps, drawings, marks, entries };
         self.with_slots(nodes, |slots| {
-            let blocks = (0..).step_by(BLOCK).zip(slots.chunks(BLOCK));
+            let blocks = Gaps::blocks(drawer.gaps.as_ref(), slots);
             if drawer.lists.are_sealed() {
                 let mut answer = Answer::new(&state.schema, neighbors, edges, false);
                 for (first, slots) in blocks {

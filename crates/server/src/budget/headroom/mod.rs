@@ -57,6 +57,8 @@ pub(crate) struct Gauge {
     pub most: u64,
     /// What would be free too, were it not kept for [merging](super::merging).
     pub for_merging: u64,
+    /// What would be free if nothing were kept or [owed](shoal_graph::Owed).
+    pub spare: u64,
 }
 
 /// What a replica or a write needs, in bytes.
@@ -365,7 +367,7 @@ impl Gauge {
     /// finds the server full.
     pub fn new(size: u64, held: u64, free: u64, reserve: u64) -> Self {
         let most = size.saturating_sub(held + reserve).max(size / 2).max(ORDINARY_BYTES);
-        Self { free, at_rest: free, reserve, most, for_merging: 0 }
+        Self { free, at_rest: free, reserve, most, for_merging: 0, spare: free }
     }
 
     fn is_short(self) -> bool {

@@ -41,6 +41,9 @@ pub(crate) enum Purpose {
     /// Applying a committed part now. It may use half of the reserve, and what is promised to stored
     /// parts, since those may be waiting behind it.
     Committed,
+    /// Storing what has waited for the clock, now. Its memory is [owed](shoal_graph::Owed), and so has been kept
+    /// from all writes. But rows may have it.
+    Due,
 }
 
 /// Room that nothing else is given until this is dropped.
@@ -231,7 +234,8 @@ impl Headroom {
     ) -> Result<Promise, Shortage> {
         let estimate = &mut *self.0.lock();
         estimate.check_disk(need.disk)?;
-        let allowance = estimate.allowance(need.memory).filter(|_| purpose != Purpose::Stored);
+        let may_overdraw = matches!(purpose, Purpose::Request | Purpose::Committed);
+        let allowance = estimate.allowance(need.memory).filter(|_| may_overdraw);
         let account = estimate.check_memory(need.memory, purpose).or_else(|shortage| {
             let is_allowed =
                 |_: &_| purpose != Purpose::Committed || estimate.ledger.overdraw(need.memory);
@@ -311,7 +315,7 @@ impl Estimate {
         let taken = match purpose {
             Purpose::Request => ledger.stored.memory + self.claimed().opening_memory,
             Purpose::Stored => ledger.stored.memory,
-            Purpose::Committed => 0,
+            Purpose::Committed | Purpose::Due => 0,
         };
         // What the steps under way have allocated so far is missing from the measurement, and will be
         // free again.
@@ -334,6 +338,7 @@ impl Gauge {
         match purpose {
             Purpose::Stored => (self, self.reserve),
             Purpose::Request | Purpose::Committed => (self.unkept(), self.reserve / 2),
+            Purpose::Due => (Self { free: self.spare.max(self.free), for_merging: 0, ..self }, 0),
         }
     }
 
@@ -383,6 +388,18 @@ mod tests {
         assert_eq!(ask(&headroom, 200, Purpose::Stored).err(), Some(Shortage::Busy));
         assert_eq!(ask(&headroom, 200, Purpose::Request).err(), Some(Shortage::Busy));
         assert!(ask(&headroom, 300, Purpose::Committed).is_ok());
+    }
+
+    #[test]
+    fn what_is_owed_is_granted_to_a_full_server_but_only_once_rows_have_left() {
+        let headroom = Arc::<Headroom>::default();
+        let gauge = Gauge { spare: 400 * MIB, ..Gauge::new(1000 * MIB, 0, 0, 100 * MIB) };
+        headroom.measure_memory(|| Some((gauge, 100 * MIB)));
+        assert_eq!(ask(&headroom, 300, Purpose::Due).err(), Some(Shortage::Rows));
+        assert_eq!(headroom.promised_memory(), 300 * MIB);
+        headroom.measure_memory(|| Some((gauge, 350 * MIB)));
+        assert!(ask(&headroom, 300, Purpose::Committed).is_err());
+        assert!(ask(&headroom, 300, Purpose::Due).is_ok());
     }
 
     #[test]
