@@ -36,20 +36,20 @@ fn announce(replica: &Replica, table: TableId, day: Time, window: Option<i64>) {
     replica.evict(Epoch::IMPORT);
 }
 
-/// Draws from some lists as of some times, by weight if the relation has one. Returns the neighbors.
+/// Draws from some lists as of some times, and returns the neighbors.
 fn draw(
     view: &View,
     nodes: &[Handle],
     until: &[Time],
     window: Option<i64>,
-    fanout: Fanout,
+    (fanout, by_weight): (Fanout, bool),
 ) -> Vec<Handle> {
     let (seeds, mut found) = (&Vec::from_iter(until.iter().map(|&it| it as u64)), Vec::new());
     let subgraphs = Some(Subgraphs { seeds, until, window, last: false });
     let draw = Draw { seed: 0, fanout, limit: usize::MAX, subgraphs };
-    match view.schema().relation().weight {
-        Some(_) => view.draw_by_weight(nodes, draw, &mut vec![], &mut found, None),
-        None => view.draw_with(nodes, draw, &mut vec![], &mut found, None),
+    match by_weight {
+        true => view.draw_by_weight(nodes, draw, &mut vec![], &mut found, None),
+        false => view.draw_with(nodes, draw, &mut vec![], &mut found, None),
     }
     .unwrap();
     found
@@ -79,7 +79,7 @@ fn a_few_old_edges_do_not_make_a_slice_of_lists_outgrow_its_room() {
             take_disk_reads();
             let (view, until) =
                 (replica.view(Epoch::IMPORT).unwrap(), vec![1007 * DAY; nodes.len()]);
-            draw(&view, &nodes, &until, Some(window), Fanout::ALL);
+            draw(&view, &nodes, &until, Some(window), (Fanout::ALL, false));
             reads = take_disk_reads();
             announce(&replica, replica.schema().relation().table, 1007, Some(window));
             let before = replica.list_memory().used_bytes;
@@ -196,12 +196,14 @@ fn subgraphs_that_reach_a_hub_do_not_each_take_memory_for_its_waiting_removals()
         // Some subgraphs are after all the removals, and the others each see a different number of them.
         let until = Vec::from_iter((0..200).map(|at| 2 * CLOCK - 4000 + at * 40));
         let (view, mut found) = (replica.view(Epoch(2)).unwrap(), Vec::new());
-        let read = measure(|| found = draw(&view, &[Handle(0); 200], &until, None, Fanout(5)));
+        let read = measure(|| {
+            found = draw(&view, &[Handle(0); 200], &until, None, (Fanout(5), has_weights))
+        });
         assert!(read.peak < 16 * MIB as i64, "{} bytes", read.peak);
         assert_eq!(found.len(), 1000);
         for (found, &until) in found.chunks(5).zip(&until) {
             assert!(found.iter().all(|it| it.0 % 2 == 1 || CLOCK + 1 + it.0 as Time > until));
-            assert_eq!(found, draw(&view, &[Handle(0)], &[until], None, Fanout(5)));
+            assert_eq!(found, draw(&view, &[Handle(0)], &[until], None, (Fanout(5), has_weights)));
         }
     }
 }
