@@ -3,6 +3,9 @@
 As in `test_budget.py`, the servers' limit is one that the kernel does not enforce.
 """
 
+import resource
+from pathlib import Path
+
 import grpc
 import numpy as np
 import pytest
@@ -68,3 +71,46 @@ def test_a_write_is_refused_before_its_empty_entries_are_decoded(servers, entry,
             write(b"\x0a\x01k" + entry * count, timeout=PATIENCE)
     assert refusal.value.code() == grpc.StatusCode.INVALID_ARGUMENT
     assert_within(cluster, 200)
+
+
+def held_mib(cluster):
+    """What the first server holds now. Its peak is counted from here on."""
+    Path(f"/proc/{cluster.processes[0].pid}/clear_refs").write_text("5")
+    return peak_mib(cluster, 0)
+
+
+def set_limit(cluster, mebibytes):
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (mebibytes * MIB, -1))
+
+
+def pay(graph, feed, number, count, nodes, **options):
+    """The write with this number of a feed, whose edges have eight attributes."""
+    src, dst = np.random.default_rng(number).integers(nodes, size=(2, count))
+    move = feed, str(number or ""), str(number + 1)
+    attributes = np.ones((count, 8), np.float32)
+    write = {"time": 10 + number, "edge_attr": attributes, "key": f"{feed}:{number}"}
+    return graph.write(src=src, dst=dst, bookmark=move, **write, **options)
+
+
+def with_feeds(cluster, nodes, dim):
+    table = {"id": np.arange(nodes), "t": np.zeros(nodes, int), "x": np.ones((nodes, dim), "f4")}
+    edges = {"src": [0], "dst": [1], "t": [1], "a": np.ones((1, 8), np.float32)}
+    shoal.import_graph(cluster.address, table, edges, time="t", edge_attr="a", partitions=1)
+    graph = cluster.connect()
+    graph.set_feeds(["fast", "slow"], idle_after="1h")
+    return graph
+
+
+def test_rows_make_way_before_the_clock_jumps_over_what_a_feed_has_ahead(servers):
+    cluster, nodes, writes, count = limited(servers(1), 4000), 600_000, 9, 50_000
+    graph = with_feeds(cluster, nodes, 256)
+    for number in range(writes):
+        pay(graph, "fast", number, count, nodes)
+    # The rows now fill all but the 160 MiB that a server keeps free.
+    limit = held_mib(cluster) + 100
+    set_limit(cluster, limit)
+    eventually(lambda: held_mib(cluster) < limit - 140)
+    graph.set_feeds(["fast"], idle_after="1h")
+    ack = pay(graph, "fast", writes, 1, nodes)
+    assert graph.snapshot(ack.epoch).degree(np.arange(nodes)).sum() > 2 * writes * count - 20
+    assert_within(cluster, limit)

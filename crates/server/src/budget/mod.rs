@@ -419,14 +419,18 @@ impl Budget {
     /// writes. Returns the replicas. Blocks.
     pub(crate) fn divide(&self, disk: &dyn Disk) -> Vec<Arc<Replica>> {
         let replicas = self.replicas();
-        self.headroom.measure_memory(|| self.divide_among(&replicas, disk));
+        self.headroom.measure_memory(|| self.divide_among(&replicas, || disk.memory()));
         replicas
     }
 
     /// Returns the gauge of memory, and how much can be had without evicting a row.
-    fn divide_among(&self, replicas: &[Arc<Replica>], disk: &dyn Disk) -> Option<(Gauge, u64)> {
+    fn divide_among(
+        &self,
+        replicas: &[Arc<Replica>],
+        measure: impl FnOnce() -> Memory,
+    ) -> Option<(Gauge, u64)> {
         // Merges are counted first, so that what they allocate meanwhile is counted at least once.
-        let (merging, memory) = (self.merges.now(), disk.memory());
+        let (merging, memory) = (self.merges.now(), measure());
         let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
         let loadable =
             available_bytes.saturating_sub(reserve - reserve / LOADING_SHARE + merging.pending);
@@ -517,7 +521,35 @@ impl Budget {
 
 #[cfg(test)]
 mod tests {
+    use shoal_graph::{Dtype, GraphId, NodeId, PartitionId, Schema, SegmentWriter, Timed};
+
     use super::*;
+
+    #[test]
+    fn narrow_rows_in_memory_take_no_room_from_writes() {
+        let (timed, dir) = (Some(Timed::default()), tempfile::tempdir().unwrap());
+        let schema = Schema { timed, ..Schema::plain(GraphId(1), 1, 1, Dtype::Float32) };
+        let mut writer = SegmentWriter::create(dir.path(), &schema, PartitionId(0)).unwrap();
+        for id in 0..1_500_000 {
+            writer.push_node_versions(NodeId(id), [(0, &[0; 4][..])]).unwrap();
+            writer.push_list(&[]).unwrap();
+        }
+        writer.finish().unwrap().install(dir.path()).unwrap();
+        let replicas = [Arc::new(Replica::open(dir.path()).unwrap())];
+        let for_writes = || {
+            let held = replicas[0].fixed_bytes() + replicas[0].row_memory().used_bytes;
+            let memory = Memory { total_bytes: 1 << 30, available_bytes: Some((1 << 30) - held) };
+            let (gauge, _) = Budget::default().divide_among(&replicas, || memory).unwrap();
+            (gauge.free - gauge.reserve, held)
+        };
+        let cold = for_writes();
+        replicas[0].warm(u64::MAX).unwrap();
+        let warm = for_writes();
+        assert!(
+            warm.1 > cold.1 + (64 << 20) && warm.0.abs_diff(cold.0) < 8 << 20,
+            "{cold:?}, {warm:?}"
+        );
+    }
 
     #[test]
     fn what_compaction_will_free_makes_no_write_too_large_for_good() {
