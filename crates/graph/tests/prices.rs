@@ -114,9 +114,13 @@ fn prices_agree_with_real_memory() {
                 "{what} of {timed:?}: {said} for {taken}"
             );
         };
-        agrees("the footprint", manifest.footprint(dir.path()).unwrap());
+        let (footprint, asleep) = (manifest.footprint(dir.path()).unwrap(), replica.row_memory());
+        agrees("the footprint", footprint);
         agrees("the count without rows", replica.fixed_bytes());
         replica.warm(u64::MAX).unwrap();
+        // All that the rows add besides themselves leaves with them, or writes could be refused for it.
+        let woken = replica.row_memory().woken_bytes - asleep.woken_bytes;
+        agrees("the footprint with rows", footprint + checksums + woken);
         agrees("the plan", counts.resting_bytes(&schema) + checksums - 8 * NODES);
         agrees("the count", replica.fixed_bytes());
 
@@ -138,6 +142,23 @@ fn prices_agree_with_real_memory() {
                 "{seen}"
             );
             assert!(priced <= 3 * peak, "{seen}");
+        }
+
+        if timed.is_some() {
+            // A feed writes an entry for each node ahead of the clock, and then the clock reaches them.
+            let mut part = Part { may_wait: true, ..Part::decode(&writes[1]).unwrap() };
+            part.lists[TableId::LISTS].edges.times.fill(CLOCK + 1);
+            replica.apply_at(replica.applied().next(), CLOCK, [&part]).unwrap();
+            assert_eq!(replica.cost_of_clock(CLOCK), Cost::default());
+            let (cost, [before, _]) = (replica.cost_of_clock(CLOCK + 1), resident());
+            replica.apply_at(replica.applied().next(), CLOCK + 1, []).unwrap();
+            let (peak, priced) =
+                (resident()[1] - before, cost.lasting_memory + cost.passing_memory);
+            println!("the clock of {timed:?}: {cost:?} for {peak}");
+            assert!(
+                (peak..=5 * peak).contains(&priced),
+                "the clock of {timed:?}: {cost:?} for {peak}"
+            );
         }
     }
 

@@ -58,7 +58,9 @@ fn quiet_nodes_take_a_few_bytes_until_they_are_read_and_still_count_for_a_start(
 
 #[test]
 fn a_squeezed_replica_answers_as_the_model_does_and_writes_the_files_of_its_peer() {
-    for (seed, schema) in (0..).zip(schemas()) {
+    // A replica that has been opened again begins with its nodes asleep, or with all of them awake.
+    let cases = (0..).zip(schemas()).flat_map(|it| [(it.clone(), 0), (it, u64::MAX)]);
+    for ((seed, schema), waking_bytes) in cases {
         let mut pair = Pair::new(schema, &vec![1; 9000], seed);
         let dir = copy(&pair.replica.checkpoint());
         let (peer, pin) = (Replica::open(dir.path()).unwrap(), Epoch(3));
@@ -108,19 +110,23 @@ fn a_squeezed_replica_answers_as_the_model_does_and_writes_the_files_of_its_peer
             }
             if number == 7 {
                 pair.replica = Replica::open(pair.dir.path()).unwrap();
-                pair.replica.wake_all_within(u64::MAX);
-                pair.check(epoch);
+                pair.replica.wake_all_within(waking_bytes);
+                if waking_bytes > 0 {
+                    pair.check(epoch);
+                }
             }
         }
-        assert!(was_out > 16_000 * 12, "{was_out}");
+        assert!(was_out > 200_000, "{was_out}");
     }
 }
 
 #[test]
 fn rows_keep_their_ids_while_their_nodes_fall_asleep_wake_and_move() {
-    for schema in schemas() {
+    for (schema, waking_bytes) in
+        schemas().into_iter().flat_map(|it| [(it.clone(), 0), (it, u64::MAX)])
+    {
         let mut pair = Pair::new(schema, &vec![1; 12_000], 5);
-        pair.replica.wake_all_within(u64::MAX);
+        pair.replica.wake_all_within(waking_bytes);
         for _ in 0..4 {
             pair.write(500, 6000, 0);
         }
@@ -215,8 +221,9 @@ fn the_index_says_how_much_of_it_leaves_with_the_rows() {
     replica.save_alone(None, &mut |_| ()).unwrap();
     replica.warm(u64::MAX).unwrap();
     let lasting = || {
-        let RowMemory { index_bytes, checksum_bytes, woken_bytes, .. } = replica.row_memory();
-        (index_bytes - checksum_bytes - woken_bytes, index_bytes)
+        let rows @ RowMemory { index_bytes, used_bytes, woken_bytes, .. } = replica.row_memory();
+        let checksums = rows.with_checksums(used_bytes) - used_bytes;
+        (index_bytes - checksums - woken_bytes, index_bytes)
     };
     let (expected, awake) = lasting();
     for _ in 0..10 {
@@ -225,7 +232,7 @@ fn the_index_says_how_much_of_it_leaves_with_the_rows() {
     }
     let (_, asleep) = lasting();
     assert!(
-        asleep < awake / 3 && asleep.abs_diff(expected) < awake / 10,
+        asleep < awake / 3 && asleep.abs_diff(expected) < awake / 50,
         "{awake}, {expected}, {asleep}"
     );
 }

@@ -240,7 +240,9 @@ impl Copier<'_> {
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
             let mut replica = Replica::open(&dir)?;
-            replica.wake_all_within(budget.headroom.free_memory() / WAKING_SHARE);
+            // No claim covers this, so it must not count on memory that rows have.
+            let free = budget.headroom.free_memory().min(budget.loadable_bytes());
+            replica.wake_all_within(free / WAKING_SHARE);
             replica.ask_before_merging(move |room| budget.grant_merge(&*disk, room));
             replica.retain(horizon, &pinned);
             origin::note(&replica.checkpoint(), &state);
