@@ -14,4 +14,4 @@ Keeping all that is owed from the rows was rejected, since it would evict them f
 
 **Test.** `python/tests/regressions/test_uneven_memory.py`: `test_rows_make_way_before_the_clock_jumps_over_what_a_feed_has_ahead`, which moves the clock itself and so does not depend on timing. `prices.rs` compares the price with real memory.
 
-**Cost.** The jump waits for an eviction. What is owed now includes the passing memory of the jump, which is 84 bytes for each entry that is ahead.
+**Cost.** The jump waits for an eviction. What is owed now includes the passing memory of the jump, which is 192 bytes for each row that is ahead.

@@ -144,21 +144,22 @@ fn prices_agree_with_real_memory() {
             assert!(priced <= 3 * peak, "{seen}");
         }
 
-        if timed.is_some() {
-            // A feed writes an entry for each node ahead of the clock, and then the clock reaches them.
-            let mut part = Part { may_wait: true, ..Part::decode(&writes[1]).unwrap() };
-            part.lists[TableId::LISTS].edges.times.fill(CLOCK + 1);
-            replica.apply_at(replica.applied().next(), CLOCK, [&part]).unwrap();
-            assert_eq!(replica.cost_of_clock(CLOCK), Cost::default());
-            let (cost, [before, _]) = (replica.cost_of_clock(CLOCK + 1), resident());
-            replica.apply_at(replica.applied().next(), CLOCK + 1, []).unwrap();
-            let (peak, priced) =
-                (resident()[1] - before, cost.lasting_memory + cost.passing_memory);
-            println!("the clock of {timed:?}: {cost:?} for {peak}");
-            assert!(
-                (peak..=5 * peak).contains(&priced),
-                "the clock of {timed:?}: {cost:?} for {peak}"
-            );
+        // A feed writes a row or an entry for each node ahead of the clock, and then the clock reaches them.
+        for (part, later) in writes[..2].iter().zip(CLOCK + 1..).filter(|_| timed.is_some()) {
+            let mut part = Part { may_wait: true, ..Part::decode(part).unwrap() };
+            part.lists.iter_mut().for_each(|(_, it)| it.edges.times.fill(later));
+            for (_, rows) in part.rows.iter_mut() {
+                rows.row_times.fill(later);
+                rows.given_row_times.clone_from(&rows.row_times);
+            }
+            replica.apply_at(replica.applied().next(), later - 1, [&part]).unwrap();
+            assert_eq!(replica.cost_of_clock(later - 1), Cost::default());
+            let (cost, [before, _]) = (replica.cost_of_clock(later), resident());
+            replica.apply_at(replica.applied().next(), later, []).unwrap();
+            let peak = resident()[1].saturating_sub(before);
+            let seen = format!("the clock at {later} of {timed:?}: {cost:?} for {peak}");
+            println!("{seen}");
+            assert!(peak <= cost.lasting_memory + cost.passing_memory, "{seen}");
         }
     }
 

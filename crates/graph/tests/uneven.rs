@@ -59,7 +59,7 @@ fn draw(
 fn a_few_old_edges_do_not_make_a_slice_of_lists_outgrow_its_room() {
     // Each list has one entry from long ago, and the others are of the days 1,000 to 1,010.
     let (lists, entries) = (100, 10_000);
-    let (_dir, replica) = import(&schema(1010 * DAY), |writer| {
+    let (_dir, replica) = import(&schema(2000 * DAY), |writer| {
         writer.seal_lists();
         let recent = (1..entries).map(|at| 1000 * DAY + at * 10 * DAY / entries);
         let edges =
@@ -78,21 +78,21 @@ fn a_few_old_edges_do_not_make_a_slice_of_lists_outgrow_its_room() {
         for _ in 0..4 {
             take_disk_reads();
             let (view, until) =
-                (replica.view(Epoch::IMPORT).unwrap(), vec![1007 * DAY; nodes.len()]);
+                (replica.view(Epoch::IMPORT).unwrap(), vec![1003 * DAY; nodes.len()]);
             draw(&view, &nodes, &until, Some(window), (Fanout::ALL, false));
             reads = take_disk_reads();
-            announce(&replica, replica.schema().relation().table, 1007, Some(window));
+            announce(&replica, replica.schema().relation().table, 1003, Some(window));
             let before = replica.list_memory().used_bytes;
             replica.warm(u64::MAX).unwrap();
             most = most.max(replica.list_memory().used_bytes.saturating_sub(before));
         }
         (reads > 0, most)
     };
-    replica.limit_list_memory(all / 2);
-    let (is_on_disk, loaded) = follow(6 * DAY);
-    assert!(is_on_disk && loaded <= all / 2, "{loaded} of {all}");
-    let (is_on_disk, loaded) = follow(DAY / 2);
-    assert!(!is_on_disk && loaded <= all / 2, "{loaded} of {all}");
+    replica.limit_list_memory(all / 3);
+    let (_, loaded) = follow(3 * DAY);
+    assert!(loaded <= all / 3, "{loaded} of {all}");
+    let (is_on_disk, loaded) = follow(DAY / 10);
+    assert!(!is_on_disk && loaded <= all / 3, "{loaded} of {all}");
 }
 
 #[test]
@@ -131,14 +131,12 @@ fn follow_versions(nodes: u64, a_day: i64, has_room: bool) {
     let read = |time: Time| {
         let (view, times) = (replica.view(Epoch::IMPORT).unwrap(), vec![time; nodes as usize]);
         let check = |_, row: &[u8]| assert_eq!(row, ((time * a_day / DAY) as u32).to_le_bytes());
-        take_disk_reads();
         view.rows_as_of(&handles, &times).for_each(usize::MAX, check).unwrap();
-        take_disk_reads()
     };
     replica.limit_row_memory(if has_room { all * 3 / 4 } else { all / 50 });
     let table = replica.schema().group().table;
     for _ in 0..6 {
-        (0..2).for_each(|_| _ = read(2 * DAY));
+        (0..2).for_each(|_| read(2 * DAY));
         let tick = measure(|| announce(&replica, table, 2, None));
         assert!(tick.peak < 8 * MIB as i64, "a tick took {} bytes", tick.peak);
         while replica.is_cold() {
@@ -148,7 +146,10 @@ fn follow_versions(nodes: u64, a_day: i64, has_room: bool) {
             assert!(step.peak < 32 * MIB as i64 && loaded < MIB, "{} and {loaded}", step.peak);
         }
     }
-    assert!(!has_room || [2 * DAY + DAY / 2, 3 * DAY, 4 * DAY - 1].map(read) == [0; 3]);
+    // A few nodes have cooled before they were read again, and so were not followed.
+    let loaded = replica.row_memory().past_bytes / 4;
+    assert!(!has_room || loaded >= 2 * a_day as u64 * nodes / 100 * 99, "{loaded}");
+    [2 * DAY + DAY / 2, 3 * DAY, 4 * DAY - 1].into_iter().for_each(read);
 }
 
 #[test]

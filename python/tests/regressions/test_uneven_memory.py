@@ -84,17 +84,17 @@ def set_limit(cluster, mebibytes):
 
 
 def pay(graph, feed, number, count, nodes, **options):
-    """The write with this number of a feed, whose edges have eight attributes."""
+    """The write with this number of a feed, whose edges have 64 attributes."""
     src, dst = np.random.default_rng(number).integers(nodes, size=(2, count))
     move = feed, str(number or ""), str(number + 1)
-    attributes = np.ones((count, 8), np.float32)
+    attributes = np.ones((count, 64), np.float32)
     write = {"time": 10 + number, "edge_attr": attributes, "key": f"{feed}:{number}"}
     return graph.write(src=src, dst=dst, bookmark=move, **write, **options)
 
 
 def with_feeds(cluster, nodes, dim):
     table = {"id": np.arange(nodes), "t": np.zeros(nodes, int), "x": np.ones((nodes, dim), "f4")}
-    edges = {"src": [0], "dst": [1], "t": [1], "a": np.ones((1, 8), np.float32)}
+    edges = {"src": [0], "dst": [1], "t": [1], "a": np.ones((1, 64), np.float32)}
     shoal.import_graph(cluster.address, table, edges, time="t", edge_attr="a", partitions=1)
     graph = cluster.connect()
     graph.set_feeds(["fast", "slow"], idle_after="1h")
@@ -102,7 +102,7 @@ def with_feeds(cluster, nodes, dim):
 
 
 def test_rows_make_way_before_the_clock_jumps_over_what_a_feed_has_ahead(servers):
-    cluster, nodes, writes, count = limited(servers(1), 4000), 600_000, 9, 50_000
+    cluster, nodes, writes, count = limited(servers(1), 4000), 500_000, 12, 10_000
     graph = with_feeds(cluster, nodes, 256)
     for number in range(writes):
         pay(graph, "fast", number, count, nodes)

@@ -262,8 +262,8 @@ impl Replica {
         let of_lists = state.lists.iter().map(|it| {
             let (times, nodes) = (&state.times[it.of_type], state.nodes[it.of_type].slot_count);
             let due = times.ahead[it.table()].count_between(clock, until);
-            lists::price::cost(&it.schema, nodes.into(), due)
-                + Ahead::DUE_COST * due
+            // They are not decoded again, and sorting them takes less than saving them will.
+            Cost { passing_memory: 0, ..lists::price::cost(&it.schema, nodes.into(), due) }
                 + times.removed[it.table()].cost_of_clock(clock, until)
         });
         let waiting = state.times.iter().flat_map(|it| it.waiting.values());

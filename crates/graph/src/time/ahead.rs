@@ -109,9 +109,6 @@ impl Ahead {
     /// The memory that a run takes besides its entries, with what the allocator adds to its columns.
     const RUN_BYTES: u64 = 128;
 
-    /// What [`Ahead::sort_out`] takes for an entry that falls due.
-    pub const DUE_COST: Cost = Cost::new(0, 3 * size_of::<(&NewEntries, usize)>() as u64, 0);
-
     /// What an entry costs besides its place in its list, if it has to wait. That is its copy here, and its pointer
     /// both before and after a merge of the index.
     pub fn cost(schema: &Schema) -> Cost {

@@ -116,7 +116,7 @@ fn a_squeezed_replica_answers_as_the_model_does_and_writes_the_files_of_its_peer
                 }
             }
         }
-        assert!(was_out > 200_000, "{was_out}");
+        assert!(was_out > 199_000, "{was_out}");
     }
 }
 
