@@ -12,7 +12,7 @@ import pytest
 
 import shoal
 from cluster import PATIENCE, eventually
-from test_budget import MIB, assert_within, is_acknowledged, limited, peak_mib
+from test_budget import MIB, assert_within, limited, peak_mib
 
 PAYS, USES = ("account", "pays", "merchant"), ("account", "uses", "device")
 
@@ -36,9 +36,9 @@ def dense(cluster, messages):
 def test_a_grpc_sample_of_many_rounds_keeps_to_its_allowance(servers, generated, prepare):
     (messages, services), cluster = generated, limited(servers(1), 1024)
     request = messages.SampleRequest(no_features=True, **prepare(cluster, messages))
-    with grpc.insecure_channel(cluster.address) as channel:
-        with pytest.raises(grpc.RpcError, match="too large for gRPC"):
-            services.GraphStub(channel).Sample(request, timeout=PATIENCE)
+    refusal = pytest.raises(grpc.RpcError, match="too large for gRPC")
+    with grpc.insecure_channel(cluster.address) as channel, refusal:
+        services.GraphStub(channel).Sample(request, timeout=PATIENCE)
     assert_within(cluster, 512)
 
 

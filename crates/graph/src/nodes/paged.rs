@@ -33,11 +33,14 @@ pub(super) struct PagedWords {
     has_moved: AtomicBool,
     /// The runs that have ever been out. Its lock is held while one moves.
     runs: Mutex<HashMap<u64, Run>>,
-    /// The region and the offset that were last read without coming back, and the bytes from there. They serve a scan.
-    last_read: Mutex<Option<(Arc<Region>, usize, Vec<u8>)>>,
+    /// What was last read without coming back. It serves a scan.
+    last_read: Mutex<Option<Piece>>,
     out_bytes: AtomicU64,
     tick: AtomicU64,
 }
+
+/// A region, an offset in it, and the bytes from there.
+type Piece = (Arc<Region>, usize, Vec<u8>);
 
 struct Run {
     /// Its words as they were when it last went out.

@@ -137,7 +137,8 @@ impl Segment {
             counted.lock().clear();
         }
         for time in ends.into_iter().filter(|&it| all.start < it && it < all.end) {
-            if !counted.lock().contains_key(&time) {
+            let is_counted = counted.lock().contains_key(&time);
+            if !is_counted {
                 let count = tally.read_before(dir, time)?;
                 counted.lock().insert(time, count);
             }
