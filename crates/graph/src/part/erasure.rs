@@ -27,8 +27,12 @@ pub struct Erasure {
     pub traced: Epoch,
     /// How many entries the trace has found at the `spots`. Only the price of the step depends on it, and it may be zero.
     pub entries: u64,
+    /// Whether the nodes' own lists get no holes, and a relation that merges its repeats no marks. It is set from format level 3 on.
+    pub is_lean: bool,
 }
-shoal_wire::message! { Erasure { 1: table, 2: nodes, 3: spots, 4: is_last, 5: ids, 6: traced, 7: entries } }
+shoal_wire::message! {
+    Erasure { 1: table, 2: nodes, 3: spots, 4: is_last, 5: ids, 6: traced, 7: entries, 1460: is_lean }
+}
 
 impl Erasure {
     pub(crate) fn has(&self, node: Handle) -> bool {
@@ -49,13 +53,14 @@ impl Hiding {
     /// The further memory that a step takes for each of its entries, until it has been saved.
     pub const STEP_BYTES: u64 = Removed::MATCH_COST.lasting_memory;
 
-    /// Adds so many entries of one list.
-    pub fn add(&mut self, schema: &Schema, relation: &Relation, entries: u64) {
+    /// Adds so many entries of one list, which gets no holes if it `is_bare`.
+    pub fn add(&mut self, schema: &Schema, relation: &Relation, entries: u64, is_bare: bool) {
         let (of_holes, of_counts) = match schema.timed {
             None => (24, 0),
             Some(_) if relation.is_untimed => (72, 0),
             Some(_) => (48, 64),
         };
+        let of_holes = if is_bare { 0 } else { of_holes };
         self.lasting_bytes += 128 + entries * (of_holes + of_counts);
         self.longest_bytes = self.longest_bytes.max(entries * of_holes);
     }

@@ -15,9 +15,11 @@ pub(crate) struct Changes {
     pub counts: Vec<(Time, u64, u64)>,
     /// At least one more than the position of each of `by_time`.
     pub next_position: u64,
+    /// The slots for which [`Removed::counted_before`](super::Removed::counted_before) changes. `None` forgets it.
+    pub counted: Vec<(u32, Option<Time>)>,
 }
 shoal_wire::message! {
-    Changes { 1: by_time, 2: by_commit, 3: marks, 4: pending, 5: counts, 6: next_position }
+    Changes { 1: by_time, 2: by_commit, 3: marks, 4: pending, 5: counts, 6: next_position, 1460: counted }
 }
 
 /// A removal that takes the earlier entries which are written until the clock reaches it.
@@ -47,8 +49,8 @@ impl Pending {
 
 impl Changes {
     pub fn len(&self) -> usize {
-        let Self { by_time, by_commit, marks, pending, counts, next_position: _ } = self;
-        by_time.len() + by_commit.len() + marks.len() + pending.len() + counts.len()
+        let Self { by_time, by_commit, marks, pending, counts, counted, next_position: _ } = self;
+        by_time.len() + by_commit.len() + marks.len() + pending.len() + counts.len() + counted.len()
     }
 
     /// The most memory that they take.
@@ -59,6 +61,7 @@ impl Changes {
     /// Whether they can be those of a partition that has this many slots.
     pub fn fits(&self, slots: u32) -> bool {
         let holes = self.by_time.iter().chain(&self.by_commit).map(|it| it.0);
-        holes.chain(self.marks.iter().map(|it| it.0)).all(|slot| slot < slots)
+        let others = self.marks.iter().map(|it| it.0).chain(self.counted.iter().map(|it| it.0));
+        holes.chain(others).all(|slot| slot < slots)
     }
 }

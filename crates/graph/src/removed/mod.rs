@@ -69,6 +69,8 @@ pub(crate) struct Removed {
     /// The removed entries that are in the window, by when they became known, and their sum.
     counts: OrdMap<Time, EntryCount>,
     pub count: EntryCount,
+    /// See [`Removed::counted_before`].
+    counted: OrdMap<u32, Time>,
     /// Every hole that there has been has a lower position.
     pub next_position: u64,
     /// The digests of `pending`, combined by XOR.
@@ -87,7 +89,7 @@ impl Removed {
 
     /// Adds what an epoch changed, or a piece of a file.
     pub fn apply(&mut self, changes: &Changes) {
-        let Changes { by_time, by_commit, marks, pending, counts, next_position } = changes;
+        let Changes { by_time, by_commit, marks, pending, counts, next_position, counted } = changes;
         for (table, new, is_timed) in
             [(&mut self.by_time, by_time, true), (&mut self.by_commit, by_commit, false)]
         {
@@ -110,6 +112,16 @@ impl Removed {
             self.count += EntryCount { entries, self_loops };
         }
         self.next_position = self.next_position.max(*next_position);
+        for &(slot, before) in counted {
+            self.counted.remove(&slot);
+            self.counted.extend(before.map(|it| (slot, it)));
+        }
+    }
+
+    /// The entries of a slot's list that became known before this time count as removed, even without holes. It is
+    /// [`Time::MIN`] unless the slot's node is being erased.
+    pub fn counted_before(&self, slot: u32) -> Time {
+        self.counted.get(&slot).copied().unwrap_or(Time::MIN)
     }
 
     /// The memory that giving a list more holes takes for a moment, since those that it has are copied.
@@ -215,6 +227,7 @@ impl Removed {
         }
         let marks = self.marks.iter().flat_map(|(slot, all)| all.iter().map(move |it| (slot, it)));
         let counts = self.counts.iter().map(|(&at, it)| (at, it.entries, it.self_loops));
+        let counted = self.counted.iter().map(|(&slot, &before)| (slot, Some(before)));
         let (none, next_position) = (Changes::default, self.next_position);
         (holes(&self.by_time).map(move |by_time| Changes { by_time, ..none() }))
             .chain(holes(&self.by_commit).map(move |by_commit| Changes { by_commit, ..none() }))
@@ -224,6 +237,7 @@ impl Removed {
                     .map(move |pending| Changes { pending, ..none() }),
             )
             .chain(chunks(counts).map(move |counts| Changes { counts, ..none() }))
+            .chain(chunks(counted).map(move |counted| Changes { counted, ..none() }))
             .chain((next_position > 0).then(|| Changes { next_position, ..none() }))
     }
 

@@ -13,7 +13,7 @@ use shoal_types::Position;
 use super::Replica;
 use super::draft::Draft;
 use super::erasing;
-use super::removing;
+use super::removing::{self, Merging};
 use crate::erased;
 use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
@@ -72,7 +72,7 @@ impl Replica {
         let Draft { mut record, rows, mut added, dates, written, nodes: drafted, .. } = draft;
         drop(drafted);
         let appenders = applier.lists.iter().map(|it| &it.0);
-        let revived = removing::work_out(
+        let merging = removing::work_out(
             &state,
             appenders,
             &written,
@@ -84,10 +84,10 @@ impl Replica {
             nodes: it.nodes.clone(),
             ids: it.ids.clone(),
         });
-        let relations = state.lists.iter().zip(&mut applier.lists).zip(dates).zip(revived);
-        for (((lists, (appender, _)), dates), revived) in relations {
+        let relations = state.lists.iter().zip(&mut applier.lists).zip(dates).zip(merging);
+        for (((lists, (appender, _)), dates), merging) in relations {
             let held = (&state.times[lists.of_type], state.timeline().last().clock);
-            place_entries((lists, appender), held, (&dates, &revived), &mut record);
+            place_entries((lists, appender), held, (&dates, merging), &mut record);
         }
 
         applier
@@ -163,6 +163,8 @@ impl Replica {
                 remember(group, &new.recent, state.nodes[group.of_type].slot_count);
             }
         });
+        let record = applier.unsaved.last().filter(|it| it.epoch == epoch);
+        self.watches.follow(&self.state.load(), record.map(|it| &**it), erasure);
         Ok(())
     }
 
@@ -190,7 +192,7 @@ impl Replica {
 fn place_entries(
     (lists, appender): (&ListsState, &mut Appender),
     (times, before): (&TimeTables, Time),
-    (dates, revived): (&[Time], &[usize]),
+    (dates, Merging { revived, repeats }): (&[Time], Merging),
     record: &mut Record,
 ) {
     let table = lists.table();
@@ -198,7 +200,7 @@ fn place_entries(
     let entry = |((&slot, &neighbor), &time)| Entry { slot, neighbor, time, position: None };
     let mut entries = Vec::from_iter(new.lists.iter().zip(&new.neighbors).zip(dates).map(entry));
     let are_repeats = match lists.schema.repeats() == Repeats::Merge && !new.lists.is_empty() {
-        true => appender.drop_repeats(&mut record.lists[table].appended, revived),
+        true => appender.drop_repeats(&mut record.lists[table].appended, &revived),
         false => vec![false; entries.len()],
     };
     let mut lengths = HashMap::default();
@@ -207,6 +209,7 @@ fn place_entries(
         let length = lengths.entry(entry.slot).or_insert_with(before);
         entry.position = Some(std::mem::replace(length, *length + 1));
     }
+    entries.extend(repeats);
     let now = (record.epoch, record.clock);
     let (dates, waiting) =
         times.dates[table].sort_out(&times.waiting[table], &entries, now, before);

@@ -9,7 +9,7 @@ use crate::removed::Removed;
 use crate::removed::sieve::Sieve;
 use crate::state::State;
 use crate::time::dates::FoundAhead;
-use crate::{Draw, Erasure, Fanout, Handle, ReadError, Spot, Subgraphs, Time, View};
+use crate::{Draw, Erasure, Fanout, ReadError, Spot, Subgraphs, Time, View};
 
 /// This many spots are read together.
 const TOGETHER: usize = 256;
@@ -36,8 +36,8 @@ pub(in crate::replica) fn keep_unhidden(
     Ok(())
 }
 
-/// It leaves out what an earlier step has taken. It returns the entries that need no holes, too: those in the erased
-/// nodes' own lists without times.
+/// It leaves out what an earlier step has taken, and the [`own`](super::own) lists of a lean step. Of any other step it returns
+/// the entries that need no holes, too: those in the erased nodes' own lists without times.
 pub(super) fn take(
     scan @ &Scan { view, lists }: &Scan,
     removed: &Removed,
@@ -50,6 +50,7 @@ pub(super) fn take(
     let is_taken =
         |node, neighbor| is_erased(relation.target, node) || is_erased(relation.source, neighbor);
     let spots = spots.iter().filter(|it| it.0 == relation.table && it.2 >= horizon);
+    let spots = spots.filter(|it| !(erasure.is_lean && is_erased(relation.target, it.1)));
     let spots = Vec::from_iter(
         spots.filter_map(|&(_, node, time)| Some((view.living_slot(node)?, node, time))),
     );
@@ -58,7 +59,7 @@ pub(super) fn take(
         (Vec::new(), EntryCount::default(), FoundAhead::default());
     let entry = |(slot, node), neighbor, place: (Time, u64), position| Taken {
         slot,
-        neighbor: Handle::MAX,
+        neighbor,
         is_self_loop: node == neighbor,
         place,
         position,
@@ -100,9 +101,7 @@ pub(super) fn take(
                 if !is_taken(node, neighbor) {
                     return;
                 }
-                let dated = is_dated.then(|| view.known_by(lists, slot, Time::MAX, &mut ahead));
-                let (position, known_at) =
-                    dated.flatten().map_or((number, Time::MIN), |it| it.entry(number));
+                let (position, known_at) = scan.entry(slot, number, &mut ahead);
                 let holes = removed.by_commit.get(slot);
                 let hole = holes.and_then(|it| Some(it.is_erased(it.at_position(position)?)));
                 match erasure.is_last && is_erased(relation.target, node) && hole.is_none() {

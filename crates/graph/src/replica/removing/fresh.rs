@@ -11,12 +11,12 @@ use crate::{Handle, NodeId, ReadError, Repeats, Time};
 pub(super) struct Fresh {
     /// The slot of each, and when it became known, in order of commit. Repeats that are merged are left out.
     pub entries: Vec<(u32, Time)>,
-    /// See [`Outcome::revived`](super::Outcome::revived).
+    /// See [`Merging::revived`](super::Merging::revived).
     pub revived: Vec<usize>,
 }
 
 impl Removing<'_> {
-    fn merges(&self) -> bool {
+    pub(super) fn merges(&self) -> bool {
         self.lists.schema.repeats() == Repeats::Merge
     }
 

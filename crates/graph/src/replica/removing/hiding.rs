@@ -12,9 +12,31 @@ use crate::removed::changes::Changes;
 use crate::removed::holes::Hole;
 use crate::removed::holes::NEVER;
 use crate::removed::marks::Mark;
-use crate::{ReadError, Time};
+use crate::time::dates::Entry;
+use crate::{Handle, ReadError, Time};
 
 impl Removing<'_> {
+    /// Moves those of some erased entries that are ahead of the clock to the clock, and returns the repeats that do so.
+    ///
+    /// A relation that merges repeats can have no marks. A mark names its entry by its number among those of its time, and a
+    /// repeat may move another of them to an earlier time. No read sees the new date of an erased entry.
+    pub(super) fn bring_forward(&self, erased: &mut [Taken]) -> Result<Vec<Entry>, ReadError> {
+        let (mut repeats, time) = (Vec::new(), self.clock);
+        if !(self.merges() && self.is_dated() && time > Time::MIN) {
+            return Ok(repeats);
+        }
+        let mut ahead = Vec::from_iter(erased.iter_mut().filter(|it| it.place.0 > time));
+        ahead.sort_unstable_by_key(|it| (it.slot, it.place));
+        for list in ahead.chunk_by_mut(|a, b| a.slot == b.slot) {
+            let ties = self.view.count_known(self.lists, &[(list[0].slot, time..time + 1)])?[0];
+            for (ties, it) in (ties..).zip(list) {
+                (it.place, it.removed_at) = ((time, ties), time);
+                repeats.push(Entry { slot: it.slot, neighbor: it.neighbor, time, position: None });
+            }
+        }
+        Ok(repeats)
+    }
+
     pub(super) fn hide(&self, mut taken: Vec<Taken>, fresh: &Fresh) -> Result<Changes, ReadError> {
         let (before, mut changes) = (self.view.clock(), Changes::default());
         let due = self.removed.due(before, self.clock).into_iter();
@@ -33,13 +55,14 @@ impl Removing<'_> {
                     true => marked.is_err() && !self.has_hole(slot, place),
                     false => by_commit.and_then(|it| it.at_position(position)).is_none(),
                 };
-                if is_first {
+                if is_first && place.0 >= self.removed.counted_before(slot) {
                     let known_at = if self.is_timed() { place.0 } else { Time::MIN };
                     *counts.entry(known_at).or_default() +=
                         EntryCount { entries: 1, self_loops: is_self_loop.into() };
                 }
                 // An erasure also takes the neighbor out of an earlier hole.
                 if (is_first || is_erased) && !self.is_timed() {
+                    let neighbor = if is_erased { Handle::MAX } else { neighbor };
                     let hole = Hole { position, removed: self.epoch, neighbor, ..Hole::default() };
                     changes.by_commit.push((slot, hole));
                 }
@@ -95,7 +118,7 @@ impl Removing<'_> {
         Ok(changes)
     }
 
-    fn has_hole(&self, slot: u32, place: Place) -> bool {
+    pub(super) fn has_hole(&self, slot: u32, place: Place) -> bool {
         self.removed.by_time.get(slot).is_some_and(|it| it.at_place(place).is_some())
     }
 

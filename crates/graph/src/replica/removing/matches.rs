@@ -56,6 +56,8 @@ fn of_erasure(state: &Arc<State>, erasure: &Erasure) -> Cost {
         let Some(removed) = state.times[lists.of_type].removed.get(lists.table()) else { continue };
         let view = View::for_removing(state.clone(), at);
         let nodes = erasure.spots.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).map(|it| it[0]);
+        let is_own = |it| lists.schema.relation().target == erasure.table && erasure.has(it);
+        let nodes = nodes.filter(|it| !(erasure.is_lean && is_own(it.1)));
         let slots =
             nodes.filter(|it| it.0 == lists.table()).filter_map(|it| view.living_slot(it.1));
         copies += slots.map(|it| removed.copy_bytes(it)).sum::<u64>();

@@ -4,11 +4,13 @@
 //! three places to look: the list as the epoch before shows it (`stored`), the entries of its own epoch (`fresh`), and those of
 //! later epochs, for which it stays [`Pending`] until the clock has reached it. `hiding` turns what was taken into holes and marks.
 //! `matches` counts beforehand how many entries that will be. It and `stored` read the lists through `scan`.
+//! A step of an erasure takes its entries in `erased` and `own`.
 
 mod erased;
 mod fresh;
 mod hiding;
 mod matches;
+mod own;
 mod scan;
 mod stored;
 
@@ -25,6 +27,7 @@ use crate::record::Record;
 use crate::removed::changes::{Changes, Pending};
 use crate::removed::{Place, Removed};
 use crate::state::{ListsState, State};
+use crate::time::dates::Entry;
 use crate::{ApplyError, BrokenInvariant, Epoch, Handle, NodeId, ReadError, Repeats, Time, View};
 use crate::{Erasure, Spot};
 
@@ -53,11 +56,13 @@ struct Removing<'a> {
     clock: Time,
 }
 
-/// What the epoch does to the relation.
-struct Outcome {
-    changes: Changes,
-    /// The epoch's entries that a relation which merges repeats must keep, because the earlier ones were removed. Ascending.
-    revived: Vec<usize>,
+/// What the epoch's removals change in a relation that merges repeats.
+#[derive(Default)]
+pub(super) struct Merging {
+    /// The epoch's entries that it must keep, because the earlier ones were removed. Ascending.
+    pub revived: Vec<usize>,
+    /// Further repeats, which give erased entries an earlier date.
+    pub repeats: Vec<Entry>,
 }
 
 /// A removal, with the number of its part.
@@ -83,14 +88,14 @@ struct Taken {
 /// It is `None` if one stays, and zero if none is left.
 type Lasting = HashMap<(u32, Handle), Option<usize>>;
 
-/// Adds to the `record` what its epoch removes. `written` and the result have an item for each relation: see [`Outcome::revived`].
+/// Adds to the `record` what its epoch removes. `written` and the result have an item for each relation.
 pub(super) fn work_out<'a>(
     state: &Arc<State>,
     appenders: impl Iterator<Item = &'a Appender>,
     written: &[Vec<Written>],
     erasure: Option<(&Erasure, &[Spot])>,
     record: &mut Record,
-) -> Result<Vec<Vec<usize>>, ApplyError> {
+) -> Result<Vec<Merging>, ApplyError> {
     let (epoch, clock, mut all) = (record.epoch, record.clock, Vec::new());
     for (at, ((lists, appender), written)) in
         state.lists.iter().zip(appenders).zip(written).enumerate()
@@ -103,14 +108,14 @@ pub(super) fn work_out<'a>(
             && written.iter().all(|it| it.part.removals.is_empty())
             && !old.get(table).is_some_and(is_due)
         {
-            all.push(Vec::new());
+            all.push(Merging::default());
             continue;
         }
         let created = HashMap::from_iter(record.nodes[nodes.of_type].created.iter().copied());
         let id_of = &|slot| created.get(&slot).copied().unwrap_or_else(|| nodes.slots.id(slot));
         let (view, removed) = (&View::for_removing(state.clone(), at), &old[table]);
         let removing = Removing { view, lists, appender, removed, written, id_of, epoch, clock };
-        let Outcome { changes, revived } =
+        let (changes, merging) =
             removing.outcome(erasure).map_err(|error| match error {
                 ReadError::Damaged(damage) => ApplyError::Disk(damage.into()),
                 other => BrokenInvariant { epoch, problem: other.to_string() }.into(),
@@ -118,13 +123,13 @@ pub(super) fn work_out<'a>(
         if changes.len() > 0 {
             record.lists[table].removed = Some(changes);
         }
-        all.push(revived);
+        all.push(merging);
     }
     Ok(all)
 }
 
 impl Removing<'_> {
-    fn outcome(&self, erasure: Option<(&Erasure, &[Spot])>) -> Result<Outcome, ReadError> {
+    fn outcome(&self, erasure: Option<(&Erasure, &[Spot])>) -> Result<(Changes, Merging), ReadError> {
         let mut by_handles = ByHandles::default();
         for (at, written) in self.written.iter().enumerate() {
             let with_handles =
@@ -137,9 +142,12 @@ impl Removing<'_> {
         let mut taken = self.take_stored(&by_handles, &mut lasting)?;
         let fresh = self.take_fresh(&by_handles, &mut lasting, &mut taken)?;
         let erased = erasure.map(|it| erased::take(&self.scan(), self.removed, it));
-        let (erased, bare) = erased.transpose()?.unwrap_or_default();
+        let (mut erased, bare) = erased.transpose()?.unwrap_or_default();
+        let lean = erasure.filter(|it| it.0.is_lean);
+        let repeats = lean.map(|_| self.bring_forward(&mut erased)).transpose()?.unwrap_or_default();
         taken.extend(erased);
         let mut changes = self.hide(taken, &fresh)?;
+        lean.map_or(Ok(()), |it| self.take_own(it, &mut changes))?;
         changes.counts.extend((bare.entries > 0).then_some((
             Time::MIN,
             bare.entries,
@@ -149,7 +157,7 @@ impl Removing<'_> {
         changes.pending.extend(ahead.map(|(_, &Removal { ends, known_at, e_id, time, .. })| {
             Pending { ends, known_at, e_id, time, epoch: self.epoch }
         }));
-        Ok(Outcome { changes, revived: fresh.revived })
+        Ok((changes, Merging { revived: fresh.revived, repeats }))
     }
 
     fn removals(&self) -> impl Iterator<Item = Ordered<'_>> {

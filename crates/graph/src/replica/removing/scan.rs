@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::state::ListsState;
+use crate::time::dates::FoundAhead;
 use crate::{EdgeData, Handle, ReadError, Time, View};
 
 /// Short lists are read this many together, and long ones in pages.
@@ -71,6 +72,13 @@ impl Scan<'_> {
             entries: start..end,
         });
         Ok(searches.filter(|it| !it.entries.is_empty()).collect())
+    }
+
+    /// In a relation without times, the position of the entry with this number, and its date or else [`Time::MIN`].
+    pub fn entry(&self, slot: u32, number: u64, ahead: &mut FoundAhead) -> (u64, Time) {
+        let is_dated = self.lists.schema.relation().is_untimed;
+        let dated = is_dated.then(|| self.view.known_by(self.lists, slot, Time::MAX, ahead));
+        dated.flatten().map_or((number, Time::MIN), |it| it.entry(number))
     }
 
     /// Calls `each` with every entry of some searches whose slot and neighbor are `wanted`.

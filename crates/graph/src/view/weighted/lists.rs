@@ -117,7 +117,8 @@ impl<'a> Lists<'a> {
     pub fn hole_weights(&self, slot: u32, holes: &Holes) -> Result<HoleWeights, ReadError> {
         let (view, lists) = (self.view, self.wholes.lists);
         // A relation without times has other holes as of a time.
-        let until = if self.dated.is_some() { &[Time::MAX][..] } else { &[] };
+        let is_as_of = lists.schema.relation().is_untimed && !self.until.is_empty();
+        let until = if is_as_of { &[Time::MAX][..] } else { &[] };
         let mut whole = Lists::new(view, lists, None, (until, None), 0)?;
         let mut gaps = Gaps::new(view, lists, until, None).expect("it has holes");
         whole.find(0, &[slot])?;
