@@ -96,6 +96,12 @@ class Names:
             return _checks.ids(name, value)
         return _int64s(self._connect(deadline).ids_to_be(strings, deadline.left()))
 
+    def ids_to_erase(self, value: Any, deadline: Deadline) -> Ids:
+        """Converts nodes to erase. An unknown string gets the id that it would have."""
+        if not self.exist or (strings := _strings("ids", value)) is None:
+            return _checks.ids("ids", value)
+        return _int64s(self._connect(deadline).ids_to_be(strings, deadline.left()))
+
     def hints(self, name: str, value: Any, deadline: Deadline) -> Any:
         """Placement hints, with any strings converted to ids. Unknown strings are ignored."""
         if not self.exist or (strings := _strings(name, value)) is None:

@@ -360,13 +360,20 @@ class Graph(Reader):
             timeout: Seconds. After that it raises `WriteInDoubt`, and can be called again.
         """
         deadline, wait = self._names.deadline(timeout), _checks.flag("wait", wait)
+        if self._schema.is_typed and isinstance(ids, list) and not ids:
+            ids = (next(iter(self._schema.node_types)), ids)
         of, given = self._schema.split("ids", ids)
         names = self._names_of[of.name]
-        numbers = names.ids_to_remove("ids", given, deadline).tobytes()
-        erasure = Erasure(*self._client.erase(of.name, numbers, wait, deadline.left()))
+        numbers = names.ids_to_erase(given, deadline)
+        epoch, found, away, spared, set_aside = self._client.erase(
+            of.name, numbers.tobytes(), wait, deadline.left()
+        )
         if names.exist:
             names.catch_up(deadline)
-        return erasure
+        if spared and names.are_in(given):
+            strings = dict(zip(numbers.tolist(), np.asarray(given, object).tolist(), strict=True))
+            spared = [strings[it] for it in spared]
+        return Erasure(epoch, found, away, spared, set_aside)
 
     def add_node_type(
         self,

@@ -208,6 +208,10 @@ class Erasure:
     """How many of the ids had a node."""
     away: list[str]
     """The addresses of the servers that were down. Each erases the nodes before it answers."""
+    spared: list[int] | list[str]
+    """The ids that were erased and created anew after the call began. Their new nodes stay."""
+    set_aside: list[str]
+    """The servers' `lost-*` folders, as `ADDRESS:PATH`. They stay, and may have the nodes."""
 
 
 def marks(missing: list[bool] | None, count: int) -> NDArray[np.bool_]:

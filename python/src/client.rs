@@ -62,6 +62,9 @@ enum EpochOrPin {
     Pin(String),
 }
 
+/// The fields of Python's `Erasure`.
+type Erasure = (u64, u64, Vec<String>, Vec<i64>, Vec<String>);
+
 #[pyclass(frozen, module = "shoal._native")]
 pub struct Client(shoal_client::Client);
 
@@ -171,13 +174,13 @@ impl Client {
         ids: &[u8],
         wait: bool,
         timeout: f64,
-    ) -> PyResult<(u64, u64, Vec<String>)> {
+    ) -> PyResult<Erasure> {
         let (ids, erase) = (
             crate::call::ids(ids),
             if wait { shoal_client::Client::erase } else { shoal_client::Client::hide },
         );
         call(py, Some(timeout), |call| erase(&self.0, node_type, &ids, call))
-            .map(|it| (it.epoch.0, it.found, it.away))
+            .map(|it| (it.epoch.0, it.found, it.away, it.spared, it.set_aside))
     }
 
     fn change_rules(

@@ -133,7 +133,8 @@ impl Bookmarks {
         wanted.epoch <= own.epoch && wanted.branch == had.branch
     }
 
-    pub fn apply(&mut self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
+    /// Refuses a move that [`Bookmarks::apply`] would.
+    pub fn check(&self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
         if self.get(name) != from {
             return Err(Refusal::Bookmark(format!(
                 "bookmark {name:?} is not where this write expects: read it, and go on from there"
@@ -143,14 +144,22 @@ impl Bookmarks {
         let uncounted = later.take_while(|(name, _)| name.starts_with(WRITES_PREFIX)).count();
         let count = self.0.len() - usize::from(self.0.contains_key(IMPORTED)) - uncounted;
         let count = if name.starts_with(WRITES_PREFIX) { uncounted } else { count };
-        if to.is_empty() {
-            self.0.remove(name);
-        } else if count < MAX_BOOKMARKS || self.0.contains_key(name) {
-            self.0.insert(name.clone(), to.clone());
-        } else {
+        if !(to.is_empty() || count < MAX_BOOKMARKS || self.0.contains_key(name)) {
             let problem = format!("there are {MAX_BOOKMARKS} bookmarks already: delete old ones");
             return Err(Refusal::Bookmark(problem));
         }
+        Ok(())
+    }
+
+    pub fn apply(
+        &mut self,
+        moved @ BookmarkMove { name, to, .. }: &BookmarkMove,
+    ) -> Result<(), Refusal> {
+        self.check(moved)?;
+        match to.is_empty() {
+            true => self.0.remove(name),
+            false => self.0.insert(name.clone(), to.clone()),
+        };
         Ok(())
     }
 }

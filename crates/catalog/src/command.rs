@@ -380,6 +380,8 @@ pub enum Command {
     },
     /// The string ids of the erasure with this epoch have been erased too.
     Unnamed(Epoch),
+    /// See [`Notice`](crate::Notice).
+    Erasing(crate::Notice),
 }
 shoal_wire::oneof! {
     Command {
@@ -409,6 +411,7 @@ shoal_wire::oneof! {
         300: AddType { 1: addition, 2: nonce },
         250: ReadPage(1: it), 251: ReadKeys(1: it), 252: Resume(1: it),
         280: Purge(1: it), 281: Purged { 1: by, 2: epoch }, 282: Unnamed(1: it),
+        460: Erasing(1: it),
     }
 }
 
@@ -493,6 +496,9 @@ pub struct Commit {
     pub erased: Epoch,
     /// Set if it is a step of an erasure.
     pub erases: Option<crate::ErasingStep>,
+    /// Whether it creates nodes whose strings are erased. It is then refused in any case, and with [`Refusal::Unnamed`] if
+    /// nothing else is wrong with it.
+    pub lacks_strings: bool,
     /// The groups of features that it writes, each with whether it is being [backfilled](shoal_types::Group::shown).
     /// The write is refused if that has changed, or the group has been dropped.
     pub groups: Vec<(TableId, bool)>,
@@ -504,7 +510,7 @@ shoal_wire::message! {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
         8: edges, 9: rows, 10: urgent, 330: express, 1330: has_own_room, 11: bookmark, 12: times,
         20: groups, 25: backfilled, 200: has_undated_rows, 201: has_undated_edges, 1270: removals,
-        1271: has_undated_removals, 1280: erased, 1281: erases
+        1271: has_undated_removals, 1280: erased, 1281: erases, 1460: lacks_strings
     }
 }
 

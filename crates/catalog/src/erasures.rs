@@ -10,7 +10,7 @@ use std::sync::Arc;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, NodeId, TableId};
 
-use crate::{Digest, Incarnation, Layout, Time};
+use crate::{Digest, Incarnation, Layout, Lease, Revival, Time};
 
 /// What is to be erased.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,13 +84,20 @@ pub struct Erasures {
     pub unfinished: Vec<ErasureOrder>,
     /// When any of those last took a step.
     pub stepped: Time,
+    /// By the contents of their erasures.
+    pub leases: Vec<(Digest, Lease)>,
+    /// See [`Layout::revivals`].
+    pub revivals: Vec<Revival>,
 }
 shoal_wire::message! {
     ErasingStep { 1: is_last, 2: found, 3: nodes, 4: are_named, 1282: order }
     ErasureOrder { 1: table, 2: ids, 3: are_named, 4: key, 5: contents }
     ErasedIds { 1: before, 2: ids, 3: found }
     Erasure { 1: epoch, 2: at }
-    Erasures { 1: last, 2: purging, 3: finished, 4: due, 5: purged, 6: owed, 1282: unfinished, 283: stepped }
+    Erasures {
+        1: last, 2: purging, 3: finished, 4: due, 5: purged, 6: owed, 1282: unfinished, 283: stepped,
+        1460: leases, 1461: revivals
+    }
 }
 
 impl Layout {

@@ -24,6 +24,7 @@ pub mod histories;
 mod ids;
 mod keys;
 mod layout;
+mod leases;
 mod log;
 mod machine;
 mod placement;
@@ -49,6 +50,7 @@ pub use erasures::{ErasedIds, ErasingStep, Erasure, ErasureOrder, Erasures, Owed
 pub use feed::{Cursor, Update};
 pub use ids::{ClusterId, Digest, Incarnation, Receipt, Time, WriteId};
 pub use layout::{Graph, Layout, Server};
+pub use leases::{Lease, Notice, Owner, Revival};
 pub use log::{EpochRecord, Log, WriteRecord};
 pub use machine::Catalog;
 pub use machine::graphs::{Catalogs, Conditions, Order};

@@ -87,6 +87,9 @@ pub enum Refusal {
     /// This epoch is an erasure's, of which the write's gateway had not heard. The same attempt may be committed again.
     #[error("nothing was written: nodes have just been erased: send the write again")]
     Erased(Epoch),
+    /// The write would have been committed, if it had not [lacked strings](crate::Commit::lacks_strings).
+    #[error("nothing was written: a string id of this write has been erased")]
+    Unnamed,
 }
 shoal_wire::oneof! {
     Refusal {
@@ -94,5 +97,6 @@ shoal_wire::oneof! {
         6: Bookmark(1: it), 7: Time(1: it), 8: NoGraph, 9: AlreadyImported, 10: Expired(1: it),
         11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 25: SwappedOut, 20: Ahead(1: it),
         30: GroupChanged(1: it), 200: FeedsAreIdle, 201: MayBeIdle(1: it), 280: Erased(1: it),
+        460: Unnamed,
     }
 }

@@ -1,10 +1,9 @@
 //! `shoal erase`: destroys nodes in every epoch.
 
-use std::collections::BTreeSet;
-use std::io::BufRead;
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow};
-use shoal_client::{Call, Client, Options};
+use shoal_client::{Call, Client, Found, Options};
 
 use crate::cluster::{Cluster, GraphName};
 
@@ -37,8 +36,9 @@ pub fn run(
     Args { cluster, graph, node_type, integers, no_wait, timeout, mut ids }: Args,
 ) -> Result<()> {
     if ids == ["-"] {
-        ids = std::io::stdin().lock().lines().collect::<Result<_, _>>()?;
-        ids.retain(|line| !line.is_empty());
+        let text = std::io::read_to_string(std::io::stdin()).context("cannot read the ids")?;
+        let lines = text.trim_start_matches('\u{feff}').lines();
+        ids = lines.filter(|it| !it.trim_ascii().is_empty()).map(String::from).collect();
     }
     let (graph, name) = (graph.name(), node_type.unwrap_or_default());
     let client = Client::connect(
@@ -51,6 +51,12 @@ pub fn run(
     let are_strings = nodes.names.is_some() && !integers;
     let numbers: Vec<i64> = if are_strings {
         let names = client.table(nodes.table)?.connect_to_names(&call)?;
+        names.catch_up(&call)?;
+        // An import drops the spaces around an id in a CSV file, but other inputs keep them.
+        let found = names.find(&Vec::from_iter(ids.iter().map(String::as_str)), &call)?;
+        for (id, _) in ids.iter_mut().zip(found).filter(|it| matches!(it.1, Found::Free(_))) {
+            *id = id.trim_ascii().to_owned();
+        }
         names.ids_to_be(&Vec::from_iter(ids.iter().map(String::as_str)), &call)?
     } else {
         let parse =
@@ -59,8 +65,11 @@ pub fn run(
     };
     let erase = if no_wait { Client::hide } else { Client::erase };
     let (erasure, given) =
-        (erase(&client, &name, &numbers, &call)?, BTreeSet::from_iter(numbers).len());
-    println!("Graph {graph:?} had {} of these {given} nodes.", erasure.found);
+        (erase(&client, &name, &numbers, &call)?, BTreeMap::from_iter(numbers.iter().zip(&ids)));
+    println!("Graph {graph:?} had {} of these {} nodes.", erasure.found, given.len());
+    for id in erasure.spared.iter().filter_map(|it| given.get(it)) {
+        println!("{id:?} was erased and created anew meanwhile, and its new node was spared.");
+    }
     if are_strings && erasure.found == 0 && ids.iter().all(|it| it.parse::<u64>().is_ok()) {
         eprintln!(
             "warning: the ids were taken as strings: add --integers if they are from a batch's n_id"
@@ -74,6 +83,11 @@ pub fn run(
     }
     for address in erasure.away {
         println!("{address} is away, and will erase them before it answers again.");
+    }
+    for folder in erasure.set_aside {
+        println!(
+            "{folder} has been set aside, and may still have them: delete it if you can do without it."
+        );
     }
     Ok(())
 }

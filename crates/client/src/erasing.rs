@@ -16,6 +16,9 @@ use crate::{Call, Client};
 /// A server may be silent about an erasure for this long before another is asked.
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
+/// The catalog's newest epoch stands for the beginning of a call only if it arrives this soon.
+const BEGINNING: Duration = Duration::from_secs(1);
+const REMEDY: &str = "It is safe to erase the same nodes again";
 
 /// What an erasure has done.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +29,10 @@ pub struct Erasure {
     pub found: u64,
     /// The addresses of the servers that were not running. Each erases the nodes before it answers again.
     pub away: Vec<String>,
+    /// The ids that another call erased after this one began, and that have been created anew. Those nodes are still there.
+    pub spared: Vec<i64>,
+    /// The folders that servers have set aside, each as `ADDRESS:PATH`. No server changes them, so they may have the nodes.
+    pub set_aside: Vec<String>,
 }
 
 impl Client {
@@ -34,7 +41,9 @@ impl Client {
     pub fn erase(&self, node_type: &str, ids: &[i64], call: &Call) -> Result<Erasure, Error> {
         let deadline = self.deadline(call);
         let erasure = self.hide(node_type, ids, call)?;
-        Ok(Erasure { away: self.await_purge(erasure.epoch, deadline)?, ..erasure })
+        let proto::AwaitErasureReply { away, set_aside, .. } =
+            self.await_purge(erasure.epoch, deadline)?;
+        Ok(Erasure { away, set_aside, ..erasure })
     }
 
     /// As [`Client::erase`], but returns as soon as no read shows the nodes. The servers purge their files within a day.
@@ -51,41 +60,78 @@ impl Client {
         let mut ids = ids.to_vec();
         ids.sort_unstable();
         ids.dedup();
-        let remedy = "It is safe to erase the same nodes again";
+        // Without an answer, the epoch that this client knows is from before the call too.
+        let newest =
+            self.cluster.resolve(None, deadline.within(BEGINNING.min(deadline.left() / 4)));
+        let known_epoch = Some(newest.unwrap_or_else(|_| self.seen().max(self.last_erasure())).0);
+        let request = |ids: &[i64], room| proto::EraseRequest {
+            r#type: node_type.into(),
+            ids: ids.to_vec(),
+            nonce: getrandom::u64().ok(),
+            known_epoch,
+            room,
+        };
+        if ids.len() > MAX_ERASED_IDS && self.has_level(Level::OWNED_ERASURES, deadline) {
+            let mut room = Some(proto::ErasureRoom::default());
+            for ids in ids.chunks(MAX_ERASED_IDS) {
+                room = match self.send_erasure(request(ids, room), false, deadline) {
+                    Err(Error::ChangeInDoubt(_)) => {
+                        let problem =
+                            "nothing was erased: the servers did not count the edges in time";
+                        return Err(Error::unavailable(problem));
+                    }
+                    reply => Some(reply?.room.unwrap_or_default()),
+                };
+            }
+        }
         for ids in ids.chunks(MAX_ERASED_IDS).chain(ids.is_empty().then_some(&[][..])) {
-            let request = proto::EraseRequest {
-                r#type: node_type.into(),
-                ids: ids.to_vec(),
-                nonce: getrandom::u64().ok(),
-            };
-            let mut is_in_doubt = erasure.epoch > Epoch(0);
-            let reply = loop {
-                let send = async |mut graph: GraphClient<Channel>, it| graph.erase(it).await;
-                let plan = Plan::long_change(PATIENCE.min(deadline.left() / 4));
-                match self.cluster.change_by(plan, deadline, request.clone(), remedy, send) {
-                    Err(error @ (Error::Unavailable { .. } | Error::ChangeInDoubt(_)))
-                        if deadline.left() > PATIENCE.max(deadline.timeout / 5)
-                            && (is_in_doubt || error.full().is_none()) =>
-                    {
-                        is_in_doubt |= matches!(error, Error::ChangeInDoubt(_));
-                        deadline.check_interrupted()?;
-                        std::thread::sleep(PAUSE);
-                    }
-                    Err(error @ Error::Unavailable { .. }) if is_in_doubt => {
-                        return Err(Error::change_in_doubt(error, remedy));
-                    }
-                    reply => break reply?,
-                }
-            };
-            (erasure.epoch, erasure.found) =
-                (erasure.epoch.max(Epoch(reply.epoch)), erasure.found + reply.found);
+            let reply =
+                self.send_erasure(request(ids, None), erasure.epoch > Epoch(0), deadline)?;
+            erasure.epoch = erasure.epoch.max(Epoch(reply.epoch));
+            erasure.found += reply.found;
+            erasure.spared.extend(reply.spared);
             self.advance_to(erasure.epoch);
         }
         // The reply brings the map that has the erasure, which this client's loaders and snapshots then heed at once.
         match self.reader_until(deadline).probe(Wanted::Newest(erasure.epoch)) {
-            Err(error @ Error::Unavailable { .. }) => Err(Error::change_in_doubt(error, remedy)),
+            Err(error @ Error::Unavailable { .. }) => Err(Error::change_in_doubt(error, REMEDY)),
             probed => probed.map(|_| erasure),
         }
+    }
+
+    /// Sends one request, again and again through passing faults. It `is_in_doubt` if an earlier one has erased anything.
+    fn send_erasure(
+        &self,
+        request: proto::EraseRequest,
+        mut is_in_doubt: bool,
+        deadline: Deadline,
+    ) -> Result<proto::EraseReply, Error> {
+        loop {
+            let send = async |mut graph: GraphClient<Channel>, it| graph.erase(it).await;
+            let plan = Plan::long_change(PATIENCE.min(deadline.left() / 4));
+            match self.cluster.change_by(plan, deadline, request.clone(), REMEDY, send) {
+                // A lack of memory does not pass, and each try would trace all the edges again.
+                Err(error @ (Error::Unavailable { .. } | Error::ChangeInDoubt(_)))
+                    if deadline.left() > PATIENCE.max(deadline.timeout / 5)
+                        && error.full().is_none() =>
+                {
+                    is_in_doubt |= matches!(error, Error::ChangeInDoubt(_));
+                    deadline.check_interrupted()?;
+                    std::thread::sleep(PAUSE);
+                }
+                Err(error @ Error::Unavailable { .. }) if is_in_doubt => {
+                    return Err(Error::change_in_doubt(error, REMEDY));
+                }
+                reply => return reply,
+            }
+        }
+    }
+
+    /// As [`Client::last_erasure`], but it asks the cluster now. Without the catalog, it asks the replicas.
+    pub fn newest_erasure(&self, call: &Call) -> Result<Epoch, Error> {
+        let deadline = self.deadline(call);
+        let newest = self.cluster.resolve(None, deadline.share(2)).unwrap_or(Epoch::IMPORT);
+        self.reader_until(deadline).probe(Wanted::Newest(newest)).map(|_| self.last_erasure())
     }
 
     /// The last epoch that has erased nodes, as far as this client's reads have heard, or zero.
@@ -93,13 +139,17 @@ impl Client {
         self.cluster.erased()
     }
 
-    /// Waits until no running server's files hold what has been erased up to an epoch. Returns the others' addresses.
-    fn await_purge(&self, epoch: Epoch, deadline: Deadline) -> Result<Vec<String>, Error> {
+    /// Waits until no running server's files hold what has been erased up to an epoch.
+    fn await_purge(
+        &self,
+        epoch: Epoch,
+        deadline: Deadline,
+    ) -> Result<proto::AwaitErasureReply, Error> {
         let mut request = proto::AwaitErasureRequest { epoch: epoch.0, strings: None };
         loop {
             let send = async |mut graph: GraphClient<Channel>, it| graph.await_erasure(it).await;
             match self.cluster.ask(deadline.within(PATIENCE), request, send) {
-                Ok(reply) if reply.finished => return Ok(reply.away),
+                Ok(reply) if reply.finished => return Ok(reply),
                 Ok(reply) => request.strings = reply.strings,
                 Err(Error::Unavailable { .. }) => std::thread::sleep(PAUSE.min(deadline.left())),
                 Err(error) => return Err(error),

@@ -215,6 +215,13 @@ impl Error {
         Self::InvalidArgument("nothing was written: a string id of this write has just been erased: give the strings again".into())
     }
 
+    /// The error for a write that was to be acknowledged only if it had been committed before.
+    pub fn not_a_repeat() -> Self {
+        Self::InvalidArgument(
+            "nothing was written: no write with this key has been committed".into(),
+        )
+    }
+
     /// [`Error::EpochExpired`] for this epoch.
     pub fn expired(epoch: shoal_types::Epoch) -> Self {
         Self::EpochExpired(format!(

@@ -174,10 +174,14 @@ pub struct ClockStatus {
     pub late_writes: u64,
     /// The most by which one was late in the last minute or two.
     pub lateness: u64,
+    /// Whether it is a copy or a restored graph that has had no write. Its feeds do not begin to go idle until then.
+    #[serde(skip)]
+    pub is_unused: bool,
 }
 shoal_wire::message! {
     ClockStatus {
-        1: time, 2: latest, 3: feeds, 4: idle_after_ms, 5: ahead_edges, 6: late_writes, 7: lateness
+        1: time, 2: latest, 3: feeds, 4: idle_after_ms, 5: ahead_edges, 6: late_writes, 7: lateness,
+        460: is_unused
     }
 }
 

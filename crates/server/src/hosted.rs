@@ -159,7 +159,13 @@ impl Graphs {
             let gateway = Arc::new(Gateway::new(replicas.clone()));
             let eraser = gateway.clone();
             let working = async move {
-                tokio::join!(working, eraser.erase_owed_strings(), eraser.finish_erasures()).0
+                tokio::join!(
+                    working,
+                    eraser.erase_owed_strings(),
+                    eraser.finish_erasures(),
+                    eraser.settle_revivals()
+                )
+                .0
             };
             tasks.by_graph.insert(id, tasks.running.spawn(working));
             let holdings = Arc::new(Held { replicas: replicas.clone(), mirror: mirror.clone() });

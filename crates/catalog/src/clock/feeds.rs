@@ -93,6 +93,7 @@ impl Clock {
             ahead_edges: self.ahead_edges,
             late_writes: self.late_writes,
             lateness: self.lateness.max(self.earlier_lateness),
+            is_unused: self.is_paused,
         }
     }
 

@@ -58,7 +58,11 @@ impl Catalog {
             }
         })?;
         self.require_durable(commit)?;
-        if let Some(bookmark) = &commit.bookmark {
+        if commit.lacks_strings {
+            commit.bookmark.iter().try_for_each(|it| self.bookmarks.check(it))?;
+            self.arbiter.refuse(commit.write);
+            return Err(Refusal::Unnamed);
+        } else if let Some(bookmark) = &commit.bookmark {
             self.bookmarks.apply(bookmark)?;
         }
 
@@ -89,6 +93,7 @@ impl Catalog {
             erased: commit.erases.as_ref().map(|step| self.erase(step, &nodes, record.epoch)),
         });
         self.note_times(commit, admitted);
+        self.keep_strings_of(&nodes);
         Ok(ack)
     }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use shoal_protocol::limits::ERASURE_NOTICE;
 use shoal_types::Epoch;
 
-use super::Catalog;
+use super::{Catalog, invalid};
 use crate::{
-    Commit, EpochRecord, ErasedIds, ErasingStep, Erasure, ErasureOrder, Erasures, Outcome,
-    OwedStrings, Receipt, Refusal, Unsettled, Verdict,
+    Commit, EpochRecord, ErasedIds, ErasingStep, Erasure, ErasureOrder, Erasures, Lease, Notice,
+    Outcome, OwedStrings, Receipt, Refusal, Revival, Unsettled, Verdict,
 };
 
 /// By this long after an erasure, loaders have heard of it and small writes that began before it have ended.
@@ -67,6 +67,51 @@ impl Catalog {
             erasures.stepped = at;
         }
         ErasedIds { before, ids, found: step.found }
+    }
+
+    pub(super) fn take_notice(&mut self, notice: &Notice) -> Verdict {
+        self.require_graph()?;
+        let (layout, now) = (self.state.layout.clone(), self.state.now);
+        match *notice {
+            Notice::Own(contents, owner) => {
+                self.require_current(owner.run)?;
+                if layout.owner_of(contents, now).is_some_and(|it| it != owner) {
+                    return invalid("another call is erasing these nodes");
+                }
+                let leases = &mut self.erasures().leases;
+                leases.retain(|it| it.0 != contents && now.since(it.1.renewed) < Lease::TERM);
+                leases.push((contents, Lease { owner, renewed: now }));
+            }
+            Notice::Release(contents, owner) => {
+                let is_meant = |it: &(_, Lease)| (it.0, it.1.owner) == (contents, owner);
+                if layout.erasures.iter().flat_map(|it| &it.leases).any(is_meant) {
+                    self.erasures().leases.retain(|it| !is_meant(it));
+                }
+            }
+            Notice::Revive(_, ref ids) if ids.is_empty() => {}
+            Notice::Revive(table, ref ids) => {
+                let revivals = &mut self.erasures().revivals;
+                revivals.retain(|it| (it.table, &it.ids) != (table, ids));
+                revivals.push(Revival { at: now, table, ids: ids.clone() });
+            }
+            Notice::Settled(through) => self.erasures().revivals.retain(|it| it.at > through),
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Notes that a committed write has given these ids nodes, if it could, so that their strings are to stay.
+    pub(super) fn keep_strings_of(&mut self, nodes: &[Unsettled]) {
+        let is_created = |table, id: &_| {
+            let at = nodes.binary_search_by_key(&(table, *id), |it| (it.table, it.id));
+            at.is_ok_and(|at| nodes[at].unborn.is_some())
+        };
+        let has_any = |it: &Revival| it.ids.iter().any(|id| is_created(it.table, id));
+        if !nodes.is_empty() && self.state.layout.revivals().iter().any(has_any) {
+            self.erasures().revivals.retain_mut(|Revival { table, ids, .. }| {
+                Arc::make_mut(ids).retain(|id| !is_created(*table, id));
+                !ids.is_empty()
+            });
+        }
     }
 
     /// Gives a restored graph its original's erasures. A backup's files may be from before their purge.

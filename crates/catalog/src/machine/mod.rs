@@ -274,6 +274,7 @@ impl Catalog {
             Command::Purge(through) => Ok(self.hurry_purge(*through)),
             Command::Purged { by, epoch } => self.purged(*by, *epoch),
             Command::Unnamed(epoch) => Ok(self.unnamed(*epoch)),
+            Command::Erasing(notice) => self.take_notice(notice),
             Command::ReadClock => self.read_clock(),
             Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),

@@ -174,6 +174,7 @@ impl StoreThenCommit {
         let commit = Commit {
             erased: Epoch(0),
             erases: None,
+            lacks_strings: false,
             write: WriteId { begun: attempt.begun, nonce: number as u64 },
             key: Digest::from(key as u128),
             contents: Digest::of(b"contents"),

@@ -116,6 +116,7 @@ impl Rig {
         Commit {
             erased: Epoch(0),
             erases: None,
+            lacks_strings: false,
             write: WriteId { begun: self.state().now, nonce: self.writes },
             key: u128::from(self.writes).into(),
             contents: Digest::of(b"contents"),

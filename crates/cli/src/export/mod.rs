@@ -114,8 +114,11 @@ pub fn run(args: Args) -> Result<()> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
     let erased = client.last_erasure();
     let is_whole = || {
+        // No erasure can end in a cluster that does not answer, and an export matters most then.
+        let last =
+            client.newest_erasure(&briefly(&client)).unwrap_or_else(|_| client.last_erasure());
         anyhow::ensure!(
-            client.last_erasure() == erased,
+            last == erased,
             "nodes were erased during the export, whose files may hold some: delete them, and export again"
         );
         Ok(())

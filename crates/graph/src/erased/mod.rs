@@ -96,9 +96,14 @@ impl Erased {
 
     /// Whether one of these epochs erased an id.
     pub fn has_id(&self, id: NodeId, epochs: RangeInclusive<Epoch>) -> bool {
+        self.first_of_id(id, *epochs.start()).is_some_and(|it| it <= *epochs.end())
+    }
+
+    /// The first epoch that erased an id, among those `from` one on.
+    pub fn first_of_id(&self, id: NodeId, from: Epoch) -> Option<Epoch> {
         let ids = &self.saved.ids;
-        let first = ids.partition_point(|&it| it < (id, *epochs.start()));
-        ids.get(first).is_some_and(|&it| it <= (id, *epochs.end()))
+        let first = ids.get(ids.partition_point(|&it| it < (id, from)))?;
+        (first.0 == id).then_some(first.1)
     }
 
     /// What a read gives in place of any of them.

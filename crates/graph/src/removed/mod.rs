@@ -89,7 +89,8 @@ impl Removed {
 
     /// Adds what an epoch changed, or a piece of a file.
     pub fn apply(&mut self, changes: &Changes) {
-        let Changes { by_time, by_commit, marks, pending, counts, next_position, counted } = changes;
+        let Changes { by_time, by_commit, marks, pending, counts, next_position, counted } =
+            changes;
         for (table, new, is_timed) in
             [(&mut self.by_time, by_time, true), (&mut self.by_commit, by_commit, false)]
         {

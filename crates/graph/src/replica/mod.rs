@@ -97,6 +97,7 @@ pub struct Replica {
     recent_saves: Mutex<Vec<(SaveMark, u64)>>,
     former_sizes: Mutex<FormerSizes>,
     counted: removing::Counted,
+    watches: erasing::spots::Watches,
     grant: room::Grant,
     /// Whether [`Replica::archive_names`] has been called.
     archives: AtomicBool,
@@ -284,6 +285,7 @@ impl Replica {
             recent_saves: Mutex::new(vec![(manifest.save, manifest.digest())]),
             former_sizes: Mutex::default(),
             counted: Default::default(),
+            watches: Default::default(),
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
             seals_lists: false.into(),

@@ -23,6 +23,11 @@ impl View {
         Ok(())
     }
 
+    /// The first epoch after this one that erased an id of the view's type.
+    pub fn erasure_after(&self, id: NodeId, epoch: Epoch) -> Option<Epoch> {
+        self.times().erased.first_of_id(id, Epoch(epoch.0.saturating_add(1)))
+    }
+
     /// Whether an id has ever been erased, in any type.
     pub fn has_erased_id(&self, id: NodeId) -> bool {
         self.state.times.iter().any(|it| it.erased.has_id(id, Epoch(0)..=self.state.applied))

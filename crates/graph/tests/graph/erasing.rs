@@ -20,6 +20,7 @@ struct Life {
     /// The length of each list, without the victim's edges.
     degrees: Vec<u64>,
     is_erased: bool,
+    is_lean: bool,
     orders: u64,
     random: u64,
 }
@@ -50,7 +51,15 @@ impl Life {
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let replicas = dirs.map(|it| (import(it.path(), &schema), it)).into();
         let degrees = vec![0; NODES as usize];
-        Self { schema, replicas, degrees, is_erased: false, orders: 0, random: seed << 32 }
+        Self {
+            schema,
+            replicas,
+            degrees,
+            is_erased: false,
+            is_lean: seed >= 16,
+            orders: 0,
+            random: seed << 32,
+        }
     }
 
     fn below(&mut self, end: u64) -> u64 {
@@ -135,7 +144,16 @@ impl Life {
         spots.dedup();
         let (table, nodes) = (TableId::NODES, vec![VICTIM]);
         let ids = Vec::from_iter(is_last.then_some(NodeId(0)));
-        let erasure = Erasure { table, nodes, spots, is_last, ids, traced, entries: 0 };
+        let erasure = Erasure {
+            table,
+            nodes,
+            spots,
+            is_last,
+            ids,
+            traced,
+            entries: 0,
+            is_lean: self.is_lean,
+        };
         self.apply(Part { erasure: Some(erasure), ..Part::default() });
         self.is_erased = is_last;
     }
@@ -164,7 +182,7 @@ impl Life {
 /// An earlier checkpoint is kept if its manifest says that it is purged, so that must be true from the first on.
 #[test]
 fn no_file_of_a_purged_checkpoint_has_an_erased_edge() {
-    for seed in 0..16 {
+    for seed in 0..32 {
         let mut life = Life::new((seed % 2 == 1).then(times), seed);
         life.write(40);
         life.order(None);

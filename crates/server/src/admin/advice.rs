@@ -42,6 +42,7 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status, survey)));
 
     problems.extend(of_erasures(survey));
+    problems.extend(of_purges(survey));
     problems.extend(of_unfinished_erasures(survey));
     problems.extend(of_zones(status, survey));
     problems.extend(of_growth(status, "memory", |days| days.memory));
@@ -219,6 +220,14 @@ fn of_erasures(survey: &Survey) -> Option<String> {
             "these servers have yet to take erased nodes out of their files: {}",
             listed(&servers)
         )
+    })
+}
+
+/// Names what has long kept each server from ending a purge. It may be that of any graph, or of a graph's string ids.
+fn of_purges(survey: &Survey) -> impl Iterator<Item = String> {
+    survey.reports.iter().filter_map(|(server, report)| {
+        let obstacle = report.purges.iter().find_map(|it| it.1.obstacle.as_ref())?;
+        Some(format!("server {server} is still purging erased nodes: {obstacle}"))
     })
 }
 

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::survey::BEHIND;
 use crate::allocator::resident_bytes;
-use crate::replicas::ReplicaReport;
+use crate::replicas::{PurgeReport, ReplicaReport};
 use crate::server::Server;
 use crate::vitals::{Cause, Vitals};
 
@@ -41,11 +41,13 @@ pub(crate) struct Report {
     pub level: Level,
     /// The start that this process is, once the catalog has recorded it. Programs of level 0 do not say.
     pub run: Option<Receipt>,
+    /// For each graph.
+    pub purges: Vec<(GraphId, PurgeReport)>,
 }
 shoal_wire::message! {
     Report {
         1: started, 2: waiting, 3: seats, 4: replicas, 5: memory_bytes, 6: memory_limit_bytes,
-        7: free_bytes, 8: reserve_bytes, 9: vitals, 390: level, 391: run
+        7: free_bytes, 8: reserve_bytes, 9: vitals, 390: level, 391: run, 460: purges
     }
 }
 
@@ -81,6 +83,9 @@ impl Server {
             vitals,
             level: Level::own(),
             run: self.serving.get().map(|it| it.me),
+            purges: (self.serving.get().iter().flat_map(|it| it.graphs.all()))
+                .map(|it| (it.gateway.graph(), it.replicas.purge.lock().clone()))
+                .collect(),
         }
     }
 

@@ -209,6 +209,7 @@ mod tests {
         Order::for_cluster(Command::Commit(Commit {
             erased: Default::default(),
             erases: None,
+            lacks_strings: false,
             write: WriteId { begun: Time(0), nonce: 0 },
             key: Digest::of(b"key"),
             contents: Digest::of(b"contents"),

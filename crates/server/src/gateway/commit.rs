@@ -81,6 +81,7 @@ impl Gateway {
             has_undated_removals: split.has_undated_removals,
             erased: job.erased,
             erases: split.erases.clone(),
+            lacks_strings: !job.unnamed.is_empty(),
             groups: split.row_tables.clone(),
             backfilled: name.backfilled,
         };
@@ -133,6 +134,7 @@ impl Gateway {
                     .map(|_| Verdict::Erased)
                     .map_err(|_| super::out_of_touch());
             }
+            Refusal::Unnamed => return Err(self.allow_strings(job).await),
             Refusal::Fenced => Vec::new(),
             Refusal::NotDurable(weak) => weak.iter().copied().map(PartitionId).collect(),
             _ => return Err(Error::unavailable(refusal.to_string())),

@@ -1,7 +1,8 @@
 //! Erases nodes, and keeps other writes from bringing them back.
 //!
 //! The gateway first has the replicas *trace* the nodes' edges, which holds up no write. It then commits a write with a part for
-//! every partition, which says where that has entries to hide. If those are many, earlier writes [hide](super::hiding) a bounded share each.
+//! every partition, which says where that has entries to hide. If those are many, earlier writes [hide](super::hiding) a bounded share each,
+//! and then those that were written meanwhile, until the last step has few left.
 //!
 //! Every other write tells the catalog of the last erasure that its look-up knew, and is refused if there has been another.
 //! Unless that concerns its own nodes, it is then committed again at once.
@@ -13,7 +14,7 @@ use std::time::Duration;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use shoal_catalog::{Ack, Command, Digest, ErasingStep, ErasureOrder, Outcome, State, Unsettled};
 use shoal_graph::{Erasure, Part};
-use shoal_protocol::proto::WriteRequest;
+use shoal_protocol::proto::{EraseReply, EraseRequest, ErasureRoom, WriteRequest};
 use shoal_protocol::status::FeedState;
 use shoal_protocol::version::Level;
 use shoal_protocol::{Error, majority};
@@ -21,53 +22,99 @@ use shoal_types::{Epoch, Handle, Node, NodeId, PartitionId, Schema, TableId, Tim
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zerocopy::IntoBytes;
 
-use super::hiding::Shares;
+use super::hiding::{Plan, Shares};
 use super::request::{Name, Write};
 use super::split::Split;
 use super::superseded::WrittenRows;
 use super::{Call, Gateway, Job, RETRY, no_majority, out_of_touch};
 use crate::parts::SealedPart;
-use crate::peers::messages::{Lives, Question};
+use crate::peers::messages::{ErasedSince, Lives, Question};
 
 /// This many partitions are asked at a time.
 pub(super) const TOGETHER: usize = 8;
 /// How long a replica first gets to answer. It gets twice as long each time that all have been asked.
 const PATIENCE: Duration = Duration::from_secs(2);
 const ASK_CLOCK_EVERY: Duration = Duration::from_millis(100);
+/// The longest wait for the feeds of a graph that none has written to since it was copied or restored. They may never come.
+const UNUSED_FEEDS: Duration = Duration::from_secs(5);
+
+/// Which of its ids an erasure leaves alone.
+#[derive(Clone, Copy)]
+pub(super) enum Spares {
+    Nothing,
+    /// Those that another has erased after this epoch. Any node that they have is a new one.
+    ErasedAfter(Epoch),
+    /// Those that have a node, so that it erases only strings.
+    Nodes,
+}
 
 /// Whether a write names any of some ids, which are ascending. They are compared by id alone, since types share their strings.
 pub(super) type NamesAny<'a> = &'a (dyn Fn(&[NodeId]) -> bool + Sync);
 
 impl Gateway {
-    /// Erases some nodes of one type, once the active feeds have reached the latest time. Returns an epoch that has
-    /// that, and how many of the ids had a node.
+    /// Erases some nodes of one type, once the active feeds have passed the latest time.
     pub async fn erase(
         &self,
-        (node_type, mut ids): (&str, Vec<NodeId>),
-        key: String,
+        request: EraseRequest,
         deadline: Instant,
-    ) -> Result<(Epoch, u64), Error> {
+    ) -> Result<EraseReply, Error> {
+        let EraseRequest { r#type: node_type, ids, nonce, known_epoch, room } = request;
         self.require_level(Level::ERASURES, "erasing", deadline).await?;
-        let schema = self.schema(true, deadline).await?;
-        let nodes = schema.type_named(node_type).map_err(Error::InvalidArgument)?;
+        let (schema, state) = (self.schema(true, deadline).await?, self.ports().state());
+        let nodes = schema.type_named(&node_type).map_err(Error::InvalidArgument)?;
         if self.ports().catalog.named_graph().is_some() {
             return Err(Error::InvalidArgument(super::HOLDS_NAMES.into()));
+        }
+        let ids = Vec::from_iter(BTreeSet::from_iter(ids.into_iter().map(NodeId)));
+        let (table, are_named) = (nodes.table, nodes.names.is_some());
+        if let Some(ErasureRoom { bytes }) = room {
+            let lives = self.lives(&schema, (table, &ids), state.newest(), deadline).await?;
+            let plan = self.trace(&schema, &first_step(table, &lives, &state), deadline).await?;
+            let bytes = self.require_room(&schema, &plan, bytes, deadline).await?;
+            return Ok(EraseReply { room: Some(ErasureRoom { bytes }), ..EraseReply::default() });
         } else if schema.timed.is_some() && !ids.is_empty() {
             self.await_feeds(deadline).await?;
         }
-        ids.sort_unstable();
-        ids.dedup();
         let contents = Digest::of(&[node_type.as_bytes(), ids.as_bytes()].concat());
-        let (table, are_named) = (nodes.table, nodes.names.is_some());
+        let key = format!("\0erasure {}", nonce.unwrap_or_else(rand::random));
         let order = ErasureOrder { table, ids: Arc::new(ids), are_named, key, contents };
-        let (epoch, found) = self.carry_out(&order, deadline).await?;
-        self.erase_strings_through(epoch, deadline).await.map_err(halfway)?;
-        Ok((epoch, found))
+        let known = known_epoch.map_or(state.newest(), Epoch);
+        let (epoch, found) = self.carry_out(&order, Spares::ErasedAfter(known), deadline).await?;
+        let rest = async {
+            self.erase_strings_through(epoch, deadline).await?;
+            let erased = self.erased_since(&schema, &order, known, deadline).await?;
+            // Those that this very call has erased were not spared, whatever has been written since.
+            let is_own = |it: &&(_, Epoch)| it.1 == epoch && found > 0;
+            let ids = Vec::from_iter(erased.iter().filter(|it| !is_own(it)).map(|it| it.0));
+            self.lives(&schema, (table, &ids), epoch, deadline).await
+        };
+        let spared = BTreeSet::from_iter(rest.await.map_err(halfway)?.into_iter().map(|it| it.0.0));
+        Ok(EraseReply { epoch: epoch.0, found, spared: Vec::from_iter(spared), room: None })
     }
 
-    /// Waits until no active feed can have a record queued from before the latest time at this call.
+    /// Those ids of an order that have been erased after an epoch, as far as this server has heard, and when first. Ascending.
+    async fn erased_since(
+        &self,
+        schema: &Schema,
+        ErasureOrder { table, ids, .. }: &ErasureOrder,
+        since: Epoch,
+        deadline: Instant,
+    ) -> Result<Vec<(NodeId, Epoch)>, Error> {
+        let layout = self.ports().state().layout.clone();
+        let at_least = layout.erased();
+        let Some(&id) =
+            ids.first().filter(|_| since < at_least && layout.has(Level::OWNED_ERASURES))
+        else {
+            return Ok(Vec::new());
+        };
+        let partition = schema.shard_of(id);
+        let question = ErasedSince { partition, table: *table, ids: ids.clone(), since, at_least };
+        self.ask_any(schema, partition, question, deadline).await
+    }
+
+    /// Waits until no active feed can have a record queued whose time is the latest at this call, or earlier.
     async fn await_feeds(&self, deadline: Instant) -> Result<(), Error> {
-        let mut after = None;
+        let (mut after, began) = (None, Instant::now());
         // A graph that was swapped out takes no record, and its feeds have gone on elsewhere.
         while self.ports().state().layout.swapped_out_at.is_none() {
             let Outcome::ClockStatus(clock) =
@@ -76,14 +123,16 @@ impl Gateway {
                 return Err(out_of_touch());
             };
             after = after.or(clock.latest);
+            let patience = UNUSED_FEEDS.min(Duration::from_millis(clock.idle_after_ms));
             let mut active = clock.feeds.iter().filter(|it| it.state != FeedState::Idle);
-            let Some(slow) = active.find(|it| it.reached.max(clock.time) < after) else {
+            let slow = active.find(|it| after.is_some() && it.reached.max(clock.time) <= after);
+            let Some(slow) = slow.filter(|_| !clock.is_unused || began.elapsed() < patience) else {
                 return Ok(());
             };
             if Instant::now() + 2 * ASK_CLOCK_EVERY >= deadline {
                 return Err(Error::unavailable(format!(
-                    "nothing was erased: the feed {:?} is behind, and may still have records of these nodes: try again once it \
-                     has caught up or is idle, and see `shoal clock`",
+                    "nothing was erased: the feed {:?} has not passed the latest time, and may still have records of these \
+                     nodes: try again once it has, or is idle, and see `shoal clock`",
                     slow.name
                 )));
             }
@@ -92,28 +141,36 @@ impl Gateway {
         Ok(())
     }
 
-    /// As [`Gateway::erase`], without the strings. It returns once a majority of every partition hides the nodes.
+    /// As [`Gateway::erase`], without the strings. It returns once a majority of every partition hides the nodes, with an
+    /// epoch that has that, and how many of the ids had a node.
     pub(super) async fn carry_out(
         &self,
         order: &ErasureOrder,
+        spares: Spares,
         deadline: Instant,
     ) -> Result<(Epoch, u64), Error> {
-        // A caller that has waited long asks a second server too.
-        let _ = timeout_at(deadline, self.await_others(order)).await;
         let mut losses = super::losses::Losses::default();
         let mut has_hidden = self.ports().state().layout.is_erasing(order);
         let recall =
             Command::Recall { key: Digest::of(order.key.as_bytes()), contents: order.contents };
         let (epoch, found) = loop {
             let began = Instant::now();
-            let schema = self.schema(true, deadline).await?;
-            if let Outcome::Committed(Ack { epoch, .. }) =
-                self.ports().catalog.propose(recall.clone(), deadline).await?
-            {
-                break (epoch, self.found_by(epoch, deadline).await.map_err(halfway)?);
-            }
-            let state = self.ports().state();
-            match self.try_to_erase((order, &mut has_hidden), (schema, &state), deadline).await {
+            let attempt = async {
+                let schema = self.schema(true, deadline).await?;
+                if let Outcome::Committed(Ack { epoch, .. }) =
+                    self.ports().catalog.propose(recall.clone(), deadline).await?
+                {
+                    return Ok(Some((
+                        epoch,
+                        self.found_by(epoch, deadline).await.map_err(halfway)?,
+                    )));
+                }
+                let state = self.ports().state();
+                has_hidden |= state.layout.is_erasing(order);
+                self.try_to_erase((order, spares, &mut has_hidden), (schema, &state), deadline)
+                    .await
+            };
+            match self.as_owner(order, Box::pin(attempt), deadline).await.map(Option::flatten) {
                 Ok(Some(outcome)) => break outcome,
                 Ok(None) => {}
                 Err(error) if has_hidden => return Err(halfway(error)),
@@ -139,48 +196,33 @@ impl Gateway {
     /// `has_hidden` any edges. It erases the nodes that the ids have in a `state`.
     pub(super) async fn try_to_erase(
         &self,
-        (order, has_hidden): (&ErasureOrder, &mut bool),
+        (order, spares, has_hidden): (&ErasureOrder, Spares, &mut bool),
         (schema, state): (Schema, &State),
         deadline: Instant,
     ) -> Result<Option<(Epoch, u64)>, Error> {
-        let &ErasureOrder { table, ref ids, are_named, .. } = order;
-        let (traced, mut erased) = (state.newest(), state.layout.erased());
-        let lives = self.lives(&schema, (table, ids), traced, deadline).await?;
+        let &ErasureOrder { table, are_named, .. } = order;
+        let mut erased = state.layout.erased();
+        let mut lives = self.lives(&schema, (table, &order.ids), state.newest(), deadline).await?;
+        let spared = match spares {
+            Spares::Nothing => BTreeSet::new(),
+            Spares::ErasedAfter(known) => {
+                let erased = self.erased_since(&schema, order, known, deadline).await?;
+                erased.into_iter().map(|it| it.0).collect()
+            }
+            Spares::Nodes => lives.iter().map(|it| it.0).collect(),
+        };
+        lives.retain(|it| !spared.contains(&it.0));
+        let ids =
+            Arc::new(Vec::from_iter(order.ids.iter().copied().filter(|it| !spared.contains(it))));
+        let (order, ids) = (&ErasureOrder { ids: ids.clone(), ..order.clone() }, &ids[..]);
         // A string, or the rows of a node that was dropped as idle, may be there without a node.
         let has_nothing = lives.is_empty() && !are_named && !schema.drops_idle();
         if ids.is_empty() || (has_nothing && !*has_hidden) {
-            return Ok(Some((erased.max(Epoch::IMPORT), 0)));
+            return Ok(Some((self.ports().state().layout.erased().max(Epoch::IMPORT), 0)));
         }
-        let nodes = Vec::from_iter(BTreeSet::from_iter(lives.iter().map(|it| it.1)));
-        let step = Erasure {
-            table,
-            nodes: nodes.clone(),
-            spots: Vec::new(),
-            is_last: false,
-            ids: Vec::new(),
-            traced,
-            entries: 0,
-        };
-        let mut plan = self.trace(&schema, &step, deadline).await?;
-        if !*has_hidden {
-            self.require_room(&schema, &plan, deadline).await?;
-        }
-        let is_kept = state.layout.has(Level::UNFINISHED_ERASURES);
-        let early =
-            ErasingStep { order: is_kept.then(|| order.clone().into()), ..Default::default() };
-        let mut shares = plan.next_step();
-        while !plan.is_done() {
-            let key = format!("{} {}", order.key, rand::random::<u64>());
-            let split = split(&schema, &step, shares, early.clone());
-            let committing =
-                self.commit_step((order, key), (&schema, &mut erased), &split, deadline);
-            let Some(ack) = committing.await? else { return Ok(None) };
-            *has_hidden = true;
-            // The next step waits until this one has been applied, so that other writes get their turn.
-            self.await_majorities(ack.epoch, deadline).await?;
-            shares = plan.next_step();
-        }
-        drop(plan);
+        let step = first_step(table, &lives, state);
+        let hiding = self.hide_edges((order, has_hidden), (&schema, &mut erased), &step, deadline);
+        let Some(mut plan) = hiding.await? else { return Ok(None) };
 
         let (looked, listed) = (
             self.ports().state().newest(),
@@ -193,14 +235,19 @@ impl Gateway {
             return Ok(None);
         }
         let found = BTreeSet::from_iter(lives.iter().map(|it| it.0)).len() as u64;
-        let last =
-            ErasingStep { is_last: true, found, nodes: nodes.len() as u64, are_named, order: None };
+        let last = ErasingStep {
+            is_last: true,
+            found,
+            nodes: step.nodes.len() as u64,
+            are_named,
+            order: None,
+        };
         let unsettled = ids.iter().zip(answers).map(|(&id, answer)| {
             let found = answer.ok().map(|it| (it.handle, it.active));
             Unsettled { table, id, unborn: None, found, is_refreshed: false }
         });
-        let split =
-            split(&schema, &Erasure { is_last: true, ids: ids.to_vec(), ..step }, shares, last);
+        let step = Erasure { is_last: true, ids: ids.to_vec(), ..step };
+        let split = split(&step, plan.step_for_all(), &plan, last);
         let split = Split { pieces: vec![Arc::new(unsettled.collect())], looked, ..split };
         match self
             .commit_step((order, order.key.clone()), (&schema, &mut erased), &split, deadline)
@@ -210,6 +257,53 @@ impl Gateway {
                 Ok(Some((ack.epoch, self.found_by(ack.epoch, deadline).await.map_err(halfway)?)))
             }
             None => Ok(None),
+        }
+    }
+
+    /// Takes all the steps before the last, and returns what is left for that. It gives `None` as [`Gateway::try_to_erase`] does.
+    async fn hide_edges(
+        &self,
+        (order, has_hidden): (&ErasureOrder, &mut bool),
+        (schema, erased): (&Schema, &mut Epoch),
+        step: &Erasure,
+        deadline: Instant,
+    ) -> Result<Option<Plan>, Error> {
+        let mut plan = self.trace(schema, step, deadline).await?;
+        if !*has_hidden && !plan.is_one_step() {
+            self.require_room(schema, &plan, Vec::new(), deadline).await?;
+        }
+        let is_kept = self.ports().state().layout.has(Level::UNFINISHED_ERASURES);
+        let early =
+            ErasingStep { order: is_kept.then(|| order.clone().into()), ..Default::default() };
+        let mut is_watched = false;
+        loop {
+            // Before it is lean, only the last step finds what has been written since the trace.
+            let is_whole =
+                !step.is_lean || self.trace_later(schema, step, &mut plan, deadline).await?;
+            if is_whole && plan.is_one_step() {
+                return Ok(Some(plan));
+            }
+            // The first step goes to every partition, and its replicas then watch for the nodes' later edges.
+            let is_first = step.is_lean && !std::mem::replace(&mut is_watched, true);
+            while is_first || (is_whole && !plan.is_done()) {
+                let shares = if is_first { plan.step_for_all() } else { plan.next_step() };
+                let key = format!("{} {}", order.key, rand::random::<u64>());
+                let split = split(step, shares, &plan, early.clone());
+                let committing = self.commit_step((order, key), (schema, erased), &split, deadline);
+                let Some(ack) = committing.await? else { return Ok(None) };
+                *has_hidden = true;
+                // The next step waits until this one has been applied, so that other writes get their turn.
+                self.await_majorities(ack.epoch, deadline).await?;
+                // What was written before the watch began is only in the log, which may soon be cut.
+                if is_first {
+                    break;
+                }
+            }
+            if !is_whole {
+                drop(plan);
+                let traced = self.ports().catalog.newest_epoch(deadline).await?;
+                plan = self.trace(schema, &Erasure { traced, ..step.clone() }, deadline).await?;
+            }
         }
     }
 
@@ -237,6 +331,7 @@ impl Gateway {
             schema: schema.clone(),
             key_was_withdrawn: false,
             erased: *erased,
+            unnamed: Vec::new(),
             place: None,
         };
         job.call.limit();
@@ -365,13 +460,25 @@ fn halfway(error: Error) -> Error {
     )
 }
 
-/// The parts of one step. Only the last has one for every partition.
-fn split(schema: &Schema, step: &Erasure, mut shares: Shares, erases: ErasingStep) -> Split {
-    for partition in (0..schema.partitions).map(PartitionId).filter(|_| step.is_last) {
-        shares.entry(partition).or_default();
+/// A step that hides nothing yet, for the nodes that some ids of a type have in a `state`.
+fn first_step(table: TableId, lives: &BTreeSet<(NodeId, Handle)>, state: &State) -> Erasure {
+    Erasure {
+        table,
+        nodes: Vec::from_iter(BTreeSet::from_iter(lives.iter().map(|it| it.1))),
+        spots: Vec::new(),
+        is_last: false,
+        ids: Vec::new(),
+        traced: state.newest(),
+        entries: 0,
+        is_lean: state.layout.has(Level::OWNED_ERASURES),
     }
+}
+
+/// The parts of one step.
+fn split(step: &Erasure, shares: Shares, plan: &Plan, erases: ErasingStep) -> Split {
     let parts = BTreeMap::from_iter(shares.into_iter().map(|(partition, (spots, entries))| {
-        let erasure = Some(Erasure { spots, entries, ..step.clone() });
+        let erasure =
+            Some(Erasure { spots, entries, traced: plan.traced(partition), ..step.clone() });
         (partition, SealedPart::new(Part { erasure, ..Part::default() }.encode()))
     }));
     let touching = Split::touching(parts.keys().copied());

@@ -11,12 +11,12 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use shoal_graph::{Erasure, Hiding, Spot, Trail};
 use shoal_protocol::{Error, Full, Lack, Resource, ServerId};
-use shoal_types::{Handle, PartitionId, Schema, TableId, Time};
+use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId, Time};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::erasing::TOGETHER;
 use super::{Gateway, RETRY, no_majority};
-use crate::peers::messages::{Fits, Trace};
+use crate::peers::messages::{Fits, Later, Trace, TraceLater};
 use crate::shortage::Shortage;
 
 /// One step hides about this many entries in a partition, whose writes wait meanwhile, and the second number in all.
@@ -42,22 +42,46 @@ impl Counted {
     }
 }
 
-/// The spots that are left to hide in each partition. Once the trace has ended they are distinct and descending.
-pub(super) struct Plan(Vec<Vec<Counted>>);
+pub(super) struct Plan {
+    /// The spots that are left to hide in each partition. Once a trace has ended they are distinct and descending.
+    spots: Vec<Vec<Counted>>,
+    /// For each partition, the epoch whose entries those and the steps so far cover.
+    traced: Vec<Epoch>,
+    step: Erasure,
+}
 
 impl Plan {
-    pub fn is_done(&self) -> bool {
-        self.0.iter().all(Vec::is_empty)
+    pub fn traced(&self, partition: PartitionId) -> Epoch {
+        self.traced[partition.index()]
     }
 
-    fn is_one_step(&self) -> bool {
-        let each = self.0.iter().map(|it| entries(it));
+    /// As [`Plan::next_step`], with a share for every partition.
+    pub fn step_for_all(&mut self) -> Shares {
+        let none = (0..self.spots.len() as u32).map(|it| (PartitionId(it), Default::default()));
+        let mut shares = Shares::from_iter(none);
+        shares.extend(self.next_step());
+        shares
+    }
+
+    /// Whether a list is that of an erased node, and gets no holes.
+    fn is_bare(&self, schema: &Schema, table: TableId, node: Handle) -> bool {
+        self.step.is_lean
+            && self.step.nodes.binary_search(&node).is_ok()
+            && schema.relation_of(table).is_some_and(|it| it.target == self.step.table)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.spots.iter().all(Vec::is_empty)
+    }
+
+    pub fn is_one_step(&self) -> bool {
+        let each = self.spots.iter().map(|it| entries(it));
         each.clone().all(|it| it <= STEP_ENTRIES.0) && each.sum::<u64>() <= STEP_ENTRIES.1
     }
 
     /// Takes the spots of the next step, from the partitions that have most left.
     pub fn next_step(&mut self) -> Shares {
-        let mut open = Vec::from_iter((0..).zip(&mut self.0).filter(|it| !it.1.is_empty()));
+        let mut open = Vec::from_iter((0..).zip(&mut self.spots).filter(|it| !it.1.is_empty()));
         open.sort_by_key(|it| std::cmp::Reverse(it.1.len()));
         let (mut shares, mut all) = (Shares::new(), 0);
         for (partition, left) in open {
@@ -75,15 +99,16 @@ impl Plan {
     }
 
     fn bytes(&self) -> u64 {
-        self.0.iter().map(|it| (it.capacity() * size_of::<Counted>()) as u64).sum()
+        self.spots.iter().map(|it| (it.capacity() * size_of::<Counted>()) as u64).sum()
     }
 
     /// The memory that a replica of a partition keeps for good, that of its largest step, and that of its longest list's copy.
     fn needs(&self, schema: &Schema, partition: PartitionId) -> [u64; 3] {
-        let (spots, mut hiding) = (&self.0[partition.index()], Hiding::default());
+        let (spots, mut hiding) = (&self.spots[partition.index()], Hiding::default());
         for list in spots.chunk_by(|a, b| (a.table, a.node) == (b.table, b.node)) {
             if let Some(relation) = schema.relation_of(list[0].table) {
-                hiding.add(schema, relation, entries(list));
+                let is_bare = self.is_bare(schema, list[0].table, list[0].node);
+                hiding.add(schema, relation, entries(list), is_bare);
             }
         }
         let fullest = spots.iter().map(|it| u64::from(it.entries)).max().unwrap_or(0);
@@ -117,7 +142,12 @@ impl Gateway {
         let (nodes, table, at_least) = (Arc::new(step.nodes.clone()), step.table, step.traced);
         let partitions = (0..schema.partitions).map(PartitionId).filter(|_| !nodes.is_empty());
         let mut open = VecDeque::from_iter(partitions.map(|it| (it, Trail::START)));
-        let mut plan = Plan(vec![Vec::new(); schema.partitions as usize]);
+        let count = schema.partitions as usize;
+        let mut plan = Plan {
+            spots: vec![Vec::new(); count],
+            traced: vec![at_least; count],
+            step: step.clone(),
+        };
         while !open.is_empty() {
             let questions = open.drain(..TOGETHER.min(open.len()));
             let questions = Vec::from_iter(questions.map(|(partition, from)| Trace {
@@ -129,23 +159,81 @@ impl Gateway {
             }));
             let ask = |it: &Trace| self.ask_any(schema, it.partition, it.clone(), deadline);
             let answers = try_join_all(questions.iter().map(ask)).await?;
-            let (mut found, owners) = (BTreeMap::<_, Vec<_>>::new(), schema.owners());
             for (question, (spots, next)) in questions.iter().zip(answers) {
                 open.extend(next.map(|it| (question.partition, it)));
-                for (table, node, time) in spots {
-                    let spot = Counted { table, node, time, entries: 1 };
-                    found.entry(owners.of(node)).or_default().push(spot);
-                }
-            }
-            for (partition, more) in found {
-                self.add(&mut plan.0[partition.index()], &more, deadline).await?;
+                self.add_to(&mut plan, schema, spots, deadline).await?;
             }
         }
-        for spots in &mut plan.0 {
-            self.merge_aside(spots).await;
-            spots.shrink_to_fit();
-        }
+        self.put_in_order(&mut plan, schema).await;
         Ok(plan)
+    }
+
+    /// Adds to a plan what has been written since it was traced. It returns false if a partition no longer knows.
+    pub(super) async fn trace_later(
+        &self,
+        schema: &Schema,
+        step: &Erasure,
+        plan: &mut Plan,
+        deadline: Instant,
+    ) -> Result<bool, Error> {
+        let (nodes, table) = (Arc::new(step.nodes.clone()), step.table);
+        let (at_least, mut is_whole) = (self.ports().state().newest(), true);
+        while is_whole && !nodes.is_empty() {
+            let traced = (0..).map(PartitionId).zip(plan.traced.iter().copied());
+            let questions = traced.filter(|it| it.1 < at_least).take(4 * TOGETHER);
+            let questions = Vec::from_iter(questions.map(|(partition, since)| TraceLater {
+                partition,
+                table,
+                nodes: nodes.clone(),
+                since,
+                at_least,
+            }));
+            if questions.is_empty() {
+                break;
+            }
+            let ask = |it: &TraceLater| self.ask_any(schema, it.partition, it.clone(), deadline);
+            let answers = try_join_all(questions.iter().map(ask)).await?;
+            for (question, Later { spots, through }) in questions.iter().zip(answers) {
+                is_whole &= through.is_some();
+                plan.traced[question.partition.index()] = through.unwrap_or(question.since);
+                self.add_to(plan, schema, spots, deadline).await?;
+            }
+        }
+        self.put_in_order(plan, schema).await;
+        Ok(is_whole)
+    }
+
+    async fn add_to(
+        &self,
+        plan: &mut Plan,
+        schema: &Schema,
+        spots: Vec<Spot>,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let (mut found, owners) = (BTreeMap::<_, Vec<_>>::new(), schema.owners());
+        for (table, node, time) in spots {
+            // The last step counts a bare list without times as a whole.
+            if time > Time::MIN || !plan.is_bare(schema, table, node) {
+                let spot = Counted { table, node, time, entries: 1 };
+                found.entry(owners.of(node)).or_default().push(spot);
+            }
+        }
+        for (partition, more) in found {
+            self.add(&mut plan.spots[partition.index()], &more, deadline).await?;
+        }
+        Ok(())
+    }
+
+    async fn put_in_order(&self, plan: &mut Plan, schema: &Schema) {
+        for at in 0..plan.spots.len() {
+            let mut spots = std::mem::take(&mut plan.spots[at]);
+            self.merge_aside(&mut spots).await;
+            spots.shrink_to_fit();
+            // The entries of one time in a bare list are counted together.
+            let tied = spots.iter_mut().filter(|it| it.entries > 1);
+            tied.filter(|it| plan.is_bare(schema, it.table, it.node)).for_each(|it| it.entries = 1);
+            plan.spots[at] = spots;
+        }
     }
 
     /// Adds to a partition's spots, within this server's budget.
@@ -182,26 +270,28 @@ impl Gateway {
         }
     }
 
-    /// Fails unless a majority of each partition's replicas says that it has the memory for all of a plan. One of a
-    /// single step is not asked about, since that is stored or refused as a whole.
+    /// Fails unless a majority of each partition's replicas says that it has the memory for all of a plan, beside what
+    /// `earlier` ones will keep in each partition. Returns those bytes with this plan's.
     pub(super) async fn require_room(
         &self,
         schema: &Schema,
         plan: &Plan,
+        mut earlier: Vec<u64>,
         deadline: Instant,
-    ) -> Result<(), Error> {
-        if plan.is_one_step() {
-            return Ok(());
-        }
+    ) -> Result<Vec<u64>, Error> {
+        /// Far more than any server has, and far from overflowing.
+        const MOST_BYTES: u64 = 1 << 44;
+        earlier.resize(plan.spots.len(), 0);
         let (state, me) = (self.ports().state(), self.ports().me.server);
+        let (mut open, mut needs) = (Vec::new(), BTreeMap::<_, [u64; 3]>::new());
         let placed = (0..).map(PartitionId).zip(state.layout.placements());
-        let mut open = Vec::from_iter(placed.filter(|it| !plan.0[it.0.index()].is_empty()));
-        let mut needs = BTreeMap::<_, [u64; 3]>::new();
-        for &(partition, placement) in &open {
+        for ((partition, placement), kept) in placed.zip(&mut earlier) {
             let [lasting, step, copy] = plan.needs(schema, partition);
-            for server in placement.holders() {
+            *kept = MOST_BYTES.min(*kept) + lasting;
+            open.extend((*kept > 0).then_some((partition, placement)));
+            for server in placement.holders().filter(|_| *kept > 0) {
                 let all = needs.entry(server).or_default();
-                *all = [all[0] + lasting, all[1] + step, all[2].max(copy)];
+                *all = [all[0] + *kept, all[1] + step, all[2].max(copy)];
             }
         }
         let ask = async |server, [lasting, step, copy]: [u64; 3]| {
@@ -234,7 +324,7 @@ impl Gateway {
             }
             open.retain(|it| !it.1.is_durable(|server| answers.get(&server) == Some(&None)));
         }
-        Ok(())
+        Ok(earlier)
     }
 }
 

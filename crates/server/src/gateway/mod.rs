@@ -88,7 +88,7 @@ use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::version::Level;
 use shoal_protocol::{Error, Priority, ServerId};
-use shoal_types::{Epoch, PartitionId, Schema};
+use shoal_types::{Epoch, Node, PartitionId, Schema};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -188,6 +188,8 @@ struct Job {
     key_was_withdrawn: bool,
     /// See [`Commit::erased`](shoal_catalog::Commit::erased).
     erased: Epoch,
+    /// The nodes that it would create, and whose strings are erased. Ascending.
+    unnamed: Vec<Node>,
     /// Until it is first proposed.
     place: Option<procession::Place>,
 }
@@ -335,6 +337,7 @@ impl Gateway {
                 rows,
                 key_was_withdrawn: false,
                 erased: Epoch(0),
+                unnamed: Vec::new(),
                 place: None,
             },
             write,
@@ -349,7 +352,9 @@ impl Gateway {
         mut write: Write,
     ) -> Result<Ack, Error> {
         write.outdated.take().map_or(Ok(()), |problem| Err(Error::InvalidArgument(problem)))?;
-        if !write.removals.is_empty() {
+        if write.is_only_repeat {
+            return Err(Error::not_a_repeat());
+        } else if !write.removals.is_empty() {
             self.require_level(Level::REMOVALS, "removing edges", job.call.deadline).await?;
         }
         self.check_times(job).await?;
@@ -365,6 +370,10 @@ impl Gateway {
             job.erased = self.ports().state().layout.erased();
             let resolved = self.resolve(job, &write, given.bytes).await?;
             job.bytes = given.bytes + resolved.zero_bytes;
+            job.unnamed = match resolved.has_erased {
+                true => Box::pin(self.unnamed(job, &resolved.created)).await?,
+                false => Vec::new(),
+            };
             ticket.grow(job.bytes, self.free_memory()).await?;
             let room = self
                 .raise(

@@ -42,6 +42,8 @@ pub(crate) struct Write {
     /// nodes.
     pub keeps_rows: bool,
     pub refuses_erased: bool,
+    /// Whether it is refused unless it has been committed before.
+    pub is_only_repeat: bool,
     pub ids_have_names: bool,
     /// Whether its rows are the past of a hidden group. They create no node, and move no clock.
     pub is_backfill: bool,
@@ -119,6 +121,7 @@ impl Write {
             hints: of_rows.chain(of_edges).collect(),
             keeps_rows: request.keep_rows,
             refuses_erased: request.refuse_erased,
+            is_only_repeat: request.only_if_repeat,
             ids_have_names: request.ids_have_names,
             is_backfill: request.backfill.is_some(),
             outdated,

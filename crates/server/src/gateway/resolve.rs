@@ -148,9 +148,6 @@ impl Gateway {
         if !created.iter().all(|node| write.may_create(schema, node.table)) {
             return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
         }
-        if has_erased {
-            Box::pin(self.require_strings(job, &created)).await?;
-        }
         let mut near = BTreeMap::new();
         for &(place, hint) in write.hints.iter().filter(|&&(place, _)| found[place].is_none()) {
             near.entry(ids[place]).or_insert(hint);
@@ -167,6 +164,7 @@ impl Gateway {
             fading,
             found,
             removed_ends,
+            has_erased,
         };
         if !write.removals.is_empty() {
             let removals = (&write.removals[..], ids);

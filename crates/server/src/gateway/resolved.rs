@@ -30,4 +30,6 @@ pub(super) struct Resolved {
     /// each node in `created` that has such a hint.
     pub hints: BTreeMap<Node, PartitionId>,
     pub removed_ends: Ends,
+    /// Whether any id without a node may have been erased.
+    pub has_erased: bool,
 }

@@ -1,19 +1,38 @@
-//! Finishes an [erasure](super::erasing) whose gateway has stopped between two steps, as when it died or its caller gave up.
+//! Gives an [erasure](super::erasing) one owner, and finishes one whose owner has stopped, as when it died or its caller gave up.
 //!
-//! The catalog has the order from the first step on. Once no step has been taken for a while, the servers take over one
-//! after another. Each traces the edges anew, and the replicas pass over those that are hidden.
+//! A gateway works on an erasure only while it has the catalog's lease on it. The catalog has the order from the first step on,
+//! and any server that finds one without an owner takes it over. That traces the edges anew, and the replicas pass over those
+//! that are hidden.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{ErasureOrder, State};
+use shoal_catalog::{Command, ErasureOrder, Notice, Owner, State};
 use shoal_protocol::Error;
-use tokio::time::{Instant, timeout};
+use shoal_protocol::version::Level;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Gateway;
+use super::erasing::Spares;
+use crate::catalog::ProposeError;
+use crate::replicas::Replicas;
 
-/// Each server takes over this much later than the one before it.
+/// Each server looks for an erasure without an owner this much later than the one before it. An owner renews its lease as often.
 const TURN: Duration = Duration::from_secs(5);
-const TIMEOUT: Duration = Duration::from_secs(600);
+/// An erasure that has been taken over has no caller, and so no deadline to speak of.
+const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Gives up a lease when it is dropped.
+struct Release(Arc<Replicas>, Notice);
+
+impl Drop for Release {
+    fn drop(&mut self) {
+        let (replicas, command) = (self.0.clone(), Command::Erasing(self.1.clone()));
+        let release =
+            async move { replicas.ports().catalog.propose(command, Instant::now() + TURN).await };
+        drop(tokio::runtime::Handle::try_current().map(|it| it.spawn(release)));
+    }
+}
 
 impl Gateway {
     /// This server's number among those that are available, from one.
@@ -22,9 +41,48 @@ impl Gateway {
         1 + state.layout.roster().filter(|(id, it)| it.is_available() && *id < me).count() as u32
     }
 
-    /// Waits for as long as another gateway is erasing all the nodes of an order, and keeps taking steps.
-    pub(super) async fn await_others(&self, order: &ErasureOrder) {
-        self.await_halt(TURN, |it| it.layout.is_erasing(order)).await;
+    /// Waits until an erasure has no other owner, and then does some `work` on it. It gives `None` if another took it meanwhile.
+    pub(super) async fn as_owner<T>(
+        &self,
+        order: &ErasureOrder,
+        work: impl Future<Output = Result<T, Error>>,
+        deadline: Instant,
+    ) -> Result<Option<T>, Error> {
+        if !self.ports().state().layout.has(Level::OWNED_ERASURES) {
+            let _ =
+                timeout_at(deadline, self.await_halt(TURN, |it| it.layout.is_erasing(order))).await;
+            return work.await.map(Some);
+        }
+        let owner = Owner { run: self.ports().me, nonce: rand::random() };
+        let own = async |deadline| {
+            let command = Command::Erasing(Notice::Own(order.contents, owner));
+            self.ports().catalog.propose(command, deadline).await
+        };
+        let _release = Release(self.replicas.clone(), Notice::Release(order.contents, owner));
+        while let Err(error) = own(deadline).await {
+            let ProposeError::Refused(_) = error else {
+                return Err(Error::unavailable(format!("nothing was erased: {error}")));
+            };
+            let is_free = |it: &State| it.layout.owner_of(order.contents, it.now).is_none();
+            let waiting =
+                async { tokio::join!(sleep(super::RETRY), self.ports().state_where(is_free)) };
+            let cause = "another call is still erasing these nodes";
+            let late = |_| Error::change_in_doubt(cause, "Erase the same nodes again");
+            timeout_at(deadline, waiting).await.map_err(late)?;
+        }
+        let keep = async {
+            loop {
+                sleep(TURN).await;
+                if let Err(ProposeError::Refused(_)) = own(Instant::now() + TURN).await {
+                    return Ok(None);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome.map(Some),
+            lost = keep => lost,
+        }
     }
 
     /// Waits until no erasure has taken a step for a `pause`, and returns true, or until nothing `is_left`.
@@ -42,12 +100,20 @@ impl Gateway {
 
     /// Takes over the erasures that have stopped, for ever.
     pub(crate) async fn finish_erasures(&self) {
-        let has_any = |state: &State| !state.layout.unfinished_erasures().is_empty();
+        let orphans = |state: &State| {
+            let orders = state.layout.unfinished_erasures().iter();
+            let orphans =
+                orders.filter(|it| state.layout.owner_of(it.contents, state.now).is_none());
+            Vec::from_iter(orphans.cloned())
+        };
+        let has_any = |state: &State| !orphans(state).is_empty();
         loop {
             let state = self.ports().state_where(has_any).await;
             if self.await_halt(TURN * self.place_in_line(&state), has_any).await {
-                for order in self.ports().state().layout.unfinished_erasures() {
-                    if let Err(error) = Box::pin(self.finish(&order.key)).await {
+                for order in orphans(&self.ports().state()) {
+                    let deadline = Instant::now() + FOR_EVER;
+                    let finishing = Box::pin(self.finish(&order.key, deadline));
+                    if let Err(error) = self.as_owner(&order, finishing, deadline).await {
                         tracing::warn!(%error, "cannot finish an erasure yet");
                     }
                 }
@@ -55,19 +121,19 @@ impl Gateway {
         }
     }
 
-    async fn finish(&self, key: &str) -> Result<(), Error> {
-        let deadline = Instant::now() + TIMEOUT;
-        let mut losses = super::losses::Losses::default();
+    async fn finish(&self, key: &str, deadline: Instant) -> Result<(), Error> {
         loop {
-            let (began, schema) = (Instant::now(), self.schema(true, deadline).await?);
+            let schema = self.schema(true, deadline).await?;
             // The ids are those of this very state, so an erasure that takes one of them later is noticed.
             let state = self.ports().state();
             let mut orders = state.layout.unfinished_erasures().iter();
             let Some(order) = orders.find(|it| it.key == key) else { return Ok(()) };
-            if self.try_to_erase((order, &mut true), (schema, &state), deadline).await?.is_some() {
+            tracing::info!(nodes = order.ids.len(), "taking over an erasure");
+            let mut has_hidden = true;
+            let task = (order, Spares::Nothing, &mut has_hidden);
+            if self.try_to_erase(task, (schema, &state), deadline).await?.is_some() {
                 return Ok(());
             }
-            losses.note(began, deadline)?;
         }
     }
 }

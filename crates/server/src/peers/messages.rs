@@ -72,6 +72,8 @@ questions! {
     33: Testify on Writes gives Witness;
     280: Lives on Repairs gives Option<Vec<(NodeId, Handle)>>;
     281: Trace on Repairs gives Option<(Vec<Spot>, Option<Trail>)>;
+    460: TraceLater on Repairs gives Option<Later>;
+    461: ErasedSince on Repairs gives Option<Vec<(NodeId, Epoch)>>;
     350: IsTroubled on Repairs gives bool;
     410: StandIn on Repairs gives Option<Vec<PastRead>>;
 }
@@ -237,6 +239,35 @@ pub(crate) struct Trace {
     pub at_least: Epoch,
 }
 shoal_wire::message! { Trace { 1: partition, 2: table, 3: nodes, 4: from, 5: at_least } }
+
+/// Asks in the same way for the spots of what a partition has been given [since](shoal_graph::Replica::spots_after) an epoch.
+#[derive(Clone)]
+pub(crate) struct TraceLater {
+    pub partition: PartitionId,
+    pub table: TableId,
+    pub nodes: Arc<Vec<Handle>>,
+    pub since: Epoch,
+    pub at_least: Epoch,
+}
+shoal_wire::message! { TraceLater { 1: partition, 2: table, 3: nodes, 4: since, 5: at_least } }
+
+pub(crate) struct Later {
+    pub spots: Vec<Spot>,
+    /// The epoch up to which those are all. It is `None` if only a new trace can tell.
+    pub through: Option<Epoch>,
+}
+shoal_wire::message! { Later { 1: spots, 2: through } }
+
+/// Asks in the same way which of some ids have been erased after an epoch, and when first. Any partition knows.
+#[derive(Clone)]
+pub(crate) struct ErasedSince {
+    pub partition: PartitionId,
+    pub table: TableId,
+    pub ids: Arc<Vec<NodeId>>,
+    pub since: Epoch,
+    pub at_least: Epoch,
+}
+shoal_wire::message! { ErasedSince { 1: partition, 2: table, 3: ids, 4: since, 5: at_least } }
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone)]

@@ -11,7 +11,7 @@
 //! | subject | modules |
 //! | --- | --- |
 //! | following the log | [`follow`], [`applying`], [`halt`], [`reserved`], [`backlog`], [`chase`], [`reading`] |
-//! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`], [`erasing`] |
+//! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`], [`erasing`], [`purging`] |
 //! | getting a replica | [`repair`], [`upload`], [`staging`], [`rehearsal`] |
 //! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers, [`roll_call`] |
 //! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`origin`], [`inventory`] |
@@ -35,6 +35,7 @@ mod inventory;
 mod lineage;
 mod memory;
 mod origin;
+mod purging;
 mod reading;
 mod rehearsal;
 mod relaying;
@@ -74,6 +75,7 @@ use self::home::Home;
 pub(crate) use self::inventory::Inventory;
 use self::lineage::LineageFile;
 pub(crate) use self::lineage::last_shared_epoch;
+pub(crate) use self::purging::PurgeReport;
 use self::repair::copy;
 use self::repair::tenancy::Tenancy;
 use self::repair::traffic::Traffic;
@@ -116,6 +118,7 @@ pub struct Replicas {
     uncollected: relaying::Uncollected,
     roll_call: roll_call::Waiting,
     wakers: saving::Wakers,
+    pub(crate) purge: Mutex<PurgeReport>,
     own_place: OwnPlace,
     copies_made: AtomicU64,
     traffic: Traffic,
@@ -170,6 +173,7 @@ impl Replicas {
             roll_call: roll_call::Waiting::default(),
             budget,
             wakers: saving::Wakers::default(),
+            purge: Mutex::default(),
             own_place: OwnPlace::default(),
             copies_made: AtomicU64::new(0),
             upload_locks: Mutex::default(),

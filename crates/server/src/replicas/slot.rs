@@ -334,6 +334,12 @@ impl Slot {
         found
     }
 
+    /// Ends the loans of the checkpoints that have not been purged up to an epoch. Whoever copies one must go on from a later one.
+    pub fn end_loans_before(&self, purged: Epoch) -> Vec<Arc<Checkpoint>> {
+        let mut loans = self.loans.lock();
+        loans.extract_if(.., |it| it.0.manifest().purged() < purged).map(|it| it.0).collect()
+    }
+
     /// Ends the loans that have run out, and returns their checkpoints. Dropping those may delete
     /// files.
     pub fn end_loans(&self) -> Vec<Arc<Checkpoint>> {

@@ -216,6 +216,7 @@ fn undo_commits(
                         | Command::Retry { .. }
                         | Command::Purged { .. }
                         | Command::Unnamed(_)
+                        | Command::Erasing(_)
                         | Pin { .. }
                         | Unpin { .. }
                 );

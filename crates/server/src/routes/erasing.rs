@@ -1,11 +1,12 @@
 //! The calls that erase nodes, and wait until they are gone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_ERASED_IDS;
 use shoal_protocol::proto::{AwaitErasureReply, AwaitErasureRequest, EraseReply, EraseRequest};
-use shoal_types::{Epoch, GraphId, NodeId};
+use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::server::Server;
@@ -16,9 +17,10 @@ impl Server {
     pub(super) async fn erase_nodes(
         &self,
         graph: GraphId,
-        EraseRequest { r#type, ids, nonce }: EraseRequest,
+        request: EraseRequest,
         deadline: Instant,
     ) -> Result<EraseReply, Error> {
+        let ids = &request.ids;
         if ids.len() > MAX_ERASED_IDS {
             return Err(Error::InvalidArgument(format!(
                 "{} ids are over the limit of {MAX_ERASED_IDS}: split them",
@@ -30,15 +32,11 @@ impl Server {
             )));
         }
         let hosted = self.started()?.graphs.wait_for(graph, deadline).await?;
-        let key = format!("\0erasure {}", nonce.unwrap_or_else(rand::random));
-        let erasing =
-            hosted.gateway.erase((&r#type, ids.into_iter().map(NodeId).collect()), key, deadline);
-        match erasing.await {
-            Ok((epoch, found)) => Ok(EraseReply { epoch: epoch.0, found }),
+        match hosted.gateway.erase(request, deadline).await {
             Err(Error::WriteInDoubt { cause, .. }) => {
                 Err(Error::change_in_doubt(cause, "Erase the same nodes again"))
             }
-            Err(error) => Err(error),
+            outcome => outcome,
         }
     }
 
@@ -55,7 +53,19 @@ impl Server {
             .await
             .ok()
             .transpose()?;
+        let mut set_aside = Vec::new();
+        if away.is_some() {
+            let table = hosted.gateway.names().ok().map(|it| it.graph());
+            let survey = self.survey(|_| None).await;
+            for (&server, report) in &survey.reports {
+                let purges = report.purges.iter().filter(|it| it.0 == graph || Some(it.0) == table);
+                let address = survey.state.layout.address(server).unwrap_or_default();
+                let folders = BTreeSet::from_iter(purges.flat_map(|it| &it.1.set_aside));
+                set_aside.extend(folders.into_iter().map(|it| format!("{address}:{it}")));
+            }
+        }
         Ok(AwaitErasureReply {
+            set_aside,
             finished: away.is_some(),
             away: away.unwrap_or_default(),
             strings: strings.map(|it| it.0),

@@ -51,7 +51,9 @@ impl Watch {
     /// Adds the spots of a record's entries.
     fn note(&mut self, state: &State, record: &Record) {
         let is_watched = |table, node| {
-            table == self.table && self.sieve.passes(node) && self.nodes.binary_search(&node).is_ok()
+            table == self.table
+                && self.sieve.passes(node)
+                && self.nodes.binary_search(&node).is_ok()
         };
         for lists in state.lists.iter().filter(|_| record.epoch > self.since) {
             let (relation, nodes) = (lists.schema.relation(), &state.nodes[lists.of_type]);
@@ -108,7 +110,8 @@ impl Replica {
     ) -> Result<Option<(Vec<Spot>, Epoch)>, StoreError> {
         let applier = self.applier.lock();
         let (state, manifest) = (self.state.load_full(), self.manifest.load_full());
-        let (watched, unsaved) = (self.watches.after(nodes, since, ENOUGH), applier.unsaved.clone());
+        let (watched, unsaved) =
+            (self.watches.after(nodes, since, ENOUGH), applier.unsaved.clone());
         drop(applier);
         let spots = match watched {
             None => self.logged_spots((&state, &manifest, &unsaved), nodes, since)?,

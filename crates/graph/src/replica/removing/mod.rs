@@ -115,11 +115,10 @@ pub(super) fn work_out<'a>(
         let id_of = &|slot| created.get(&slot).copied().unwrap_or_else(|| nodes.slots.id(slot));
         let (view, removed) = (&View::for_removing(state.clone(), at), &old[table]);
         let removing = Removing { view, lists, appender, removed, written, id_of, epoch, clock };
-        let (changes, merging) =
-            removing.outcome(erasure).map_err(|error| match error {
-                ReadError::Damaged(damage) => ApplyError::Disk(damage.into()),
-                other => BrokenInvariant { epoch, problem: other.to_string() }.into(),
-            })?;
+        let (changes, merging) = removing.outcome(erasure).map_err(|error| match error {
+            ReadError::Damaged(damage) => ApplyError::Disk(damage.into()),
+            other => BrokenInvariant { epoch, problem: other.to_string() }.into(),
+        })?;
         if changes.len() > 0 {
             record.lists[table].removed = Some(changes);
         }
@@ -129,7 +128,10 @@ pub(super) fn work_out<'a>(
 }
 
 impl Removing<'_> {
-    fn outcome(&self, erasure: Option<(&Erasure, &[Spot])>) -> Result<(Changes, Merging), ReadError> {
+    fn outcome(
+        &self,
+        erasure: Option<(&Erasure, &[Spot])>,
+    ) -> Result<(Changes, Merging), ReadError> {
         let mut by_handles = ByHandles::default();
         for (at, written) in self.written.iter().enumerate() {
             let with_handles =
@@ -144,7 +146,8 @@ impl Removing<'_> {
         let erased = erasure.map(|it| erased::take(&self.scan(), self.removed, it));
         let (mut erased, bare) = erased.transpose()?.unwrap_or_default();
         let lean = erasure.filter(|it| it.0.is_lean);
-        let repeats = lean.map(|_| self.bring_forward(&mut erased)).transpose()?.unwrap_or_default();
+        let repeats =
+            lean.map(|_| self.bring_forward(&mut erased)).transpose()?.unwrap_or_default();
         taken.extend(erased);
         let mut changes = self.hide(taken, &fresh)?;
         lean.map_or(Ok(()), |it| self.take_own(it, &mut changes))?;

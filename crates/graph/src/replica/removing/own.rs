@@ -85,7 +85,8 @@ impl Removing<'_> {
             let (mut degree, holes) = (Vec::new(), self.removed.by_commit.get(slot));
             self.view.degrees(&[node], &mut degree)?;
             count.entries += degree[0] - holes.map_or(0, |it| it.len() as u64);
-            let named = holes.iter().flat_map(|it| it.iter()).filter(|it| it.neighbor != Handle::MAX);
+            let named =
+                holes.iter().flat_map(|it| it.iter()).filter(|it| it.neighbor != Handle::MAX);
             changes.by_commit.extend(named.map(|it| (slot, Hole { neighbor: Handle::MAX, ..it })));
             searches.push(Search { slot, node, entries: 0..degree[0] });
         }
@@ -96,7 +97,8 @@ impl Removing<'_> {
             self.scan().go_through(&searches, |&Search { slot, node, .. }, number, neighbor| {
                 if neighbor == node {
                     let (position, _) = self.scan().entry(slot, number, &mut ahead);
-                    let hole = self.removed.by_commit.get(slot).and_then(|it| it.at_position(position));
+                    let hole =
+                        self.removed.by_commit.get(slot).and_then(|it| it.at_position(position));
                     count.self_loops += u64::from(hole.is_none());
                 }
             })?;
