@@ -47,3 +47,27 @@ fn an_unfinished_erasure_loses_the_ids_that_another_erases() {
     end(&mut rig, &[1, 2]);
     assert!(left(&rig).is_empty());
 }
+
+#[test]
+fn an_erasure_has_one_owner_until_that_gives_up_stalls_or_goes_down() {
+    let (mut rig, contents) = (Rig::imported(3, 1), Digest::of(b"hub"));
+    let owner = |rig: &Rig, server| Owner { run: rig.receipt(server), nonce: 7 };
+    let own = |rig: &mut Rig, server| {
+        rig.send(Command::Erasing(Notice::Own(contents, owner(rig, server)))).is_ok()
+    };
+    for _ in 0..3 {
+        assert!(own(&mut rig, 0));
+        rig.wait(Lease::TERM.as_secs() - 2);
+        assert!(!own(&mut rig, 1));
+    }
+    rig.wait(4);
+    assert!(own(&mut rig, 1) && !own(&mut rig, 0));
+    rig.must(Command::Erasing(Notice::Release(contents, owner(&rig, 0))));
+    assert!(!own(&mut rig, 2));
+    rig.must(Command::Erasing(Notice::Release(contents, owner(&rig, 1))));
+    assert!(own(&mut rig, 2));
+    rig.set_silent(2, true);
+    assert!(own(&mut rig, 0));
+    rig.restart(0);
+    assert!(own(&mut rig, 1));
+}

@@ -230,3 +230,50 @@ fn an_epoch_keeps_its_count_when_an_erased_node_goes_idle() {
     }
     assert_eq!((counts[0], counts[7]), (NODES - 1, 0));
 }
+
+#[test]
+fn a_hubs_own_list_gets_no_holes() {
+    let grown = [0, 16].map(|seed| {
+        let mut life = Life::new(Some(times()), seed);
+        (0..20).for_each(|_| life.write(2000));
+        life.order(None);
+        let (traced, mut spots) = (life.replica().applied(), life.trace().concat());
+        spots.retain(|it| it.1 == VICTIM);
+        let before = life.replica().stats();
+        life.step(spots, traced, false);
+        assert!(life.replica().stats().edge_ends + 15_000 < before.edge_ends);
+        life.order(None);
+        life.replica().stats().disk_bytes - before.disk_bytes
+    });
+    assert!(grown[1] < 20_000 && grown[0] > 200_000, "{grown:?}");
+}
+
+#[test]
+fn later_edges_are_known_from_the_first_step_on_although_the_log_is_cut() {
+    let mut life = Life::new(Some(times()), 16);
+    life.write(40);
+    let (traced, spots) = (life.replica().applied(), life.trace().concat());
+    life.step(spots.clone(), traced, false);
+    let watched = life.replica().applied();
+    life.write(40);
+    let mut later = life.trace().concat();
+    later.retain(|it| !spots.contains(it));
+    while life.replica().checkpoint().manifest().files.iter().any(|it| it.name.starts_with("log"))
+        || life.orders == 0
+    {
+        let slot = (life.orders % NODES) as u32;
+        life.order(Some(Work::Stripes { table: TableId::LISTS, slot }));
+        life.order(Some(Work::Nodes));
+        life.order(None);
+        assert!(life.orders < 100, "the log was not cut");
+    }
+    let after = |at: usize| life.replicas[at].0.spots_after((TableId::NODES, &[VICTIM]), watched);
+    let (mut found, through) = after(0).unwrap().unwrap();
+    [&mut found, &mut later].into_iter().for_each(|it| it.sort_unstable());
+    assert_eq!((found, through), (later, life.replica().applied()));
+    // The other has been opened again, and must search its lists.
+    assert!(after(1).unwrap().is_none());
+    life.step(Vec::new(), watched, true);
+    life.order(None);
+    life.check_lists();
+}

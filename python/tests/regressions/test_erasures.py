@@ -1,0 +1,214 @@
+"""An erasure takes only what it names, ends whatever lies beside the replicas, and says what it has left."""
+
+import glob
+import shlex
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import BIN, PATIENCE, eventually
+
+PAYS, USES = ("account", "pays", "merchant"), ("account", "uses", "device")
+
+
+def imported(cluster, nodes=None, edges=None, **options):
+    shoal.import_graph(cluster.address, nodes, edges, scratch=cluster.folder, **options)
+    return cluster.connect()
+
+
+def feeds(graph, *names, idle_after="1h"):
+    """Declares feeds, and gives a function that writes as one of them."""
+    graph.set_feeds(list(names), idle_after=idle_after)
+    return lambda feed, **write: graph.write(**write, bookmark=(feed, "", ""))
+
+
+def copy_of(cluster):
+    printed = cluster.must("export", "--out", cluster.folder / "export")
+    cluster.must("import", "--graph", "copy", *shlex.split(printed.splitlines()[-1])[4:])
+    return cluster.connect(graph="copy")
+
+
+@pytest.mark.parametrize("repeat", [30, 200], ids=["before the clock passes", "as it passes"])
+def test_an_erasure_hides_no_other_link_of_a_relation_that_merges_repeats(servers, repeat):
+    cluster, accounts = servers(1).up(), [1, 2, 3, 9]
+    edges = {PAYS: {"src": accounts, "dst": [1] * 4, "t": [0, 0, 0, 10]}}
+    edges[USES] = {"src": [3], "dst": [7]}
+    graph = imported(cluster, None, edges, time="t", repeats={USES: "merge"})
+    write = feeds(graph, "fast", "slow")
+
+    def pay(feed, time):
+        write(feed, edges={PAYS: {"src": [1], "dst": [1], "time": [time]}})
+
+    def users(source, time):
+        batch = source.sample(("device", [7]), {USES: [-1]}, input_time=time)
+        return sorted(batch["account"].n_id.tolist())
+
+    with ThreadPoolExecutor() as pool:
+        pay("fast", 11)
+        erasing = pool.submit(cluster.connect().erase, ("account", [9]), wait=False)
+        # The erasure waits for the slow feed to pass the latest time at its call.
+        with suppress(TimeoutError):
+            erasing.result(2)
+        logins = {"src": [1, 9, 2], "dst": [7] * 3, "known_at": [60] * 3}
+        write("fast", edges={USES: logins})
+        before = graph.snapshot()
+        pay("slow", 25)
+        with suppress(TimeoutError):
+            erasing.result(PATIENCE / 4)
+        write("slow", edges={USES: {"src": [1], "dst": [7], "known_at": [30]}})
+        pay("fast", repeat + 70)
+        pay("slow", repeat + 70)
+        assert erasing.result().found == 1
+    pay("slow", repeat + 71)
+    for source in graph, copy_of(cluster):
+        assert [users(source, it) for it in (27, 30, 70)] == [[3], [1, 3], [1, 2, 3]]
+    assert users(before, 50) == [3]
+    with pytest.raises(shoal.Erased):
+        users(before, 60)
+
+
+def test_a_delayed_erasure_spares_a_node_that_was_created_anew(servers, call):
+    cluster = servers(1).up().load(100, 500)
+    graph, row = cluster.connect(), np.full((1, 4), 7, np.float32)
+    began = graph.snapshot().epoch
+    assert graph.erase([5, 6], wait=False).found == 2
+    graph.write(ids=[5], x=row, src=[5], dst=[8])
+    late = call(cluster.address, "Erase", ids=[5, 6, 7], known_epoch=began)
+    assert (late.found, list(late.spared)) == (1, [5])
+    assert graph.sample([5], [-1], min_epoch=late.epoch).n_id.tolist() == [5, 8]
+    with pytest.raises(shoal.UnknownNode):
+        graph.features([7])
+
+
+def test_a_client_that_has_missed_an_erasure_still_erases_the_new_node(servers):
+    cluster = servers(1).up().load(100, 500)
+    idle, graph = cluster.connect(), cluster.connect()
+    graph.erase([5], wait=False)
+    graph.write(src=[5], dst=[8], create_missing=True)
+    erasure = idle.erase([5], wait=False)
+    assert (erasure.found, erasure.spared) == (1, [])
+
+
+@pytest.mark.parametrize("is_timed", [False, True])
+def test_a_hub_that_is_written_to_while_it_is_erased_loses_all_its_edges(servers, is_timed):
+    cluster, each = servers(1).up(), np.arange(150_000)
+    edges = {"src": np.append(each % 5000 + 2, 1), "dst": np.append(each * 0, 2)}
+    options = {"time": "time"} if is_timed else {}
+    edges |= {"time": np.arange(len(each) + 1)} if is_timed else {}
+    graph = imported(cluster, None, edges, partitions=2, **options)
+    with ThreadPoolExecutor() as pool:
+        erasing, now = pool.submit(cluster.connect().erase, [0], wait=False), len(each)
+        with suppress(shoal.UnknownNode):
+            while now := now + 1:
+                times = {"time": [now] * 100} if is_timed else {}
+                graph.write(src=np.arange(100) + 2, dst=[0] * 100, **times)
+        newest = graph.snapshot(erasing.result().epoch)
+    assert (newest.degree(np.arange(1, 5002)).sum(), graph.num_edges) == (2, 1)
+
+
+def test_a_weighted_read_as_of_a_time_passes_over_a_removal_that_is_ahead(servers):
+    cluster, users = servers(1).up(), np.arange(200)
+    edges = {PAYS: {"src": users, "dst": users * 0, "day": users * 0 + 10}}
+    edges[USES] = {"src": users, "dst": users * 0 + 7, "trust": np.ones(200, "f4")}
+    graph = imported(cluster, None, edges, time="day", edge_attr={USES: "trust"}, weight="trust")
+    graph.write(remove={USES: {"src": users[:100], "dst": [7] * 100, "known_at": 20}})
+    feeds(graph, "fast", "slow")("fast", remove={USES: {"src": [150], "dst": [7], "known_at": 30}})
+    for day, left in [(25, {*users[100:]}), (30, {*users[100:]} - {150})]:
+        for fanout in 5, 99:
+            how = {"input_time": day, "weight_attr": "trust", "timeout": 10}
+            drawn = graph.sample(("device", [7]), {USES: [fanout]}, 1, **how)["account"].n_id
+            assert len(left & {*drawn}) == fanout
+
+
+def test_an_erasure_waits_for_queued_records_of_the_latest_time(servers):
+    edges = {"src": [1, 2], "dst": [3, 3], "t": [0, 0]}
+    graph = imported(servers(1).up(), None, edges, time="t")
+    write = feeds(graph, "a", "b")
+    for feed in "ab":
+        write(feed, src=[2], dst=[3], time=[5])
+    with pytest.raises(shoal.Unavailable, match="has not passed the latest time"):
+        graph.erase([1], wait=False, timeout=5)
+    assert graph.degree([1]).tolist() == [1]
+
+
+def test_a_copy_that_no_feed_writes_to_can_erase(servers):
+    cluster, edges = servers(1).up(), {"src": [1, 2], "dst": [3, 3], "t": [0, 0]}
+    write = feeds(imported(cluster, None, edges, time="t"), "a", "b")
+    write("a", src=[2], dst=[3], time=[5])
+    assert copy_of(cluster).erase([1], wait=False, timeout=PATIENCE).found == 1
+
+
+def test_a_purge_passes_over_stray_files_and_names_folders_that_are_set_aside(servers):
+    cluster = servers(1).up().load(100, 500, 4, "--partitions", 1)
+    [home] = map(Path, glob.glob(f"{cluster.data(0)}/graphs/*/replicas/*"))
+    lost = [cluster.data(0) / "lost-1", home / "7.lost-1"]
+    for folder in lost:
+        folder.mkdir()
+    for folder in home.parent, home, *lost:
+        (folder / "NOTES.txt").touch()
+    erasure = cluster.connect().erase([7], timeout=PATIENCE)
+    assert sorted(erasure.set_aside) == sorted(f"{cluster.address}:{it}" for it in lost)
+    assert all((it / "NOTES.txt").exists() for it in lost)
+
+
+def test_the_status_names_what_holds_up_a_purge(servers):
+    cluster = servers(1).up().load(100, 500, 4, "--partitions", 1)
+    [home] = map(Path, glob.glob(f"{cluster.data(0)}/graphs/*/replicas/*"))
+    (home / "0.bak").mkdir()
+    (home / "0.bak/rows").touch()
+    with ThreadPoolExecutor() as pool:
+        erasing = pool.submit(cluster.connect().erase, [7], timeout=3 * PATIENCE)
+        eventually(lambda: str(home / "0.bak") in str(cluster.status()["problems"]))
+        (home / "0.bak/rows").unlink()
+        assert erasing.result().found == 1
+
+
+def test_a_file_that_compaction_replaces_after_a_purge_is_not_taken_for_erased_data(servers):
+    cluster = servers(1).up().load(100, 500, 4, "--partitions", 1)
+    cluster.connect().erase([7], timeout=PATIENCE)
+    # It stands for one that a backup still reads: it is from before the purge ended, and no manifest names it.
+    [ids] = sorted(map(Path, glob.glob(f"{cluster.data(0)}/graphs/*/replicas/*/*/ids.*")))[:1]
+    ids.with_name(ids.name.replace("ids", "neighbors")).touch()
+    end = time.monotonic() + 12
+    while time.monotonic() < end:
+        assert "erased" not in str(cluster.status()["problems"])
+        time.sleep(0.5)
+
+
+def test_an_empty_list_purges_a_graph_with_types(servers):
+    graph = imported(servers(1).up(), None, {PAYS: {"src": [1, 2], "dst": [3, 3]}})
+    hidden = graph.erase(("account", [1]), wait=False)
+    assert graph.erase([], timeout=PATIENCE).epoch == hidden.epoch
+
+
+def test_the_command_reads_a_list_as_a_spreadsheet_saves_it(servers):
+    cluster = servers(1).up()
+    graph = imported(cluster, None, {"src": ["a", "b", "c ", "c"], "dst": ["shop"] * 4})
+    assert "3 of these 3" in cluster.must("erase", "--no-wait", "-", input="\ufeffa\r\nb \r\nc \r\n")
+    eventually(lambda: graph.names(graph.sample(["shop"], [-1]).n_id) == ["shop", "c"])
+
+
+def test_an_export_fails_if_an_erasure_ends_after_its_last_read(servers):
+    cluster, each = servers(1).up(), np.arange(500_000)
+    edges = {"src": each % 1000, "dst": each % 999, "t": each}
+    graph, out = imported(cluster, None, edges, time="t"), cluster.folder / "export"
+    words = [BIN / "shoal", "export", "--cluster", cluster.address, "--out", out, "--jobs", "1"]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as export:
+        while export.poll() is None and not glob.glob(f"{out}/**/edges/*.parquet", recursive=True):
+            time.sleep(0.001)
+        export.send_signal(signal.SIGSTOP)
+        try:
+            is_early = not glob.glob(f"{out}/**/export.json", recursive=True)
+            is_early &= len(glob.glob(f"{out}/**/edges/*.parquet", recursive=True)) > 0
+            graph.erase([0], wait=False)
+        finally:
+            export.send_signal(signal.SIGCONT)
+        said = export.communicate()[1]
+    assert not is_early or (export.returncode != 0 and "erased during the export" in said)
