@@ -32,7 +32,7 @@ The first build traced and hid by turns, 131,072 spots at a time. It [outgrew th
 
 Now the gateway traces everything first, and keeps each spot once with the number of its entries. That gives the memory that every server needs in all, which it asks about before the first step.
 It also gives steps of a bounded number of entries, in which each list comes up once. The first step puts the order in the catalog, and the last takes it out.
-If no step comes for five seconds, the servers take over in turn. They trace again, and replicas pass over the entries that are hidden already.
+A gateway works on it only while it has [the catalog's lease](bugs/every_server_takes_over_one_slow_erasure.md). Whoever takes over traces again, and replicas pass over the entries that are hidden already.
 
 | option (reasoned about) | why not |
 | --- | --- |
@@ -53,6 +53,23 @@ Four more things took memory without a price.
 
 An order that is taken over must not erase a node that was created anew. So whichever erasure finishes an id takes it out of all the orders.
 
+## Steps that do not grow with the hub
+
+The last step must also take what was written after the trace. It read that from the log, and [searched every list](bugs/last_step_of_erasing_a_hub_stops_all_reads_and_writes.md) if the log had been cut, which a hub's own holes brought about.
+Now the first step goes to every partition, and replicas note from then on where the nodes get new entries. The gateway fetches those spots, hides them in further steps, and asks again until one step is left.
+The notes are only in memory. The log or a search gives the same entries, so a replica that has restarted still saves the same files.
+
+| option (reasoned about) | why not |
+| --- | --- |
+| Make writes that name the nodes wait | One record would hold up its whole feed for minutes. |
+| Hide such entries as they are applied | The set of nodes would have to be saved, and a merged relation's repeats judged against it. |
+| Keep the log from the trace on | Compaction is what frees the memory that the steps need. |
+| Trace the own lists again from the clock | It does not cover relations without times, or without a reverse. |
+
+The nodes' own lists get no holes, since each step copied them. Their entries must still be counted by time, exactly once, however often a step is repeated. So each such list has a time up to which it is counted, which only rises, and never passes the clock.
+
+Two things still grow. A step goes through the whole list of a neighbor in a relation without times, and the last through the own list in an undirected one, to count its self-loops. Both only compare handles.
+
 ## A history on disk
 
 Hiding 1,000 nodes of H within 5 s was tried, and [missed by far](../benchmarks/erasing#size-h). A hole is kept for each entry, and both its cost and its memory follow from that.
@@ -70,7 +87,6 @@ Their holes and counts take about 110 bytes each, where a sealed entry takes und
 
 Tuning would not close that gap. These were reasoned about, and not built:
 
-- The nodes' own lists need no holes, since no read reaches them. That halves both costs, but the counts of edges by time must then come from one scan that happens exactly once.
 - A segment could get a bitmap of its erased entries, made by one sequential scan and kept on disk beside it. That is 2 GB to read on each server, in place of millions of searches.
 - To hide within 5 s whatever the size, the nodes must go first, and live draws must pass over blanks until the holes are there. Batches of those epochs would not be those of a graph without the nodes.
 

@@ -255,6 +255,7 @@ def test_a_graph_that_was_swapped_out_erases_without_waiting_for_its_feeds(start
     command("import", cluster, "--graph", "next", *shlex.split(printed.splitlines()[-1])[4:])
     command("swap", cluster, "default", "next")
     cluster.connect().write(src=["bob"], dst=["shop"], time=[5], bookmark=("slow", "", "1"))
+    cluster.connect().set_feeds([])
 
     assert "had 1 of these 1" in command("erase", cluster, "--timeout", "1m", NAME)
     assert job.features([NAME]).x.tobytes() == ROW

@@ -14,6 +14,7 @@ import pytest
 
 import shoal
 from cluster import BIN, PATIENCE, eventually
+from pressure import limited
 
 PAYS, USES = ("account", "pays", "merchant"), ("account", "uses", "device")
 
@@ -113,6 +114,16 @@ def test_a_hub_that_is_written_to_while_it_is_erased_loses_all_its_edges(servers
     assert (newest.degree(np.arange(1, 5002)).sum(), graph.num_edges) == (2, 1)
 
 
+def test_an_erasure_of_several_lots_is_refused_whole(servers):
+    cluster, each = limited(servers(1), 300), np.arange(1_000_000)
+    edges = {"src": np.r_[:8000, each % 2000 + 8000], "t": np.arange(1_008_000)}
+    edges["dst"] = np.r_[[10_000] * 8000, each % 100_003 + 10_000]
+    graph = imported(cluster, None, edges, time="t", partitions=1, partitioner="hash")
+    with pytest.raises(shoal.Unavailable, match=r"nothing was erased: .* lacks the memory"):
+        graph.erase(np.arange(10_000), wait=False, timeout=PATIENCE)
+    assert graph.erase(np.arange(8001), wait=False, timeout=PATIENCE).found == 8001
+
+
 def test_a_weighted_read_as_of_a_time_passes_over_a_removal_that_is_ahead(servers):
     cluster, users = servers(1).up(), np.arange(200)
     edges = {PAYS: {"src": users, "dst": users * 0, "day": users * 0 + 10}}
@@ -143,6 +154,20 @@ def test_a_copy_that_no_feed_writes_to_can_erase(servers):
     write = feeds(imported(cluster, None, edges, time="t"), "a", "b")
     write("a", src=[2], dst=[3], time=[5])
     assert copy_of(cluster).erase([1], wait=False, timeout=PATIENCE).found == 1
+
+
+def test_an_erasure_that_a_swap_overtakes_says_so(servers):
+    cluster, edges = servers(1).up(), {"src": [1, 2], "dst": [3, 3], "t": [0, 0]}
+    graph = imported(cluster, None, edges, time="t")
+    graph.set_feeds(["a"], idle_after="1h")
+    copy_of(cluster)
+    with ThreadPoolExecutor() as pool:
+        erasing = pool.submit(graph.erase, [1], wait=False)
+        with suppress(TimeoutError):
+            erasing.result(3)
+        cluster.must("swap", "default", "copy")
+        with pytest.raises(shoal.InvalidArgument, match="swapped out during the call"):
+            erasing.result()
 
 
 def test_a_purge_passes_over_stray_files_and_names_folders_that_are_set_aside(servers):
@@ -191,7 +216,9 @@ def test_an_empty_list_purges_a_graph_with_types(servers):
 def test_the_command_reads_a_list_as_a_spreadsheet_saves_it(servers):
     cluster = servers(1).up()
     graph = imported(cluster, None, {"src": ["a", "b", "c ", "c"], "dst": ["shop"] * 4})
-    assert "3 of these 3" in cluster.must("erase", "--no-wait", "-", input="\ufeffa\r\nb \r\nc \r\n")
+    assert "3 of these 3" in cluster.must(
+        "erase", "--no-wait", "-", input="\ufeffa\r\nb \r\nc \r\n"
+    )
     eventually(lambda: graph.names(graph.sample(["shop"], [-1]).n_id) == ["shop", "c"])
 
 

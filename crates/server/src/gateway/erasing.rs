@@ -38,6 +38,9 @@ const ASK_CLOCK_EVERY: Duration = Duration::from_millis(100);
 /// The longest wait for the feeds of a graph that none has written to since it was copied or restored. They may never come.
 const UNUSED_FEEDS: Duration = Duration::from_secs(5);
 
+const SWAPPED_OUT: &str = "this graph was swapped out during the call, so the nodes are hidden only there, and the graph in \
+                           service may still have them: connect again, and erase them in both";
+
 /// Which of its ids an erasure leaves alone.
 #[derive(Clone, Copy)]
 pub(super) enum Spares {
@@ -89,6 +92,12 @@ impl Gateway {
             self.lives(&schema, (table, &ids), epoch, deadline).await
         };
         let spared = BTreeSet::from_iter(rest.await.map_err(halfway)?.into_iter().map(|it| it.0.0));
+        // A swap after the erasure needs an heir that has had it too. One before it has no such proof.
+        if state.layout.swapped_out_at.is_none()
+            && self.ports().state().layout.swapped_out_at.is_some()
+        {
+            return Err(Error::InvalidArgument(SWAPPED_OUT.into()));
+        }
         Ok(EraseReply { epoch: epoch.0, found, spared: Vec::from_iter(spared), room: None })
     }
 

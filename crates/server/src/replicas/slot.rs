@@ -366,8 +366,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn missing_files_count_as_damage_only_until_the_replica_has_moved_away() {
+    fn opened() -> (tempfile::TempDir, Arc<Replica>, Slot) {
         let (dir, graph, partition) = (tempfile::tempdir().unwrap(), GraphId(1), PartitionId(0));
         let schema = Schema::plain(graph, 1, 4, Dtype::Float32);
         let mut writer = SegmentWriter::create(dir.path(), &schema, partition).unwrap();
@@ -375,7 +374,21 @@ mod tests {
         writer.finish().unwrap().install(dir.path()).unwrap();
         let replica = Arc::new(Replica::open(dir.path()).unwrap());
         let slot = Slot::new(graph, partition, Home::new(dir.path(), graph, partition));
+        (dir, replica, slot)
+    }
 
+    #[test]
+    fn a_purge_ends_the_loans_of_earlier_checkpoints() {
+        let (_dir, replica, slot) = opened();
+        slot.fill(replica, Epoch::IMPORT);
+        let file = slot.lend().unwrap().manifest().files[0].clone();
+        assert!(slot.end_loans_before(Epoch(0)).is_empty() && slot.lent(&file).is_some());
+        assert!(slot.end_loans_before(Epoch(2)).len() == 1 && slot.lent(&file).is_none());
+    }
+
+    #[test]
+    fn missing_files_count_as_damage_only_until_the_replica_has_moved_away() {
+        let (_dir, replica, slot) = opened();
         for (has_moved, damaged) in [(true, 0), (false, 1)] {
             slot.fill(replica.clone(), Epoch::IMPORT);
             if has_moved {
