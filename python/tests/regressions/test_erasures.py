@@ -1,20 +1,18 @@
-"""An erasure takes only what it names, ends whatever lies beside the replicas, and says what it has left."""
+"""An erasure takes only what it names, ends beside stray files, and says what it has left."""
 
-import glob
 import shlex
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import shoal
 from cluster import BIN, PATIENCE, eventually
-from pressure import limited
+from test_budget import limited
 
 PAYS, USES = ("account", "pays", "merchant"), ("account", "uses", "device")
 
@@ -172,7 +170,7 @@ def test_an_erasure_that_a_swap_overtakes_says_so(servers):
 
 def test_a_purge_passes_over_stray_files_and_names_folders_that_are_set_aside(servers):
     cluster = servers(1).up().load(100, 500, 4, "--partitions", 1)
-    [home] = map(Path, glob.glob(f"{cluster.data(0)}/graphs/*/replicas/*"))
+    [home] = cluster.data(0).glob("graphs/*/replicas/*")
     lost = [cluster.data(0) / "lost-1", home / "7.lost-1"]
     for folder in lost:
         folder.mkdir()
@@ -185,7 +183,7 @@ def test_a_purge_passes_over_stray_files_and_names_folders_that_are_set_aside(se
 
 def test_the_status_names_what_holds_up_a_purge(servers):
     cluster = servers(1).up().load(100, 500, 4, "--partitions", 1)
-    [home] = map(Path, glob.glob(f"{cluster.data(0)}/graphs/*/replicas/*"))
+    [home] = cluster.data(0).glob("graphs/*/replicas/*")
     (home / "0.bak").mkdir()
     (home / "0.bak/rows").touch()
     with ThreadPoolExecutor() as pool:
@@ -198,8 +196,8 @@ def test_the_status_names_what_holds_up_a_purge(servers):
 def test_a_file_that_compaction_replaces_after_a_purge_is_not_taken_for_erased_data(servers):
     cluster = servers(1).up().load(100, 500, 4, "--partitions", 1)
     cluster.connect().erase([7], timeout=PATIENCE)
-    # It stands for one that a backup still reads: it is from before the purge ended, and no manifest names it.
-    [ids] = sorted(map(Path, glob.glob(f"{cluster.data(0)}/graphs/*/replicas/*/*/ids.*")))[:1]
+    # Like a file that a backup still reads, it is older than the purge and in no manifest.
+    ids = min(cluster.data(0).glob("graphs/*/replicas/*/*/ids.*"))
     ids.with_name(ids.name.replace("ids", "neighbors")).touch()
     end = time.monotonic() + 12
     while time.monotonic() < end:
@@ -228,12 +226,11 @@ def test_an_export_fails_if_an_erasure_ends_after_its_last_read(servers):
     graph, out = imported(cluster, None, edges, time="t"), cluster.folder / "export"
     words = [BIN / "shoal", "export", "--cluster", cluster.address, "--out", out, "--jobs", "1"]
     with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as export:
-        while export.poll() is None and not glob.glob(f"{out}/**/edges/*.parquet", recursive=True):
+        while export.poll() is None and not any(out.glob("**/edges/*.parquet")):
             time.sleep(0.001)
         export.send_signal(signal.SIGSTOP)
         try:
-            is_early = not glob.glob(f"{out}/**/export.json", recursive=True)
-            is_early &= len(glob.glob(f"{out}/**/edges/*.parquet", recursive=True)) > 0
+            is_early = not any(out.glob("**/export.json"))
             graph.erase([0], wait=False)
         finally:
             export.send_signal(signal.SIGCONT)
