@@ -36,7 +36,7 @@ pub fn due_work(replica: &Replica, number: u64, now: Circumstances) -> Option<Wo
     due.rotate_left(number as usize % 2);
     // A purge takes two turns in three.
     let purge = replica.due_purge(now.purging).map(widen);
-    let purge = purge.filter(|_| number % 3 > 0 || due.iter().all(Option::is_none));
+    let purge = purge.filter(|_| !number.is_multiple_of(3) || due.iter().all(Option::is_none));
     replica.due_move_of_waited().or(purge).or(due.into_iter().flatten().next())
 }
 
