@@ -93,6 +93,9 @@ pub enum Refusal {
          again once that has caught up, or call set_feeds without it if it is gone for good"
     )]
     RemovalsKept(String),
+    /// The write would have been committed, if it had not [lacked strings](crate::Commit::lacks_strings).
+    #[error("nothing was written: a string id of this write has been erased")]
+    Unnamed,
 }
 shoal_wire::oneof! {
     Refusal {
@@ -101,5 +104,6 @@ shoal_wire::oneof! {
         11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 25: SwappedOut, 20: Ahead(1: it),
         30: GroupChanged(1: it), 200: FeedsAreIdle, 201: MayBeIdle(1: it), 280: Erased(1: it),
         430: RemovalsKept(1: it),
+        460: Unnamed,
     }
 }

@@ -177,11 +177,14 @@ pub struct ClockStatus {
     /// The least time that all feeds have reached, if the clock has gone on without one that was idle.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor: Option<Time>,
+    /// Whether it is a copy or a restored graph that has had no write. Its feeds do not begin to go idle until then.
+    #[serde(skip)]
+    pub is_unused: bool,
 }
 shoal_wire::message! {
     ClockStatus {
         1: time, 2: latest, 3: feeds, 4: idle_after_ms, 5: ahead_edges, 6: late_writes, 7: lateness,
-        430: floor
+        430: floor, 460: is_unused
     }
 }
 

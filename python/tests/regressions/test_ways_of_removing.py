@@ -79,6 +79,9 @@ def test_each_way_removes_the_same_edges_or_refuses(
         if done.returncode:
             raise shoal.InvalidArgument(done.stderr)
 
+    def write_in_python() -> None:
+        cluster.connect(graph=name).write(remove=columns)
+
     def call() -> None:
         request = messages.WriteRequest(key="a", remove=[messages.Removals(**columns)])
         with grpc.insecure_channel(cluster.address) as channel:
@@ -91,7 +94,7 @@ def test_each_way_removes_the_same_edges_or_refuses(
                 raise shoal.InvalidArgument(error.details()) from None
 
     for way in [
-        lambda: cluster.connect(graph=name).write(remove=columns),
+        write_in_python,
         call,
         lambda: ingest(input=lines(record)),
         lambda: ingest("--edges", tmp_path / "a.csv"),
@@ -224,3 +227,22 @@ def test_an_empty_hint_is_none_and_an_empty_id_stops_at_its_record(
         words = ["ingest", "--graph", name, "--name", "a", "--create-missing", *source]
         assert "src is an empty string" in refusal(cluster, *words, input=lines(*records))
         assert newest(cluster, name).num_edges == 3
+
+
+@pytest.mark.parametrize(
+    ("record", "cause"),
+    [
+        ({"src": 1, "dst": 2, "amount": 1, "shoal_removed_at": DAY + 50}, "removed in the past"),
+        ({"id": 1, "x": 1, "row_known_at": DAY + 50}, "row_known_at is not read"),
+    ],
+)
+def test_a_time_that_an_ingest_cannot_heed_is_refused(
+    cluster: Servers, tmp_path: Path, record: Record, cause: str
+) -> None:
+    name, graph = payments(cluster, **TIMES)
+    graph.add_features("score", dim=1)
+    record, is_row = record | {"ts": DAY + 40}, "id" in record
+    pd.DataFrame([record]).to_csv(tmp_path / "a.csv", index=False)
+    words = ["ingest", "--graph", name, "--name", "a", *["--group", "score=x"] * is_row]
+    for source in ([], ["--nodes" if is_row else "--edges", tmp_path / "a.csv"]):
+        assert cause in refusal(cluster, *words, *source, input=lines(record))

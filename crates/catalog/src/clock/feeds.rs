@@ -94,6 +94,7 @@ impl Clock {
             late_writes: self.late_writes,
             lateness: self.lateness.max(self.earlier_lateness),
             floor: self.floor(),
+            is_unused: self.is_paused,
         }
     }
 

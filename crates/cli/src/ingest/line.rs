@@ -11,7 +11,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use shoal_client::{Dtype, Time};
 use shoal_import::source::{
-    Casts, Columns, KNOWN_AT, Role, TIME, reads_as_id_or_time, whole_number,
+    Casts, Columns, KNOWN_AT, REMOVED_AT, Role, TIME, reads_as_id_or_time, whole_number,
 };
 use shoal_types::dating;
 use shoal_types::{ColumnMatch, ColumnSet, Given, Group, Unfit, is_same_name};
@@ -233,6 +233,10 @@ impl<'a> Parser<'a> {
     fn edge(&mut self, line: &Fields) -> Result<Record> {
         let Self { schema, columns, .. } = *self;
         ensure!(schema.edge_type.is_some(), "it is an edge: say its type with --edge-type");
+        ensure!(
+            line.value(REMOVED_AT)?.is_none(),
+            "the edge was removed in the past, and no write can add such a one: load it with `shoal import`"
+        );
         let missing = |name: &str| format!("the edge has no {name:?}");
         let name =
             columns.times_of_edges().find(|it| line.has(it)).or(columns.times_of_edges().next());

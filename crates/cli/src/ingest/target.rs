@@ -154,8 +154,13 @@ impl Target {
         self.timed.is_some() || files.shape().edge_data.known_at
     }
 
-    /// If no group is written, refuses rows with `unread` columns that may be meant as features.
+    /// Refuses rows with `unread` columns that are meant as a time or, if no group is written, may be meant as features.
     pub fn check_unread<'a>(&self, unread: impl IntoIterator<Item = &'a str>) -> Result<()> {
+        let unread = Vec::from_iter(unread);
+        ensure!(
+            self.graph_times.is_none() || !unread.iter().any(|it| is_same_name(it, "row_known_at")),
+            "row_known_at is not read: say in known_at when a row became known"
+        );
         let may_be_lost = self.groups().is_empty() && self.has_had_groups;
         match may_be_lost.then(|| unread.into_iter().next()).flatten() {
             Some(name) => Err(anyhow!(

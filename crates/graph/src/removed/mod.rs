@@ -48,7 +48,7 @@ use self::holes::{Hole, Holes};
 use self::marks::{Mark, Marks};
 pub(crate) use self::table::Table;
 use crate::lists::count::EntryCount;
-use crate::price::{Cost, Owed};
+use crate::price::Cost;
 use crate::{Epoch, NodeId, Schema, Time};
 
 /// When an entry became known, and how many entries before it in its list did so at the same time.
@@ -74,6 +74,8 @@ pub(crate) struct Removed {
     /// The removed entries that are in the window, by when they became known, and their sum.
     counts: OrdMap<Time, EntryCount>,
     pub count: EntryCount,
+    /// See [`Removed::counted_before`].
+    counted: OrdMap<u32, Time>,
     /// Every hole that there has been has a lower position.
     pub next_position: u64,
     /// The digests of `pending`, combined by XOR.
@@ -92,7 +94,8 @@ impl Removed {
 
     /// Adds what an epoch changed, or a piece of a file.
     pub fn apply(&mut self, changes: &Changes) {
-        let Changes { by_time, by_commit, marks, pending, counts, next_position, floors } = changes;
+        let Changes { by_time, by_commit, marks, pending, counts, next_position, counted, floors } =
+            changes;
         self.floors.extend(floors.iter().copied());
         for (table, new, is_timed) in
             [(&mut self.by_time, by_time, true), (&mut self.by_commit, by_commit, false)]
@@ -117,6 +120,16 @@ impl Removed {
             self.count += EntryCount { entries, self_loops };
         }
         self.next_position = self.next_position.max(*next_position);
+        for &(slot, before) in counted {
+            self.counted.remove(&slot);
+            self.counted.extend(before.map(|it| (slot, it)));
+        }
+    }
+
+    /// The entries of a slot's list that became known before this time count as removed, even without holes. It is
+    /// [`Time::MIN`] unless the slot's node is being erased.
+    pub fn counted_before(&self, slot: u32) -> Time {
+        self.counted.get(&slot).copied().unwrap_or(Time::MIN)
     }
 
     /// The memory that giving a list more holes takes for a moment, since those that it has are copied.
@@ -240,6 +253,7 @@ impl Removed {
         }
         let marks = self.marks.iter().flat_map(|(slot, all)| all.iter().map(move |it| (slot, it)));
         let counts = self.counts.iter().map(|(&at, it)| (at, it.entries, it.self_loops));
+        let counted = self.counted.iter().map(|(&slot, &before)| (slot, Some(before)));
         let (none, next_position) = (Changes::default, self.next_position);
         (holes(&self.by_time).map(move |by_time| Changes { by_time, ..none() }))
             .chain(holes(&self.by_commit).map(move |by_commit| Changes { by_commit, ..none() }))
@@ -253,6 +267,7 @@ impl Removed {
                 chunks(self.floors.clone().into_iter())
                     .map(move |floors| Changes { floors, ..none() }),
             )
+            .chain(chunks(counted).map(move |counted| Changes { counted, ..none() }))
             .chain((next_position > 0).then(|| Changes { next_position, ..none() }))
     }
 
@@ -265,11 +280,16 @@ impl Removed {
             && self.pending.iter().map(digest).fold(0, |sum, it| sum ^ it) == self.checksum
     }
 
-    /// What its marks will take when the clock reaches them, in an epoch that brings no room for that.
-    pub fn owed(&self, clock: Time) -> Owed {
-        let ahead = if self.reaches_past(clock) { self.marks.bytes } else { 0 };
-        let cost = Self::MATCH_COST * (ahead / size_of::<(Mark, Time)>() as u64);
-        Owed { memory: cost.lasting_memory, disk: cost.disk }
+    /// At most what its marks cost as the clock moves from `clock` to `until`.
+    pub fn cost_of_clock(&self, clock: Time, until: Time) -> Cost {
+        let due = match self.reaches_past(until) {
+            true => self.due(clock, until).len() as u64,
+            false if self.reaches_past(clock) => {
+                self.marks.bytes / size_of::<(Mark, Time)>() as u64
+            }
+            false => 0,
+        };
+        Self::MATCH_COST * due
     }
 
     /// The memory that it takes.

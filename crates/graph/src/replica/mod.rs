@@ -44,7 +44,7 @@ mod work;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
@@ -98,6 +98,7 @@ pub struct Replica {
     recent_saves: Mutex<Vec<(SaveMark, u64)>>,
     former_sizes: Mutex<FormerSizes>,
     counted: removing::Counted,
+    watches: erasing::spots::Watches,
     grant: room::Grant,
     /// Whether [`Replica::archive_names`] has been called.
     archives: AtomicBool,
@@ -111,6 +112,8 @@ pub struct Replica {
     recalls: waited::Recalls,
     /// Its holder alone moves tables of nodes there. It is taken before `applier`.
     scratch: Mutex<Option<Arc<Scratch>>>,
+    /// How much of those tables may come back into memory. See [`Replica::limit_waking`].
+    returning_bytes: Arc<AtomicU64>,
     leftovers: Mutex<Leftovers>,
 }
 
@@ -285,6 +288,7 @@ impl Replica {
             recent_saves: Mutex::new(vec![(manifest.save, manifest.digest())]),
             former_sizes: Mutex::default(),
             counted: Default::default(),
+            watches: Default::default(),
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
             seals_lists: false.into(),
@@ -294,6 +298,7 @@ impl Replica {
             sealed,
             recalls: Default::default(),
             scratch: Mutex::default(),
+            returning_bytes: Arc::new(u64::MAX.into()),
             leftovers: Mutex::new(leftovers),
             manifest: ArcSwap::new(manifest),
         };
