@@ -187,7 +187,9 @@ class TimedModel:
         for row_time, node, row in sorted(rows, key=TIME):
             is_dated = row_time > -NEVER
             time = max(row_time, self.clock) if is_dated else last
-            version = Version(time, next(self.commits), row_time, row.tobytes())
+            version = Version(
+                time, next(self.commits), row_time if is_dated else time, row.tobytes()
+            )
             later = None if write.get("keep_rows") else version
             start = time if is_dated else first.get(node, last)
             if first.get(node, start) < start:

@@ -1,6 +1,6 @@
 //! Which rows are superseded.
 //!
-//! A row never replaces one that was given a later `row_time`. One that is written for a time before a row which is
+//! A row never replaces one that was given a later `row_time`, or holds from a later time without one. One that is written for a time before a row which is
 //! still ahead of the clock replaces nothing: it holds until then.
 
 use std::collections::BTreeSet;

@@ -268,6 +268,7 @@ impl History {
             first_edges.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
         }
         for (at, (&id, row)) in write.ids.iter().zip(row_hashes(write.x, row_bytes)).enumerate() {
+            let last = undated;
             let undated = match (first_edges.get(&id), self.number(id)) {
                 (Some(&first), _) => first.max(arrival),
                 // Its node's imported rows are among the times that the graph has been given.
@@ -283,6 +284,8 @@ impl History {
                 node
             });
             let given = write.row_time.get(at).copied().filter(|_| are_given);
+            // A row without a time counts as given that from which it holds.
+            let given = given.or(write.row_time.is_empty().then(|| time.max(last)));
             if is_import {
                 self.bars.raise(node, time);
             } else if !self.bars.admit(node, (given.unwrap_or(time), given.is_some()), arrival) {

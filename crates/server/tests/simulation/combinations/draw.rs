@@ -187,7 +187,11 @@ impl Dice {
         }));
         edges_before.sort_unstable();
         WriteRequest {
-            sequence: Some(Sequence { edges_before, known_at_dates_rows: true }),
+            sequence: Some(Sequence {
+                edges_before,
+                known_at_dates_rows: true,
+                ..Sequence::default()
+            }),
             ..write
         }
     }

@@ -80,6 +80,7 @@ fn a_sequence_does_not_keep_a_node_that_is_created_meanwhile_and_goes_idle_befor
                 sequence: Some(Sequence {
                     edges_before: vec![0; ids.len()],
                     known_at_dates_rows: true,
+                    ..Sequence::default()
                 }),
                 ..WriteRequest::default()
             };

@@ -204,16 +204,20 @@ impl Graph {
         let mut otherwise = Vec::from_iter(places.iter().map(|&at| {
             let given = write.row_time.get(at).copied();
             let time = given.map_or_else(|| undated(at), |it| self.stamp(it));
-            Row { time, given, bytes: write.x[at * width..][..width].to_vec() }
+            Row {
+                time,
+                given: given.or(Some(time)),
+                bytes: write.x[at * width..][..width].to_vec(),
+            }
         }));
         // Every record is activity, even a row that is left out.
         let times = Vec::from_iter(edge_times().chain(otherwise.iter().map(|it| it.time)));
         let (first, last) = (*times.iter().min().unwrap(), *times.iter().max().unwrap());
         let mut creating = otherwise.clone();
         if let Some(row) = otherwise.first().filter(|it| !edge_is_first && first < it.time) {
-            if row.given.is_none() {
+            if write.row_time.is_empty() {
                 // A new node also begins with that row.
-                creating.insert(0, Row { time: first, ..row.clone() });
+                creating.insert(0, Row { time: first, given: Some(first), ..row.clone() });
             } else if node.is_none() && self.feeds.is_empty() {
                 return Err("an edge is earlier than the first row of its end");
             }

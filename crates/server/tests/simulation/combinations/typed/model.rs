@@ -91,7 +91,7 @@ impl Typed {
                         next.base.superseded += 1;
                         continue;
                     }
-                    *latest = given.unwrap_or(*latest);
+                    *latest = given.unwrap_or(time);
                     versions.push((time, row));
                 }
             }
