@@ -52,7 +52,6 @@ pub struct Cluster {
 }
 
 /// The part of a client that cannot be carried across a `fork`.
-#[derive(Default)]
 pub struct Process {
     pub connections: Connections,
     pub health: Mutex<Health>,
@@ -71,6 +70,29 @@ pub struct Process {
     asked_for_map: Mutex<Option<Instant>>,
     /// When the last read began that would have brought word of any erasure.
     pub heard: Mutex<Option<Instant>>,
+}
+
+impl Default for Process {
+    fn default() -> Self {
+        let (connections, mut health) = (Connections::default(), Health::default());
+        health.credit = connections.credit.clone();
+        Self {
+            connections,
+            health: health.into(),
+            admission: Default::default(),
+            cores: Default::default(),
+            depot: Default::default(),
+            shuttles: Default::default(),
+            known_seeds: Default::default(),
+            buffers: Default::default(),
+            caches: Default::default(),
+            channels: Default::default(),
+            router: Default::default(),
+            budget: Default::default(),
+            asked_for_map: Default::default(),
+            heard: Default::default(),
+        }
+    }
 }
 
 impl Cluster {
@@ -261,10 +283,11 @@ impl Cluster {
         }
         let is_new = |given: &&str| !map.servers.values().any(|known| known == given);
         let others = Vec::from_iter(self.given_addresses().filter(is_new));
-        if !others.is_empty() {
+        let asks = !others.is_empty() && process.connections.may_search();
+        if asks {
             self.ask_for_map(&others, deadline);
         }
-        !others.is_empty()
+        asks
     }
 
     /// Whether some partition of `map` has no majority without servers that have lately failed.

@@ -81,6 +81,7 @@ impl Client {
             priority,
             same_host,
             cache_bytes,
+            vigil_places: self.options().vigil_places.clone(),
             ..Options::default()
         };
         let client = Self::connect_with(&addresses.join(","), options, call)?;

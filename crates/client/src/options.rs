@@ -1,6 +1,7 @@
 //! What a user can set, for a client and for one call.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use shoal_protocol::history::{HistoryId, Mark};
 use shoal_protocol::priority::go_ahead;
 use shoal_protocol::{Dialer, Error, Priority};
 use shoal_types::Epoch;
+use tokio::sync::Semaphore;
 
 /// How a client behaves.
 #[derive(Clone)]
@@ -48,6 +50,9 @@ pub struct Options {
     /// Whether a read asks a second replica when the first is slow. Without it, a silent server
     /// holds up or fails every batch that asks it: turn it off only to measure what it is worth.
     pub hedging: bool,
+    /// If set, a read needs one of these permits to wait for a partition that has no majority, and otherwise fails at
+    /// once. It is for a program whose reads share a few threads.
+    pub vigil_places: Option<Arc<Semaphore>>,
     // It gains nothing, and is off because it costs time. Turn it on to test those paths on a small cluster.
     // See journal/convoys.md.
     /// Whether batches share calls and threads even where that does not pay.
@@ -72,6 +77,7 @@ impl Default for Options {
             priority: Priority::Normal,
             same_host: true,
             hedging: true,
+            vigil_places: None,
             always_teamwork: false,
         }
     }

@@ -79,6 +79,8 @@ impl fmt::Debug for Token {
 /// The ciphers of TLS 1.3. The fastest comes first, since every byte of every batch is encrypted.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, as docs/security.md says")]
 pub fn ciphers() -> Arc<CryptoProvider> {
+    use ring::kx_group;
+
     let cipher_suites = vec![
         match has_512_bit_aes() {
             true => aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -87,7 +89,9 @@ pub fn ciphers() -> Arc<CryptoProvider> {
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    // A client offers a share for the first. *Ring* has only generic code for P-384, which takes three times as long.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 /// AWS-LC has AES-GCM for vectors of 512 bits, and *ring* for those of 256. Each is the faster where that is the widest.

@@ -8,15 +8,20 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
 use rustls::client::Resumption;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream as Encrypted;
+use tokio_util::either::Either;
 use tonic::body::Body;
 use tonic::codegen::http::header::AUTHORIZATION;
 use tonic::codegen::http::{HeaderValue, Request, Uri};
-use tonic::codegen::{BoxFuture, Service};
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use tonic::codegen::{BoxFuture, Service, StdError};
+use tonic::transport::Endpoint;
 
 use crate::access::{SERVER_NAME, Token, ciphers};
 use crate::tls::TlsStream;
@@ -63,7 +68,7 @@ impl Default for Dialer {
 #[derive(Debug)]
 struct Credentials {
     token: Option<Token>,
-    grpc: ClientTlsConfig,
+    grpc: Arc<ClientConfig>,
     reads: Arc<ClientConfig>,
 }
 
@@ -100,8 +105,6 @@ impl Dialer {
         if roots.is_empty() {
             return Err(unusable(&"it holds no certificate"));
         }
-        let grpc = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&pem));
-        let grpc = grpc.domain_name(SERVER_NAME).timeout(HANDSHAKE_TIMEOUT);
         let reads = ClientConfig::builder_with_provider(ciphers());
         let reads =
             reads.with_safe_default_protocol_versions().map_err(|cause| unusable(&cause))?;
@@ -109,7 +112,10 @@ impl Dialer {
         // Disable session resumption, because a forked child could find the lock of its store held
         // for ever.
         reads.resumption = Resumption::disabled();
-        let credentials = Some(Arc::new(Credentials { token, grpc, reads: Arc::new(reads) }));
+        let mut grpc = reads.clone();
+        grpc.alpn_protocols = vec![b"h2".to_vec()];
+        let credentials =
+            Some(Credentials { token, grpc: grpc.into(), reads: reads.into() }.into());
         Ok(Self { credentials, ..Self::default() })
     }
 
@@ -143,25 +149,25 @@ impl Dialer {
     }
 
     fn open(&self, address: &str, is_prompt: bool) -> Result<Channel, Error> {
-        let not_an_address = |_| {
+        let not_an_address = || {
             Error::InvalidArgument(format!("{address:?} is not an address: write it as host:port"))
         };
-        let endpoint = match &self.credentials {
-            None => Endpoint::from_shared(format!("http://{address}")),
-            Some(own) => Endpoint::from_shared(format!("https://{address}"))
-                .and_then(|endpoint| endpoint.tls_config(own.grpc.clone())),
-        };
+        // The connector makes the TLS handshake, since tonic would choose its own key exchange.
+        let tls = self.credentials.as_ref().map(|own| TlsConnector::from(own.grpc.clone()));
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let origin = format!("{scheme}://{address}").parse().map_err(|_| not_an_address())?;
         let names =
             if self.process == std::process::id() { self.names.clone() } else { Names::default() };
         // Pings detect a connection that breaks while it is only waiting for answers.
-        let connection = endpoint
-            .map_err(not_an_address)?
+        let connection = Endpoint::from_shared(format!("http://{address}"))
+            .map_err(|_| not_an_address())?
+            .origin(origin)
             .http2_keep_alive_interval(Duration::from_secs(1))
             .keep_alive_timeout(Duration::from_secs(5))
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(32 << 20)
             .max_frame_size((!is_prompt).then_some(1 << 20))
-            .connect_with_connector_lazy(Connector { plain: connector(names), is_prompt });
+            .connect_with_connector_lazy(Connector { plain: connector(names), tls, is_prompt });
         Ok(Channel { connection, is_prompt, bearer: self.token().map(bearer) })
     }
 }
@@ -177,26 +183,31 @@ fn connector(names: Names) -> HttpConnector<Names> {
 
 struct Connector {
     plain: HttpConnector<Names>,
+    tls: Option<TlsConnector>,
     is_prompt: bool,
 }
 
 impl Service<Uri> for Connector {
-    type Response = <HttpConnector<Names> as Service<Uri>>::Response;
-    type Error = <HttpConnector<Names> as Service<Uri>>::Error;
+    type Response = TokioIo<Either<TcpStream, Encrypted<TcpStream>>>;
+    type Error = StdError;
     type Future = BoxFuture<Self::Response, Self::Error>;
 
     fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
-        self.plain.poll_ready(context)
+        self.plain.poll_ready(context).map_err(Into::into)
     }
 
     fn call(&mut self, address: Uri) -> Self::Future {
-        let (connecting, is_prompt) = (self.plain.call(address), self.is_prompt);
+        let (connecting, tls, is_prompt) =
+            (self.plain.call(address), self.tls.clone(), self.is_prompt);
         Box::pin(async move {
-            let stream = connecting.await?;
+            let stream = connecting.await?.into_inner();
             if is_prompt {
-                put_first(stream.inner());
+                put_first(&stream);
             }
-            Ok(stream)
+            let Some(tls) = tls else { return Ok(TokioIo::new(Either::Left(stream))) };
+            let handshake = tls.connect(SERVER_NAME.try_into()?, stream);
+            let ended = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
+            Ok(TokioIo::new(Either::Right(ended.map_err(|_| "TLS handshake timeout")??)))
         })
     }
 }
@@ -258,13 +269,16 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn only_a_prompt_connection_goes_first() -> Result<(), Box<dyn std::error::Error>> {
+    async fn only_a_prompt_connection_goes_first() -> Result<(), StdError> {
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         for is_prompt in [true, false] {
             let uri = format!("http://{}", listener.local_addr()?).parse()?;
-            let stream =
-                Connector { plain: connector(Names::default()), is_prompt }.call(uri).await?;
-            assert_eq!(socket2::SockRef::from(stream.inner()).priority()? > 0, is_prompt);
+            let mut connector =
+                Connector { plain: connector(Names::default()), tls: None, is_prompt };
+            let Either::Left(stream) = connector.call(uri).await?.into_inner() else {
+                panic!("TLS")
+            };
+            assert_eq!(socket2::SockRef::from(&stream).priority()? > 0, is_prompt);
         }
         Ok(())
     }

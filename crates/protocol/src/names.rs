@@ -2,11 +2,12 @@
 //!
 //! The system's resolver can block for many seconds and cannot be interrupted. So each look-up runs on a
 //! thread of its own, and a read that needs a name before it is known asks another replica meanwhile.
-//! A name that has been found once keeps its address until a later look-up finds another.
+//! A name that has been found once keeps its addresses until a later look-up finds others.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -21,33 +22,46 @@ const FIRST_WAIT: Duration = Duration::from_millis(2);
 
 /// A gRPC connection waits this long for a name's first look-up, and checks this often.
 const CONNECTION_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(2));
+/// It tries at most this many addresses, which share its time to connect.
+const ADDRESSES_TRIED: usize = 4;
 
 /// The addresses of the names that one process has asked for. Clones share them.
 #[derive(Clone, Debug)]
 pub struct Names {
     shared: Arc<(Mutex<HashMap<String, Entry>>, Condvar)>,
-    look_up: fn(&str) -> io::Result<SocketAddr>,
+    /// How many gRPC connections have looked up a name.
+    connections: Arc<AtomicUsize>,
+    look_up: fn(&str) -> io::Result<Vec<SocketAddr>>,
 }
 
 #[derive(Debug, Default)]
 struct Entry {
-    /// The last address that was found or, if none ever was, the last error.
-    found: Option<Result<SocketAddr, String>>,
+    /// The last addresses that were found or, if none ever were, the last error.
+    found: Option<Result<Vec<SocketAddr>, String>>,
     ended: Option<Instant>,
     under_way: bool,
 }
 
 impl Default for Names {
     fn default() -> Self {
-        Self { shared: Arc::default(), look_up: ask_the_system }
+        Self { shared: Arc::default(), connections: Arc::default(), look_up: ask_the_system }
     }
 }
 
 impl Names {
-    /// The address of `host:port`. The error is `WouldBlock` until its first look-up has ended.
+    /// The first address of `host:port`. The error is `WouldBlock` until its first look-up has ended.
     pub fn resolve(&self, name: &str) -> io::Result<SocketAddr> {
+        self.all(name, FIRST_WAIT).map(|addresses| addresses[0])
+    }
+
+    /// The addresses of `host:port` that are known by now.
+    pub fn known(&self, name: &str) -> Vec<SocketAddr> {
+        self.all(name, Duration::ZERO).unwrap_or_default()
+    }
+
+    fn all(&self, name: &str, first_wait: Duration) -> io::Result<Vec<SocketAddr>> {
         if let Ok(address) = name.parse() {
-            return Ok(address);
+            return Ok(vec![address]);
         }
         let mut entries = lock(&self.shared.0);
         let entry = entries.entry(name.to_owned()).or_default();
@@ -58,7 +72,7 @@ impl Names {
                 Err(_) => {}
             }
             let unknown = |entries: &mut HashMap<String, Entry>| entries[name].found.is_none();
-            let waited = self.shared.1.wait_timeout_while(entries, FIRST_WAIT, unknown);
+            let waited = self.shared.1.wait_timeout_while(entries, first_wait, unknown);
             entries = waited.unwrap_or_else(PoisonError::into_inner).0;
         }
         match entries[name].found.clone() {
@@ -87,7 +101,7 @@ impl Names {
 
 /// How gRPC connections look up a host. They fill in the port themselves.
 impl Service<Name> for Names {
-    type Response = std::iter::Once<SocketAddr>;
+    type Response = std::vec::IntoIter<SocketAddr>;
     type Error = io::Error;
     type Future = BoxFuture<Self::Response, io::Error>;
 
@@ -97,13 +111,14 @@ impl Service<Name> for Names {
 
     fn call(&mut self, host: Name) -> Self::Future {
         let (names, name, began) = (self.clone(), format!("{host}:0"), Instant::now());
+        let turn = self.connections.fetch_add(1, Relaxed);
         Box::pin(async move {
             loop {
-                match names.resolve(&name) {
+                match names.all(&name, FIRST_WAIT) {
                     Err(error)
                         if error.kind() == ErrorKind::WouldBlock
                             && began.elapsed() < CONNECTION_WAIT.0 => {}
-                    found => return found.map(std::iter::once),
+                    found => return found.map(|all| some_of(all, turn).into_iter()),
                 }
                 tokio::time::sleep(CONNECTION_WAIT.1).await;
             }
@@ -111,15 +126,31 @@ impl Service<Name> for Names {
     }
 }
 
+/// The addresses that a gRPC connection tries. Each `turn` begins at another, in case one accepts and then hangs.
+fn some_of(mut addresses: Vec<SocketAddr>, turn: usize) -> Vec<SocketAddr> {
+    let first = turn % addresses.len();
+    addresses.rotate_left(first);
+    addresses.truncate(ADDRESSES_TRIED);
+    addresses
+}
+
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn ask_the_system(name: &str) -> io::Result<SocketAddr> {
+fn ask_the_system(name: &str) -> io::Result<Vec<SocketAddr>> {
+    let mut addresses = Vec::from_iter(name.to_socket_addrs()?);
     // A name such as `localhost` often has both an IPv4 and an IPv6 address. Prefer IPv4, which servers
     // listen on.
-    let address = name.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    address.ok_or_else(|| io::Error::other("the name has no address"))
+    if addresses.iter().any(SocketAddr::is_ipv4) {
+        addresses.retain(SocketAddr::is_ipv4);
+    }
+    addresses.dedup();
+    if addresses.is_empty() {
+        Err(io::Error::other("the name has no address"))
+    } else {
+        Ok(addresses)
+    }
 }
 
 #[cfg(test)]
@@ -147,7 +178,7 @@ mod tests {
                     std::thread::park();
                 }
             }
-            Ok(SocketAddr::from(([127, 0, 0, 1], 1)))
+            Ok(vec![SocketAddr::from(([127, 0, 0, 1], 1))])
         };
         let names = Names { look_up, ..Names::default() };
         for _ in 0..20 {
@@ -161,9 +192,9 @@ mod tests {
     fn a_name_keeps_its_address_while_look_ups_fail_and_then_follows_a_move() {
         static LOOK_UPS: AtomicU32 = AtomicU32::new(0);
         let look_up = |_: &str| match LOOK_UPS.fetch_add(1, SeqCst) {
-            0 => Ok(SocketAddr::from(([127, 0, 0, 1], 1))),
+            0 => Ok(vec![SocketAddr::from(([127, 0, 0, 1], 1))]),
             1 => Err(io::Error::other("no name server")),
-            _ => Ok(SocketAddr::from(([127, 0, 0, 1], 2))),
+            _ => Ok(vec![SocketAddr::from(([127, 0, 0, 1], 2))]),
         };
         let names = Names { look_up, ..Names::default() };
         assert_eq!(when_known(&names, "moving:1").unwrap().port(), 1);

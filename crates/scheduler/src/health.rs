@@ -8,6 +8,7 @@
 //! when no other replica will do. Each such failure is a *strike*.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -15,6 +16,7 @@ use shoal_protocol::urgency::Pace;
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::PartitionId;
 
+use crate::credit::Credit;
 use crate::hosts::Hosts;
 use crate::keepers::Duties;
 use crate::window::Window;
@@ -97,6 +99,8 @@ pub struct Opinion {
 /// What a client has learnt about every server.
 pub struct Health {
     servers: HashMap<ServerId, Record>,
+    /// What hedges are paid from.
+    pub credit: Arc<Credit>,
     /// How long calls are silent, and how long a teller is.
     silence: UsualSilence,
     pub(crate) roll_call: UsualSilence,
@@ -139,6 +143,8 @@ struct Record {
     avoided_until: Option<Instant>,
     /// How many calls to the server have been hedged since it last finished a reply.
     silences: u32,
+    /// When it last did.
+    answered_at: Option<Instant>,
     /// A moving average of the number of calls under way at the server, as its replies report.
     busy: f32,
     /// How much longer than usual its large answers took (1 means twice as long), and when the last came.
@@ -165,6 +171,7 @@ impl Default for Health {
         let (silence, roll_call) = (UsualSilence(0.05), UsualSilence(0.25));
         Self {
             servers,
+            credit: Arc::default(),
             silence,
             roll_call,
             usual_byte_s: None,
@@ -300,8 +307,20 @@ impl Health {
 
     /// Records that a server has finished a reply, however late and even with an error, and so is not
     /// down.
-    pub(crate) fn heard_from(&mut self, server: ServerId) {
-        self.servers.entry(server).or_default().silences = 0;
+    pub(crate) fn heard_from(&mut self, server: ServerId, now: Instant) {
+        let record = self.servers.entry(server).or_default();
+        (record.silences, record.answered_at) = (0, Some(now));
+        self.credit.allow_for(self.servers.len());
+    }
+
+    /// Whether a server has finished a reply in the last `span`.
+    pub(crate) fn has_answered_within(
+        &self,
+        server: ServerId,
+        span: Duration,
+        now: Instant,
+    ) -> bool {
+        self.servers.get(&server).and_then(|it| it.answered_at).is_some_and(|at| now < at + span)
     }
 
     /// Records whether a server lacks the memory for its sealed rows.
@@ -357,6 +376,7 @@ impl Health {
 
     /// Records that a server answered in good time, and said that it had `busy` calls under way.
     pub(crate) fn answered(&mut self, server: ServerId, busy: u32) {
+        self.credit.earn();
         let record = self.servers.entry(server).or_default();
         record.strikes = 0;
         record.busy += (busy as f32 - record.busy) / 2.0;

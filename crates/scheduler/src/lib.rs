@@ -15,6 +15,8 @@
 //! | --- | --- |
 //! | the choice of an epoch, and when a read starts again | `read`, `evidence` |
 //! | sending, hedging, retrying and cancelling calls | `round`, `call` |
+//! | how many hedges a process may send | `credit` |
+//! | when a partition counts as lost | `round::lost` |
 //! | having a teller confirm the epoch | `round::roll_call` |
 //! | which replica gets a piece | `plan` |
 //! | what a client remembers about servers between reads | `health` |
@@ -23,6 +25,7 @@
 //! | the message of a read that ran out of time | `round::timeout` |
 
 mod call;
+mod credit;
 mod evidence;
 mod health;
 mod hosts;
@@ -35,6 +38,7 @@ mod step;
 mod window;
 
 pub use call::Ask;
+pub use credit::Credit;
 pub use health::{Health, Location};
 pub use keepers::{deputies, keepers};
 pub use lag::Lag;

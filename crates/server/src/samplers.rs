@@ -3,8 +3,11 @@
 //! The server has a client for each graph and priority that has been asked for, and a few threads for each priority, since
 //! a client's calls block. Calls that arrive together thus share their calls to the other servers.
 //!
+//! Only half of a priority's threads may wait for partitions that have no majority, so that calls about the others go on.
+//!
 //! Nobody knows the size of a sample before it is drawn. So a call first gets a small allowance of memory, which the
-//! number of threads bounds. If that is too little, it is tried again with more, which the server's budget must promise.
+//! number of threads bounds. If that is too little, it is tried again with more, which the server's budget must promise,
+//! and once the caller's room has space for such a reply.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -25,6 +28,7 @@ use crate::catalog::Mirror;
 use crate::keys::Keys;
 use crate::ports::Disk;
 use crate::ports::live::Threads;
+use crate::rooms::Reservation;
 
 /// The memory of a call's tries. A quarter of each is for the answer.
 const ALLOWANCES: [usize; 4] = [2 << 20, 16 << 20, 64 << 20, 256 << 20];
@@ -49,6 +53,8 @@ pub(crate) struct Terms {
     pub deadline: Instant,
     /// The memory that it is known to need.
     pub bytes: usize,
+    /// Where to reserve room for a large reply, if the result is sent to the caller.
+    pub reply: Option<Arc<Reservation>>,
 }
 
 type SharedClient = Arc<OnceCell<Client>>;
@@ -58,6 +64,7 @@ struct Workers {
     runtime: Runtime,
     /// Calls wait here, where one that is given up leaves nothing behind.
     free: Semaphore,
+    vigil_places: Arc<Semaphore>,
 }
 
 impl Samplers {
@@ -69,7 +76,7 @@ impl Samplers {
     pub async fn read<R: Send + 'static>(
         &self,
         (own, graph): (&str, GraphId),
-        Terms { priority, deadline, bytes: least_bytes }: Terms,
+        Terms { priority, deadline, bytes: least_bytes, reply }: Terms,
         read: impl Fn(&Client, &Call) -> Result<R, Error> + Send + Sync + 'static,
     ) -> Result<R, Error> {
         let shared = {
@@ -81,8 +88,9 @@ impl Samplers {
             let map = self.mirror.graph(graph).ok_or_else(Error::other_history)?.first_map();
             map.schema.ok_or_else(|| Error::unavailable("the graph's import has not ended"))?;
             // The mark finds the graph by its history, whatever its name is by now.
-            let options =
-                Options { mark: Some(map.lineage.mark(map.newest)), priority, ..self.options() };
+            let mark = Some(map.lineage.mark(map.newest));
+            let vigil_places = Some(self.workers(priority)?.vigil_places.clone());
+            let options = Options { mark, priority, vigil_places, ..self.options() };
             let own = own.to_owned();
             self.run(priority, deadline, move |call| Client::connect_with(&own, options, call))
                 .await
@@ -91,6 +99,9 @@ impl Samplers {
         for bytes in ALLOWANCES.into_iter().filter(|&it| it >= least_bytes) {
             let (mut client, read, mut room) = (client.with_memory(bytes), read.clone(), None);
             if bytes > ALLOWANCES[0] {
+                if let Some(reply) = &reply {
+                    reply.grow_to(bytes / 4, deadline).await?;
+                }
                 let disk: Arc<dyn Disk> = Arc::new(Threads);
                 let promised = self.budget.promise(&disk, bytes as u64, deadline).await;
                 room = Some(promised.map_err(|why| {
@@ -133,8 +144,7 @@ impl Samplers {
         deadline: Instant,
         work: impl FnOnce(&Call) -> Result<R, Error> + Send + 'static,
     ) -> Result<R, Error> {
-        let busy = || Error::unavailable("this server has too many samples to draw: try another");
-        let workers = self.workers(priority).map_err(|_| busy())?;
+        let workers = self.workers(priority)?;
         // Under overload every call waits for as long as it may. It must then still have the time to be answered.
         let patience = LONGEST_QUEUE.min(deadline.saturating_duration_since(Instant::now()) / 4);
         let thread = timeout(patience, workers.free.acquire()).await.map_err(|_| busy())?;
@@ -148,7 +158,7 @@ impl Samplers {
         answered.await.map_err(|_| busy())?
     }
 
-    fn workers(&self, priority: Priority) -> std::io::Result<&'static Workers> {
+    fn workers(&self, priority: Priority) -> Result<&'static Workers, Error> {
         let mut all = self.threads.lock();
         let Entry::Vacant(none) = all.entry(priority) else { return Ok(all[&priority]) };
         let count = (Memory::now().total_bytes / MEMORY_PER_THREAD).clamp(THREADS.0, THREADS.1);
@@ -156,8 +166,14 @@ impl Samplers {
             .max_blocking_threads(count as usize)
             .thread_name("shoal-sample")
             .on_thread_start(move || crate::priority::serve(priority))
-            .build()?;
-        let workers = Workers { runtime, free: Semaphore::new(count as usize) };
+            .build()
+            .map_err(|_| busy())?;
+        let [free, vigil_places] = [count, count / 2].map(|it| Semaphore::new(it as usize));
+        let workers = Workers { runtime, free, vigil_places: vigil_places.into() };
         Ok(none.insert(Box::leak(Box::new(workers))))
     }
+}
+
+fn busy() -> Error {
+    Error::unavailable("this server has too many samples to draw: try another")
 }

@@ -25,6 +25,8 @@ use tonic::{Request, Status};
 const HEDGE_AFTER: Duration = Duration::from_millis(10);
 /// At most this many such copies are under way.
 const MOST_HEDGES: usize = 16;
+/// A server that could not be reached is avoided for this long.
+const AVOIDANCE: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const FANOUTS: [i32; 2] = [15, 10];
 pub(crate) const TIME_WINDOW: i64 = 15 * shoal_workload::Timeline::REFERENCE.day;
@@ -73,9 +75,22 @@ pub(crate) fn read_rows<const WIDTH: usize>(file: &PathBuf) -> Result<Vec<[i64; 
     Ok(numbers.as_chunks().0.to_vec())
 }
 
+struct Server {
+    client: GraphClient<Channel>,
+    /// How many of its calls are overdue.
+    overdue: AtomicUsize,
+    /// When a call last failed to reach it.
+    unreached: Mutex<Option<Instant>>,
+}
+
+impl Server {
+    fn is_unreachable(&self) -> bool {
+        self.unreached.lock().is_some_and(|it| it.elapsed() < AVOIDANCE)
+    }
+}
+
 struct Scorer {
-    /// Each server, and how many of its calls are overdue.
-    servers: Vec<(GraphClient<Channel>, AtomicUsize)>,
+    servers: Vec<Server>,
     headers: Mutex<MetadataMap>,
     home: Option<usize>,
     timeout: Duration,
@@ -104,7 +119,8 @@ pub(crate) fn score_all(
     runtime.block_on(async {
         let (dialer, mut servers) = (Dialer::from_environment()?, Vec::new());
         for address in cluster {
-            servers.push((GraphClient::new(dialer.channel(address)?), AtomicUsize::new(0)));
+            let client = GraphClient::new(dialer.channel(address)?);
+            servers.push(Server { client, overdue: 0.into(), unreached: None.into() });
         }
         let (headers, turn, usual, gateway, hedges, seen) = Default::default();
         let scorer: &'static Scorer = Box::leak(
@@ -205,8 +221,9 @@ impl Scorer {
             }],
             ..Default::default()
         };
-        let reply =
-            self.servers[self.gateway.load(Relaxed)].0.clone().write(self.request(write)).await?;
+        let send =
+            |mut server: GraphClient<Channel>, request| async move { server.write(request).await };
+        let reply = self.call(self.gateway.load(Relaxed), write, send).await?;
         let next =
             reply.metadata().get(GATEWAY_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
         self.gateway.store(next.unwrap_or(0) % self.servers.len(), Relaxed);
@@ -216,8 +233,10 @@ impl Scorer {
 
     async fn sample(&'static self, request: SampleRequest) -> Result<SampleReply, Status> {
         let ask = |at: usize| {
-            let (mut server, request) = (self.servers[at].0.clone(), self.request(request.clone()));
-            async move { server.sample(request).await.map(tonic::Response::into_inner) }
+            let send = |mut server: GraphClient<Channel>, request| async move {
+                server.sample(request).await.map(tonic::Response::into_inner)
+            };
+            self.call(at, request.clone(), send)
         };
         let at = self.next_server();
         let mut first = Box::pin(ask(at));
@@ -227,7 +246,7 @@ impl Scorer {
             () = sleep(HEDGE_AFTER.max(2 * Duration::from_micros(self.usual.load(Relaxed)))) => {}
         }
         // The server is avoided until it has answered.
-        let overdue = &self.servers[at].1;
+        let overdue = &self.servers[at].overdue;
         overdue.fetch_add(1, Relaxed);
         let mut first = tokio::spawn(async move { (first.await, overdue.fetch_sub(1, Relaxed)).0 });
         let may_hedge = self.hedges.fetch_add(1, Relaxed) < MOST_HEDGES;
@@ -240,17 +259,37 @@ impl Scorer {
         reply
     }
 
-    fn next_server(&self) -> usize {
-        let (count, turn) = (self.servers.len(), self.turn.fetch_add(1, Relaxed));
-        let mut all = (0..count).map(|step| (self.home.unwrap_or(turn) + step) % count);
-        all.find(|&at| self.servers[at].1.load(Relaxed) == 0).unwrap_or(turn % count)
+    /// Makes a call at a server, and at others for as long as it reaches none. An answer is final, even a refusal:
+    /// to send that call on would add to an overload.
+    async fn call<Q: Clone, R, F: Future<Output = Result<R, Status>>>(
+        &self,
+        mut at: usize,
+        message: Q,
+        send: impl Fn(GraphClient<Channel>, Request<Q>) -> F,
+    ) -> Result<R, Status> {
+        let (deadline, mut tries) = (Instant::now() + self.timeout, 0);
+        loop {
+            let headers = self.headers.lock().clone();
+            let mut request = Request::from_parts(headers, Default::default(), message.clone());
+            request.set_timeout(deadline.saturating_duration_since(Instant::now()));
+            let outcome = send(self.servers[at].client.clone(), request).await;
+            tries += 1;
+            // Every error of a server's own has a `Failure` in its details.
+            let is_unreached = outcome.as_ref().is_err_and(|it| it.details().is_empty());
+            if !is_unreached || Instant::now() >= deadline || tries == self.servers.len() {
+                return outcome;
+            }
+            *self.servers[at].unreached.lock() = Some(Instant::now());
+            at = self.next_server();
+        }
     }
 
-    fn request<T>(&self, message: T) -> Request<T> {
-        let mut request =
-            Request::from_parts(self.headers.lock().clone(), Default::default(), message);
-        request.set_timeout(self.timeout);
-        request
+    fn next_server(&self) -> usize {
+        let (count, turn) = (self.servers.len(), self.turn.fetch_add(1, Relaxed));
+        let all = (0..count).map(|step| (self.home.unwrap_or(turn) + step) % count);
+        let mut reachable = all.filter(|&at| !self.servers[at].is_unreachable());
+        let prompt = reachable.clone().find(|&at| self.servers[at].overdue.load(Relaxed) == 0);
+        prompt.or_else(|| reachable.next()).unwrap_or(turn % count)
     }
 }
 

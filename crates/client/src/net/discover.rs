@@ -156,7 +156,15 @@ pub fn discover(
             return Ok(Found { schema, map: map.clone(), proof });
         }
         if let Some(at) = attempts.next_in_turn(addresses.len(), Instant::now()) {
-            match connections.dial(&addresses[at], dialer) {
+            let dialled = connections.dial(&addresses[at], dialer);
+            // One name may stand for all servers, as in Kubernetes.
+            for address in connections.further_addresses(&addresses[at]) {
+                if !addresses.contains(&address) {
+                    addresses.push(address);
+                    problems.push(SILENT.to_owned());
+                }
+            }
+            match dialled {
                 Ok(mut link) => {
                     link.queue(&Request::Map(graph.to_owned(), history, Level::own()), |_| ());
                     asking.push((at, link));

@@ -1,7 +1,8 @@
 //! One connection to one server, called a *link*. Nothing here blocks but [`wait`].
 //!
 //! A link opens with a *greeting*, which has the client's token and the format versions that it
-//! supports.
+//! supports. It carries one call at a time. If that is cancelled, the link can be kept: the next request then stays here
+//! until the server has ended its reply. So a slow server never has more than one call on each link.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
@@ -28,8 +29,8 @@ use socket2::{Domain, SockAddr, Socket, Type};
 const LOCAL_SEND_BUFFER_BYTES: usize = 1 << 20;
 /// Buffers that one unusual call made larger than this are not kept for the next.
 const KEPT_BYTES: usize = 4 << 20;
-/// A handshake that has taken this long is not worth keeping: its packets may have been lost.
-const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3);
+/// A link whose server has owed it a handshake or a reply for this long is not worth keeping: its packets may have been lost.
+const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 
 /// The process that listens on a Unix socket.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,6 +72,10 @@ pub struct Link {
     /// Where the last request starts in `outbox`, until all of it has been sent.
     request_start: Option<usize>,
     opened: Instant,
+    /// Set while the reply to a cancelled call has yet to end. It is when that was cancelled, or last heard from.
+    owed_since: Option<Instant>,
+    /// Whether any call has been answered on it.
+    pub is_proved: bool,
     /// What the last report on this connection said. The server may be of another release by the next connection.
     pub takes_tables: bool,
     is_first: bool,
@@ -127,6 +132,8 @@ impl Link {
             sent: 0,
             request_start: None,
             opened: Instant::now(),
+            owed_since: None,
+            is_proved: false,
             takes_tables: false,
             is_first: false,
             inbox: Inbox::new(MAX_FRAME_BYTES),
@@ -144,17 +151,35 @@ impl Link {
         }
     }
 
-    /// Throws away what has come of the reply to a cancelled call, and says whether that has ended.
-    pub fn drain(&mut self) -> io::Result<bool> {
-        self.flush()?;
-        while self.receive()?.is_some() {
+    /// Leaves the call under way to end unheard. That fails if only a part of its request has been sent.
+    pub fn disown(&mut self) -> bool {
+        self.owed_since = Some(Instant::now());
+        self.outbox.is_empty()
+    }
+
+    /// Throws away what has come of the reply to a cancelled call, and says whether none is left to come.
+    pub fn catch_up(&mut self) -> io::Result<bool> {
+        while self.owed_since.is_some() && self.fill()?.is_some() {
+            self.owed_since = Some(Instant::now());
             while let Some((reply, _)) = self.inbox.take()? {
                 if let Reply::Done(_) = reply {
-                    return Ok(true);
+                    self.owed_since = None;
                 }
             }
         }
-        Ok(false)
+        Ok(self.owed_since.is_none())
+    }
+
+    /// Whether a request would have to wait, for a handshake or for the reply to a cancelled call.
+    pub fn is_behind(&self) -> bool {
+        self.owed_since.is_some() || !self.outbox.is_empty()
+    }
+
+    /// Whether it is behind, and a new connection would probably be ready sooner.
+    pub fn is_hopeless(&self) -> bool {
+        self.is_behind()
+            && (self.owed_since.unwrap_or(self.opened).elapsed() >= LONGEST_SILENCE
+                || self.socket.peer_addr().is_err())
     }
 
     /// Attaches file descriptors to the next request, if the link can carry any. Returns how many it has.
@@ -183,20 +208,21 @@ impl Link {
         self.outbox.len() - before
     }
 
-    /// Takes back the queued request if it has not been sent because the TLS handshake is still under
-    /// way. Returns whether it did. The link can then be kept for another call, so the handshake is not
-    /// wasted.
+    /// Takes back the queued request if none of it has been sent, and returns whether it did.
     pub fn withdraw(&mut self) -> bool {
-        let is_handshaking = self.tls.is_some()
-            && self.sent == 0
-            && self.opened.elapsed() < LONGEST_HANDSHAKE
-            && self.socket.peer_addr().is_ok();
-        let start = self.request_start.take_if(|_| is_handshaking);
-        start.map(|start| self.outbox.truncate(start)).is_some()
+        let Some(start) = self.request_start.take_if(|start| self.sent <= *start) else {
+            return false;
+        };
+        self.outbox.truncate(start);
+        self.files.clear();
+        true
     }
 
     /// Sends as much as the socket will take.
     pub fn flush(&mut self) -> io::Result<()> {
+        if self.owed_since.is_some() {
+            return self.flush_tls();
+        }
         while self.sent < self.outbox.len() {
             let rest = &self.outbox[self.sent..];
             let sent =
@@ -209,11 +235,23 @@ impl Link {
         self.outbox.clear();
         self.outbox.shrink_to(KEPT_BYTES);
         (self.sent, self.request_start) = (0, None);
+        self.flush_tls()
+    }
+
+    fn flush_tls(&mut self) -> io::Result<()> {
         self.tls.as_mut().map_or(Ok(()), |tls| if_ready(tls.flush()).map(drop))
     }
 
-    /// Reads once into the inbox, and says how much came, if anything did.
+    /// Reads once into the inbox, and says how much came of the present call's reply, if anything did.
     pub fn receive(&mut self) -> io::Result<Option<usize>> {
+        if self.owed_since.is_some() {
+            self.catch_up()?;
+            return self.flush().map(|()| None);
+        }
+        self.fill()
+    }
+
+    fn fill(&mut self) -> io::Result<Option<usize>> {
         if_ready(match &mut self.tls {
             Some(tls) => self.inbox.fill(tls),
             None => self.inbox.fill(&mut &*self.socket),
@@ -221,7 +259,7 @@ impl Link {
     }
 
     fn wants_write(&self) -> bool {
-        let is_sending = !self.outbox.is_empty();
+        let is_sending = !self.outbox.is_empty() && self.owed_since.is_none();
         self.tls.as_ref().map_or(is_sending, |tls| tls.wants_write(is_sending))
     }
 

@@ -1,5 +1,6 @@
 //! The sockets that reads travel on. Nothing here decides which server is asked for what.
 
+mod backoff;
 mod discover;
 mod files;
 mod link;
@@ -10,7 +11,7 @@ mod warm_up;
 
 pub use self::discover::{Found, Proof, discover};
 pub use self::link::{Link, Straggler, wait};
-pub use self::pool::{CONNECTIONS_PER_SERVER, Connections, Lease};
+pub use self::pool::{CONNECTIONS_PER_SERVER, Connections, INSIST_AFTER, Lease};
 pub use self::successor::has_successor;
 pub use self::ticket::Ticket;
 pub use self::warm_up::warm_up;

@@ -5,11 +5,15 @@
 //! however many batches are in flight: a call that finds them all in use waits, while its round sends
 //! others.
 //!
+//! A handshake costs a server as much as many calls, so lateness must not lead to new connections. A small call that is
+//! cancelled keeps its link. Each server may always be dialled once, and again when that connection has carried a call or
+//! after a [pause](Backoff). Any other dial is paid from the process's [`Credit`].
+//!
 //! Every reply ends with a *report*, which names the server's Unix socket. If that name shows that the
 //! server is on this host, all its later connections go there.
 
 use std::io::{self, ErrorKind};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -18,8 +22,9 @@ use rustix::io::Errno;
 use shoal_protocol::Names;
 use shoal_protocol::reads::{LocalSocket, Pass};
 use shoal_protocol::{ClusterMap, Dialer, ServerId};
-use shoal_scheduler::Location;
+use shoal_scheduler::{Credit, Location};
 
+use super::backoff::Backoff;
 use super::files;
 use super::link::{Link, Listener};
 use crate::process::lock;
@@ -32,12 +37,15 @@ const MOST_PER_SERVER: usize = 8;
 /// A lease that ends wakes this many reads, since one may have changed its plan. If it woke all, a process with many
 /// threads would spend its time on that, and never catch up once it was behind.
 const WOKEN: usize = 2;
+/// A read that has waited this long for a connection may insist on an extra one.
+pub const INSIST_AFTER: Duration = Duration::from_millis(250);
 
 /// The connections to every server.
 #[derive(Default)]
 pub struct Connections {
     state: Mutex<State>,
     names: Names,
+    pub credit: Arc<Credit>,
 }
 
 #[derive(Default)]
@@ -53,6 +61,7 @@ struct State {
     waiting: Vec<(Thread, Vec<ServerId>)>,
     /// How many connections to one server are allowed beyond the usual.
     more: usize,
+    searches: Backoff,
 }
 
 impl State {
@@ -68,23 +77,63 @@ struct Server {
     leased: usize,
     /// When a lease last ended.
     freed: Option<Instant>,
-    /// The connections whose cancelled calls have yet to end, the oldest first.
-    draining: Vec<Link>,
+    dials: Backoff,
+    /// Why its last call failed, if none has been answered since.
+    failure: Option<String>,
     /// The Unix socket that the server last named with its pass, and the server's process if it opened.
     local_socket: Option<((LocalSocket, Pass), Option<Listener>)>,
 }
 
+/// How a lease gets its connection.
+enum Source {
+    Idle(Box<Link>),
+    Dial,
+    /// The server has none, and may not be dialled yet.
+    Nowhere,
+}
+
 impl Server {
-    /// A connection whose cancelled call has ended by now.
-    fn drained(&mut self) -> Option<Link> {
-        for at in (0..self.draining.len()).rev() {
-            match self.draining[at].drain() {
-                Ok(true) => return Some(self.draining.remove(at)),
-                Ok(false) => {}
-                Err(_) => drop(self.draining.remove(at)),
-            }
+    fn is_local(&self) -> bool {
+        self.local_socket.is_some_and(|(_, process)| process.is_some())
+    }
+
+    /// Whether it may be dialled now. If so, that is counted. A Unix socket needs no handshake.
+    fn may_dial(&mut self, credit: &Credit) -> bool {
+        self.is_local()
+            || self.dials.allows(Instant::now())
+            || (self.failure.is_none() && credit.spend())
+    }
+
+    /// Finds a connection for a call, if it may have `most`. Returns `None` if the call should wait for a lease to end.
+    fn source(&mut self, most: usize, credit: &Credit) -> Option<Source> {
+        let ready = |idle: &[(Link, Instant)]| idle.iter().rposition(|it| !it.0.is_behind());
+        if ready(&self.idle).is_none() {
+            self.idle.retain_mut(|(link, _)| link.catch_up().is_ok());
         }
-        None
+        if let Some(at) = ready(&self.idle) {
+            return Some(Source::Idle(self.idle.remove(at).0.into()));
+        }
+        if self.leased + self.idle.len() < most && self.may_dial(credit) {
+            return Some(Source::Dial);
+        }
+        if let Some(at) = self.idle.iter().position(|it| it.0.is_hopeless())
+            && self.dials.allows(Instant::now())
+        {
+            self.idle.remove(at);
+            return Some(Source::Dial);
+        }
+        let hopeful = self.idle.iter().rposition(|it| !it.0.is_hopeless());
+        match hopeful.or(self.idle.len().checked_sub(1)) {
+            Some(at) => Some(Source::Idle(self.idle.remove(at).0.into())),
+            None => (self.leased == 0).then_some(Source::Nowhere),
+        }
+    }
+
+    /// Whether a read that has waited long may open one connection too many. If no lease has ended meanwhile, their
+    /// threads may be frozen, and must not block the others for want of credit.
+    fn may_add_one(&mut self, credit: &Credit) -> bool {
+        let is_frozen = self.freed.is_none_or(|it| it.elapsed() >= INSIST_AFTER);
+        (is_frozen && self.dials.allows(Instant::now())) || credit.spend()
     }
 }
 
@@ -97,6 +146,8 @@ pub struct Lease<'a> {
     /// Whether the link came from the idle pool. If so, a failure may only mean that the server has
     /// closed it meanwhile.
     pub reused: bool,
+    /// Whether it may open a connection.
+    may_dial: bool,
     /// Whether the link goes back to the pool.
     keep: bool,
 }
@@ -112,16 +163,25 @@ impl Connections {
             state.max_idle = files::room_for((state.servers.len() + 1) * most);
         }
         let entry = state.servers.entry(server).or_default();
-        if entry.leased >= most && !insist {
-            return None;
-        }
-        entry.leased += 1;
-        let drained = entry.drained();
-        let was_idle = drained.is_none() && !entry.idle.is_empty();
-        let link = drained.or_else(|| entry.idle.pop().map(|(link, _)| link));
+        let idle_before = entry.idle.len();
+        let source = match entry.leased < most {
+            true => entry.source(most, &self.credit),
+            false => (insist && entry.may_add_one(&self.credit)).then_some(Source::Dial),
+        };
+        entry.leased += usize::from(source.is_some());
+        state.idle -= idle_before - entry.idle.len();
+        let (link, may_dial) = match source? {
+            Source::Idle(link) => (Some(*link), false),
+            Source::Dial => (None, true),
+            Source::Nowhere => (None, false),
+        };
         let reused = link.is_some();
-        state.idle -= usize::from(was_idle);
-        Some(Lease { connections: self, server, link, reused, keep: false })
+        Some(Lease { connections: self, server, link, reused, may_dial, keep: false })
+    }
+
+    /// Whether a read may now search for the cluster, for which it dials addresses that are not in the pool.
+    pub fn may_search(&self) -> bool {
+        lock(&self.state).searches.allows(Instant::now()) || self.credit.spend()
     }
 
     /// Lets so many large batches each have a call at every server. A batch holds its connections for as long as its
@@ -140,12 +200,6 @@ impl Connections {
         let mut state = lock(&self.state);
         state.max_idle = files::room_for(servers * state.per_server());
         state.max_idle
-    }
-
-    /// Whether a lease of a connection to this server has ended in the last `span`.
-    pub fn has_turned_over(&self, server: ServerId, span: Duration) -> bool {
-        let freed = lock(&self.state).servers.get(&server).and_then(|it| it.freed);
-        freed.is_some_and(|it| it.elapsed() < span)
     }
 
     /// How many reads have nothing to do but wait for a connection.
@@ -181,6 +235,11 @@ impl Connections {
                 Err(error)
             }
         })
+    }
+
+    /// The addresses that a name is known to have, besides the one that [`Connections::dial`] uses.
+    pub fn further_addresses(&self, name: &str) -> impl Iterator<Item = String> + use<> {
+        self.names.known(name).into_iter().skip(1).map(|it| it.to_string())
     }
 
     /// Whether an address is one of this host's own.
@@ -269,22 +328,39 @@ impl Lease<'_> {
         self.reused &= idle.is_some();
         let link = match idle {
             Some(link) => link,
-            None => self.connections.open(self.server, map, dialer)?,
+            None if self.may_dial => self.connections.open(self.server, map, dialer)?,
+            None => {
+                let failure = self.with_server(|it| it.failure.clone());
+                return Err(io::Error::other(failure.unwrap_or("it has not answered".into())));
+            }
         };
         Ok(self.link.insert(link))
     }
 
-    /// Keeps the connection for another call, once the one that is under way has ended.
-    pub fn set_aside(mut self) {
-        let mut state = lock(&self.connections.state);
-        let draining = &mut state.servers.entry(self.server).or_default().draining;
-        draining.extend(self.link.take());
-        if draining.len() > CONNECTIONS_PER_SERVER {
-            draining.remove(0);
-        }
+    /// Takes the connection out, so that the next call opens another, if the server may be dialled.
+    pub fn replace_link(&mut self) -> Option<Link> {
+        self.may_dial = self.with_server(|it| it.may_dial(&self.connections.credit));
+        self.link.take_if(|_| self.may_dial)
     }
 
-    /// Keeps the connection for another call. It must have none under way.
+    /// Ends the lease of a call that was answered.
+    pub fn answered(mut self) {
+        if self.link.as_mut().is_some_and(|it| !std::mem::replace(&mut it.is_proved, true)) {
+            self.with_server(|it| (it.dials, it.failure) = Default::default());
+        }
+        self.give_back();
+    }
+
+    /// Notes why a call has failed.
+    pub fn failed(&self, why: &str) {
+        self.with_server(|it| it.failure = Some(why.to_owned()));
+    }
+
+    fn with_server<T>(&self, act: impl FnOnce(&mut Server) -> T) -> T {
+        act(lock(&self.connections.state).servers.entry(self.server).or_default())
+    }
+
+    /// Keeps the connection for another call. It must have none under way, or one that it has [disowned](Link::disown).
     pub fn give_back(mut self) {
         self.link.iter_mut().for_each(Link::shrink);
         self.keep = true;
@@ -297,7 +373,7 @@ impl Drop for Lease<'_> {
         let (has_room, most) = (state.idle < state.max_idle, state.per_server());
         let entry = state.servers.entry(self.server).or_default();
         (entry.leased, entry.freed) = (entry.leased - 1, Some(Instant::now()));
-        let is_local = entry.local_socket.is_some_and(|(_, process)| process.is_some());
+        let is_local = entry.is_local();
         let wanted = |link: &mut Link| {
             self.keep
                 && has_room
@@ -337,6 +413,14 @@ mod tests {
             let leases = std::iter::from_fn(|| connections.lease(ServerId(1), false));
             assert_eq!(Vec::from_iter(leases.take(20)).len(), expected);
         }
+    }
+
+    #[test]
+    fn a_server_that_answers_nothing_is_dialled_only_as_credit_and_pauses_allow() {
+        let (connections, began) = (Connections::default(), Instant::now());
+        let leases = (0..10_000).filter_map(|_| connections.lease(ServerId(1), true));
+        let dials = leases.filter(|it| it.may_dial).count() as u128;
+        assert!((33..=34 + began.elapsed().as_millis() / 20).contains(&dials), "{dials}");
     }
 
     #[test]

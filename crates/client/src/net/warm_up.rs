@@ -69,7 +69,7 @@ pub fn warm_up(
             };
             let lease = asking.swap_remove(at);
             if let Some(report) = outcome.ok().filter(|report| report.server == lease.server) {
-                lease.give_back();
+                lease.answered();
                 answered(&report);
             }
         }
@@ -80,7 +80,7 @@ pub fn warm_up(
         }
     }
     for mut lease in asking {
-        if lease.link.as_mut().is_some_and(Link::withdraw) {
+        if lease.link.as_mut().is_some_and(|link| link.withdraw() || link.disown()) {
             lease.give_back();
         }
     }

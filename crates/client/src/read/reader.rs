@@ -1,5 +1,6 @@
 //! The entry to a read: checking its arguments, and running its steps as the scheduler directs.
 
+use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use super::depot::Role;
 use super::device::DeviceCaches;
 use super::erased::Spares;
 use super::plan::Plan;
-use super::session::{Session, Stop};
+use super::session::{Session, StepAside, Stop};
 use super::shuttle::most_rider_nodes;
 use super::steps::{Given, Scratch, Steps};
 use super::times::{check_request, require_times};
@@ -84,6 +85,9 @@ pub struct Reader<'a> {
     /// Given the epoch that the request has chosen, returns the one to try first.
     agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
     role: Role,
+    /// Whether it has been admitted as a large batch.
+    has_place: bool,
+    step_aside: Option<StepAside<'a>>,
     /// Which erased nodes it goes on without, and the most that a request may allow.
     pub(super) spares: Spares,
     may_spare: Spares,
@@ -105,6 +109,8 @@ impl<'a> Reader<'a> {
             deadline,
             agree: None,
             role: Role::Alone,
+            has_place: false,
+            step_aside: None,
             spares: Spares::None,
             may_spare: Spares::Seeds,
         }
@@ -113,6 +119,10 @@ impl<'a> Reader<'a> {
     /// Lets a loader adjust the chosen epoch, though never to one older than the client has seen.
     pub fn agreeing(self, agree: &'a dyn Fn(Epoch) -> Epoch) -> Self {
         Self { agree: Some(agree), ..self }
+    }
+
+    pub(super) fn stepping_aside(self, step_aside: StepAside<'a>) -> Self {
+        Self { step_aside: Some(step_aside), ..self }
     }
 
     /// Makes an erased seed fail a batch even with [`TypedSample::allow_erased`], since its place counts.
@@ -197,6 +207,7 @@ impl<'a> Reader<'a> {
             turn = wait_for_turn(self.cluster, &process, &mut admitted, self.deadline, look_up)?;
         }
         self.deadline = process.admission.renewed(self.deadline);
+        self.has_place = admitted.has_place() || turn.is_some();
         let timeout = self.deadline.timeout;
         let _trip;
         if (is_large || always) && self.cluster.is_wide() && is_seen {
@@ -366,6 +377,13 @@ impl<'a> Reader<'a> {
     ) -> Result<T, Error> {
         let named = ids.iter().map(|it| it.0).chain(self.focus.table);
         let wanted = additions::having(named, wanted, &self.cluster.newest_schema.load())?;
+        let (line, servers) = (&self.process.admission.line, self.cluster.map.load().servers.len());
+        let place = (!self.has_place).then(|| line.enter(servers, &self.deadline)).transpose()?;
+        let (place, outer) = (Cell::new(place), self.step_aside);
+        let step_aside = || {
+            place.set(None);
+            outer.is_none_or(|step_aside| step_aside())
+        };
         let workspaces = self.workspaces.idle.get();
         let mut scratch = lock(&workspaces).pop().unwrap_or_default();
         scratch.fetcher.buffers = match &self.workspaces.own_buffers {
@@ -376,6 +394,7 @@ impl<'a> Reader<'a> {
             Session::new(self.cluster, &self.process, self.focus, wanted, self.deadline);
         session.role = std::mem::replace(&mut self.role, Role::Alone);
         session.spares = self.spares;
+        session.step_aside = Some(&step_aside);
         scratch.device.caches.clone_from(&self.workspaces.device_caches);
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);
@@ -405,6 +424,9 @@ impl<'a> Reader<'a> {
             };
         };
         let result = result.map_err(|error| steps.name_unknown(error));
+        if let (Some(place), Ok(_)) = (place.take(), &result) {
+            place.succeeded();
+        }
         *tried = Tried {
             waited: steps.session.waited(),
             doubtful_epoch: steps.session.doubtful_epoch(),

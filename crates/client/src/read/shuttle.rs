@@ -9,13 +9,14 @@
 //! less each costs. One leaves sooner if it is full, or if as many wait as were under way when the last returned.
 //! So threads that each make one read after another lose no time.
 //!
-//! One rider's lost partition must not fail the others. So a shared batch gets little time, and if anything goes
-//! wrong, each read goes alone. So does one that has waited long for a shuttle, or that must fail for an unknown seed.
-//! But reads that succeed slowly mean overload, which lone reads would make worse. Then all these times stretch.
+//! A read that could not end in time if it waited for a shuttle is refused. One rider's lost partition must not fail the
+//! others, so a shared batch does not wait for one. If anything goes wrong, each read tries again alone: at once if the
+//! process has [credit](shoal_scheduler::Credit), and otherwise on a shuttle.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Mutex;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::{Error, Priority};
@@ -26,8 +27,9 @@ use super::depot::both;
 use super::plan::Plan;
 use super::reader::Reader;
 use super::split::split;
+use crate::admission::Estimate;
 use crate::focus::Focus;
-use crate::net::CONNECTIONS_PER_SERVER;
+use crate::net::{CONNECTIONS_PER_SERVER, INSIST_AFTER};
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::{Subgraphs, TimeRules, TypedBatch, TypedSample};
@@ -39,16 +41,11 @@ const MOST_RIDERS: usize = 32;
 /// Few nodes have enough neighbors to fill their fanouts in every relation. So a scorer's read, and its shuttle, may
 /// have this many times more.
 const OVERBOOKING: (usize, usize) = (8, 3);
-/// A shared batch gets at most this long, and this share of its driver's time.
-const LONGEST_TRIP: (Duration, u32) = (Duration::from_millis(250), 8);
 /// A scorer's next shuttle leaves after the first of these, and the second for each rider of the last, up to the third.
 const SPACING: [Duration; 3] =
     [Duration::from_millis(3), Duration::from_micros(500), Duration::from_millis(6)];
-/// A shuttle that has been away for this long is not waited for.
-const OVERDUE: Duration = Duration::from_millis(20);
-/// Both times are at least this multiple of what the slowest recent success took, which counts up to the second value.
-const STRETCH: (u32, Duration) = (3, Duration::from_secs(1));
-const RECENT: Duration = Duration::from_secs(2);
+/// How long a driver waits for riders in tests.
+const DAWDLING: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Shuttles(Mutex<State>);
@@ -65,9 +62,9 @@ struct State {
     latest: Option<Latest>,
     /// How many rode on the last one that has been filled.
     last_riders: usize,
-    /// How long a read may now take without anything having gone wrong, and since when.
-    stretch: Duration,
-    stretched: Option<Instant>,
+    /// When any last left, and how long they take.
+    moved: Option<Instant>,
+    time: Estimate,
     waiting: VecDeque<Rider>,
     arrivals: u64,
 }
@@ -83,6 +80,7 @@ struct Latest {
 impl State {
     fn depart(&mut self, now: Instant, shape: &Shape, is_scorer: bool) {
         self.away.push(now);
+        self.moved = Some(now);
         self.latest = is_scorer.then(|| Latest { left: now, shape: shape.clone(), company: None });
     }
 
@@ -117,21 +115,16 @@ impl State {
     /// Returns the read that is to drive the next shuttle, if one is free and due.
     fn next_driver(&mut self, now: Instant, manner: Manner) -> Option<Rider> {
         let is_due = |it: &Rider| it.was_passed || self.spacing(&it.shape, 0, now).is_zero();
-        let at = self.is_free(manner).then(|| self.waiting.iter().position(is_due))??;
+        let at = self.is_free(now, manner).then(|| self.waiting.iter().position(is_due))??;
         let next = self.waiting.remove(at)?;
         self.depart(now, &next.shape, manner.is_scorer);
         Some(next)
     }
 
-    fn note_success(&mut self, took: Duration, now: Instant) {
-        let stretch = STRETCH.0 * took.min(STRETCH.1);
-        if stretch >= self.stretch || self.stretched.is_none_or(|then| then + RECENT < now) {
-            (self.stretch, self.stretched) = (stretch, Some(now));
-        }
-    }
-
-    fn is_free(&self, manner: Manner) -> bool {
+    /// If none has left for long, the drivers may be frozen or have very slow reads, so one more may go.
+    fn is_free(&self, now: Instant, manner: Manner) -> bool {
         self.away.len() < if manner.dawdles { 1 } else { CONNECTIONS_PER_SERVER }
+            || self.moved.is_none_or(|it| it + INSIST_AFTER <= now)
     }
 }
 
@@ -151,6 +144,8 @@ struct Shape {
     are_disjoint: bool,
     by_weight: bool,
     dtype: Option<Dtype>,
+    /// A random number, for a read that must go alone.
+    loner: Option<u64>,
 }
 
 /// A read that waits, and what sets it apart from others of its `shape`.
@@ -170,14 +165,24 @@ struct Rider {
 enum Word {
     /// It has the shuttle that left at this time.
     Drive(Instant),
+    Ended(Outcome),
+}
+
+/// What has come of a read's part in a shared batch.
+enum Outcome {
     Done(Box<TypedBatch>),
+    /// The batch ran out of time.
+    Late,
+    /// One of its reads could not be answered.
+    Failed,
 }
 
 /// What a read is to do.
 enum Boarding<'a> {
     Drive(Trip<'a>),
-    Done(Box<TypedBatch>),
-    Alone,
+    /// It is on a shuttle, and will be told the outcome.
+    Ride(Receiver<Word>),
+    Ended(Outcome),
 }
 
 /// The use of a shuttle, until this is dropped.
@@ -201,22 +206,25 @@ impl Shuttles {
         deadline: &Deadline,
         manner @ Manner { is_scorer, dawdles }: Manner,
     ) -> Result<Boarding<'_>, Error> {
+        let empty_trip =
+            |left| Trip { shuttles: self, left, manner, riders: vec![], reads: 1, wanted };
         let drive = |left| {
-            dawdles.then(|| std::thread::sleep(OVERDUE / 2));
-            let mut trip = Trip { shuttles: self, left, manner, riders: vec![], reads: 1, wanted };
+            dawdles.then(|| std::thread::sleep(DAWDLING));
+            let mut trip = empty_trip(left);
             trip.fill(shape, nodes);
             self.send_next(manner);
             Ok(Boarding::Drive(trip))
         };
         let (mut state, now) = (lock(&self.0), Instant::now());
-        let overdue = OVERDUE.max(state.stretch);
-        state.away.retain(|&left| now < left + overdue);
         let spacing = state.spacing(shape, 1, now);
-        if state.is_free(manner) && spacing.is_zero() {
+        let (is_free, ahead) = (state.is_free(now, manner), state.waiting.len());
+        let slack = state.time.slack(ahead / (CONNECTIONS_PER_SERVER * MOST_RIDERS), deadline);
+        if is_free && (spacing.is_zero() || !slack.as_ref().is_ok_and(|&it| it > 4 * spacing)) {
             state.depart(now, shape, is_scorer);
             drop(state);
             return drive(now);
         }
+        let slack = slack?;
         // Only the first keeps the time, so that the others wake but once.
         let is_first = !spacing.is_zero() && state.waiting_with(shape).all(|it| it.was_passed);
         state.arrivals += 1;
@@ -236,47 +244,36 @@ impl Shuttles {
         });
         drop(state);
 
-        let patience = deadline.share(LONGEST_TRIP.1).within(overdue);
-        let mut word = if is_first { patience.within(spacing).receive(&told) } else { Ok(None) };
-        if matches!(word, Ok(None)) {
-            is_first.then(|| self.send_next(manner));
-            word = patience.receive(&told);
-        }
-        if !matches!(word, Ok(Some(_))) {
-            let (mut state, now) = (lock(&self.0), Instant::now());
-            if let Some(at) = state.waiting.iter().position(|it| it.number == number) {
-                state.waiting.remove(at);
-                word?;
-                state.depart(now, shape, is_scorer);
-                drop(state);
-                return drive(now);
+        let mut patience = if is_first { spacing.min(slack) } else { slack };
+        let word = loop {
+            if let Ok(word) = told.recv_timeout(patience.min(Deadline::TICK)) {
+                break Some(word);
             }
-            drop(state);
-            word = word.and_then(|_| self.for_trip(deadline).receive(&told));
-        }
-        match word? {
+            self.send_next(manner);
+            let (interruption, mut state) = (deadline.check_interrupted(), lock(&self.0));
+            let Some(at) = state.waiting.iter().position(|it| it.number == number) else {
+                drop(state);
+                let word = told.try_recv().ok();
+                if let (Err(_), Some(Word::Drive(left))) = (&interruption, &word) {
+                    drop(empty_trip(*left));
+                }
+                break interruption.map(|()| word)?;
+            };
+            patience = (interruption.and_then(|()| state.time.slack(0, deadline)))
+                .inspect_err(|_| drop(state.waiting.remove(at)))?;
+        };
+        match word {
             Some(Word::Drive(left)) => drive(left),
-            Some(Word::Done(batch)) => Ok(Boarding::Done(batch)),
-            None => Ok(Boarding::Alone),
+            Some(Word::Ended(outcome)) => Ok(Boarding::Ended(outcome)),
+            None => Ok(Boarding::Ride(told)),
         }
     }
 
     /// Sends off the next shuttle, if one is free and due.
     fn send_next(&self, manner: Manner) {
         let (mut state, now) = (lock(&self.0), Instant::now());
-        let next = state.next_driver(now, manner);
-        drop(state);
-        next.inspect(|it| drop(it.tell.send(Word::Drive(now))));
-    }
-
-    /// The part of a read's time that may go to a shared batch.
-    fn for_trip<'a>(&self, deadline: &Deadline<'a>) -> Deadline<'a> {
-        let (left, stretch) = (deadline.left(), lock(&self.0).stretch);
-        deadline.within((left / LONGEST_TRIP.1).min(LONGEST_TRIP.0).max(stretch.min(left / 2)))
-    }
-
-    fn note_success(&self, began: Instant) {
-        lock(&self.0).note_success(began.elapsed(), Instant::now());
+        // It is told under the lock, so that a read which no longer waits can tell whether it drives.
+        state.next_driver(now, manner).inspect(|it| drop(it.tell.send(Word::Drive(now))));
     }
 }
 
@@ -301,11 +298,15 @@ impl Trip<'_> {
         (*last_riders, self.reads) = (self.riders.len(), 1 + self.riders.len());
     }
 
-    /// Frees the shuttle, and gives each rider its batch.
-    fn end(mut self, batches: impl Iterator<Item = TypedBatch>) {
+    /// Frees the shuttle, and tells each rider its outcome.
+    fn end(mut self, outcomes: impl Iterator<Item = Outcome>) {
         let riders = std::mem::take(&mut self.riders);
         drop(self);
-        riders.iter().zip(batches).for_each(|(it, own)| drop(it.tell.send(Word::Done(own.into()))));
+        riders.iter().zip(outcomes).for_each(|(it, own)| drop(it.tell.send(Word::Ended(own))));
+    }
+
+    fn note_success(&self) {
+        lock(&self.shuttles.0).time.observe(self.left.elapsed());
     }
 }
 
@@ -316,7 +317,7 @@ impl Drop for Trip<'_> {
     }
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
     /// Samples a small batch, together with others if any are waiting.
     pub(super) fn by_shuttle(
         self,
@@ -336,41 +337,72 @@ impl Reader<'_> {
             allow_erased: _,
             zeros_for_missing,
         } = sample;
-        let shape = Shape {
+        let mut shape = Shape {
             fanouts: fanouts.iter().map(|it| (it.0, it.1.to_vec())).collect(),
             groups: groups.clone(),
             rules: if let Subgraphs::AsOf(_, rules) = subgraphs { Some(*rules) } else { None },
             are_disjoint: !matches!(subgraphs, Subgraphs::Shared),
             by_weight: weight_attr.is_some(),
             dtype: self.focus.dtype,
+            loner: None,
         };
         let (process, own) = (self.process.clone(), [(sample.seed_count(), *seed)]);
-        let read = (sample, &shape, plan.most_nodes(own[0].0, u32::MAX));
+        let nodes = plan.most_nodes(own[0].0, u32::MAX);
         let options = &self.cluster.options;
         let is_scorer = options.priority == Priority::High;
         let manner = Manner { is_scorer, dawdles: options.always_teamwork };
-        // A read that is alone keeps its shuttle until it ends.
-        let (shared, _trip) = match process.shuttles.board(read, wanted, &self.deadline, manner)? {
-            Boarding::Done(batch) => (Some(*batch), None),
-            Boarding::Drive(trip) if trip.riders.is_empty() => (None, Some(trip)),
-            Boarding::Drive(trip) => (self.drive(trip, (sample, &shape), plan)?, None),
-            Boarding::Alone => (None, None),
+        let trip = loop {
+            let read = (sample, &shape, nodes);
+            let outcome = match process.shuttles.board(read, wanted, &self.deadline, manner)? {
+                Boarding::Drive(trip) if trip.riders.is_empty() => break Some(trip),
+                Boarding::Drive(trip) => self.drive(trip, (sample, &shape), plan)?,
+                Boarding::Ride(told) => self.ride(&told)?,
+                Boarding::Ended(outcome) => outcome,
+            };
+            match outcome {
+                Outcome::Done(batch) if *zeros_for_missing || batch.missing.is_empty() => {
+                    return Ok(*batch);
+                }
+                _ if self.deadline.passed() || process.connections.credit.spend() => break None,
+                Outcome::Late => {}
+                Outcome::Done(_) | Outcome::Failed => shape.loner = Some(fastrand::u64(..)),
+            }
         };
-        if let Some(batch) = shared.filter(|it| *zeros_for_missing || it.missing.is_empty()) {
-            return Ok(batch);
-        }
-        let began = Instant::now();
-        self.read(&sample.seeds, wanted, |steps| steps.sample_all(sample, plan, &own))
-            .inspect(|_| process.shuttles.note_success(began))
+        // A read that is alone keeps its shuttle until it ends, or waits for a lost partition.
+        let trip = Cell::new(trip);
+        let step_aside = || {
+            trip.set(None);
+            true
+        };
+        self.stepping_aside(&step_aside)
+            .read(&sample.seeds, wanted, |steps| steps.sample_all(sample, plan, &own))
+            .inspect(|_| trip.take().iter().for_each(Trip::note_success))
     }
 
-    /// Samples for a driver and its riders. Returns the driver's batch, unless anything has gone wrong.
+    /// The part of a read's time that goes to a shared batch. Another's slow partition may hold that up, so half is kept
+    /// for a try alone, if that could be paid for and would be enough.
+    fn time_to_share(&self) -> Deadline<'a> {
+        let longest = lock(&self.process.shuttles.0).time.longest();
+        match self.process.connections.credit.has_some() && self.deadline.left() > 2 * longest {
+            true => self.deadline.share(2),
+            false => self.deadline,
+        }
+    }
+
+    fn ride(&self, told: &Receiver<Word>) -> Result<Outcome, Error> {
+        Ok(match self.time_to_share().receive(told)? {
+            Some(Word::Ended(outcome)) => outcome,
+            _ => Outcome::Late,
+        })
+    }
+
+    /// Samples for a driver and its riders, and returns the driver's outcome.
     fn drive(
         &self,
         trip: Trip,
         (sample, shape): (&TypedSample, &Shape),
         plan: &Plan,
-    ) -> Result<Option<TypedBatch>, Error> {
+    ) -> Result<Outcome, Error> {
         let mut lists = Vec::from_iter(sample.seeds.iter().map(|it| (it.0, it.1.to_vec())));
         let (mut reads, mut times) = (vec![(sample.seed_count(), sample.seed)], times_of(sample));
         for rider in &trip.riders {
@@ -391,21 +423,29 @@ impl Reader<'_> {
         };
         let memory_bytes = self.focus.memory_bytes.saturating_mul(reads.len());
         let focus = Focus { memory_bytes, ..self.focus.clone() };
-        let (deadline, began) = (trip.shuttles.for_trip(&self.deadline), Instant::now());
+        let deadline = self.time_to_share();
         // A scorer's caller that has hedged leaves often, which must not send the riders off alone.
         let deadline = if trip.manner.is_scorer { deadline.for_threads()() } else { deadline };
-        let reader = Reader::new(self.cluster, self.workspaces, &focus, deadline);
+        let reader =
+            Reader::new(self.cluster, self.workspaces, &focus, deadline).stepping_aside(&|| false);
         let whole =
             reader.read(&all.seeds, trip.wanted, |steps| steps.sample_all(&all, plan, &reads));
         let (schema, pool) = (&self.cluster.newest_schema.load_full(), &self.process.buffers);
         match whole.and_then(|it| split(it, (&reads, shape.are_disjoint), schema, pool)) {
-            Ok(mut batches) => {
-                trip.shuttles.note_success(began);
-                trip.end(batches.drain(1..));
-                Ok(batches.pop())
+            Ok(batches) => {
+                let mut outcomes = batches.into_iter().map(|it| Outcome::Done(it.into()));
+                let own = outcomes.next().expect("the driver has a batch");
+                trip.note_success();
+                trip.end(outcomes);
+                Ok(own)
             }
-            Err(Error::Interrupted) => Err(Error::Interrupted),
-            Err(_) => Ok(None),
+            Err(error) => {
+                let is_late = deadline.passed() || error == Error::Interrupted;
+                let outcome = || if is_late { Outcome::Late } else { Outcome::Failed };
+                trip.end(std::iter::repeat_with(outcome));
+                let is_final = error == Error::Interrupted || self.deadline.passed();
+                if is_final { Err(error) } else { Ok(outcome()) }
+            }
         }
     }
 }
@@ -473,23 +513,11 @@ mod tests {
     }
 
     #[test]
-    fn a_shared_batch_gets_longer_only_while_reads_succeed_slowly() {
-        let (shuttles, call) = (Shuttles::default(), crate::Call::default());
-        let options = crate::Options { timeout: 100_000 * MS, ..Default::default() };
-        let (deadline, hour) = (Deadline::new(&call, &options), Duration::from_secs(3600));
-        let allowed = || shuttles.for_trip(&deadline).at;
-        assert!(allowed() <= Instant::now() + LONGEST_TRIP.0);
-        lock(&shuttles.0).stretch = 2000 * MS;
-        assert!(Instant::now() + 2000 * MS <= allowed());
-        lock(&shuttles.0).stretch = hour;
-        assert!(allowed() < deadline.at - 10_000 * MS);
-
+    fn shuttles_that_stay_away_are_followed_by_only_a_few_more_however_many_reads_wait() {
         let (mut state, start) = (State::default(), Instant::now());
-        for (took, at, stretch) in [(100, 0, 300), (1, 1000, 300), (1, 2001, 3), (9000, 2002, 3000)]
-        {
-            state.note_success(took * MS, start + at * MS);
-            assert_eq!(state.stretch, stretch * MS);
-        }
+        state.waiting.extend((0..100).map(|_| Rider { was_passed: true, ..rider(shape(true)) }));
+        let left = (0..1000).filter(|&at| state.next_driver(start + at * MS, SCORER).is_some());
+        assert_eq!(left.count(), CONNECTIONS_PER_SERVER + 3);
     }
 
     #[test]

@@ -17,6 +17,7 @@
 //! round that ran out of time.
 
 mod dispatch;
+mod lost;
 mod narrowing;
 mod replies;
 mod roll_call;
@@ -49,7 +50,7 @@ const CRAWLING: f32 = 0.5;
 const HEDGES_IN_TIME: u32 = 4;
 /// A call is not judged by its pace until it has used this share of its time.
 const PACE_SHOWS_AFTER: f32 = 1.0 / 3.0;
-/// If no better replica is left, a call may be silent this many times longer than otherwise before it
+/// If no better replica or no [credit](crate::Credit) is left, a call may be silent this many times longer than otherwise before it
 /// is late. That never extends the wait beyond the duration given here.
 const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
 /// A call that waits for a disk may be silent for at least this long, and this many times as long as recent ones
@@ -467,6 +468,7 @@ impl Round {
                     cx.health.hedged(call.server, call.silence(idle), cx.now);
                     continue;
                 }
+                cx.health.credit.spend();
                 self.terms.has_met_silence |= call.received_bytes == 0;
                 let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
                 self.unassigned.extend(asks.map(|ask| ask.partition));
@@ -498,8 +500,12 @@ impl Round {
     }
 }
 
-/// Whether all the other replicas of a call's pieces have just been late or have failed.
+/// Whether all the other replicas of a call's pieces have just been late or have failed, or the process cannot pay
+/// for asking them.
 fn is_last_resort(call: &Call, cx: &Context) -> bool {
+    if !cx.health.credit.has_some() {
+        return true;
+    }
     let has_no_better_replica = |ask: &Ask| {
         let mut others = cx.map.answerers(ask.partition).filter(|&it| it != call.server);
         others.all(|it| cx.health.is_struggling(it, cx.now))

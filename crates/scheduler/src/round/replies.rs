@@ -168,7 +168,7 @@ impl Round {
         self.calls_finished += usize::from(!call.is_roll_call);
         self.next_plan = cx.now;
         self.overhear(call.sent, report, cx);
-        cx.health.heard_from(server);
+        cx.health.heard_from(server, cx.now);
         cx.health.note_old_rows(server, report.has_old_rows_on_disk);
         cx.health.duties.note(server, &report.stands_in);
         if self.is_for_old_rows && call.asks.iter().any(|ask| !ask.nodes.is_empty()) {

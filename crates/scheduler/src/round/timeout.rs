@@ -69,7 +69,7 @@ impl Round {
     }
 
     /// The partitions from which the round still needs something, in ascending order.
-    fn lacking(&mut self, map: &ClusterMap) -> Vec<PartitionId> {
+    pub(super) fn lacking(&mut self, map: &ClusterMap) -> Vec<PartitionId> {
         self.unconfirmed.clear();
         self.update_unconfirmed(map);
         let is_lacking = |at: &PartitionId| {
@@ -115,7 +115,7 @@ impl Round {
     }
 
     /// What has become of each replica of a partition.
-    fn describe(&self, partition: PartitionId, map: &ClusterMap) -> String {
+    pub(super) fn describe(&self, partition: PartitionId, map: &ClusterMap) -> String {
         let replicas = map.replicas(partition).iter().map(|&server| {
             let address = map.servers.get(&server).map_or("no address", String::as_str);
             let cause = self.setbacks.get(&(partition, server)).map(|setback| &setback.why);

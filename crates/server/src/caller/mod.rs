@@ -161,6 +161,10 @@ impl Caller {
             // A caller that gives up resets its HTTP/2 stream. A server that was paused finds many such
             // resets at once, and must not take them for an attack.
             .max_pending_accept_reset_streams(4_096)
+            // The library counts a connection's stream errors over its whole life, and data that arrives for a call
+            // which was given up is one. A stranger's bytes are limited, and nothing is read from a caller that does not
+            // take its answers, so the resets cannot pile up.
+            .max_local_error_reset_streams(None)
             .keep_alive_interval(Duration::from_secs(30));
         Ok(Box::pin(http.serve_connection(TokioIo::new(wire), Hooks(self.clone())).into_owned()))
     }

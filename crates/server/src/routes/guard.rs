@@ -2,6 +2,7 @@
 //! may then take. [`table`] has each route's right and size.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use axum::http::{HeaderMap, Method, StatusCode, Version};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use shoal_protocol::Error;
 use shoal_protocol::access::Right;
 use tokio::sync::Semaphore;
@@ -26,7 +27,7 @@ use super::{TIMEOUT_HEADER, deadline_of, status_page, timeout_in};
 use crate::caller::Caller;
 use crate::gzip::{self, Unpacked};
 use crate::keys::Keys;
-use crate::rooms::{Charge, Place};
+use crate::rooms::{Charge, Place, Reservation};
 
 /// The memory that a small call is reckoned to hold, and what each of its headers adds to its own bytes.
 const CALL_BYTES: usize = 12 << 10;
@@ -75,7 +76,7 @@ pub(super) async fn guard(
                     if route.size == Size::List { MAX_LIST_BYTES } else { MAX_SMALL_BYTES };
                 answer_small(most_bytes, request, next, place, turns, is_grpc).await
             }
-            Err(refusal) => counted(*refusal, place).await,
+            Err(refusal) => counted(*refusal, place, None).await,
         };
         answer.unwrap_or_else(|error| match error {
             _ if is_grpc => Status::from(error).into_http(),
@@ -193,7 +194,7 @@ async fn answer_small(
     turns: Option<&Semaphore>,
     is_grpc: bool,
 ) -> Result<Response, Error> {
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
     let _charge = place.charge(CALL_BYTES + memory_of(&head.headers)).ok_or_else(busy)?;
     let ready = async {
         let body = read_small(body, most_bytes, is_grpc).await?;
@@ -206,7 +207,9 @@ async fn answer_small(
     let _list = (body.len() > MAX_SMALL_BYTES)
         .then(|| place.charge(16 * body.len()).ok_or_else(busy))
         .transpose()?;
-    counted(next.run(Request::from_parts(head, body.into())).await, place).await
+    let reservation = Reservation::new(place.clone());
+    head.extensions.insert(reservation.clone());
+    counted(next.run(Request::from_parts(head, body.into())).await, place, Some(&reservation)).await
 }
 
 async fn read_small(mut body: Body, most_bytes: usize, is_grpc: bool) -> Result<Vec<u8>, Error> {
@@ -237,7 +240,11 @@ async fn read_small(mut body: Body, most_bytes: usize, is_grpc: bool) -> Result<
 }
 
 /// Makes a reply count against its caller until the last of it has been sent.
-async fn counted(reply: Response, place: &Arc<Place>) -> Result<Response, Error> {
+async fn counted(
+    reply: Response,
+    place: &Arc<Place>,
+    reservation: Option<&Reservation>,
+) -> Result<Response, Error> {
     struct Counted {
         bytes: Bytes,
         _charge: Charge,
@@ -255,11 +262,16 @@ async fn counted(reply: Response, place: &Arc<Place>) -> Result<Response, Error>
     let (head, body) = reply.into_parts();
     let body = body.collect().await.map_err(|error| Error::unavailable(error.to_string()))?;
     let (trailers, bytes) = (body.trailers().cloned(), body.to_bytes());
-    let _charge = place.charge(CALL_BYTES + bytes.len()).ok_or_else(busy)?;
-    let body = Full::new(Bytes::from_owner(Counted { bytes, _charge }));
+    let body = match reservation.and_then(|it| it.pieces(&bytes)) {
+        Some(pieces) => Body::from_stream(futures::stream::iter(pieces.map(Ok::<_, Infallible>))),
+        None => {
+            let _charge = place.charge(CALL_BYTES + bytes.len()).ok_or_else(busy)?;
+            Body::from(Bytes::from_owner(Counted { bytes, _charge }))
+        }
+    };
     let body = match trailers {
         Some(trailers) => Body::new(body.with_trailers(std::future::ready(Some(Ok(trailers))))),
-        None => Body::new(body),
+        None => body,
     };
     Ok(Response::from_parts(head, body))
 }

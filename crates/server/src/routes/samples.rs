@@ -48,7 +48,7 @@ impl Server {
             let write = &mut *write.lock();
             client.number_strings(write, call).map(|erased| (std::mem::take(write), erased))
         };
-        let terms = Terms { priority, deadline, bytes: strings * STRING_BYTES };
+        let terms = Terms { priority, deadline, bytes: strings * STRING_BYTES, reply: None };
         self.started()?.samplers.read((&self.address, graph), terms, number).await
     }
 
@@ -59,7 +59,7 @@ impl Server {
         erased: Vec<String>,
         gateway::Call { priority, deadline, .. }: gateway::Call,
     ) -> Result<(), Error> {
-        let terms = Terms { priority, deadline, bytes: erased.len() * STRING_BYTES };
+        let terms = Terms { priority, deadline, bytes: erased.len() * STRING_BYTES, reply: None };
         let revive = move |client: &Client, call: &Call| client.revive_strings(&erased, call);
         self.started()?.samplers.read((&self.address, graph), terms, revive).await
     }
@@ -92,7 +92,8 @@ impl Server {
             known.map_or(Ok(()), |mark| client.advance_to_mark(mark))?;
             answer(client, &request, call)
         };
-        samplers.read((&self.address, graph), Terms { priority, deadline, bytes: 0 }, read).await
+        let terms = Terms { priority, deadline, bytes: 0, reply: extensions.get().cloned() };
+        samplers.read((&self.address, graph), terms, read).await
     }
 
     /// The mark of an epoch, if this server knows of it or does in a moment. A read of it then need not ask whether it

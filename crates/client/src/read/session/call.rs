@@ -24,9 +24,11 @@ const READS_A_TURN: usize = 64;
 
 /// A firewall may forget an idle connection, and drop its packets from then on. So if nothing at all
 /// comes on a connection that had been idle, the call is sent again on a new one. That happens after the
-/// read's time divided by the first of these, or after the second if that is sooner.
+/// read's time divided by the first of these, or after the second if that is sooner, and only if the pool allows the dial.
 const REDIAL_AFTER: (u32, Duration) = (3, Duration::from_secs(1));
 
+/// A call is small if its reply should fit in the sockets' buffers. One of high priority is also if it has this few nodes.
+const SMALL_CALL_BYTES: usize = 256 << 10;
 pub(super) const SMALL_CALL_NODES: usize = 8192;
 
 /// The I/O of one call in flight.
@@ -176,7 +178,7 @@ impl Session<'_> {
         for listener in &self.listeners {
             listener.send(Parcel::Report(call.sent, Box::new(report.clone()))).ok();
         }
-        call.lease.give_back();
+        call.lease.answered();
         self.stats.disk_reads += report.disk_reads;
         self.cluster.locate(self.process, report);
     }
@@ -184,6 +186,7 @@ impl Session<'_> {
     pub(super) fn failed(&mut self, mut call: Call, error: &io::Error) {
         let was_stale = call.lease.reused && call.received_bytes == 0;
         let (server, blame) = (call.lease.server, (!was_stale).then(|| error.to_string()));
+        blame.iter().for_each(|why| call.lease.failed(why));
         self.schedule(|read, cx| read.round().failed(server, blame.as_deref(), cx));
         self.abandon(&mut call);
     }
@@ -200,10 +203,14 @@ impl Session<'_> {
         for at in (0..calls.len()).rev() {
             let call = &mut calls[at];
             call.waited += waited;
-            let is_remote = call.lease.link.as_ref().is_some_and(|link| !link.is_local());
-            if call.lease.reused && is_remote && call.received_bytes == 0 && call.waited > patience
+            let was_idle =
+                call.lease.link.as_ref().is_some_and(|it| it.is_proved && !it.is_local());
+            if was_idle
+                && call.received_bytes == 0
+                && call.waited > patience
+                && let Some(link) = call.lease.replace_link()
             {
-                call.doubted = call.lease.link.take();
+                call.doubted = Some(link);
                 if let Err(error) = self.send(call, task) {
                     self.failed(calls.swap_remove(at), &error);
                 }
@@ -211,19 +218,17 @@ impl Session<'_> {
         }
     }
 
-    /// A call is cancelled by closing its connection, unless its request has yet to leave.
-    ///
-    /// A small call of high priority is left to end. A new connection would first wait among the trainers', and so its
-    /// call would be late and cancelled too.
-    pub(super) fn cancel(&mut self, mut call: Call) {
+    /// A small call is left to end, which costs its server less than a new connection would. Any other is cancelled by
+    /// closing its connection, unless its request has yet to leave.
+    pub(super) fn cancel(&mut self, mut call: Call, task: &Task) {
         let nodes: usize = call.asks.iter().map(|ask| ask.nodes.len()).sum();
-        let is_small = nodes <= SMALL_CALL_NODES && call.work != Work::RowsInPlace;
-        if call.lease.link.as_mut().is_some_and(|link| link.withdraw()) {
-            call.lease.give_back();
-        } else if is_small && self.cluster.options.priority == Priority::High {
-            call.lease.set_aside();
-        } else {
-            self.abandon(&mut call);
+        let is_small = call.work != Work::RowsInPlace
+            && (nodes * task.step(&self.schema).node_bytes <= SMALL_CALL_BYTES
+                || (nodes <= SMALL_CALL_NODES && self.cluster.options.priority == Priority::High));
+        match call.lease.link.as_mut().is_some_and(|it| it.withdraw() || (is_small && it.disown()))
+        {
+            true => call.lease.give_back(),
+            false => self.abandon(&mut call),
         }
     }
 

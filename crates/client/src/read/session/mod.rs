@@ -56,6 +56,7 @@ pub struct Session<'a> {
     pub has_begun: bool,
     /// The reads that are to hear the reports of the present round.
     pub listeners: Vec<Sender<Parcel>>,
+    pub step_aside: Option<StepAside<'a>>,
     read: Read,
     pub deadline: Deadline<'a>,
     /// The time that the read had when it began.
@@ -67,6 +68,10 @@ pub struct Session<'a> {
     /// How long this machine had been suspended in all when the read began.
     suspended: std::time::Duration,
 }
+
+/// Is called when a read turns out to need a lost partition. It frees what other reads wait for, and says whether this
+/// one may go on waiting.
+pub type StepAside<'a> = &'a dyn Fn() -> bool;
 
 /// A way to run one round.
 pub type Run = fn(&mut Session, &Task, &mut Sink) -> Result<(), Stop>;
@@ -100,6 +105,7 @@ impl<'a> Session<'a> {
             has_blanks: false,
             has_begun: false,
             listeners: Vec::new(),
+            step_aside: None,
             read,
             deadline,
             allowed: deadline.left(),

@@ -8,27 +8,26 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Work};
-use shoal_protocol::{Error, Priority, ServerId, edge_data};
+use shoal_protocol::{Error, ServerId, edge_data};
 use shoal_scheduler::{Action, Stop};
 
 use super::Session;
 use super::call::{Call, wait_for_any};
+use crate::admission::Vigil;
+use crate::net::INSIST_AFTER;
 use crate::options::Deadline;
 use crate::read::task::{Sink, Task};
 
 /// A round that is waiting both for replies and for a free connection looks for the latter this often, and less
-/// often the more others are waiting.
+/// often the more others are waiting, and the longer it has waited itself.
 const LEASE_TICK: Duration = Duration::from_millis(1);
-/// If a round has waited this long for a free connection, it opens an extra one. A scorer's does so only if none has
-/// come free meanwhile: under overload, each of its many threads would.
-const INSIST_AFTER: Duration = Duration::from_millis(250);
 
 /// A round that lacks a majority asks whether the graph has been restored on other servers. It does so once,
 /// when only the read's time divided by the first of these is left, or the second if that is less. Until
 /// then the silent servers may still return, and such a restore may be given up.
 const SUSPECT_RESTORE_WITH: (u32, Duration) = (3, Duration::from_secs(2));
 
-impl Session<'_> {
+impl<'a> Session<'a> {
     /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
     pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
         self.read.begin(task.step(&self.schema), Instant::now());
@@ -62,16 +61,15 @@ impl Session<'_> {
         // How long the round has been waiting for a connection since it last got one.
         let mut starved = Duration::ZERO;
         let mut has_looked_beyond = false;
-        let is_scorer = self.cluster.options.priority == Priority::High;
         let last_part = (self.allowed / SUSPECT_RESTORE_WITH.0).min(SUSPECT_RESTORE_WITH.1);
         let mut may_suspect = true;
+        // This is set once the round is known to wait for a lost partition.
+        let mut vigil = None;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacking) = (connections.leases_ended(), Vec::new());
             let mut take_connection = |server| {
-                let insists = starved > INSIST_AFTER
-                    && !(is_scorer && connections.has_turned_over(server, INSIST_AFTER));
-                let lease = connections.lease(server, insists);
+                let lease = connections.lease(server, starved > INSIST_AFTER);
                 lacking.extend(lease.is_none().then_some(server));
                 lease.map(|lease| leases.push_back(lease)).is_some()
             };
@@ -89,7 +87,7 @@ impl Session<'_> {
                 }
                 Action::Cancel(server) => {
                     let at = calls.iter().position(|call| call.lease.server == server);
-                    at.into_iter().for_each(|at| self.cancel(calls.swap_remove(at)));
+                    at.into_iter().for_each(|at| self.cancel(calls.swap_remove(at), task));
                 }
                 Action::Wait(_)
                     if !has_looked_beyond && self.cluster.look_beyond(&self.map, self.deadline) =>
@@ -99,17 +97,19 @@ impl Session<'_> {
                 Action::Wait(_)
                     if may_suspect
                         && self.deadline.left() <= last_part
-                        && self.cluster.lacks_a_majority(&self.map) =>
+                        && self.cluster.lacks_a_majority(&self.map)
+                        && connections.may_search() =>
                 {
                     may_suspect = false;
                     if let Err(error) = self.cluster.check_not_restored(&self.map, self.deadline) {
                         self.read.round().fail(error);
                     }
                 }
+                Action::Wait(_) if vigil.is_none() && self.gives_up_on_lost(&mut vigil) => {}
                 Action::Wait(timeout) => {
                     let lacks_connection = !lacking.is_empty();
                     let lacking = lacks_connection.then_some((leases_ended, lacking));
-                    let (ready, waited) = self.wait(&mut calls, lacking, timeout);
+                    let (ready, waited) = self.wait(&mut calls, lacking, starved, timeout);
                     starved += if lacks_connection { waited } else { Duration::ZERO };
                     for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
                         match self.receive(&mut calls[at], task, sink) {
@@ -129,6 +129,24 @@ impl Session<'_> {
         }
     }
 
+    /// If the round needs a lost partition, the read steps aside for others and begins a `vigil`. Returns whether it
+    /// may not, and has been ended instead.
+    fn gives_up_on_lost(&mut self, vigil: &mut Option<Vigil<'a>>) -> bool {
+        let (vigils, options) = (&self.process.admission.vigils, &self.cluster.options);
+        let suspects = vigils.partitions();
+        let Some(lost) = self.schedule(|read, cx| read.round().lost_partition(&suspects, cx))
+        else {
+            return false;
+        };
+        if self.step_aside.is_none_or(|step_aside| step_aside()) {
+            *vigil = vigils.begin(lost, options.vigil_places.as_deref());
+        }
+        if vigil.is_none() {
+            self.schedule(|read, cx| read.round().give_up_on(lost, cx));
+        }
+        vigil.is_none()
+    }
+
     /// Waits until some calls can make progress, and returns them and the time waited. If the round
     /// is waiting for a connection, `lacking` has the pool's count of ended leases from before it asked for
     /// one, and the servers.
@@ -136,6 +154,7 @@ impl Session<'_> {
         &mut self,
         calls: &mut [Call],
         lacking: Option<(u64, Vec<ServerId>)>,
+        starved: Duration,
         timeout: Duration,
     ) -> (Vec<bool>, Duration) {
         let (before, mut timeout) = (Instant::now(), timeout.min(Deadline::TICK));
@@ -145,7 +164,8 @@ impl Session<'_> {
                 Vec::new()
             }
             _ => {
-                let tick = |_| LEASE_TICK * (1 + self.process.connections.crowd() / 2);
+                let tick =
+                    |_| LEASE_TICK * (1 + self.process.connections.crowd() / 2) + starved / 8;
                 timeout = lacking.map(tick).map_or(timeout, |tick| timeout.min(tick));
                 wait_for_any(calls, timeout)
             }

@@ -3,6 +3,7 @@
 //! Each kind has a *room* of its own, so that it can crowd out only its own kind. A connection has a
 //! *place* in one. When a room has too many connections, the one that has been quiet for longest is
 //! asked to leave. When its calls hold too much memory, the connection that holds the most is closed.
+//! Large [`replies`] are counted apart, and wait for room.
 //!
 //! | kind | share of the file descriptors |
 //! | --- | --- |
@@ -13,6 +14,8 @@
 //!
 //! Files of rows and of parts keep up to another eighth. The rest are left for other files, other servers and operators.
 
+mod replies;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,8 +23,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use slab::Slab;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+pub(crate) use self::replies::Reservation;
 
 /// How long a stranger has in which to show a token, and the most bytes that it may send until then.
 /// That is enough for a TLS handshake and the largest TLS record.
@@ -34,7 +39,7 @@ const NOTICE: Duration = Duration::from_secs(2);
 /// How often a newcomer to a full room looks for a connection whose grace has ended.
 const RECHECK: Duration = Duration::from_millis(10);
 
-/// A room's connections may take the server's memory divided by this, and its calls as much again.
+/// A room's connections may take the server's memory divided by this, and its calls and its large replies as much again each.
 const MEMORY_SHARE: u64 = 32;
 /// What one connection's buffers are reckoned to take.
 const CONNECTION_BYTES: u64 = 64 << 10;
@@ -72,6 +77,7 @@ pub(crate) struct Room {
     /// Newcomers to a full room wait in line, and the first waits for a connection to leave.
     line: tokio::sync::Mutex<()>,
     left: Notify,
+    reply_bytes: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -98,6 +104,9 @@ struct Occupant {
     /// How many charges it has, and the most that it has had.
     calls: usize,
     slots: usize,
+    /// How many large replies it has yet to take, and when it last took a piece of one.
+    large_replies: isize,
+    took_piece: Instant,
     order: watch::Sender<Order>,
 }
 
@@ -113,7 +122,8 @@ impl Room {
     pub fn new(kind: Kind, memory_bytes: u64) -> Arc<Self> {
         let max_bytes = (memory_bytes / MEMORY_SHARE).clamp(ROOM_BYTES.0, ROOM_BYTES.1);
         let (state, line, left) = Default::default();
-        Arc::new(Self { kind, max_bytes, state, line, left })
+        let reply_bytes = Semaphore::new(max_bytes as usize).into();
+        Arc::new(Self { kind, max_bytes, state, line, left, reply_bytes })
     }
 
     /// Gives a connection a place even if the room is full. Follow it with [`Room::make_space`].
@@ -124,9 +134,11 @@ impl Room {
             bytes: 0,
             calls: 0,
             slots: 0,
+            large_replies: 0,
+            took_piece: entered,
             order,
         });
-        Place { room: self.clone(), key, entered, orders }
+        Place { room: self.clone(), key, entered, orders, reply_line: Default::default() }
     }
 
     /// Returns once the room has no more connections than it may.
@@ -171,6 +183,7 @@ pub(crate) struct Place {
     key: usize,
     entered: Instant,
     orders: watch::Receiver<Order>,
+    reply_line: tokio::sync::Mutex<()>,
 }
 
 impl Place {

@@ -1,4 +1,5 @@
-//! Admission control for one process's large batches.
+//! Admission control for one process's reads. Each waits in the [`line`] before its first call, or here if it is a
+//! large batch, and is refused once its [`estimate`] shows that it would be late.
 //!
 //! Having more batches in flight than cores to receive them only lengthens the queues between the
 //! process and the servers, where writes wait too. And under overload, batches start with less and
@@ -12,6 +13,10 @@
 //! A loader's batch is *patient*. While it waits, here or for the cluster's [turn](shoal_protocol::turns),
 //! its time starts afresh at every sign that the cluster works, and after its process has stood still.
 
+mod estimate;
+mod line;
+mod vigils;
+
 use std::num::NonZero;
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -19,25 +24,26 @@ use std::time::{Duration, Instant};
 use shoal_protocol::Error;
 use shoal_protocol::turns::Verdict;
 
+pub use self::estimate::Estimate;
+use self::line::Line;
+pub use self::vigils::Vigil;
+use self::vigils::Vigils;
 use crate::options::Deadline;
 use crate::pacing::Pacing;
 use crate::process::lock;
 
-/// Batches of fewer nodes are never held back.
+/// Batches of fewer nodes are not large.
 const LARGE_BATCH: usize = 20_000;
-/// A batch is admitted only if it has more time left than the mean duration of a batch, plus this many
-/// mean deviations.
-const DEVIATIONS: f32 = 4.0;
-/// The weight of one batch in the moving averages.
-const GAIN: f32 = 0.125;
 /// A batch waits for the process's first batch for at most this share of its timeout, and at most this
 /// long. A patient one waits for as long as the first gets answers.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
 /// The process has stood still if no waiting batch has run for a timeout divided by this, and at least this long.
 const STANDSTILL: (u32, Duration) = (4, Deadline::TICK.saturating_mul(4));
 
-/// One process's large batches.
+/// One process's reads.
 pub struct Admission {
+    pub line: Line,
+    pub vigils: Vigils,
     state: Mutex<State>,
     freed: Condvar,
     max_in_flight: usize,
@@ -50,8 +56,7 @@ struct State {
     /// A hash of the last large batch's number of seeds, fanouts and kind. A batch with another hash
     /// resets the averages.
     shape: Option<u64>,
-    mean_s: f32,
-    deviation_s: f32,
+    time: Estimate,
     /// The shape of the last batch that might have been large, and was not.
     small_shape: Option<u64>,
     /// A hash of the last batch's fanouts and kind, and how many nodes it had for each seed.
@@ -102,7 +107,8 @@ pub struct Admitted<'a> {
 impl Default for Admission {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Self { state: Mutex::default(), freed: Condvar::new(), max_in_flight: cores + 1 }
+        let (line, vigils, state, freed) = Default::default();
+        Self { line, vigils, state, freed, max_in_flight: cores + 1 }
     }
 }
 
@@ -176,17 +182,9 @@ impl Admission {
             let mut state = lock(&self.state);
             let deadline = state.renewed(*deadline);
             let counted = state.shape == Some(shape);
-            let needed = Duration::from_secs_f32(state.mean_s + DEVIATIONS * state.deviation_s);
-            // The estimate is capped. Otherwise, after slow batches during a fault, even a batch that
-            // has nearly all of its timeout left would be refused.
-            let late = deadline.left() <= needed.min(deadline.timeout / 2);
             let full = state.in_flight >= self.max_in_flight;
-            if counted && late && state.in_flight > 0 {
-                return Err(Error::unavailable(format!(
-                    "overloaded: a batch may take {needed:.1?} while others are in flight, and this \
-                     one has {:.1?} left: ask for fewer at a time, or allow each longer",
-                    deadline.left()
-                )));
+            if counted && state.in_flight > 0 {
+                state.time.slack(0, &deadline)?;
             }
             if !(counted && full) {
                 state.in_flight += usize::from(counted);
@@ -208,6 +206,11 @@ impl Drop for First<'_> {
 }
 
 impl Admitted<'_> {
+    /// Whether it has one of the places for large batches.
+    pub fn has_place(&self) -> bool {
+        self.counted
+    }
+
     /// Records that the batch has waited for the cluster's turn until now.
     pub fn was_queued(&mut self) {
         (self.began, self.was_queued) = (Instant::now(), true);
@@ -226,12 +229,10 @@ impl Admitted<'_> {
             return Verdict::Fair;
         }
         state.progress = Some(Instant::now());
-        let took_s = took.as_secs_f32();
         if state.shape.replace(self.shape) != Some(self.shape) {
-            (state.mean_s, state.deviation_s) = (took_s, 0.0);
+            state.time = Estimate::of(took);
         }
-        state.deviation_s += GAIN * ((took_s - state.mean_s).abs() - state.deviation_s);
-        state.mean_s += GAIN * (took_s - state.mean_s);
+        state.time.observe(took);
         state.pacing.delivered(self.shape, took, timeout, self.was_queued)
     }
 }
@@ -259,8 +260,9 @@ mod tests {
 
     /// An `Admission` that has learned that a batch of [`SHAPE`] takes `mean_s` seconds.
     fn knowing(mean_s: f32, max_in_flight: usize) -> Admission {
-        let state = State { shape: Some(SHAPE), mean_s, ..State::default() };
-        Admission { state: Mutex::new(state), freed: Condvar::new(), max_in_flight }
+        let time = Estimate::of(Duration::from_secs_f32(mean_s));
+        let state = State { shape: Some(SHAPE), time, ..State::default() };
+        Admission { state: Mutex::new(state), max_in_flight, ..Admission::default() }
     }
 
     #[test]
