@@ -31,6 +31,8 @@ use crate::write_router::WriteRouter;
 const MAP_PATIENCE: Duration = Duration::from_secs(2);
 /// Acknowledgements make a process ask for a newer map at most this often.
 const MAP_INTERVAL: Duration = Duration::from_secs(1);
+/// A process searches all servers for a restore at most this often, and only if none has served it for as long.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// With this many partitions on this many servers, a batch's calls cost more than its nodes.
 const WIDE: usize = 96;
@@ -68,6 +70,8 @@ pub struct Process {
     pub budget: shoal_protocol::hedging::Budget,
     /// When an acknowledgement last made this process ask for a newer map.
     asked_for_map: Mutex<Option<Instant>>,
+    /// When the last search for a restore ended, and whether it found one. It is locked during a search.
+    searched: Mutex<Option<(Instant, bool)>>,
     /// When the last read began that would have brought word of any erasure.
     pub heard: Mutex<Option<Instant>>,
 }
@@ -90,6 +94,7 @@ impl Default for Process {
             router: Default::default(),
             budget: Default::default(),
             asked_for_map: Default::default(),
+            searched: Default::default(),
             heard: Default::default(),
         }
     }
@@ -291,7 +296,7 @@ impl Cluster {
     }
 
     /// Whether some partition of `map` has no majority without servers that have lately failed.
-    pub fn lacks_a_majority(&self, map: &ClusterMap) -> bool {
+    fn lacks_a_majority(&self, map: &ClusterMap) -> bool {
         let (process, now) = (self.process.get(), Instant::now());
         let health = lock(&process.health);
         map.placement.iter().any(|replicas| {
@@ -300,17 +305,31 @@ impl Cluster {
         })
     }
 
-    /// Fails if the servers of `map` show that the graph lives on only in another history.
-    pub fn check_not_restored(&self, map: &ClusterMap, deadline: Deadline) -> Result<(), Error> {
-        let prefix = self.options.companion_of.map_or("", |_| COMPANION_PREFIX);
-        let name = format!("{prefix}{}", self.options.graph);
-        let deadline = deadline.within(MAP_PATIENCE.min(deadline.left() / 4));
+    /// Fails if the servers of `map` show that the graph lives on only in another history. It is `None` if there is
+    /// no reason to ask them now, or another read is doing so.
+    pub fn check_not_restored(
+        &self,
+        map: &ClusterMap,
+        deadline: Deadline,
+    ) -> Option<Result<(), Error>> {
         let process = self.process.get();
-        let graph = (name.as_str(), map, self.seen.mark());
-        match net::has_successor(graph, &process.connections, &self.dialer, deadline)? {
-            true => Err(Error::other_history()),
-            false => Ok(()),
+        let is_served =
+            lock(&process.health).served_at.is_some_and(|it| it.elapsed() < SEARCH_INTERVAL);
+        if is_served || !self.lacks_a_majority(map) {
+            return None;
         }
+        let mut searched = process.searched.try_lock().ok()?;
+        if searched.is_none_or(|(then, _)| then.elapsed() >= SEARCH_INTERVAL) {
+            let prefix = self.options.companion_of.map_or("", |_| COMPANION_PREFIX);
+            let name = format!("{prefix}{}", self.options.graph);
+            let deadline = deadline.within(MAP_PATIENCE.min(deadline.left() / 4));
+            let graph = (name.as_str(), map, self.seen.mark());
+            match net::has_successor(graph, &process.connections, &self.dialer, deadline) {
+                Ok(is_found) => *searched = Some((Instant::now(), is_found)),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        Some(if searched.is_some_and(|it| it.1) { Err(Error::other_history()) } else { Ok(()) })
     }
 
     /// Adopts the map of one of these servers, and returns whether one answered soon enough.

@@ -110,6 +110,8 @@ pub struct Health {
     calls_from_memory: u32,
     /// About the longest silence of the recent calls that waited for a disk.
     pub(crate) disk_silence: Duration,
+    /// When a server last answered for the client's history.
+    pub served_at: Option<Instant>,
     pub(crate) duties: Duties,
     pub(crate) hosts: Hosts,
     pub(crate) window: Window,
@@ -177,6 +179,7 @@ impl Default for Health {
             usual_byte_s: None,
             calls_from_memory: 0,
             disk_silence: Duration::ZERO,
+            served_at: None,
             duties: Duties::default(),
             hosts,
             window,
@@ -314,12 +317,7 @@ impl Health {
     }
 
     /// Whether a server has finished a reply in the last `span`.
-    pub(crate) fn has_answered_within(
-        &self,
-        server: ServerId,
-        span: Duration,
-        now: Instant,
-    ) -> bool {
+    pub fn has_answered_within(&self, server: ServerId, span: Duration, now: Instant) -> bool {
         self.servers.get(&server).and_then(|it| it.answered_at).is_some_and(|at| now < at + span)
     }
 

@@ -1,49 +1,180 @@
 //! The reads that wait for a lost partition to return. Each such wait is a *vigil*.
 //!
-//! Those reads have left the [line](super::line) and the shuttles to others. Since they go on asking, they also spare
-//! later reads the wait by which they found out that the partition is lost.
+//! Those reads leave the [line](super::line) and the shuttles to others. One of them, the partition's *scout*, goes on
+//! asking its replicas. The rest sleep, and start again when it has had its answer. So an outage costs the servers the
+//! same however many reads it holds up, and afterwards those can share their calls.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Condvar, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
+use shoal_protocol::Error;
 use shoal_types::PartitionId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::options::Deadline;
 use crate::process::lock;
 
-/// How many reads wait for each partition.
-#[derive(Default)]
-pub struct Vigils(Mutex<BTreeMap<PartitionId, usize>>);
+/// A partition without a scout is taken to be lost for this long.
+const SUSPECTED_FOR: Duration = Duration::from_secs(1);
 
-/// One read's wait, until it is dropped.
+#[derive(Default)]
+pub struct Vigils {
+    lost: Mutex<BTreeMap<PartitionId, Lost>>,
+    changed: Condvar,
+}
+
+struct Lost {
+    has_scout: bool,
+    /// When a read last found it to be lost.
+    seen: Instant,
+}
+
+/// One read's part in all this.
 pub struct Vigil<'a> {
     vigils: &'a Vigils,
-    partition: PartitionId,
-    _place: Option<SemaphorePermit<'a>>,
+    /// If there are `places`, it needs one to wait.
+    places: Option<&'a Semaphore>,
+    place: RefCell<Option<SemaphorePermit<'a>>>,
+    /// Whether starting again costs it little.
+    may_sleep: bool,
+    scouts: Cell<Option<PartitionId>>,
+    sleeps_for: Cell<Option<PartitionId>>,
 }
 
 impl Vigils {
-    pub fn partitions(&self) -> Vec<PartitionId> {
-        lock(&self.0).keys().copied().collect()
+    /// The partitions that reads have lately found to be lost.
+    pub fn suspects(&self) -> Vec<PartitionId> {
+        let mut lost = lock(&self.lost);
+        lost.retain(|_, it| it.has_scout || it.seen.elapsed() < SUSPECTED_FOR);
+        lost.keys().copied().collect()
     }
 
-    /// Begins a wait, unless it needs one of some `places` and none is free.
-    pub fn begin<'a>(
-        &'a self,
-        partition: PartitionId,
-        places: Option<&'a Semaphore>,
-    ) -> Option<Vigil<'a>> {
-        let _place = places.map(Semaphore::try_acquire).transpose().ok()?;
-        *lock(&self.0).entry(partition).or_default() += 1;
-        Some(Vigil { vigils: self, partition, _place })
+    pub fn suspect(&self, partition: PartitionId) {
+        let (mut lost, seen) = (lock(&self.lost), Instant::now());
+        lost.entry(partition).or_insert(Lost { has_scout: false, seen }).seen = seen;
+    }
+
+    /// Makes a `read`, and again whenever a partition for which it has [slept](Vigil::goes_on) may have returned.
+    pub fn keep<T>(
+        &self,
+        (places, may_sleep): (Option<&Semaphore>, bool),
+        deadline: &Deadline,
+        mut read: impl FnMut(&Vigil) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let (place, scouts, sleeps_for) = Default::default();
+        let vigil = Vigil { vigils: self, places, place, may_sleep, scouts, sleeps_for };
+        loop {
+            let outcome = read(&vigil);
+            match vigil.sleeps_for.take() {
+                Some(partition) if outcome.is_err() && vigil.sleep(partition, deadline)? => {}
+                _ => {
+                    vigil.stop_scouting(outcome.is_ok());
+                    return outcome;
+                }
+            }
+        }
+    }
+}
+
+impl Vigil<'_> {
+    pub fn is_scout(&self) -> bool {
+        self.scouts.get().is_some()
+    }
+
+    /// Whether the read, which needs this lost partition, is to go on asking. If not, it must end with an error.
+    pub fn goes_on(&self, partition: PartitionId) -> bool {
+        let mut place = self.place.borrow_mut();
+        if let Some(places) = self.places.filter(|_| place.is_none()) {
+            let Ok(free) = places.try_acquire() else { return false };
+            *place = Some(free);
+        }
+        if !self.may_sleep || self.scouts.get() == Some(partition) {
+            return true;
+        }
+        self.stop_scouting(true);
+        let is_scout = self.volunteer(partition, &mut lock(&self.vigils.lost));
+        self.sleeps_for.set((!is_scout).then_some(partition));
+        is_scout
+    }
+
+    /// Says whether the read can go on, which it can if it has become the scout, or the partition is not lost any more.
+    fn volunteer(&self, partition: PartitionId, lost: &mut BTreeMap<PartitionId, Lost>) -> bool {
+        let Some(lost) = lost.get_mut(&partition) else { return true };
+        let is_first = !std::mem::replace(&mut lost.has_scout, true);
+        self.scouts.set(is_first.then_some(partition));
+        is_first
+    }
+
+    /// Returns whether the read is to start again. Otherwise its time is up.
+    fn sleep(&self, partition: PartitionId, deadline: &Deadline) -> Result<bool, Error> {
+        // One that is nearly out of time would only end with a less telling error.
+        while deadline.left() > deadline.timeout / 8 {
+            let mut lost = lock(&self.vigils.lost);
+            if self.volunteer(partition, &mut lost) {
+                return Ok(true);
+            }
+            let woken = self.vigils.changed.wait_timeout(lost, Deadline::TICK.min(deadline.left()));
+            drop(woken.unwrap_or_else(PoisonError::into_inner));
+            deadline.check_interrupted()?;
+        }
+        Ok(false)
+    }
+
+    fn stop_scouting(&self, has_returned: bool) {
+        let Some(partition) = self.scouts.take() else { return };
+        let mut lost = lock(&self.vigils.lost);
+        match has_returned {
+            true => lost.remove(&partition),
+            false => lost.insert(partition, Lost { has_scout: false, seen: Instant::now() }),
+        };
+        self.vigils.changed.notify_all();
     }
 }
 
 impl Drop for Vigil<'_> {
     fn drop(&mut self) {
-        lock(&self.vigils.0).retain(|&partition, reads| {
-            *reads -= usize::from(partition == self.partition);
-            *reads > 0
+        self.stop_scouting(false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use super::*;
+    use crate::{Call, Options};
+
+    #[test]
+    fn one_read_asks_for_a_lost_partition_and_the_others_start_again_when_it_has_its_answer() {
+        let (vigils, lost, tries) = (Vigils::default(), PartitionId(3), AtomicUsize::new(0));
+        let (places, options) =
+            (Semaphore::new(8), Options { timeout: Duration::MAX, ..Options::default() });
+        let read = |work: &dyn Fn(&Vigil) -> bool| {
+            vigils.keep(
+                (Some(&places), true),
+                &Deadline::new(&Call::default(), &options),
+                |vigil| work(vigil).then_some(()).ok_or_else(|| Error::unavailable("lost")),
+            )
+        };
+        let sleeper = |vigil: &Vigil| {
+            let goes_on = vigils.suspects().is_empty() || vigil.goes_on(lost);
+            tries.fetch_add(1, SeqCst);
+            goes_on
+        };
+        vigils.suspect(lost);
+        std::thread::scope(|scope| {
+            let scout = |vigil: &Vigil| {
+                assert!(vigil.goes_on(lost));
+                (0..7).for_each(|_| drop(scope.spawn(|| read(&sleeper).unwrap())));
+                while tries.load(SeqCst) < 7 {
+                    std::thread::yield_now();
+                }
+                read(&|vigil| vigil.goes_on(lost)).is_err()
+            };
+            read(&scout).unwrap();
         });
+        assert_eq!((tries.into_inner(), places.available_permits()), (14, 8));
     }
 }

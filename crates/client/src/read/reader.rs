@@ -121,8 +121,17 @@ impl<'a> Reader<'a> {
         Self { agree: Some(agree), ..self }
     }
 
-    pub(super) fn stepping_aside(self, step_aside: StepAside<'a>) -> Self {
-        Self { step_aside: Some(step_aside), ..self }
+    /// A reader for one try at a small read, whose caller deals with lost partitions.
+    pub(super) fn stepping_aside<'b>(&self, step_aside: StepAside<'b>) -> Reader<'b>
+    where
+        'a: 'b,
+    {
+        let Self { cluster, workspaces, focus, deadline, spares, .. } = *self;
+        Reader {
+            step_aside: Some(step_aside),
+            spares,
+            ..Reader::new(cluster, workspaces, focus, deadline)
+        }
     }
 
     /// Makes an erased seed fail a batch even with [`TypedSample::allow_erased`], since its place counts.
@@ -320,18 +329,27 @@ impl<'a> Reader<'a> {
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
     ) -> (Result<T, Error>, Epoch) {
         let mut tried = Tried::default();
-        (self.persist(ids, wanted, fetch, &mut tried), tried.epoch)
+        if let Some(step_aside) = self.step_aside {
+            return (self.persist((ids, step_aside), wanted, fetch, &mut tried), tried.epoch);
+        }
+        let (process, deadline) = (self.process.clone(), self.deadline);
+        let may_sleep = !self.has_place && !deadline.is_patient;
+        let terms = (self.cluster.options.vigil_places.as_deref(), may_sleep);
+        let outcome = process.admission.vigils.keep(terms, &deadline, |vigil| {
+            self.persist((ids, &|lost| vigil.goes_on(lost)), wanted, &fetch, &mut tried)
+        });
+        (outcome, tried.epoch)
     }
 
     fn persist<T>(
         &mut self,
-        ids: &Given,
+        read: (&Given, StepAside),
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
         tried: &mut Tried,
     ) -> Result<T, Error> {
         let allowed = self.deadline.left();
-        let result = self.attempt(ids, wanted, &fetch, tried);
+        let result = self.attempt(read, wanted, &fetch, tried);
         if let (Some(epoch), Ok(_) | Err(Error::UnknownNode { .. })) =
             (tried.doubtful_epoch, &result)
         {
@@ -339,7 +357,7 @@ impl<'a> Reader<'a> {
                 match self.cluster.resolve(None, self.deadline.share(2).within(CATALOG_WAIT)) {
                     Ok(newest) if newest <= epoch => return result,
                     newest => {
-                        newest.and_then(|it| self.attempt(ids, Wanted::Newest(it), &fetch, tried))
+                        newest.and_then(|it| self.attempt(read, Wanted::Newest(it), &fetch, tried))
                     }
                 };
             // Reads do not depend on the catalog, and the first result's lag is true.
@@ -362,7 +380,7 @@ impl<'a> Reader<'a> {
                 break;
             }
             self.deadline = self.deadline.counted_from(Instant::now());
-            result = self.attempt(ids, wanted, &fetch, tried);
+            result = self.attempt(read, wanted, &fetch, tried);
         }
         result
     }
@@ -370,7 +388,7 @@ impl<'a> Reader<'a> {
     /// One try at a read. It notes in `tried` how that went.
     fn attempt<T>(
         &mut self,
-        ids: &Given,
+        (ids, goes_on): (&Given, StepAside),
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
         tried: &mut Tried,
@@ -379,10 +397,10 @@ impl<'a> Reader<'a> {
         let wanted = additions::having(named, wanted, &self.cluster.newest_schema.load())?;
         let (line, servers) = (&self.process.admission.line, self.cluster.map.load().servers.len());
         let place = (!self.has_place).then(|| line.enter(servers, &self.deadline)).transpose()?;
-        let (place, outer) = (Cell::new(place), self.step_aside);
-        let step_aside = || {
+        let place = Cell::new(place);
+        let step_aside = |lost| {
             place.set(None);
-            outer.is_none_or(|step_aside| step_aside())
+            goes_on(lost)
         };
         let workspaces = self.workspaces.idle.get();
         let mut scratch = lock(&workspaces).pop().unwrap_or_default();

@@ -27,7 +27,7 @@ use super::depot::both;
 use super::plan::Plan;
 use super::reader::Reader;
 use super::split::split;
-use crate::admission::Estimate;
+use crate::admission::{Estimate, Vigil};
 use crate::focus::Focus;
 use crate::net::{CONNECTIONS_PER_SERVER, INSIST_AFTER};
 use crate::options::Deadline;
@@ -325,6 +325,18 @@ impl<'a> Reader<'a> {
         plan: &Plan,
         wanted: Wanted,
     ) -> Result<TypedBatch, Error> {
+        let terms = (self.cluster.options.vigil_places.as_deref(), true);
+        let vigils = &self.process.admission.vigils;
+        vigils.keep(terms, &self.deadline, |vigil| self.travel(sample, plan, wanted, vigil))
+    }
+
+    fn travel(
+        &self,
+        sample: &TypedSample,
+        plan: &Plan,
+        wanted: Wanted,
+        vigil: &Vigil,
+    ) -> Result<TypedBatch, Error> {
         // A further field of a request either belongs to its shape, or keeps it off the shuttles.
         let TypedSample {
             seeds: _,
@@ -352,6 +364,9 @@ impl<'a> Reader<'a> {
         let is_scorer = options.priority == Priority::High;
         let manner = Manner { is_scorer, dawdles: options.always_teamwork };
         let trip = loop {
+            if vigil.is_scout() {
+                break None;
+            }
             let read = (sample, &shape, nodes);
             let outcome = match process.shuttles.board(read, wanted, &self.deadline, manner)? {
                 Boarding::Drive(trip) if trip.riders.is_empty() => break Some(trip),
@@ -370,9 +385,9 @@ impl<'a> Reader<'a> {
         };
         // A read that is alone keeps its shuttle until it ends, or waits for a lost partition.
         let trip = Cell::new(trip);
-        let step_aside = || {
+        let step_aside = |lost| {
             trip.set(None);
-            true
+            vigil.goes_on(lost)
         };
         self.stepping_aside(&step_aside)
             .read(&sample.seeds, wanted, |steps| steps.sample_all(sample, plan, &own))
@@ -427,7 +442,7 @@ impl<'a> Reader<'a> {
         // A scorer's caller that has hedged leaves often, which must not send the riders off alone.
         let deadline = if trip.manner.is_scorer { deadline.for_threads()() } else { deadline };
         let reader =
-            Reader::new(self.cluster, self.workspaces, &focus, deadline).stepping_aside(&|| false);
+            Reader::new(self.cluster, self.workspaces, &focus, deadline).stepping_aside(&|_| false);
         let whole =
             reader.read(&all.seeds, trip.wanted, |steps| steps.sample_all(&all, plan, &reads));
         let (schema, pool) = (&self.cluster.newest_schema.load_full(), &self.process.buffers);

@@ -41,11 +41,11 @@ impl Round {
         })
     }
 
-    /// Ends the round, since it may not wait for this lost partition.
+    /// Ends the round, since it is not to wait for this lost partition.
     pub fn give_up_on(&mut self, partition: PartitionId, cx: &Context) {
         let message = format!(
-            "no majority of partition {partition} answers, and too many calls are waiting for it \
-             already ({}): run `shoal status` to see what is wrong, then try again",
+            "no majority of partition {partition} answers ({}): run `shoal status` to see what is wrong, \
+             then try again",
             self.describe(partition, cx.map),
         );
         self.fail(Error::Unavailable { partitions: vec![partition], message, lack: None });

@@ -169,6 +169,9 @@ impl Round {
         self.next_plan = cx.now;
         self.overhear(call.sent, report, cx);
         cx.health.heard_from(server, cx.now);
+        if call.asks.iter().any(|ask| !ask.refused) {
+            cx.health.served_at = Some(cx.now);
+        }
         cx.health.note_old_rows(server, report.has_old_rows_on_disk);
         cx.health.duties.note(server, &report.stands_in);
         if self.is_for_old_rows && call.asks.iter().any(|ask| !ask.nodes.is_empty()) {

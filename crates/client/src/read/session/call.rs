@@ -208,6 +208,11 @@ impl Session<'_> {
             if was_idle
                 && call.received_bytes == 0
                 && call.waited > patience
+                && !lock(&self.process.health).has_answered_within(
+                    call.lease.server,
+                    patience,
+                    Instant::now(),
+                )
                 && let Some(link) = call.lease.replace_link()
             {
                 call.doubted = Some(link);

@@ -71,7 +71,7 @@ pub struct Session<'a> {
 
 /// Is called when a read turns out to need a lost partition. It frees what other reads wait for, and says whether this
 /// one may go on waiting.
-pub type StepAside<'a> = &'a dyn Fn() -> bool;
+pub type StepAside<'a> = &'a dyn Fn(PartitionId) -> bool;
 
 /// A way to run one round.
 pub type Run = fn(&mut Session, &Task, &mut Sink) -> Result<(), Stop>;

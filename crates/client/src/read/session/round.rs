@@ -13,7 +13,6 @@ use shoal_scheduler::{Action, Stop};
 
 use super::Session;
 use super::call::{Call, wait_for_any};
-use crate::admission::Vigil;
 use crate::net::INSIST_AFTER;
 use crate::options::Deadline;
 use crate::read::task::{Sink, Task};
@@ -27,7 +26,7 @@ const LEASE_TICK: Duration = Duration::from_millis(1);
 /// then the silent servers may still return, and such a restore may be given up.
 const SUSPECT_RESTORE_WITH: (u32, Duration) = (3, Duration::from_secs(2));
 
-impl<'a> Session<'a> {
+impl Session<'_> {
     /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
     pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
         self.read.begin(task.step(&self.schema), Instant::now());
@@ -63,8 +62,7 @@ impl<'a> Session<'a> {
         let mut has_looked_beyond = false;
         let last_part = (self.allowed / SUSPECT_RESTORE_WITH.0).min(SUSPECT_RESTORE_WITH.1);
         let mut may_suspect = true;
-        // This is set once the round is known to wait for a lost partition.
-        let mut vigil = None;
+        let mut has_stepped_aside = false;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacking) = (connections.leases_ended(), Vec::new());
@@ -97,15 +95,13 @@ impl<'a> Session<'a> {
                 Action::Wait(_)
                     if may_suspect
                         && self.deadline.left() <= last_part
-                        && self.cluster.lacks_a_majority(&self.map)
-                        && connections.may_search() =>
+                        && self.has_checked_for_restore() =>
                 {
                     may_suspect = false;
-                    if let Err(error) = self.cluster.check_not_restored(&self.map, self.deadline) {
-                        self.read.round().fail(error);
-                    }
                 }
-                Action::Wait(_) if vigil.is_none() && self.gives_up_on_lost(&mut vigil) => {}
+                Action::Wait(_) if !has_stepped_aside && self.steps_aside() => {
+                    has_stepped_aside = true
+                }
                 Action::Wait(timeout) => {
                     let lacks_connection = !lacking.is_empty();
                     let lacking = lacks_connection.then_some((leases_ended, lacking));
@@ -129,22 +125,24 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// If the round needs a lost partition, the read steps aside for others and begins a `vigil`. Returns whether it
-    /// may not, and has been ended instead.
-    fn gives_up_on_lost(&mut self, vigil: &mut Option<Vigil<'a>>) -> bool {
-        let (vigils, options) = (&self.process.admission.vigils, &self.cluster.options);
-        let suspects = vigils.partitions();
+    /// Says whether the round needs a lost partition. If so, the read steps aside for others, which may end the round.
+    fn steps_aside(&mut self) -> bool {
+        let vigils = &self.process.admission.vigils;
+        let suspects = vigils.suspects();
         let Some(lost) = self.schedule(|read, cx| read.round().lost_partition(&suspects, cx))
         else {
             return false;
         };
-        if self.step_aside.is_none_or(|step_aside| step_aside()) {
-            *vigil = vigils.begin(lost, options.vigil_places.as_deref());
-        }
-        if vigil.is_none() {
+        vigils.suspect(lost);
+        if self.step_aside.is_some_and(|goes_on| !goes_on(lost)) {
             self.schedule(|read, cx| read.round().give_up_on(lost, cx));
         }
-        vigil.is_none()
+        true
+    }
+
+    fn has_checked_for_restore(&mut self) -> bool {
+        let outcome = self.cluster.check_not_restored(&self.map, self.deadline);
+        outcome.map(|it| it.map_err(|error| self.read.round().fail(error))).is_some()
     }
 
     /// Waits until some calls can make progress, and returns them and the time waited. If the round
