@@ -65,11 +65,16 @@ impl Vigils {
     ) -> Result<T, Error> {
         let (place, scouts, sleeps_for) = Default::default();
         let vigil = Vigil { vigils: self, places, place, may_sleep, scouts, sleeps_for };
+        let mut earlier = None;
         loop {
             let outcome = read(&vigil);
-            match vigil.sleeps_for.take() {
-                Some(partition) if outcome.is_err() && vigil.sleep(partition, deadline)? => {}
-                _ => {
+            match (vigil.sleeps_for.take(), outcome) {
+                (Some(lost), Err(error)) if vigil.sleep(lost, deadline)? => earlier = Some(error),
+                // A scout that had little time left cannot say what is wrong.
+                (_, Err(error @ Error::Unavailable { .. })) if vigil.is_scout() => {
+                    return Err(earlier.unwrap_or(error));
+                }
+                (_, outcome) => {
                     vigil.stop_scouting(outcome.is_ok());
                     return outcome;
                 }
@@ -109,8 +114,7 @@ impl Vigil<'_> {
 
     /// Returns whether the read is to start again. Otherwise its time is up.
     fn sleep(&self, partition: PartitionId, deadline: &Deadline) -> Result<bool, Error> {
-        // One that is nearly out of time would only end with a less telling error.
-        while deadline.left() > deadline.timeout / 8 {
+        while !deadline.passed() {
             let mut lost = lock(&self.vigils.lost);
             if self.volunteer(partition, &mut lost) {
                 return Ok(true);
