@@ -108,6 +108,7 @@ impl Read {
             random: fastrand::Rng::with_seed(seed),
             waited: Duration::ZERO,
             waited_for_majority: Duration::ZERO,
+            slowest_call: Duration::ZERO,
             has_met_silence: false,
             is_batch: false,
             steps: 0,

@@ -1,9 +1,10 @@
 //! How long some reads take, and so whether one that waits can still make its deadline.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
 
+use crate::net::INSIST_AFTER;
 use crate::options::Deadline;
 
 /// A read may take the mean duration, plus this many mean deviations.
@@ -32,6 +33,12 @@ impl Estimate {
     /// How long a read may take.
     pub fn longest(&self) -> Duration {
         Duration::from_secs_f32(self.mean_s + DEVIATIONS * self.deviation_s)
+    }
+
+    /// Whether a queue that last `moved` then has stood still. The threads that are ahead may be frozen, or have very long
+    /// reads, so one more read should start.
+    pub fn has_stood_still(&self, moved: Option<Instant>, now: Instant) -> bool {
+        moved.is_none_or(|then| then + INSIST_AFTER.max(self.longest()) <= now)
     }
 
     /// Refuses a read that would be late if it started after so many others, one after another. Otherwise it returns

@@ -39,10 +39,9 @@ pub struct Place<'a> {
 }
 
 impl State {
-    /// Gives places to the first who wait. If the line has stood still, the threads that hold the places may be frozen
-    /// or have very long reads, so one more gets in.
+    /// Gives places to the first who wait.
     fn advance(&mut self, now: Instant) {
-        while (self.taken < self.places || self.moved.is_none_or(|it| it + INSIST_AFTER <= now))
+        while (self.taken < self.places || self.time.has_stood_still(self.moved, now))
             && let Some((_, wake)) = self.waiting.pop_front()
         {
             (self.taken, self.moved) = (self.taken + 1, Some(now));
@@ -123,6 +122,7 @@ mod tests {
         line.enter(3, &within(250).patient())?;
         // Nobody leaves, as if their threads were frozen.
         lock(&line.0).waiting.clear();
+        lock(&line.0).time = Estimate::default();
         line.enter(3, &within(250)).map(drop)
     }
 }

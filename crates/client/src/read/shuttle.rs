@@ -29,7 +29,7 @@ use super::reader::Reader;
 use super::split::split;
 use crate::admission::{Estimate, Vigil};
 use crate::focus::Focus;
-use crate::net::{CONNECTIONS_PER_SERVER, INSIST_AFTER};
+use crate::net::CONNECTIONS_PER_SERVER;
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::{Subgraphs, TimeRules, TypedBatch, TypedSample};
@@ -121,10 +121,9 @@ impl State {
         Some(next)
     }
 
-    /// If none has left for long, the drivers may be frozen or have very slow reads, so one more may go.
     fn is_free(&self, now: Instant, manner: Manner) -> bool {
         self.away.len() < if manner.dawdles { 1 } else { CONNECTIONS_PER_SERVER }
-            || self.moved.is_none_or(|it| it + INSIST_AFTER <= now)
+            || self.time.has_stood_still(self.moved, now)
     }
 }
 

@@ -13,6 +13,8 @@ use super::{Context, Round};
 
 /// A replica is missing once it has answered nothing for this long, or for the read's time divided by this.
 const MISSING_AFTER: (Duration, u32) = (Duration::from_millis(500), 4);
+/// If the read's other calls have been slow too, it gets this many times as long as the slowest took.
+const SLOWER_THAN_OTHERS: u32 = 8;
 
 impl Round {
     /// A lost partition that the round needs, if there is one. The round must have waited for it, unless it is among
@@ -23,6 +25,7 @@ impl Round {
         cx: &Context,
     ) -> Option<PartitionId> {
         let patience = MISSING_AFTER.0.min(self.terms.allowed() / MISSING_AFTER.1);
+        let patience = patience.max(SLOWER_THAN_OTHERS * self.terms.slowest_call);
         let has_waited = self.terms.waited - self.waited_before >= patience;
         if !has_waited && suspects.is_empty() {
             return None;

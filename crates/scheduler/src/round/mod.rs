@@ -154,6 +154,8 @@ pub struct Terms {
     pub waited: Duration,
     /// The part of that time in which it had every answer, and lacked only a majority.
     pub waited_for_majority: Duration,
+    /// How long it has waited for the slowest of its calls that have ended without a refusal.
+    pub slowest_call: Duration,
     /// Whether a call has been late without sending a byte, so that more servers may have gone silent.
     pub has_met_silence: bool,
     /// Whether the read is large enough to wait for a [roll call](roll_call).

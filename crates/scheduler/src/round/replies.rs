@@ -171,6 +171,7 @@ impl Round {
         cx.health.heard_from(server, cx.now);
         if call.asks.iter().any(|ask| !ask.refused) {
             cx.health.served_at = Some(cx.now);
+            self.terms.slowest_call = self.terms.slowest_call.max(call.age(self.terms.waited));
         }
         cx.health.note_old_rows(server, report.has_old_rows_on_disk);
         cx.health.duties.note(server, &report.stands_in);

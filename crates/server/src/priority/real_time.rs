@@ -27,6 +27,9 @@ const MOST_OF_ALL: f32 = 0.6;
 const MOST_FOR_SCORING: f32 = 0.5;
 /// Nor while an ordinary thread has waited for a core for so many ticks.
 const STARVED_TICKS: u32 = 4;
+/// A thread that scores with less than this load is measured only so often. After a burst there are dozens, and each look
+/// takes the lock of a core.
+const IDLE_THREAD: (f32, Duration) = (0.02, Duration::from_millis(200));
 /// A thread that has been set back stays so for this long.
 const REST: Duration = Duration::from_secs(1);
 /// No thread is real-time once no call of high priority has come for this long.
@@ -47,6 +50,7 @@ struct Urgent {
     job: Job,
     clock: CpuClock,
     used: Duration,
+    measured: Instant,
     /// The share of a core that it has lately used.
     load: f32,
     standing: Standing,
@@ -79,6 +83,15 @@ impl Loads {
 }
 
 impl Urgent {
+    fn measure(&mut self, now: Instant) {
+        let span = now - self.measured;
+        if self.job != Job::Scores || self.load >= IDLE_THREAD.0 || span >= IDLE_THREAD.1 {
+            let before = std::mem::replace(&mut self.used, self.clock.read());
+            let load = self.used.saturating_sub(before).div_duration_f32(span.max(TICK)).min(1.0);
+            (self.load, self.measured) = (self.load + GAIN * (load - self.load), now);
+        }
+    }
+
     fn review(&mut self, id: i32, loads: Loads, now: Instant) {
         let due = loads.standing(self.job, self.load);
         if due < self.standing {
@@ -113,7 +126,15 @@ pub(super) fn enlist(job: Job) {
     let Some(clock) = CpuClock::own() else { return };
     let (id, used, standing) = (PLACE.with(|it| it.0), clock.read(), Standing::Ahead);
     let (threads, loads) = &mut *URGENT.lock();
-    let new = Urgent { job, clock, used, load: 0.0, standing, rests_until: None };
+    let new = Urgent {
+        job,
+        clock,
+        used,
+        measured: Instant::now(),
+        load: 0.0,
+        standing,
+        rests_until: None,
+    };
     let own = threads.entry(id).or_insert(new);
     own.job = job;
     own.review(id, *loads, Instant::now());
@@ -161,32 +182,29 @@ fn watch() {
     let Some((mut ahead, mut ordinary)) = Sign::start(true).zip(Sign::start(false)) else { return };
     go_ahead();
     let (is_allowed, cores) = (WARDEN.give(0), available_parallelism().map_or(1, NonZero::get));
-    let (mut last_call, mut last_look) = (Instant::now(), Instant::now());
+    let mut last_call = Instant::now();
     loop {
         if HAS_CALLS.swap(false, Relaxed) {
             last_call = Instant::now();
         }
-        let (now, is_wanted) = (Instant::now(), last_call.elapsed() < LINGERS);
-        let span = now - std::mem::replace(&mut last_look, now);
+        let is_wanted = last_call.elapsed() < LINGERS;
         let starves_others = ordinary.silence() >= STARVED_TICKS && is_wanted;
         let may_interrupt = ahead.silence() == 0 && is_wanted && is_allowed && !starves_others;
-        let is_settled = review_all(span, cores, Loads { may_interrupt, starves_others, ..IDLE });
+        let is_settled = review_all(cores, Loads { may_interrupt, starves_others, ..IDLE });
         if is_settled && !is_wanted { park() } else { sleep(TICK) }
     }
 }
 
-/// Gives each thread its due, by what it has used in this `span` and by the `signs`. Returns whether all are just ahead.
-fn review_all(span: Duration, cores: usize, signs: Loads) -> bool {
+/// Gives each thread its due, by what it has lately used and by the `signs`. Returns whether all are just ahead.
+fn review_all(cores: usize, signs: Loads) -> bool {
     let (threads, loads) = &mut *URGENT.lock();
     *loads = signs;
+    let now = Instant::now();
     for it in threads.values_mut() {
-        let before = std::mem::replace(&mut it.used, it.clock.read());
-        let load = it.used.saturating_sub(before).div_duration_f32(span.max(TICK)).min(1.0);
-        it.load += GAIN * (load - it.load);
+        it.measure(now);
         loads.all += it.load / cores as f32;
         loads.scoring += if it.job == Job::Scores { it.load / cores as f32 } else { 0.0 };
     }
-    let now = Instant::now();
     threads.iter_mut().for_each(|(&id, it)| it.review(id, *loads, now));
     threads.values().all(|it| it.standing == Standing::Ahead)
 }
@@ -238,7 +256,8 @@ mod tests {
         // No thread has this id, so the kernel changes nothing.
         let (id, now, clock) = (i32::MAX, Instant::now(), CpuClock::own().unwrap());
         let (job, used, standing) = (Job::Scores, Duration::ZERO, Standing::Ahead);
-        let mut thread = Urgent { job, clock, used, load: 0.1, standing, rests_until: None };
+        let mut thread =
+            Urgent { job, clock, used, measured: now, load: 0.1, standing, rests_until: None };
         let mut after = |loads, span| {
             thread.review(id, loads, now + span);
             thread.standing
