@@ -21,7 +21,7 @@ use crate::caching::Caches;
 use crate::channels::Channels;
 use crate::cores::Cores;
 use crate::history::Seen;
-use crate::net::{self, Connections, Found, Proof};
+use crate::net::{self, Connections, Found, Givers, Proof};
 use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
 use crate::read::{Depot, KnownSeeds, Shuttles};
@@ -58,6 +58,7 @@ pub struct Process {
     pub connections: Connections,
     pub health: Mutex<Health>,
     pub admission: Admission,
+    pub givers: Givers,
     pub cores: Cores,
     pub depot: Depot,
     pub shuttles: Shuttles,
@@ -84,6 +85,7 @@ impl Default for Process {
             connections,
             health: health.into(),
             admission: Default::default(),
+            givers: Default::default(),
             cores: Default::default(),
             depot: Default::default(),
             shuttles: Default::default(),

@@ -171,6 +171,11 @@ impl<'a> Deadline<'a> {
         Self { is_patient: true, ..self }
     }
 
+    /// The same, with another function to call at every tick.
+    pub fn ticking(self, interrupted: &'a dyn Fn() -> bool) -> Self {
+        Self { interrupted: Some(interrupted), ..self }
+    }
+
     /// Makes the same deadline for other threads, which do not look for an interruption.
     pub fn for_threads(&self) -> impl Fn() -> Deadline<'static> + Sync + use<> {
         let Self { timeout, began, at, is_patient, .. } = *self;

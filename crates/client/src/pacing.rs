@@ -2,21 +2,24 @@
 //! [turn](shoal_protocol::turns), and what verdict a batch gives.
 //!
 //! A process takes turns while it knows nothing of the load, and from its first slow batch until it gets a
-//! turn without waiting and a batch that is not slow. So a cluster that keeps up pays nothing for them.
+//! turn without waiting and a batch that is not slow. So in a cluster that keeps up, it asks only every few seconds.
 
 use std::time::{Duration, Instant};
 
-use shoal_protocol::turns::Verdict;
+use shoal_protocol::turns::{ALWAYS_FAIR, Verdict, fair_time};
 
-/// A batch should take at most this share of its timeout, which leaves the rest for faults.
-const FAIR_SHARE: f32 = 0.2;
-/// A batch that takes more than this share is slow, even if no batch of its process has been faster.
-const MOST_SHARE: f32 = 0.6;
-/// No batch that took less than this is slow. A client with a tiny timeout must not throttle the others.
-const ALWAYS_FAIR: Duration = Duration::from_millis(250);
-/// What a quick batch, or a turn without a queue, has shown of the load holds for this long. Other batches
+/// What a turn without a queue has shown of the load holds for this long. Batches without a turn
 /// do not prolong it, or their process would never learn that others are queued.
 const KNOWN_FOR: Duration = Duration::from_secs(5);
+
+/// How a batch came to start.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Entry {
+    WithoutTurn,
+    /// It asked for a turn, and got one without waiting.
+    AtOnce,
+    Queued,
+}
 
 #[derive(Default)]
 pub struct Pacing {
@@ -37,22 +40,20 @@ impl Pacing {
         shape: u64,
         took: Duration,
         timeout: Duration,
-        was_queued: bool,
+        entry: Entry,
     ) -> Verdict {
         let fastest = self.fastest.filter(|it| it.0 == shape).map_or(took, |it| it.1.min(took));
         self.fastest = Some((shape, fastest));
-        let fair = timeout.mul_f32(FAIR_SHARE).max(ALWAYS_FAIR);
-        // A batch that is slow by its size, or by its trainer's link, gains nothing if others wait.
-        let slow = fair.max((2 * fastest).min(timeout.mul_f32(MOST_SHARE)));
-        if took > slow || was_queued {
+        let is_slow = took > fair_time(timeout, fastest);
+        if is_slow || entry == Entry::Queued {
             self.free_until = None;
-        } else if took <= fair / 4 || self.needs_turn() {
+        } else if entry == Entry::AtOnce {
             self.free_until = Some(Instant::now() + KNOWN_FOR);
         }
-        match took {
-            _ if took > slow => Verdict::Slow,
-            _ if took > fair / 4 => Verdict::Fair,
-            _ => Verdict::Quick,
+        match is_slow {
+            true => Verdict::Slow,
+            false if took > fair_time(timeout, Duration::ZERO) / 4 => Verdict::Fair,
+            false => Verdict::Quick,
         }
     }
 
@@ -69,24 +70,31 @@ impl Pacing {
 mod tests {
     use super::*;
 
-    fn after(pacing: &mut Pacing, millis: u64, was_queued: bool) -> (Verdict, bool) {
+    fn after(pacing: &mut Pacing, millis: u64, entry: Entry) -> (Verdict, bool) {
         let (took, timeout) = (Duration::from_millis(millis), Duration::from_secs(5));
-        (pacing.delivered(0, took, timeout, was_queued), pacing.needs_turn())
+        (pacing.delivered(0, took, timeout, entry), pacing.needs_turn())
     }
 
     #[test]
     fn turns_are_taken_from_the_first_slow_batch_until_the_queue_is_gone() {
         let pacing = &mut Pacing::default();
         assert!(pacing.needs_turn());
-        assert_eq!(after(pacing, 100, false), (Verdict::Quick, false));
-        assert_eq!(after(pacing, 1500, false), (Verdict::Slow, true));
-        assert_eq!(after(pacing, 100, true), (Verdict::Quick, true));
-        assert_eq!(after(pacing, 900, false), (Verdict::Fair, false));
+        assert_eq!(after(pacing, 100, Entry::AtOnce), (Verdict::Quick, false));
+        assert_eq!(after(pacing, 1500, Entry::AtOnce), (Verdict::Slow, true));
+        assert_eq!(after(pacing, 100, Entry::Queued), (Verdict::Quick, true));
+        assert_eq!(after(pacing, 900, Entry::AtOnce), (Verdict::Fair, false));
+    }
+
+    #[test]
+    fn a_batch_without_a_turn_frees_its_process_of_none() {
+        for millis in [10, 900] {
+            assert!(after(&mut Pacing::default(), millis, Entry::WithoutTurn).1);
+        }
     }
 
     #[test]
     fn a_batch_that_is_never_faster_is_slow_only_near_its_timeout() {
-        assert_eq!(after(&mut Pacing::default(), 2000, false), (Verdict::Fair, false));
-        assert_eq!(after(&mut Pacing::default(), 4000, false), (Verdict::Slow, true));
+        assert_eq!(after(&mut Pacing::default(), 2000, Entry::AtOnce), (Verdict::Fair, false));
+        assert_eq!(after(&mut Pacing::default(), 4000, Entry::AtOnce), (Verdict::Slow, true));
     }
 }

@@ -63,13 +63,18 @@ pub enum Request {
         timeout: Duration,
         /// As [`Urgency::priority`].
         priority: Option<crate::Priority>,
+        /// `None` from a client that asks any server.
+        terms: Option<crate::turns::Terms>,
     },
+    /// Says that the client which has asked for a turn on this connection is alive.
+    KeepTurn,
     /// Ends the turn that was given on this connection.
     EndTurn(Verdict),
 }
 shoal_wire::oneof! {
     Request {
-        1: Map(1: a, 2: b, 390: c), 2: Read(1: it), 3: Turn { 1: timeout, 330: priority }, 4: EndTurn(1: it)
+        1: Map(1: a, 2: b, 390: c), 2: Read(1: it), 3: Turn { 1: timeout, 330: priority, 440: terms },
+        4: EndTurn(1: it), 440: KeepTurn
     }
 }
 

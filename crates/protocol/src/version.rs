@@ -103,7 +103,7 @@ impl Level {
     pub const OWNED_ERASURES: Self = Self(3);
     /// Writes that are ahead of the clock leave room for the slowest feed and for scoring.
     pub const ROOM_AHEAD: Self = Self(3);
-    /// A few servers give all turns.
+    /// One server gives all turns, and hears from their holders.
     pub const SHARED_TURNS: Self = Self(3);
     /// A snapshot's listing keeps the places of erased nodes.
     pub const STEADY_LISTINGS: Self = Self(3);

@@ -14,17 +14,22 @@ use crate::common::*;
 
 const TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Takes all of the server's turns, and queues this many more trainers. None of them ever ends its turn.
+/// Takes all of the server's turns, and queues this many more trainers. None of them ever ends its turn, so each
+/// has it for its whole timeout, which is one standing.
 fn frozen_trainers(service: &Service, mut queued: u32) -> Vec<TcpStream> {
     let mut streams = Vec::new();
     while queued > 0 {
         let mut stream = TcpStream::connect(service.cluster.address()).unwrap();
         let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
-        frames::put(&mut bytes, &Request::Turn { timeout: PATIENCE, priority: None }, |_| ());
+        frames::put(
+            &mut bytes,
+            &Request::Turn { timeout: STANDING_EVERY, priority: None, terms: None },
+            |_| (),
+        );
         stream.write_all(&bytes).unwrap();
         inbox.fill(&mut stream).unwrap();
         let (reply, _): (Reply, _) = inbox.take().unwrap().unwrap();
-        queued -= u32::from(reply != Reply::Turn(Standing::Given));
+        queued -= u32::from(!matches!(reply, Reply::Turn(Standing::Given { .. })));
         streams.push(stream);
     }
     streams
@@ -44,7 +49,6 @@ fn waiting_loader(service: &Service) -> Loader {
 fn a_loader_waits_beyond_its_timeout_and_an_ordinary_call_leaves_a_queue_that_stands_still() {
     let (service, recipe) = (Service::start(1), recipe());
     let sample = recipe.sample(&service.graph.ids[..64], None, 7);
-    // An idle server passes over one frozen trainer for each standing.
     let _frozen = frozen_trainers(&service, 3 * TIMEOUT.div_duration_f32(STANDING_EVERY) as u32);
     let mut loader = waiting_loader(&service);
 

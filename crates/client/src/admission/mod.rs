@@ -21,6 +21,7 @@ use std::num::NonZero;
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use shoal_protocol::Error;
 use shoal_protocol::turns::Verdict;
 
@@ -29,11 +30,13 @@ use self::line::Line;
 pub use self::vigils::Vigil;
 use self::vigils::Vigils;
 use crate::options::Deadline;
-use crate::pacing::Pacing;
+use crate::pacing::{Entry, Pacing};
 use crate::process::lock;
 
 /// Batches of fewer nodes are not large.
 const LARGE_BATCH: usize = 20_000;
+/// The most recipes whose sizes are remembered.
+const MOST_RECIPES: usize = 1024;
 /// A batch waits for the process's first batch for at most this share of its timeout, and at most this
 /// long. A patient one waits for as long as the first gets answers.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
@@ -57,10 +60,8 @@ struct State {
     /// resets the averages.
     shape: Option<u64>,
     time: Estimate,
-    /// The shape of the last batch that might have been large, and was not.
-    small_shape: Option<u64>,
-    /// A hash of the last batch's fanouts and kind, and how many nodes it had for each seed.
-    growth: Option<(u64, usize)>,
+    /// For each recipe, how many seeds and nodes its last batch had.
+    sizes: HashMap<u64, (usize, usize)>,
     pacing: Pacing,
     /// When the cluster was last seen to work, or the process went on after standing still.
     progress: Option<Instant>,
@@ -98,10 +99,10 @@ pub struct First<'a>(&'a Admission);
 /// A batch that was let in, until it is dropped.
 pub struct Admitted<'a> {
     admission: &'a Admission,
-    shape: u64,
+    pub shape: u64,
     counted: bool,
     pub began: Instant,
-    was_queued: bool,
+    entry: Entry,
 }
 
 impl Default for Admission {
@@ -143,21 +144,32 @@ impl Admission {
 
     /// Notes the size of a batch. `recipe` is the same for batches that differ only in their seeds.
     pub fn note_size(&self, recipe: u64, seeds: usize, nodes: usize) {
-        lock(&self.state).growth = nodes.checked_div(seeds).map(|each| (recipe, each));
+        let sizes = &mut lock(&self.state).sizes;
+        if sizes.len() >= MOST_RECIPES {
+            sizes.clear();
+        }
+        sizes.insert(recipe, (seeds, nodes));
     }
 
-    /// The most nodes to expect of a batch, going by the last of its recipe. Few nodes fill their fanouts in every relation,
-    /// so the `bound` alone would have a scorer's handful of pairs wait for a turn among the trainers.
-    pub fn likely_nodes(&self, recipe: u64, seeds: usize, bound: usize) -> usize {
-        let growth = lock(&self.state).growth.filter(|it| it.0 == recipe);
-        growth.map_or(bound, |(_, each)| bound.min(seeds.saturating_mul(each + each / 2)))
-    }
-
-    /// Whether a batch of about `likely_nodes` counts as large, going by the last of its shape.
-    pub fn may_be_large(&self, shape: u64, likely_nodes: usize) -> bool {
+    /// Whether a batch of at most about `bound` nodes counts as large, going by the last of its recipe. It is `None` if it may
+    /// be, and there has been none. Few nodes fill their fanouts in every relation, so the `bound` alone would have a
+    /// scorer's handful of pairs wait for a turn among the trainers.
+    pub fn is_large(
+        &self,
+        (recipe, shape): (u64, u64),
+        seeds: usize,
+        bound: usize,
+    ) -> Option<bool> {
         let state = lock(&self.state);
-        (likely_nodes >= LARGE_BATCH && state.small_shape != Some(shape))
-            || state.shape == Some(shape)
+        let likely = match state.sizes.get(&recipe) {
+            Some(&(last_seeds, nodes)) if last_seeds == seeds => nodes,
+            Some(&(last_seeds, nodes)) => {
+                bound.min(seeds.saturating_mul(nodes + nodes / 2) / last_seeds.max(1))
+            }
+            None if bound >= LARGE_BATCH => return None,
+            None => bound,
+        };
+        Some(likely >= LARGE_BATCH || state.shape == Some(shape))
     }
 
     /// Whether a large batch must also wait for the cluster's turn.
@@ -189,7 +201,13 @@ impl Admission {
             if !(counted && full) {
                 state.in_flight += usize::from(counted);
                 let began = Instant::now();
-                return Ok(Admitted { admission: self, shape, counted, began, was_queued: false });
+                return Ok(Admitted {
+                    admission: self,
+                    shape,
+                    counted,
+                    began,
+                    entry: Entry::WithoutTurn,
+                });
             }
             let wait = Deadline::TICK.min(deadline.left());
             drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
@@ -213,7 +231,14 @@ impl Admitted<'_> {
 
     /// Records that the batch has waited for the cluster's turn until now.
     pub fn was_queued(&mut self) {
-        (self.began, self.was_queued) = (Instant::now(), true);
+        (self.began, self.entry) = (Instant::now(), Entry::Queued);
+    }
+
+    /// Records that the batch has been given its turn.
+    pub fn got_turn(&mut self) {
+        if self.entry == Entry::WithoutTurn {
+            (self.began, self.entry) = (Instant::now(), Entry::AtOnce);
+        }
     }
 
     /// Records that the batch was unavailable.
@@ -225,7 +250,6 @@ impl Admitted<'_> {
     pub fn delivered(self, nodes: usize, timeout: Duration) -> Verdict {
         let (mut state, took) = (lock(&self.admission.state), self.began.elapsed());
         if nodes < LARGE_BATCH {
-            state.small_shape = Some(self.shape);
             return Verdict::Fair;
         }
         state.progress = Some(Instant::now());
@@ -233,7 +257,7 @@ impl Admitted<'_> {
             state.time = Estimate::of(took);
         }
         state.time.observe(took);
-        state.pacing.delivered(self.shape, took, timeout, self.was_queued)
+        state.pacing.delivered(self.shape, took, timeout, self.entry)
     }
 }
 
@@ -340,13 +364,12 @@ mod tests {
     #[test]
     fn a_few_seeds_need_no_turn_however_their_number_varies() {
         let admission = Admission::default();
-        let is_large = |recipe, seeds| {
-            admission.may_be_large(SHAPE, admission.likely_nodes(recipe, seeds, 2500 * seeds))
-        };
-        assert!(is_large(1, 10));
+        let is_large = |recipe, seeds| admission.is_large((recipe, SHAPE), seeds, 2500 * seeds);
+        assert_eq!(is_large(1, 10), None);
         admission.note_size(1, 10, 1800);
-        assert!(!is_large(1, 12) && !is_large(1, 64));
-        assert!(is_large(1, 1024) && is_large(2, 12));
+        admission.note_size(3, 10, 1500);
+        assert_eq!([is_large(1, 12), is_large(1, 64), is_large(3, 10)], [Some(false); 3]);
+        assert_eq!([is_large(1, 1024), is_large(2, 12)], [Some(true), None]);
     }
 
     #[test]

@@ -13,5 +13,5 @@ pub use self::discover::{Found, Proof, discover};
 pub use self::link::{Link, Straggler, wait};
 pub use self::pool::{CONNECTIONS_PER_SERVER, Connections, INSIST_AFTER, Lease};
 pub use self::successor::has_successor;
-pub use self::ticket::Ticket;
+pub use self::ticket::{Givers, Ticket};
 pub use self::warm_up::warm_up;

@@ -1,82 +1,192 @@
-//! A batch's place in the servers' queues for [turns](shoal_protocol::turns).
+//! A batch's place in the queue for [turns](shoal_protocol::turns).
 //!
-//! It waits at two servers, and takes the first turn that is given. So the queues stay about equally
-//! long, and one dead server costs no time.
+//! It asks the giver, and the next server too if that is slow to answer. A server that fails or stays silent is passed
+//! over for a while, so a dead giver costs a process one short wait.
 
+use std::cell::{Cell, RefCell};
 use std::io;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use shoal_protocol::Priority;
+use foldhash::HashMap;
 use shoal_protocol::reads::{Reply, Request};
-use shoal_protocol::turns::{STANDING_EVERY, Standing, Verdict};
+use shoal_protocol::turns::{STANDING_EVERY, Standing, Terms, Verdict};
+use shoal_protocol::version::Level;
+use shoal_protocol::{ClusterMap, Priority, ServerId};
 
 use super::link::{Link, wait};
+use crate::process::lock;
 
-const QUEUES: usize = 2;
+/// A server that has answered is given up after this much silence.
+const LONGEST_SILENCE: Duration = STANDING_EVERY.saturating_mul(4);
+const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
+/// A job begins with a turn for this many servers. What a giver has learned since holds for this long.
+const SERVERS_FOR_A_TURN: usize = 4;
+const LIMIT_KNOWN_FOR: Duration = Duration::from_secs(20);
 
-pub struct Ticket {
-    /// The connection to each server that was asked, and when that server last spoke or was asked.
-    links: Vec<(Link, Instant)>,
-    timeout: Duration,
-    priority: Priority,
+/// What a process knows of the servers that give turns.
+#[derive(Default)]
+pub struct Givers(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// When each last failed or was silent.
+    failed: HashMap<ServerId, Instant>,
+    /// The connections of turns that have ended.
+    idle: Vec<(ServerId, Link)>,
+    /// The limit of the last turn, and when that was given.
+    limit: Option<(u32, Instant)>,
 }
 
-impl Ticket {
-    /// A ticket for a batch that has this timeout. No server has been asked yet.
-    pub fn new(timeout: Duration, priority: Priority) -> Self {
-        Self { links: Vec::new(), timeout, priority }
+pub struct Ticket<'a> {
+    givers: &'a Givers,
+    request: Request,
+    /// Whether all clients ask the same server. Before that level, each takes any.
+    is_shared: bool,
+    /// In the order in which they were asked. Once the turn is given, there is one.
+    asked: RefCell<Vec<Asked>>,
+    /// When the giver was last told that the batch is alive.
+    kept: Cell<Instant>,
+}
+
+struct Asked {
+    server: ServerId,
+    link: Link,
+    /// When it last spoke, or was asked.
+    heard: Instant,
+    has_answered: bool,
+}
+
+impl Givers {
+    /// A ticket for a batch of this shape and timeout. No server has been asked yet.
+    pub fn ticket(
+        &self,
+        map: &ClusterMap,
+        shape: u64,
+        timeout: Duration,
+        priority: Priority,
+    ) -> Ticket<'_> {
+        let known = lock(&self.0).limit.filter(|it| it.1.elapsed() < LIMIT_KNOWN_FOR);
+        let first_limit =
+            known.map_or(map.servers.len().div_ceil(SERVERS_FOR_A_TURN) as u32, |it| it.0);
+        let is_shared = map.level >= Level::SHARED_TURNS;
+        let terms = is_shared.then_some(Terms { shape, first_limit });
+        let request = Request::Turn { timeout, priority: Some(priority), terms };
+        Ticket {
+            givers: self,
+            request,
+            is_shared,
+            asked: RefCell::default(),
+            kept: Instant::now().into(),
+        }
     }
 
-    /// Waits up to `patience` for a server to speak, and returns the best that any has said. `dial` connects
-    /// to another server, in place of one that has failed or fallen silent.
+    fn pass_over(&self, server: ServerId) {
+        let mut known = lock(&self.0);
+        known.failed.insert(server, Instant::now());
+        known.idle.retain(|it| it.0 != server);
+    }
+}
+
+impl Ticket<'_> {
+    /// Waits up to `patience` for a server to speak, and returns what it said. `dial` connects to one.
     pub fn listen(
         &mut self,
+        map: &ClusterMap,
         patience: Duration,
-        mut dial: impl FnMut() -> Option<Link>,
+        dial: impl FnOnce(ServerId) -> Option<Link>,
     ) -> Option<Standing> {
-        self.links.retain(|(_, heard)| heard.elapsed() < 4 * STANDING_EVERY);
-        for mut link in (self.links.len()..QUEUES).filter_map(|_| dial()) {
-            link.queue(
-                &Request::Turn { timeout: self.timeout, priority: Some(self.priority) },
-                |_| (),
-            );
-            self.links.push((link, Instant::now()));
+        if self
+            .asked
+            .get_mut()
+            .iter()
+            .all(|it| !it.has_answered && it.heard.elapsed() >= STANDING_EVERY)
+        {
+            self.ask_another(map, dial);
         }
-        let (ready, mut best) = (wait(self.links.iter().map(|it| &it.0), patience), None);
-        for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
-            match receive(&mut self.links[at].0) {
-                Ok(Some(Standing::Given)) => {
-                    self.links = vec![self.links.swap_remove(at)];
-                    return Some(Standing::Given);
-                }
-                Ok(Some(Standing::Queued { is_moving })) => {
-                    self.links[at].1 = Instant::now();
-                    best = best.max(Some(is_moving));
-                }
-                Ok(None) => {}
-                Err(_) => drop(self.links.swap_remove(at)),
+        let (givers, asked) = (self.givers, self.asked.get_mut());
+        let patience = if asked.is_empty() { Duration::ZERO } else { patience };
+        let Some(at) = wait(asked.iter().map(|it| &it.link), patience).iter().position(|&it| it)
+        else {
+            for silent in asked.extract_if(.., |it| it.heard.elapsed() >= LONGEST_SILENCE) {
+                givers.pass_over(silent.server);
             }
+            return None;
+        };
+        let Ok(standing) = receive(&mut asked[at].link, self.is_shared) else {
+            // A server closes a connection that has long been idle, or whose client was frozen.
+            let failed = asked.remove(at);
+            if !failed.link.is_proved {
+                givers.pass_over(failed.server);
+            }
+            return None;
+        };
+        let standing = standing?;
+        asked.truncate(at + 1);
+        asked.drain(..at).for_each(|silent| givers.pass_over(silent.server));
+        let own = &mut asked[0];
+        (own.heard, own.has_answered, own.link.is_proved) = (Instant::now(), true, true);
+        if let Standing::Given { limit } = standing {
+            self.kept.set(own.heard);
+            lock(&givers.0).limit = Some((limit, own.heard));
         }
-        best.map(|is_moving| Standing::Queued { is_moving })
+        Some(standing)
     }
 
-    /// Ends a turn that was given.
+    fn ask_another(&mut self, map: &ClusterMap, dial: impl FnOnce(ServerId) -> Option<Link>) {
+        let (asked, mut known) = (self.asked.get_mut(), lock(&self.givers.0));
+        known.failed.retain(|_, then| then.elapsed() < PASSED_OVER_FOR);
+        let unasked =
+            map.servers.keys().filter(|&&server| asked.iter().all(|it| it.server != server));
+        let rank = |server: &&ServerId| {
+            (known.failed.get(server).copied(), if self.is_shared { 0 } else { fastrand::u32(..) })
+        };
+        let Some(&server) = unasked.min_by_key(rank) else { return };
+        known.idle.retain(|it| it.0 == server);
+        let idle = known.idle.pop().map(|it| it.1);
+        drop(known);
+        let Some(mut link) = idle.or_else(|| dial(server)) else {
+            return self.givers.pass_over(server);
+        };
+        link.queue(&self.request, |_| ());
+        asked.push(Asked { server, link, heard: Instant::now(), has_answered: false });
+    }
+
+    /// Shows the giver that the batch is alive, if that is due.
+    pub fn keep(&self) {
+        if self.is_shared && self.kept.get().elapsed() >= STANDING_EVERY {
+            self.kept.set(Instant::now());
+            // The batch needs no turn to go on.
+            self.asked.borrow_mut().retain_mut(|it| send(&mut it.link, &Request::KeepTurn).is_ok());
+        }
+    }
+
+    /// Ends a turn that was given. It also ends if the ticket is dropped.
     pub fn end(self, verdict: Verdict) {
-        for (mut link, _) in self.links {
-            link.queue(&Request::EndTurn(verdict), |_| ());
-            // The turn also ends as the connection closes.
-            link.flush().ok();
+        for Asked { server, mut link, .. } in self.asked.into_inner() {
+            let is_sent = send(&mut link, &Request::EndTurn(verdict)).is_ok() && !link.is_behind();
+            if is_sent && self.is_shared {
+                lock(&self.givers.0).idle.push((server, link));
+            }
         }
     }
 }
 
-/// The last standing that has arrived on a link.
-fn receive(link: &mut Link) -> io::Result<Option<Standing>> {
+fn send(link: &mut Link, request: &Request) -> io::Result<()> {
+    link.queue(request, |_| ());
+    link.flush()
+}
+
+/// The last standing that has arrived on a link. The client may have promised to answer each that leaves it queued.
+fn receive(link: &mut Link, must_answer: bool) -> io::Result<Option<Standing>> {
     link.flush()?;
     link.receive()?;
     let mut last = None;
     while let Some((reply, _)) = link.inbox.take()? {
         let Reply::Turn(standing) = reply else { return Err(io::ErrorKind::InvalidData.into()) };
+        if must_answer && matches!(standing, Standing::Queued { .. }) {
+            send(link, &Request::KeepTurn)?;
+        }
         last = Some(standing);
     }
     Ok(last)

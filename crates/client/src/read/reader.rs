@@ -26,6 +26,7 @@ use crate::buffer::Pool;
 use crate::cluster::{Cluster, Process};
 use crate::focus::Focus;
 use crate::freshness::Dated;
+use crate::net::Ticket;
 use crate::options::Deadline;
 use crate::process::{PerProcess, lock};
 use crate::typed::{TypedBatch, TypedSample};
@@ -206,18 +207,19 @@ impl<'a> Reader<'a> {
         let _first = process.admission.ramp_up(nodes(u32::MAX), &self.deadline)?;
         let mut admitted = process.admission.admit(shape, &self.deadline)?;
         let mut turn = None;
-        let likely = process.admission.likely_nodes(recipe, seeds, nodes(LIKELY_DEGREE));
-        let is_large = process.admission.may_be_large(shape, likely);
+        let size = process.admission.is_large((recipe, shape), seeds, nodes(LIKELY_DEGREE));
+        let is_large = size != Some(false);
         if is_large && process.admission.needs_turn() {
             let look_up = |deadline| {
                 let reader = Reader::new(self.cluster, self.workspaces, self.focus, deadline);
                 reader.handles_of(&sample.seeds, wanted).map(drop)
             };
-            turn = wait_for_turn(self.cluster, &process, &mut admitted, self.deadline, look_up)?;
+            let batch = (&mut admitted, size.is_none());
+            turn = wait_for_turn(self.cluster, &process, batch, self.deadline, look_up)?;
         }
         self.deadline = process.admission.renewed(self.deadline);
         self.has_place = admitted.has_place() || turn.is_some();
-        let timeout = self.deadline.timeout;
+        let deadline = self.deadline;
         let _trip;
         if (is_large || always) && self.cluster.is_wide() && is_seen {
             let rounds = (!always).then_some((plan.hops, &sample.groups, kind));
@@ -225,7 +227,12 @@ impl<'a> Reader<'a> {
                 FixedState::default().hash_one((rounds, self.focus.dtype.map(|it| it as u8)));
             (_trip, self.role, wanted) = process.depot.join(shape, wanted, &self.deadline)?;
         }
-        let outcome = self.read(&sample.seeds, wanted, |steps| {
+        let keep_turn = || {
+            turn.iter().for_each(Ticket::keep);
+            deadline.check_interrupted().is_err()
+        };
+        let ticking = if turn.is_some() { deadline.ticking(&keep_turn) } else { deadline };
+        let outcome = Reader { deadline: ticking, ..self }.read(&sample.seeds, wanted, |steps| {
             steps.sample_all(sample, &plan, &[(seeds, sample.seed)])
         });
         let verdict = match &outcome {
@@ -233,9 +240,14 @@ impl<'a> Reader<'a> {
                 let nodes = batch.nodes.iter().map(|nodes| nodes.n_id.len()).sum();
                 lock(&process.health).delivered(nodes, admitted.began.elapsed());
                 process.admission.note_size(recipe, seeds, nodes);
-                Some(admitted.delivered(nodes, timeout))
+                Some(admitted.delivered(nodes, deadline.timeout))
             }
-            Err(Error::Unavailable { .. }) => admitted.failed(),
+            Err(Error::Unavailable { .. }) => {
+                if size.is_none() {
+                    process.admission.note_size(recipe, seeds, nodes(LIKELY_DEGREE));
+                }
+                admitted.failed()
+            }
             Err(_) => None,
         };
         turn.into_iter().zip(verdict).for_each(|(turn, verdict)| turn.end(verdict));

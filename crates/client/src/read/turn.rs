@@ -9,7 +9,6 @@ use crate::admission::Admitted;
 use crate::cluster::{Cluster, Process};
 use crate::net::Ticket;
 use crate::options::Deadline;
-use crate::process::lock;
 
 /// If no server answers within this share of an ordinary batch's timeout, or within this time, it goes
 /// without. A patient one does not, since a crowd that did would keep the servers too busy to answer.
@@ -21,33 +20,34 @@ const MOST_DIALS: u32 = 8;
 ///
 /// A queue may stand still because the cluster is down, and the batch must then fail within its deadline,
 /// with the real cause. So an ordinary batch leaves such a queue. A patient one calls `look_up`, a cheap
-/// read of its seeds, and waits on if that succeeds.
-pub fn wait_for_turn<'a>(
+/// read of its seeds, and waits on if that succeeds. An ordinary batch that `may_be_small` leaves any queue in time, since only
+/// sampling it can tell.
+pub fn wait_for_turn<'a, 'p>(
     cluster: &Cluster,
-    process: &Process,
-    admitted: &mut Admitted,
+    process: &'p Process,
+    (admitted, may_be_small): (&mut Admitted, bool),
     deadline: Deadline<'a>,
     look_up: impl Fn(Deadline<'a>) -> Result<(), Error>,
-) -> Result<Option<Ticket>, Error> {
+) -> Result<Option<Ticket<'p>>, Error> {
     let Deadline { timeout, is_patient, .. } = deadline;
     let silence = (timeout / SILENCE.0).min(SILENCE.1);
-    let (mut ticket, began) = (Ticket::new(timeout, cluster.options.priority), Instant::now());
+    let (map, began) = (cluster.map.load_full(), Instant::now());
+    let mut ticket = process.givers.ticket(&map, admitted.shape, timeout, cluster.options.priority);
     let (mut dials, mut is_queued, mut has_moved) = (0, false, false);
     while dials < MOST_DIALS && (is_queued || is_patient || began.elapsed() < silence) {
-        let dial = || {
+        let dial = |server| {
             dials += 1;
-            let (map, health) = (cluster.map.load_full(), lock(&process.health));
-            let picks = (0..3).filter_map(|_| fastrand::choice(map.servers.keys().copied()));
-            let server = picks.min_by_key(|&server| health.avoids(server, Instant::now()))?;
-            drop(health);
             process.connections.open(server, &map, &cluster.dialer).ok()
         };
-        let standing = ticket.listen(Deadline::TICK.min(timeout / 16), dial);
+        let standing = ticket.listen(&map, Deadline::TICK.min(timeout / 16), dial);
         if is_queued {
             admitted.was_queued();
         }
         match standing {
-            Some(Standing::Given) => return Ok(Some(ticket)),
+            Some(Standing::Given { .. }) => {
+                admitted.got_turn();
+                return Ok(Some(ticket));
+            }
             Some(Standing::Queued { is_moving }) => {
                 (dials, is_queued, has_moved) = (0, true, has_moved || is_moving);
                 is_moving.then(|| process.admission.note_progress());
@@ -60,7 +60,7 @@ pub fn wait_for_turn<'a>(
         if is_patient && share_left < 0.6 {
             look_up(deadline)?;
             process.admission.note_progress();
-        } else if !has_moved && share_left < 0.6 {
+        } else if (may_be_small || !has_moved) && share_left < 0.6 {
             break;
         } else if share_left < 0.3 {
             return Err(Error::unavailable(format!(

@@ -132,7 +132,6 @@ impl Call<'_> {
             }
         }
         let report = self.report(graph.as_ref().ok().map(|graph| &*graph.0), counted.others);
-        shared.turns.note_disk(report.has_old_rows_on_disk || report.is_loading_rows);
         // The report may name an epoch that a new leader of the catalog committed during this call. The
         // client must know of that leader to tell which history the epoch is in, so it is sent the
         // newer cluster map first.

@@ -7,19 +7,22 @@ use futures::future::join;
 use shoal_protocol::Priority;
 use shoal_protocol::frames::{self, Malformed, PREFIX_BYTES};
 use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request, UnconfirmedMap};
-use shoal_protocol::turns::{STANDING_EVERY, Standing};
+use shoal_protocol::turns::{STANDING_EVERY, Standing, Terms};
 
 use super::call::{Call, REQUEST_TIMEOUT};
 use super::connections::Idle;
 use super::older;
 use super::shared::Shared;
 use super::stream::Stream;
+use super::turns::Ended;
 
 /// A connection that has been idle for this long is closed. Its client reconnects when it needs to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A new connection is not closed for another during this time, in which its first request may be on its way.
 const FIRST_REQUEST_GRACE: Duration = Duration::from_millis(500);
 const LONGEST_TURN: Duration = Duration::from_secs(20);
+/// A client that should show that it is alive is taken to be frozen after this long.
+const FROZEN_AFTER: Duration = STANDING_EVERY.saturating_mul(3);
 
 /// Serves a client in the `pool` of a priority, until it leaves. If it has another priority, that is returned.
 /// `new` marks the connection as idle until its first request.
@@ -86,15 +89,17 @@ pub async fn run(
                 };
                 send(stream, &reply, until).await?;
             }
-            Request::Turn { timeout, priority } => {
+            Request::Turn { timeout, priority, terms } => {
                 drop(reserved);
-                return tokio::select! {
+                let batch = (timeout.min(IDLE_TIMEOUT), grant.priority(priority), terms);
+                tokio::select! {
                     biased;
-                    ended = give_turn(shared, stream, timeout, grant.priority(priority)) => ended.map(|()| None),
-                    _ = shared.connections.idle(reads.max(1)).eviction() => Ok(None),
-                };
+                    ended = give_turn(shared, stream, batch) => ended?,
+                    _ = shared.connections.idle(reads.max(1)).eviction() => return Ok(None),
+                }
+                reads = reads.saturating_add(1);
             }
-            Request::EndTurn(_) => return Err(Malformed("the end of no turn").into()),
+            Request::KeepTurn | Request::EndTurn(_) => return Err(Malformed("no turn").into()),
         }
     }
 }
@@ -118,30 +123,42 @@ async fn receive<'a>(
 async fn give_turn(
     shared: &Shared,
     stream: &mut Stream,
-    timeout: Duration,
-    priority: Priority,
+    (timeout, priority, terms): (Duration, Priority, Option<Terms>),
 ) -> io::Result<()> {
-    let mut ticket = shared.turns.ask(priority);
+    let mut ticket = shared.turns.ask(priority, terms);
     loop {
         if stream.is_closed() {
-            return Ok(());
-        }
-        if shared.calls.enter().others == 0 {
-            shared.turns.unblock();
+            return Err(io::ErrorKind::ConnectionAborted.into());
         }
         let standing = ticket.standing();
         send(stream, &Reply::Turn(standing), Instant::now() + STANDING_EVERY).await?;
-        if standing == Standing::Given {
+        if matches!(standing, Standing::Given { .. }) {
             break;
+        }
+        if terms.is_some() {
+            receive(shared, stream, Instant::now() + FROZEN_AFTER).await?;
         }
         tokio::time::timeout(STANDING_EVERY, ticket.given()).await.ok();
     }
-    // A trainer that is frozen keeps its turn no longer than its batch may take.
-    let until = Instant::now() + timeout.min(LONGEST_TURN);
-    if let (Request::EndTurn(verdict), ..) = receive(shared, stream, until).await? {
-        ticket.end(verdict);
+    let (began, mut ticket) = (Instant::now(), Some(ticket));
+    loop {
+        // A trainer that is frozen, or has had all its time, holds up nobody. Its verdict still counts.
+        let left = timeout.min(LONGEST_TURN).saturating_sub(began.elapsed());
+        let patience = if terms.is_some() { left.min(FROZEN_AFTER) } else { left };
+        if left.is_zero() || tokio::time::timeout(patience, stream.idle()).await.is_err() {
+            ticket.take();
+            tokio::time::timeout(IDLE_TIMEOUT, stream.idle()).await??;
+        }
+        match receive(shared, stream, Instant::now() + REQUEST_TIMEOUT).await? {
+            (Request::KeepTurn, 0, _) => {}
+            (Request::EndTurn(verdict), 0, _) => {
+                let (shape, took) = (terms.map_or(0, |it| it.shape), began.elapsed());
+                shared.turns.learn(Ended { verdict, shape, took, timeout });
+                return Ok(());
+            }
+            _ => return Err(Malformed("a call during a turn").into()),
+        }
     }
-    Ok(())
 }
 
 async fn send(stream: &mut Stream, reply: &Reply, until: Instant) -> io::Result<()> {

@@ -4,35 +4,39 @@
 //! A batch's work is spread over the whole cluster, so a server cannot tell from its own load how many
 //! turns to give. It learns that from the batches' verdicts, as TCP learns its window.
 
-use std::collections::BTreeMap;
-use std::num::NonZero;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shoal_protocol::Priority;
-use shoal_protocol::turns::{STANDING_EVERY, Standing, Verdict};
+use shoal_protocol::turns::{Standing, Terms, Verdict, fair_time};
 use tokio::sync::Notify;
 
 /// The limit is learned anew after this long without a turn, since the next job may have larger batches.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// How much later a batch counts as having asked, for each priority above its own.
 const HANDICAP: Duration = Duration::from_secs(10);
+/// A batch that took at most this share of its fair time shows that twice as many could be in flight.
+const ROOMY_SHARE: f32 = 0.65;
+/// The most shapes whose fastest batch is remembered.
+const MOST_SHAPES: usize = 1024;
 
-/// The queue, and whether reads may have to wait for the disk.
-pub struct Turns(Mutex<Queue>, AtomicBool);
+#[derive(Default)]
+pub struct Turns(Mutex<Queue>);
 
+#[derive(Default)]
 struct Queue {
-    /// How many turns may be held at once. It is at least 1.
+    /// How many turns may be held at once. It is at least 1 once anybody has asked.
     limit: f32,
-    first_limit: f32,
     held: usize,
     /// Those who wait, by when they count as having asked, and the number of their ticket.
     waiting: BTreeMap<(Instant, u64), Arc<Notify>>,
     tickets: u64,
     delivered: u64,
-    last_moved: Instant,
+    last_moved: Option<Instant>,
+    /// The least time that a batch of each shape has taken.
+    fastest: HashMap<u64, Duration>,
 }
 
 /// A place in the queue, and then a turn, until it is dropped.
@@ -44,50 +48,20 @@ pub struct Ticket<'a> {
     delivered: u64,
 }
 
-impl Default for Turns {
-    fn default() -> Self {
-        Self::new(std::thread::available_parallelism().map_or(1, NonZero::get).max(2))
-    }
+/// A batch that has had its turn.
+pub struct Ended {
+    pub verdict: Verdict,
+    pub shape: u64,
+    pub took: Duration,
+    pub timeout: Duration,
 }
 
 impl Turns {
-    fn new(limit: usize) -> Self {
-        Self(
-            Mutex::new(Queue {
-                limit: limit as f32,
-                first_limit: limit as f32,
-                held: 0,
-                waiting: BTreeMap::new(),
-                tickets: 0,
-                delivered: 0,
-                last_moved: Instant::now(),
-            }),
-            false.into(),
-        )
-    }
-
-    /// Notes whether reads may have to wait for the disk. One batch can keep that busy, however many cores there are. So
-    /// a new job then begins with one turn, and not with so many that all its first batches are late.
-    pub fn note_disk(&self, may_be_read: bool) {
-        if self.1.load(Relaxed) != may_be_read {
-            self.1.store(may_be_read, Relaxed);
-        }
-    }
-
-    /// Gives one more turn if the queue has stood still. A server calls this while it has nothing to do, since
-    /// those who hold the turns are then frozen, or busy with their own work.
-    pub fn unblock(&self) {
-        let mut queue = self.0.lock();
-        if !queue.waiting.is_empty() && queue.last_moved.elapsed() > STANDING_EVERY {
-            queue.limit += 1.0;
-            queue.give();
-        }
-    }
-
-    pub fn ask(&self, priority: Priority) -> Ticket<'_> {
+    pub fn ask(&self, priority: Priority, terms: Option<Terms>) -> Ticket<'_> {
         let (mut queue, given) = (self.0.lock(), Arc::<Notify>::default());
-        if queue.held == 0 && (queue.tickets == 0 || queue.last_moved.elapsed() > FORGOTTEN_AFTER) {
-            queue.limit = if self.1.load(Relaxed) { 1.0 } else { queue.first_limit };
+        if queue.held == 0 && queue.last_moved.is_none_or(|it| it.elapsed() > FORGOTTEN_AFTER) {
+            queue.limit = terms.map_or(1, |it| it.first_limit.max(1)) as f32;
+            queue.fastest.clear();
         }
         queue.tickets += 1;
         let above = Priority::High as u32 - priority as u32;
@@ -96,6 +70,29 @@ impl Turns {
         queue.give();
         Ticket { turns: self, number, given, delivered: queue.delivered }
     }
+
+    /// In the time that one batch takes, about `limit` verdicts arrive. So the limit doubles in that time while batches
+    /// have room to spare, and falls to 1 if all are late. One client's verdicts count for no more than its share.
+    pub fn learn(&self, Ended { verdict, shape, took, timeout }: Ended) {
+        let mut queue = self.0.lock();
+        if queue.fastest.len() >= MOST_SHAPES {
+            queue.fastest.clear();
+        }
+        let fastest = queue.fastest.entry(shape).or_insert(Duration::MAX);
+        *fastest = if verdict == Verdict::Late { *fastest } else { took.min(*fastest) };
+        // A client that began under load takes a slow batch for an ordinary one, and the server knows better.
+        let fair = fair_time(timeout, took.min(*fastest));
+        let change = match verdict {
+            Verdict::Late => -1.0,
+            Verdict::Slow => -0.33,
+            _ if queue.waiting.is_empty() || took > fair => 0.0,
+            _ if took <= fair.mul_f32(ROOMY_SHARE) => 1.0,
+            _ => (0.25 / queue.limit).max(0.1),
+        };
+        queue.limit = (queue.limit + change).max(1.0);
+        queue.delivered += u64::from(verdict != Verdict::Late);
+        queue.give();
+    }
 }
 
 impl Queue {
@@ -103,22 +100,9 @@ impl Queue {
         while self.held < self.limit as usize
             && let Some((_, given)) = self.waiting.pop_first()
         {
-            (self.held, self.last_moved) = (self.held + 1, Instant::now());
+            (self.held, self.last_moved) = (self.held + 1, Some(Instant::now()));
             given.notify_one();
         }
-    }
-
-    /// In the time that one batch takes, about `limit` verdicts arrive.
-    fn learn(&mut self, verdict: Verdict) {
-        let change = match verdict {
-            Verdict::Quick | Verdict::Fair if self.waiting.is_empty() => 0.0,
-            Verdict::Quick => 0.5,
-            Verdict::Fair => 0.25 / self.limit,
-            Verdict::Slow => -0.33,
-            Verdict::Late => -0.5,
-        };
-        self.limit = (self.limit + change).max(1.0);
-        self.delivered += u64::from(verdict != Verdict::Late);
     }
 }
 
@@ -128,17 +112,13 @@ impl Ticket<'_> {
         let is_moving = std::mem::replace(&mut self.delivered, queue.delivered) != queue.delivered;
         match queue.waiting.contains_key(&self.number) {
             true => Standing::Queued { is_moving },
-            false => Standing::Given,
+            false => Standing::Given { limit: queue.limit as u32 },
         }
     }
 
     /// Waits until the turn is given.
     pub async fn given(&self) {
         self.given.notified().await;
-    }
-
-    pub fn end(self, verdict: Verdict) {
-        self.turns.0.lock().learn(verdict);
     }
 }
 
@@ -158,50 +138,58 @@ mod tests {
 
     use super::*;
 
+    fn has_turn(ticket: &mut Ticket) -> bool {
+        matches!(ticket.standing(), Standing::Given { .. })
+    }
+
+    fn ended(verdict: Verdict, millis: u64) -> Ended {
+        let (took, timeout) = (Duration::from_millis(millis), Duration::from_secs(5));
+        Ended { verdict, shape: 0, took, timeout }
+    }
+
     #[test]
-    fn a_job_that_may_read_the_disk_begins_with_one_turn() {
-        for (may_be_read, given) in [(false, 3), (true, 1)] {
-            let turns = Turns::new(32);
-            turns.note_disk(may_be_read);
-            let mut tickets = [(); 3].map(|()| turns.ask(Priority::Normal));
-            let standings = tickets.iter_mut().map(Ticket::standing);
-            assert_eq!(standings.filter(|it| *it == Standing::Given).count(), given);
+    fn a_job_begins_with_one_turn_or_with_the_limit_that_its_client_names() {
+        for (terms, given) in [(None, 1), (Some(Terms { shape: 0, first_limit: 3 }), 3)] {
+            let turns = Turns::default();
+            let mut tickets = [(); 5].map(|()| turns.ask(Priority::Normal, terms));
+            assert_eq!(tickets.iter_mut().map(has_turn).filter(|&it| it).count(), given);
         }
     }
 
     #[test]
     fn turns_go_in_order_and_pass_over_those_who_leave() {
-        let turns = Turns::new(1);
-        let [first, second, mut third, mut fourth] = [(); 4].map(|()| turns.ask(Priority::Normal));
+        let turns = Turns::default();
+        let [first, second, mut third, mut fourth] =
+            [(); 4].map(|()| turns.ask(Priority::Normal, None));
         drop(second);
         assert_eq!(third.standing(), Standing::Queued { is_moving: false });
-        first.end(Verdict::Slow);
-        assert_eq!(third.standing(), Standing::Given);
+        turns.learn(ended(Verdict::Slow, 2000));
+        drop(first);
+        assert!(has_turn(&mut third));
         assert_eq!(fourth.standing(), Standing::Queued { is_moving: true });
     }
 
     #[test]
     fn a_higher_priority_overtakes() {
-        let turns = Turns::new(1);
-        let first = turns.ask(Priority::Normal);
-        let mut tickets = Priority::ALL.map(|priority| turns.ask(priority));
+        let turns = Turns::default();
+        let first = turns.ask(Priority::Normal, None);
+        let mut tickets = Priority::ALL.map(|priority| turns.ask(priority, None));
         drop(first);
-        assert_eq!(
-            tickets.each_mut().map(|it| it.standing() == Standing::Given),
-            [false, false, true]
-        );
+        assert_eq!(tickets.each_mut().map(has_turn), [false, false, true]);
     }
 
     #[test]
     fn the_limit_follows_the_verdicts_and_never_reaches_zero() {
-        let turns = Turns::new(2);
-        let mut tickets = VecDeque::from_iter((0..200).map(|_| turns.ask(Priority::Normal)));
-        let mut given_after = |verdict| {
-            tickets.drain(..40).for_each(|ticket| ticket.end(verdict));
-            tickets.iter_mut().map(Ticket::standing).filter(|&it| it == Standing::Given).count()
+        let turns = Turns::default();
+        let mut tickets = VecDeque::from_iter((0..300).map(|_| turns.ask(Priority::Normal, None)));
+        let mut given_after = |verdict, millis| {
+            tickets.drain(..40).for_each(|_ticket| turns.learn(ended(verdict, millis)));
+            tickets.iter_mut().map(has_turn).filter(|&it| it).count()
         };
-        assert_eq!(given_after(Verdict::Quick), 22);
-        assert!(given_after(Verdict::Slow) < 11);
-        assert_eq!(given_after(Verdict::Late), 1);
+        assert_eq!(given_after(Verdict::Quick, 100), 41);
+        // These clients have never seen a faster batch.
+        assert_eq!(given_after(Verdict::Fair, 2000), 41);
+        assert!(given_after(Verdict::Slow, 2000) < 30);
+        assert_eq!(given_after(Verdict::Late, 5000), 1);
     }
 }
