@@ -40,3 +40,20 @@ From `d8250fa9` on, the benchmark's trainers have a loader's timeout. So its fai
 
 A release build, with the servers on one core and the trainers on three, gave no error and starved no trainer. Each of 40 trainers got from 6 to 17 batches, and each of 120 from 4 to 17, with a median of 6.
 Each server has its own queue and learns its own limit, and a batch picks a queue at random. That probably explains the spread. One queue for all would make reads depend on one server, so nothing was changed.
+
+## One giver
+
+Queues at every server failed in four ways. The cluster could not admit fewer batches than it had servers, which is too many for a rack's one uplink. An idle server took its holders for frozen, and added turns without end.
+A job began with a turn for each core of the cluster. And each queue had its own pace, so trainers' shares were uneven.
+
+So all clients now ask the first server of the roster that answers, and reads still depend on no one server. A client asks the next too after half a second of silence, and tells it the last limit that it has heard.
+
+| change | why |
+| --- | --- |
+| The limit begins at a turn for every four servers. Each batch that took under 65% of its fair time adds one. | It doubles in the time of a batch, as TCP's window does at its start. Fair is a fifth of the timeout, or twice the fastest batch of that shape. |
+| The giver keeps the fastest time of each shape. | A trainer that begins under load has never seen a fast batch, and calls anything fair. |
+| A late batch takes away one turn. | Halving was reasoned about. One client with too short a timeout would then throttle all the others. |
+| A holder shows twice a second that it is alive. | That is evidence of a frozen trainer, where an idle server was a guess. |
+| A turn's connection is used again. | Each batch had cost two handshakes. |
+
+Until `shoal upgrade`, a client asks any one server.

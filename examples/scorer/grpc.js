@@ -38,25 +38,43 @@ function varints(bytes = []) {
   return all;
 }
 
-function connect(address, headers) {
-  const session = http2.connect(`http://${address}`);
-  const call = (method, message) =>
-    new Promise((resolve, reject) => {
-      const [body, prefix, reply, status] = [encode(message), Buffer.alloc(5), [], {}];
-      prefix.writeUInt32BE(body.length, 1);
-      session
-        .request({ ":method": "POST", ":path": method, "content-type": "application/grpc", te: "trailers", ...headers })
-        .on("response", (fields) => Object.assign(status, fields))
-        .on("trailers", (fields) => Object.assign(status, fields))
-        .on("data", (bytes) => reply.push(bytes))
-        .on("error", reject)
-        .on("close", () => {
-          if (status["grpc-status"] === "0") resolve(decode(Buffer.concat(reply).subarray(5)));
-          else reject(new Error(decodeURIComponent(status["grpc-message"])));
-        })
-        .end(Buffer.concat([prefix, body]));
-    });
-  return { call, close: () => session.close() };
+// An error without `isAnswer` has reached no server.
+function callAt(session, headers, method, message) {
+  return new Promise((resolve, reject) => {
+    const [body, prefix, reply, status] = [encode(message), Buffer.alloc(5), [], {}];
+    prefix.writeUInt32BE(body.length, 1);
+    session
+      .request({ ":method": "POST", ":path": method, "content-type": "application/grpc", te: "trailers", ...headers })
+      .on("response", (fields) => Object.assign(status, fields))
+      .on("trailers", (fields) => Object.assign(status, fields))
+      .on("data", (bytes) => reply.push(bytes))
+      .on("error", reject)
+      .on("close", () => {
+        const isAnswer = "grpc-status-details-bin" in status;
+        if (status["grpc-status"] === "0") resolve(decode(Buffer.concat(reply).subarray(5)));
+        else reject(Object.assign(new Error(decodeURIComponent(status["grpc-message"])), { isAnswer }));
+      })
+      .end(Buffer.concat([prefix, body]));
+  });
+}
+
+// Keeps to one of the servers, and moves on to the next when a call does not reach it.
+function connect(addresses, headers) {
+  let [at, session] = [0, null];
+  const call = async (method, message, triesLeft = addresses.length) => {
+    // The error of a session also fails its calls.
+    const own = (session ??= http2.connect(`http://${addresses[at]}`).on("error", () => {}));
+    try {
+      return await callAt(own, headers, method, message);
+    } catch (error) {
+      if (error.isAnswer) throw error;
+      if (session === own) [at, session] = [(at + 1) % addresses.length, null];
+      own.close();
+      if (triesLeft === 1) throw error;
+      return call(method, message, triesLeft - 1);
+    }
+  };
+  return { call, close: () => session?.close() };
 }
 
 module.exports = { connect, decode, encode, varints };

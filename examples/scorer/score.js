@@ -23,8 +23,8 @@ async function score(graph, payer, payee) {
   };
 }
 
-const [address, payer, payee] = process.argv.slice(2);
-const graph = connect(address, { "shoal-priority": "high", "grpc-timeout": "30S" });
+const [addresses, payer, payee] = process.argv.slice(2);
+const graph = connect(addresses.split(","), { "shoal-priority": "high", "grpc-timeout": "30S" });
 score(graph, payer, payee)
   .then((batch) => console.log(JSON.stringify(batch, (_, it) => (typeof it === "bigint" ? `${it}` : it))))
   .finally(graph.close);

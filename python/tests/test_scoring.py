@@ -12,7 +12,7 @@ import pytest
 import shoal
 import typed_graph
 from batch_parts import parts, parts_of_reply
-from cluster import ROOT, eventually, run
+from cluster import ROOT, eventually, free_ports, run
 from typed_graph import PAID, PAYS, USES
 
 KINDS = [
@@ -278,8 +278,9 @@ def test_a_small_read_does_not_fail_for_the_partitions_of_another(start_cluster,
 
 @pytest.mark.skipif(not shutil.which("node"), reason="it needs Node.js")
 def test_the_scorer_in_javascript(own_cluster):
-    server = own_cluster.servers[0]["address"]
-    got = json.loads(run("node", ROOT / "examples/scorer/score.js", server, 900_001, 17))
+    # Nothing listens at the first address.
+    servers = f"127.0.0.1:{free_ports(1)},{own_cluster.servers[0]['address']}"
+    got = json.loads(run("node", ROOT / "examples/scorer/score.js", servers, 900_001, 17))
     snapshot = own_cluster.connect().snapshot(int(got["epoch"]))
     batch = snapshot.sample([900_001, 17], [15, 10], int(got["seed"]))
     assert list(map(int, got["n_id"])) == batch.n_id.tolist()

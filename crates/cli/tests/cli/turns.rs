@@ -8,7 +8,7 @@ use shoal_client::{Loader, Options, Recipe, Source};
 use shoal_protocol::Error;
 use shoal_protocol::frames::{self, Inbox};
 use shoal_protocol::reads::{Reply, Request};
-use shoal_protocol::turns::{STANDING_EVERY, Standing};
+use shoal_protocol::turns::{STANDING_EVERY, Standing, Terms};
 
 use crate::common::*;
 
@@ -68,4 +68,36 @@ fn a_queued_loader_fails_if_the_cluster_is_down() {
     service.cluster.kill(0);
     let error = loader.take(&|| false).err().unwrap();
     assert!(matches!(error, Error::Unavailable { ref partitions, .. } if !partitions.is_empty()));
+}
+
+/// Asks for a turn without ever ending it, and yields the standings.
+fn ask(service: &Service, terms: Option<Terms>) -> impl Iterator<Item = Standing> + use<> {
+    let mut stream = TcpStream::connect(service.cluster.address()).unwrap();
+    let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
+    frames::put(&mut bytes, &Request::Turn { timeout: PATIENCE, priority: None, terms }, |_| ());
+    stream.write_all(&bytes).unwrap();
+    std::iter::repeat_with(move || {
+        loop {
+            if let Some((Reply::Turn(standing), _)) = inbox.take().unwrap() {
+                return standing;
+            }
+            inbox.fill(&mut stream).unwrap();
+        }
+    })
+}
+
+#[test]
+fn an_idle_server_adds_no_turns() {
+    let service = Service::start(1);
+    let mut holder = ask(&service, None);
+    assert_eq!(holder.next(), Some(Standing::Given { limit: 1 }));
+    assert!(ask(&service, None).take(4).all(|it| it == Standing::Queued { is_moving: false }));
+}
+
+#[test]
+fn a_frozen_trainer_loses_its_turn() {
+    let service = Service::start(1);
+    let mut holder = ask(&service, Some(Terms { shape: 0, first_limit: 1 }));
+    assert_eq!(holder.next(), Some(Standing::Given { limit: 1 }));
+    assert!(ask(&service, None).take(20).any(|it| it == Standing::Given { limit: 1 }));
 }

@@ -191,3 +191,23 @@ fn receive(link: &mut Link, must_answer: bool) -> io::Result<Option<Standing>> {
     }
     Ok(last)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_clients_ask_the_servers_in_one_order() {
+        let servers = (0..16).map(|id| (ServerId(id), String::new())).collect();
+        let map = ClusterMap { servers, level: Level::SHARED_TURNS, ..ClusterMap::default() };
+        let (givers, mut dialled) = (Givers::default(), Vec::new());
+        for _ in 0..4 {
+            let mut ticket = givers.ticket(&map, 0, Duration::MAX, Priority::Normal);
+            ticket.listen(&map, Duration::ZERO, |server| {
+                dialled.push(server.0);
+                None
+            });
+        }
+        assert_eq!(dialled, [0, 1, 2, 3]);
+    }
+}
