@@ -145,6 +145,8 @@ struct Shape {
     dtype: Option<Dtype>,
     /// A random number, for a read that must go alone.
     loner: Option<u64>,
+    /// A shared batch may take the sum of its reads' allowances.
+    memory_bytes: usize,
 }
 
 /// A read that waits, and what sets it apart from others of its `shape`.
@@ -356,6 +358,7 @@ impl<'a> Reader<'a> {
             by_weight: weight_attr.is_some(),
             dtype: self.focus.dtype,
             loner: None,
+            memory_bytes: self.focus.memory_bytes,
         };
         let (process, own) = (self.process.clone(), [(sample.seed_count(), *seed)]);
         let nodes = plan.most_nodes(own[0].0, u32::MAX);

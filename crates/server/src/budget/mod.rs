@@ -11,6 +11,7 @@
 
 mod backlog;
 mod brake;
+mod decoding;
 mod division;
 pub(crate) mod headroom;
 pub(crate) mod intake;
@@ -79,7 +80,7 @@ fn gauge(
     let held = settled_bytes + 2 * PROCESS_BYTES;
     let taken = fixed_bytes + owed_bytes + PROCESS_BYTES / 2;
     let at_rest = memory.total_bytes.saturating_sub(taken).max(free);
-    Gauge { reserve, at_rest, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
+    Gauge { reserve, at_rest, spare, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
 }
 
 /// The most memory that this server's replicas can have.
@@ -329,13 +330,14 @@ impl Budget {
         self.headroom.check_at_rest(bytes, purpose, expected).or(Err(shortage))
     }
 
-    /// Promises the memory to apply committed parts now. Blocks, but waits for no other request.
+    /// Promises the memory to apply an epoch now. Blocks, but waits for no other request.
     pub(crate) fn promise_to_apply(
         &self,
+        purpose: Purpose,
         disk: &dyn Disk,
         memory: u64,
     ) -> Result<Promise, Shortage> {
-        let (need, purpose) = (Need { disk: 0, memory }, Purpose::Committed);
+        let need = Need { disk: 0, memory };
         let answer = self.headroom.promise_at_once(need, purpose);
         answer.unwrap_or_else(|| self.make_room(purpose, disk, need))
     }
@@ -387,7 +389,8 @@ impl Budget {
         if require(bytes, 0).is_err() {
             allocator::release_freed();
             // No row is evicted for a merge that would not fit anyway.
-            require(bytes, self.replicas().iter().map(|it| it.row_memory().used_bytes).sum())?;
+            let rows = self.replicas().into_iter().map(|it| it.row_memory());
+            require(bytes, rows.map(|it| it.used_bytes + it.woken_bytes).sum())?;
         }
         // From this measurement on, requests and rows leave the room alone.
         self.merges.add(room);
@@ -416,14 +419,18 @@ impl Budget {
     /// writes. Returns the replicas. Blocks.
     pub(crate) fn divide(&self, disk: &dyn Disk) -> Vec<Arc<Replica>> {
         let replicas = self.replicas();
-        self.headroom.measure_memory(|| self.divide_among(&replicas, disk));
+        self.headroom.measure_memory(|| self.divide_among(&replicas, || disk.memory()));
         replicas
     }
 
     /// Returns the gauge of memory, and how much can be had without evicting a row.
-    fn divide_among(&self, replicas: &[Arc<Replica>], disk: &dyn Disk) -> Option<(Gauge, u64)> {
+    fn divide_among(
+        &self,
+        replicas: &[Arc<Replica>],
+        measure: impl FnOnce() -> Memory,
+    ) -> Option<(Gauge, u64)> {
         // Merges are counted first, so that what they allocate meanwhile is counted at least once.
-        let (merging, memory) = (self.merges.now(), disk.memory());
+        let (merging, memory) = (self.merges.now(), measure());
         let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
         let loadable =
             available_bytes.saturating_sub(reserve - reserve / LOADING_SHARE + merging.pending);
@@ -447,6 +454,9 @@ impl Budget {
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         // The copies are made for a moment now and then, as much else is that the reserve is for.
         let kept = reserve.max(reserve / 2 + copies);
+        // A checkpoint copies what is unsaved. The reserve covers only the usual amount, which one epoch may far exceed.
+        let unsaved: u64 = replicas.iter().map(|it| it.unsaved_bytes()).sum();
+        let kept = kept + unsaved.saturating_sub(reserve / 2);
         let budget = spare.saturating_sub(kept + promised + merging.pending);
         let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
             let wishes = rows.wishes.map(|bytes| rows.with_checksums(bytes));
@@ -475,25 +485,30 @@ impl Budget {
         let (shares, overdraft) = (division::divide(budget, &wishes), reserve / LOADING_SHARE);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));
-            replica.limit_waking(loadable / 2 / replicas.len() as u64);
+            replica.limit_waking(loadable / 3 / replicas.len() as u64);
             replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));
             replica.allow_slices(loadable.saturating_add(overdraft), overdraft);
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
+        // A row in memory also takes room in the index, which for a narrow one is several times its size.
+        let woken: u64 = rows.iter().map(|rows| rows.woken_bytes).sum();
         // Only rows and slices may have the memory that quiet nodes have left.
-        let spare = spare.saturating_sub(sum(|replica| replica.node_memory()[1]));
+        let spare =
+            spare.saturating_add(woken).saturating_sub(sum(|replica| replica.node_memory()[1]));
         // A large snapshot of the catalog is replaced only as writes go on, so it must not stop them all.
         let owed = sum(|replica| replica.owed().memory) + copies.min(memory.total_bytes / 16);
         // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
         // for, such as the buffers of connections.
-        let at_hand = match used > LEAST_EVICTION_BYTES {
+        let at_hand = match used + woken > LEAST_EVICTION_BYTES {
             true => available_bytes
                 .saturating_sub((reserve / 3).max(UNPROMISED_BYTES.min(reserve)) + merging.pending),
             false => u64::MAX,
         };
-        let fixed =
-            u64::saturating_sub(sum(|it| it.fixed_bytes() + it.overhead_bytes()), checksums);
+        let fixed = u64::saturating_sub(
+            sum(|it| it.fixed_bytes() + it.overhead_bytes()),
+            checksums + woken,
+        );
         let settled = sum(Replica::settled_bytes);
         let largest = replicas.iter().map(|it| it.largest_merge_bytes()).max().unwrap_or(0);
         let owed = owed + merging.pending;
@@ -506,7 +521,35 @@ impl Budget {
 
 #[cfg(test)]
 mod tests {
+    use shoal_graph::{Dtype, GraphId, NodeId, PartitionId, Schema, SegmentWriter, Timed};
+
     use super::*;
+
+    #[test]
+    fn narrow_rows_in_memory_take_no_room_from_writes() {
+        let (timed, dir) = (Some(Timed::default()), tempfile::tempdir().unwrap());
+        let schema = Schema { timed, ..Schema::plain(GraphId(1), 1, 1, Dtype::Float32) };
+        let mut writer = SegmentWriter::create(dir.path(), &schema, PartitionId(0)).unwrap();
+        for id in 0..1_500_000 {
+            writer.push_node_versions(NodeId(id), [(0, &[0; 4][..])]).unwrap();
+            writer.push_list(&[]).unwrap();
+        }
+        writer.finish().unwrap().install(dir.path()).unwrap();
+        let replicas = [Arc::new(Replica::open(dir.path()).unwrap())];
+        let for_writes = || {
+            let held = replicas[0].fixed_bytes() + replicas[0].row_memory().used_bytes;
+            let memory = Memory { total_bytes: 1 << 30, available_bytes: Some((1 << 30) - held) };
+            let (gauge, _) = Budget::default().divide_among(&replicas, || memory).unwrap();
+            (gauge.free - gauge.reserve, held)
+        };
+        let cold = for_writes();
+        replicas[0].warm(u64::MAX).unwrap();
+        let warm = for_writes();
+        assert!(
+            warm.1 > cold.1 + (64 << 20) && warm.0.abs_diff(cold.0) < 8 << 20,
+            "{cold:?}, {warm:?}"
+        );
+    }
 
     #[test]
     fn what_compaction_will_free_makes_no_write_too_large_for_good() {
