@@ -1,8 +1,10 @@
 //! Takes a base: the catalog's state, the keys of recent writes, and a checkpoint of each partition.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt, stream};
 use shoal_catalog::backups::Page;
 use shoal_catalog::{Command, Outcome};
 use shoal_graph::{Epoch, PartitionId, Position};
@@ -10,34 +12,81 @@ use shoal_protocol::history::Mark;
 
 use crate::crew::Task;
 use crate::objects::{BASES, Base, BaseGraph, Checkpoint, Folder, KEYS, Stretch, whole_note};
-use crate::session::Session;
-
-const CHECKS_AT_ONCE: usize = 16;
+use crate::session::{Anchor, Gap, NO_EPOCHS, Session};
+use crate::store::Broken;
 
 impl Session<'_> {
     /// Takes a base that begins with the whole newest epoch of each graph.
-    pub async fn take_base(&self, pages: Vec<Page>) -> Result<Base> {
+    pub async fn take_base(&self, pages: Vec<Page>) -> Result<()> {
         let earlier_log = self.stored.borrow().bytes;
-        let (mut stretch, mut graphs) =
-            (Stretch { revision: pages[0].revision, epochs: Vec::new() }, Vec::new());
-        for (graph, page) in pages.into_iter().enumerate() {
-            let prefix = format!("{}_{graph}", Stretch::prefix(stretch.revision));
+        let stretch = Stretch { revision: pages[0].revision, epochs: Vec::new() };
+        self.complete_base(stretch, Vec::new(), pages).await?;
+        self.stored.send_modify(|it| it.bytes -= earlier_log);
+        Ok(())
+    }
+
+    /// Lets a chain go on whose graph has got its first string ids. It stores a base that has the files of the old one, and
+    /// those of the new table, which are few. The old one still serves the epochs before.
+    pub async fn add_strings(&self, old: &Anchor, pages: &[Page]) -> Result<()> {
+        let mut stretch = old.stretch.clone();
+        stretch.epochs[0].1 = self.stored.borrow().marks[0].epoch;
+        self.complete_base(stretch, old.base.graphs.clone(), pages[1..].to_vec()).await
+    }
+
+    /// Adds to the first `graphs` of a base those that begin with these pages, and stores it.
+    async fn complete_base(
+        &self,
+        mut stretch: Stretch,
+        mut graphs: Vec<BaseGraph>,
+        pages: Vec<Page>,
+    ) -> Result<()> {
+        for (graph, page) in (graphs.len()..).zip(pages) {
+            let prefix = format!("{}_{graph}", Stretch::prefix(page.revision));
             let keys = self.copy_keys(&page, &prefix).await?;
             let (checkpoints, mut marks) = self.copy_checkpoints(graph, &page).await?;
             marks.sort_unstable_by_key(|it| std::cmp::Reverse(it.epoch));
             marks.dedup_by_key(|it| it.branch);
             stretch.epochs.push((page.through.epoch, marks[0].epoch));
             // A checkpoint counts only if the catalog has had its epoch.
-            self.page(graph, Some(Epoch(u64::MAX)), marks).await?;
+            self.page(graph, NO_EPOCHS, marks).await?;
             graphs.push(BaseGraph { page, checkpoints, keys });
         }
-        self.stored.subscribe().wait_for(|it| stretch.is_reached_by(&it.epochs())).await?;
-        let (base, name) = (Base { graphs }, stretch.name_in(BASES));
-        let checks = stream::iter(base.checkpoints()).map(|(at, it)| self.store.require(at, it));
-        checks.buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
-        self.store.put_message(&name, base).await?;
-        self.stored.send_modify(|it| (it.has_base, it.bytes) = (true, it.bytes - earlier_log));
-        self.store.get_message(&name).await
+        if graphs.len() > 1 {
+            // The files of the strings may lack those of any node that has been erased by now.
+            let erased = whole_note(&self.page(0, None, Vec::new()).await?)?.0.erased();
+            stretch.epochs[0].1 = stretch.epochs[0].1.max(erased);
+        }
+        let mut stored = self.stored.subscribe();
+        let reached = stored.wait_for(|it| stretch.is_reached_by(&it.epochs())).await?.epochs();
+        let (base, name) = (Base { graphs, reached }, stretch.name_in(BASES));
+        self.require_all(&base, &stretch).await?;
+        self.store.put_message(&name, base.clone()).await?;
+        self.stored.send_modify(|it| {
+            it.last_piece
+                .take_if(|it| Stretch::parse(it).is_none_or(|it| it.revision < stretch.revision));
+            (it.base, it.is_audited) =
+                (Some(Anchor::new(name, stretch, base, Duration::ZERO)), true);
+        });
+        Ok(())
+    }
+
+    /// Fails unless all that a base needs is still there. Another process may have been expiring old bases.
+    async fn require_all(&self, base: &Base, stretch: &Stretch) -> Result<()> {
+        let log = async {
+            let pieces = self.store.require_log(stretch, &base.reached).await?;
+            // A follower goes through the bundles in its own time.
+            self.store.require_bundles(if self.options.follow { &[] } else { &pieces }).await
+        };
+        let gap = |error: anyhow::Error| {
+            error.downcast().map_or_else(|it| it, |it| Gap::Store(it).into())
+        };
+        log.await.map_err(gap)?;
+        match self.store.require_base(base, stretch.revision).await {
+            Err(error) if error.is::<Broken>() => {
+                Err(anyhow!("the base was not finished, since {error}: run it again"))
+            }
+            outcome => outcome.map(drop),
+        }
     }
 
     /// Copies the keys of the writes up to a page, and returns the names of their objects.

@@ -1,13 +1,14 @@
-//! Works out which epochs a backup can restore, from the names of its objects alone.
+//! Works out which epochs a backup can restore, from the names of its objects.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures::{StreamExt, stream};
 use shoal_graph::Epoch;
 
-use crate::objects::{BASES, LOG, Stretch};
-use crate::store::{Listed, Store};
+use crate::objects::{BASES, Base, LOG, LogPiece, Stretch};
+use crate::store::{Broken, Listed, Names, Store};
 
 /// A base, or a piece of the log.
 pub struct Named {
@@ -21,8 +22,10 @@ pub struct Chain {
     pub log: Vec<Arc<Named>>,
     /// The epoch that each graph reaches.
     pub ends: Vec<Epoch>,
-    /// The first piece that lies beyond a gap, and that no later base accounts for.
-    pub stranded: Option<Arc<Named>>,
+    /// The pieces that lie beyond a gap, and that no later base accounts for.
+    pub stranded: Vec<Arc<Named>>,
+    /// Whether it ends where it does because the next base takes over.
+    pub is_succeeded: bool,
 }
 
 /// A long log is listed in up to this many stretches at once, each of at least so many revisions.
@@ -35,10 +38,21 @@ fn named(objects: Vec<Listed>) -> Vec<Arc<Named>> {
     objects.into_iter().filter_map(named).collect()
 }
 
+/// Lists the log from the first of some `starts`.
+async fn list_log(store: &Store, starts: &[String]) -> Result<Vec<Arc<Named>>> {
+    let log = named(store.list_from(LOG, starts).await?);
+    // A listing in no order may miss a piece that is stored meanwhile, and yet have the next. A second one has all up to there.
+    let has_gap = log.windows(2).any(|it| !advance(&mut it[0].stretch.ends(), &it[1].stretch));
+    let Some(last) = log.last().filter(|_| has_gap) else { return Ok(log) };
+    let last = last.object.name.split_once('/').map(|it| it.1.into());
+    Ok(named(store.list_names(Names::after(LOG, &starts[0]).up_to(last)).await?))
+}
+
 impl Chain {
     /// All of a store's chains, oldest first.
     pub async fn all(store: &Store) -> Result<Vec<Self>> {
-        let (bases, log) = (named(store.list(BASES, "").await?), named(store.list(LOG, "").await?));
+        let (bases, log) =
+            (named(store.list(BASES, "").await?), list_log(store, &[String::new()]).await?);
         Ok((0..bases.len()).map(|at| Self::new(&bases[at], bases.get(at + 1), &log)).collect())
     }
 
@@ -52,8 +66,14 @@ impl Chain {
         let first = base.stretch.revision;
         let step = LEAST_REVISIONS.max(revision.saturating_sub(first) / STRETCHES);
         let starts = (first..=revision.max(first)).step_by(step as usize).map(Stretch::prefix);
-        let log = named(store.list_from(LOG, &Vec::from_iter(starts)).await?);
-        Ok(Some(Self::new(&base, None, &log)))
+        Ok(Some(Self::new(&base, None, &list_log(store, &Vec::from_iter(starts)).await?)))
+    }
+
+    /// The chain of a base that need not have been stored yet. It may lack the pieces that are stored during the call.
+    pub async fn after(store: &Store, base: &Stretch) -> Result<Self> {
+        let object = Listed { name: base.name_in(BASES), bytes: 0, age: Default::default() };
+        let log = named(store.list(LOG, &Stretch::prefix(base.revision)).await?);
+        Ok(Self::new(&Named { object, stretch: base.clone() }.into(), None, &log))
     }
 
     fn new(base: &Arc<Named>, next: Option<&Arc<Named>>, log: &[Arc<Named>]) -> Self {
@@ -61,23 +81,55 @@ impl Chain {
             base: base.clone(),
             log: Vec::new(),
             ends: base.stretch.starts(),
-            stranded: None,
+            stranded: Vec::new(),
+            is_succeeded: false,
         };
         for piece in &log[log.partition_point(|it| it.stretch.revision < base.stretch.revision)..] {
             let next = next.filter(|it| it.stretch.revision <= piece.stretch.revision);
             if next
                 .is_some_and(|it| it.stretch.is_reached_by(&chain.ends) && chain.epochs().is_some())
             {
+                chain.is_succeeded = true;
                 break;
             }
             if advance(&mut chain.ends, &piece.stretch) {
                 chain.log.push(piece.clone());
             } else if next.is_none() {
-                chain.stranded.get_or_insert_with(|| piece.clone());
+                chain.stranded.push(piece.clone());
             }
-            chain.stranded.take_if(|it| it.stretch.is_reached_by(&chain.ends));
         }
+        chain.stranded.retain(|it| !it.stretch.is_reached_by(&chain.ends));
         chain
+    }
+
+    /// Whether each graph reaches its epoch.
+    pub fn reaches(&self, epochs: &[Epoch]) -> bool {
+        self.ends.iter().zip(epochs).all(|(end, epoch)| end >= epoch)
+    }
+
+    /// What is wrong if it should go further.
+    pub fn next_piece(&self) -> Broken {
+        Broken(format!("{LOG}/*_{}-*", self.ends[0]), "missing")
+    }
+
+    /// The piece of its log that is missing, if any is known to be.
+    pub async fn lost_piece(&self, store: &Store) -> Result<Option<Broken>> {
+        let reached = match store.get_message::<Base>(&self.base.object.name).await {
+            Err(error) if error.is::<Broken>() => Vec::new(),
+            base => base?.reached,
+        };
+        if self.epochs().is_none() || !(self.is_succeeded || self.reaches(&reached)) {
+            return Ok(Some(self.next_piece()));
+        }
+        // A backup that has fallen behind leaves a gap too, but its pieces then have no base until the next is complete.
+        let reads = stream::iter(self.stranded.iter().rev());
+        let mut reads = reads.map(|it| store.get_message::<LogPiece>(&it.object.name)).buffered(16);
+        while let Some(piece) = reads.next().await {
+            if piece.as_ref().is_err_and(|it| it.is::<Broken>()) || piece?.has_base {
+                return Ok(Some(self.next_piece()));
+            }
+        }
+        Ok(None)
     }
 
     /// The epochs that it can restore. It has none if a piece of the log that its base needs is missing.
@@ -99,9 +151,9 @@ impl Chain {
 }
 
 /// Moves `ends` past a piece of the log, unless there is a gap before it. So there is if the graph has got its first
-/// string ids, whose table the base lacks.
+/// string ids, whose table the base lacks. A base that has been given that table also has pieces from before it.
 fn advance(ends: &mut [Epoch], piece: &Stretch) -> bool {
-    let follows = piece.epochs.len() == ends.len()
+    let follows = piece.epochs.len() <= ends.len()
         && piece.epochs.iter().zip(&*ends).all(|(own, &end)| own.0 <= end);
     if follows {
         ends.iter_mut().zip(&piece.epochs).for_each(|(end, own)| *end = own.1.max(*end));
@@ -141,7 +193,7 @@ mod tests {
         let chain = Chain::new(&named("5_5-8_2-3"), None, &log);
         assert_eq!(chain.epochs(), Some(Epoch(8)..=Epoch(9)));
         assert_eq!(chain.until(Epoch(8)).1, [Epoch(9), Epoch(3)]);
-        assert_eq!(chain.stranded.unwrap().stretch.revision, 9);
+        assert_eq!(chain.stranded[0].stretch.revision, 9);
         assert_eq!(Chain::new(&named("5_5-8_2-3"), None, &log[..3]).epochs(), None);
     }
 }

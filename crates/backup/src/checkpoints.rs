@@ -19,7 +19,8 @@ use crate::store::{Store, unreadable};
 const PIECES_AT_ONCE: usize = 4;
 /// Copying one checkpoint holds that many pieces that are being read, and as many that are being stored.
 pub const COPY_MEMORY_BYTES: u64 = (2 * PIECES_AT_ONCE as u64 + 2) * PIECE_BYTES;
-/// A checkpoint's files may go if its server restarts, or if the store keeps it waiting. This many are tried.
+/// A checkpoint's files may go if its server restarts, or if the store keeps it waiting. An erasure ends a loan too.
+/// This many are tried that add nothing to the store.
 const CHECKPOINTS: usize = 5;
 
 /// The size of each object in a partition's folder, by its name.
@@ -50,19 +51,6 @@ impl Store {
         let pieces = files.iter().flat_map(|file| folder.pieces(file)).map(|(name, _)| name);
         Ok(pieces.chain([folder.manifest(of)]).collect())
     }
-
-    /// Fails unless a checkpoint that has been copied is still whole. Another process may be expiring old bases.
-    pub(crate) async fn require(&self, folder: Folder, checkpoint: &Checkpoint) -> Result<()> {
-        let held = self.held(folder).await?;
-        for name in self.objects_of(folder, checkpoint).await? {
-            ensure!(held.contains_key(&name), "{name} was deleted during the backup: run it again");
-        }
-        Ok(())
-    }
-
-    async fn held(&self, folder: Folder) -> Result<Held> {
-        Ok(self.list(&folder.name(), "").await?.into_iter().map(|it| (it.name, it.bytes)).collect())
-    }
 }
 
 impl Copier {
@@ -78,8 +66,11 @@ impl Copier {
             let manifest =
                 Manifest::decode(&encoded).context("use the servers' release of Shoal")?;
             let checkpoint = Checkpoint::of(&manifest);
+            let before = held.len();
             match self.copy_files((place, folder), manifest, &mut held).await {
-                Err(error) if error.is::<Unread>() && tried < CHECKPOINTS => tried += 1,
+                Err(error) if error.is::<Unread>() && tried < CHECKPOINTS => {
+                    tried += usize::from(held.len() == before)
+                }
                 Err(error) => return Err(error),
                 Ok(()) => {
                     self.store.put_message(&folder.manifest(&checkpoint), encoded).await?;

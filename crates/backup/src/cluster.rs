@@ -1,6 +1,6 @@
 //! The calls to the servers. Each asks another server if one is slow or fails.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,10 +15,10 @@ use shoal_protocol::proto::backup_client::BackupClient;
 use shoal_protocol::proto::{AskBackupRequest, LendRequest, ReadPartsRequest, ReadSpanRequest};
 use shoal_protocol::{Channel, ClusterMap, Dialer};
 use shoal_wire::{decode, encode};
-use tonic::Status;
+use tonic::{Code, Status};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::persist::{CALL_TIMEOUT, HEDGE, Refused, ask_any};
+use crate::persist::{CALL_TIMEOUT, HEDGE, Lacking, Refused, ask_any};
 
 /// A partition of a graph.
 pub type Place = (GraphId, PartitionId);
@@ -28,6 +28,8 @@ pub struct Cluster {
     dialer: Dialer,
     patience: Duration,
     maps: Mutex<HashMap<GraphId, Arc<ClusterMap>>>,
+    /// The servers of the last of those.
+    roster: Mutex<Vec<String>>,
     /// A worker has no maps, and is told the servers of each partition.
     sources: Mutex<HashMap<Place, Vec<String>>>,
     channels: Mutex<HashMap<String, Channel>>,
@@ -38,8 +40,8 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(addresses: &str, dialer: Dialer, patience: Duration) -> Self {
         let given = addresses.split(',').map(|it| it.trim().to_owned()).collect();
-        let (maps, sources, channels, passed_over) = Default::default();
-        Self { given, dialer, patience, maps, sources, channels, passed_over }
+        let (maps, roster, sources, channels, passed_over) = Default::default();
+        Self { given, dialer, patience, maps, roster, sources, channels, passed_over }
     }
 
     /// Gives a command to the catalog of the graph with this id, or else with this name.
@@ -54,15 +56,30 @@ impl Cluster {
             name: name.into(),
             command: encode(command).into(),
         };
-        let mut servers = self.given.clone();
-        let map = graph.and_then(|it| self.maps.lock().get(&it).cloned()).unwrap_or_default();
-        servers.extend(map.servers.values().filter(|it| !self.given.contains(it)).cloned());
-        let call = |mut client: BackupClient<_>| async move {
-            Ok(client.ask(request.clone()).await?.into_inner())
+        // An address may since have passed to another cluster, which would say that the graph has been dropped. So
+        // once the roster is known, only a majority of that can refuse.
+        let roster = BTreeSet::from_iter(self.roster.lock().iter().cloned());
+        let others = self
+            .given
+            .iter()
+            .filter(|it| graph.is_some() || roster.is_empty() || roster.contains(*it));
+        let mut servers = Vec::from_iter(others.cloned());
+        servers.extend(roster.iter().filter(|it| !self.given.contains(it)).cloned());
+        let call = |address: &str, mut client: BackupClient<_>| {
+            let may_refuse = roster.is_empty() || roster.contains(address);
+            async move {
+                match client.ask(request.clone()).await {
+                    Err(status) if status.code() == Code::InvalidArgument && !may_refuse => {
+                        Err(Status::unavailable(status.message()))
+                    }
+                    reply => Ok(reply?.into_inner()),
+                }
+            }
         };
-        let reply = self.call_any(servers, self.patience, call).await?;
+        let reply = self.call_any(servers, (self.patience, roster.len() / 2 + 1), call).await?;
         let map: ClusterMap = decode(&reply.map)?;
         if let Some(graph) = map.schema.as_ref().map(|it| it.graph) {
+            *self.roster.lock() = map.servers.values().cloned().collect();
             self.maps.lock().insert(graph, map.into());
         }
         Ok(decode(&reply.outcome)?)
@@ -72,11 +89,11 @@ impl Cluster {
     pub async fn lend(&self, place: Place, through: Mark) -> Result<(Bytes, Mark)> {
         let request =
             &LendRequest { graph: place.0.0, partition: place.1.0, through: through.to_string() };
-        let call = |mut client: BackupClient<_>| async move {
+        let call = |_: &str, mut client: BackupClient<_>| async move {
             Ok(client.lend(request.clone()).await?.into_inner())
         };
         let reply =
-            self.call_any(self.replicas(place), self.patience.max(CALL_TIMEOUT), call).await?;
+            self.call_any(self.replicas(place), (self.patience.max(CALL_TIMEOUT), 1), call).await?;
         Ok((reply.manifest, reply.mark.parse()?))
     }
 
@@ -84,7 +101,7 @@ impl Cluster {
     pub async fn read_span(&self, place: Place, file: &FileEntry, offset: u64) -> Result<Vec<u8>> {
         let (graph, partition, span) = (place.0.0, place.1.0, offset / Span::BYTES);
         let request = &ReadSpanRequest { graph, partition, file: encode(file).into(), span };
-        let call = |mut client: BackupClient<_>| async move {
+        let call = |_: &str, mut client: BackupClient<_>| async move {
             let (reply, mut span) =
                 (client.read_span(request.clone()).await?.into_inner(), Span::at(file, offset));
             span.add(0, Pages { bytes: reply.bytes.into(), checksums: reply.checksums.into() });
@@ -93,7 +110,7 @@ impl Cluster {
                 Status::unavailable(format!("its file {} is gone or damaged", file.name))
             })
         };
-        self.call_any(self.replicas(place), HEDGE, call).await
+        self.call_any(self.replicas(place), (HEDGE, 1), call).await
     }
 
     /// A partition's parts of these writes.
@@ -102,14 +119,23 @@ impl Cluster {
         while parts.len() < writes.len() {
             let writes = encode(&writes[parts.len()..].to_vec()).into();
             let request = &ReadPartsRequest { graph: place.0.0, partition: place.1.0, writes };
-            let call = |mut client: BackupClient<_>| async move {
+            let call = |_: &str, mut client: BackupClient<_>| async move {
                 let reply = client.read_parts(request.clone()).await?.into_inner();
                 let are_intact = reply.parts.iter().map(|it| xxh3_64(it)).eq(reply.checksums);
                 are_intact
                     .then_some(reply.parts)
                     .ok_or_else(|| Status::unavailable("a write is damaged"))
             };
-            parts.extend(self.call_any(self.replicas(place), CALL_TIMEOUT, call).await?);
+            parts.extend(
+                match self.call_any(self.replicas(place), (CALL_TIMEOUT, 1), call).await {
+                    // The servers that a partition has moved from keep its earlier parts.
+                    Err(error) if error.is::<Lacking>() => {
+                        let all = self.servers(place.0);
+                        self.call_any(all, (Duration::ZERO, 1), call).await.map_err(|_| error)?
+                    }
+                    found => found?,
+                },
+            );
         }
         Ok(parts)
     }
@@ -146,13 +172,14 @@ impl Cluster {
     async fn call_any<T, F: Future<Output = Result<T, Status>>>(
         &self,
         mut servers: Vec<String>,
-        patience: Duration,
-        call: impl Fn(BackupClient<Channel>) -> F,
+        limits: (Duration, usize),
+        call: impl Fn(&str, BackupClient<Channel>) -> F,
     ) -> Result<T> {
         servers.sort_by_cached_key(|address| {
             self.passed_over.lock().get(address).copied().filter(|at| at.elapsed() < CALL_TIMEOUT)
         });
-        let (answer, silent) = ask_any(&servers, patience, |it| Ok(call(self.client(it)?))).await?;
+        let (answer, silent) =
+            ask_any(&servers, limits, |it| Ok(call(it, self.client(it)?))).await?;
         self.passed_over.lock().extend(silent.into_iter().map(|it| (it, Instant::now())));
         Ok(answer)
     }

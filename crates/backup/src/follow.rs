@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shoal_catalog::EpochRecord;
 use shoal_catalog::backups::Page;
@@ -14,11 +14,13 @@ use shoal_graph::{GraphId, PartitionId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::checkpoints::Copier;
 use crate::crew::{Source, Task};
-use crate::objects::{BASES, Bundle, LOG, LogPiece, Section, Stretch};
+use crate::objects::{Bundle, LOG, LogPiece, Section, Stretch};
 use crate::parts::narrowed;
 use crate::persist::Refused;
 use crate::session::Session;
+use crate::store::Store;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// The parts of this many pieces may be on their way to the store at once.
@@ -26,6 +28,8 @@ const PIECES_AT_ONCE: usize = 3;
 /// If a worker has not stored its parts of a piece by now, the command copies them too, once the worker has been silent
 /// for as long or half of the others are done. If all are late the store is slow, and more uploads would only harm.
 const HEDGE: Duration = Duration::from_secs(2);
+/// A follower says why a call to its store has failed once it has tried for this long, and then begins that piece again.
+const PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
 
 /// The pages of one piece, each with its graph's place in the base.
@@ -39,6 +43,10 @@ impl Session<'_> {
         let copies = copies.map(|it| self.copy_parts(it)).buffered(PIECES_AT_ONCE);
         let copy = copies.try_for_each(async |it| Ok(pieces.send(it).await?));
         tokio::try_join!(self.read_pages(pages), copy, self.store_pieces(copied)).map(drop)
+    }
+
+    fn log_store(&self) -> Store {
+        self.store.for_log().within(if self.options.follow { PATIENCE } else { Duration::MAX })
     }
 
     async fn read_pages(&self, pieces: mpsc::Sender<Pages>) -> Result<()> {
@@ -100,7 +108,8 @@ impl Session<'_> {
         are_others_done: &dyn Fn() -> bool,
     ) -> Result<Vec<Bundle>> {
         let partitions = Vec::from_iter(sources.iter().map(|&(partition, _)| partition));
-        let here = self.copier.copy_parts((graph, &partitions), records, revision);
+        let copier = Copier { store: self.log_store(), ..self.copier.clone() };
+        let here = copier.copy_parts((graph, &partitions), records, revision);
         let Some(server) = server else { return here.await };
         let there = async {
             let records =
@@ -108,13 +117,20 @@ impl Session<'_> {
             let task = Task::Parts { graph, sources, records, revision };
             let bundles: Vec<Bundle> = self.crew.run(std::slice::from_ref(&server), &task).await?;
             // A shared folder may no longer be mounted on that server.
-            let checks = bundles.iter().map(|it| self.store.may_have(&it.name));
-            join_all(checks).await.into_iter().all(|it| it).then_some(bundles)
+            let checks = bundles.iter().filter(|_| self.store.is_folder());
+            try_join_all(checks.map(|it| copier.store.require(&it.name))).await.ok()?;
+            Some(bundles)
         };
         let mut there = std::pin::pin!(there);
         let is_late = async {
             sleep(HEDGE).await;
+            let began = Instant::now();
             while self.crew.has_heard(&server, HEDGE) && !are_others_done() {
+                // A shared folder may hang on all servers, and not here.
+                if self.store.is_folder() && began.elapsed() >= HEDGE && self.store.has_time().await
+                {
+                    return;
+                }
                 sleep(LOOK_AGAIN).await;
             }
         };
@@ -131,7 +147,7 @@ impl Session<'_> {
     }
 
     async fn store_pieces(&self, mut pieces: mpsc::Receiver<Vec<Section>>) -> Result<()> {
-        let (store, mut stored_serials) = (self.store.for_log(), Vec::new());
+        let (store, mut stored_serials) = (self.log_store(), Vec::new());
         while let Some(sections) = pieces.recv().await {
             let (before, mut marks) =
                 (self.stored.borrow().epochs(), self.stored.borrow().marks.clone());
@@ -144,25 +160,33 @@ impl Session<'_> {
             let notes = sections.iter().filter_map(|it| it.page.notes.last());
             let serials = Vec::from_iter(notes.map(|it| it.serial));
             // A graph in which nothing changes adds nothing to its backup.
-            if serials != stored_serials {
+            let name = (serials != stored_serials).then(|| stretch.name_in(LOG));
+            if let Some(name) = &name {
+                // Another folder may have taken this one's place, in which the piece would follow a gap.
+                if store.is_folder() {
+                    self.require_ends(&store).await?;
+                }
                 let (has_base, earlier) = {
                     let stored = self.stored.borrow();
-                    (stored.has_base, stored.bytes)
+                    (stored.base.is_some(), stored.bytes)
                 };
                 let piece = LogPiece { sections, has_base, bytes_since_base: earlier + bytes };
-                bytes += store.put_message(&stretch.name_in(LOG), piece).await?;
+                bytes += store.put_message(name, piece).await?;
             }
             stored_serials = serials;
-            // The folder may have been moved away or unmounted. A log by itself is no backup.
-            let has_base = self.stored.borrow().has_base;
-            if has_base && store.list(BASES, "").await?.is_empty() {
-                bail!("the backup's bases are gone, so it begins anew");
-            }
+            self.require_ends(&store).await?;
             self.stored.send_modify(|it| {
                 (it.marks, it.revision, it.at) = (marks, stretch.revision, at);
+                let is_needed =
+                    it.base.as_ref().is_none_or(|it| it.stretch.revision <= stretch.revision);
+                it.last_piece = name.filter(|_| is_needed).or(it.last_piece.take());
                 it.bytes += bytes;
             });
-            if is_swapped_out && is_newest && self.options.follow && self.stored.borrow().has_base {
+            if is_swapped_out
+                && is_newest
+                && self.options.follow
+                && self.stored.borrow().base.is_some()
+            {
                 bail!(Refused(
                     "the graph has been swapped out, and its backup is complete: back up the one that now has its \
                      name, to a new folder"

@@ -9,36 +9,39 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | `store` | reads and writes objects, each with a checksum |
-//! | `precedence` | keeps a base from crowding out the log |
 //! | `objects` | what the objects hold, and what they are called |
 //! | `chain` | finds the epochs that a store can restore |
 //! | `cluster` | the calls to the servers |
 //! | `persist` | repeats calls to those and to the store |
 //! | `session`, `base`, `follow` | make a backup: its bases, and its log |
+//! | `earlier`, `claim`, `audit` | find out what the store holds, whose it is, and whether it is still whole |
 //! | `checkpoints`, `parts` | copy a partition's files, and its parts of the writes |
 //! | `crew` | has the servers' workers do that, and rebuild partitions |
-//! | `upkeep` | verifies a backup, and deletes what has expired |
+//! | `verify`, `expiry` | read a whole backup, and delete what has expired |
 //! | `restore`, `plan`, `replay` | make a graph of one: what to read, and how to rebuild each partition |
 
+mod audit;
 mod base;
 mod chain;
 mod checkpoints;
+mod claim;
 mod cluster;
 mod crew;
+mod earlier;
+mod expiry;
 mod follow;
 mod objects;
 mod parts;
 mod persist;
 mod plan;
-mod precedence;
 mod replay;
 mod restore;
 mod session;
 mod store;
-mod upkeep;
+mod verify;
 
 pub use crew::{Room, work};
 pub use restore::{RestoreOptions, Restored, restore};
 pub use session::{BackupOptions, Event, back_up};
 pub use store::Store;
-pub use upkeep::{Verified, verify};
+pub use verify::{Verified, verify};

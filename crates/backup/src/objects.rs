@@ -3,6 +3,7 @@
 //!
 //! | name | what it holds |
 //! | --- | --- |
+//! | `history` | the id of the one history that may be backed up here. Earlier releases did not write it |
 //! | `bases/REVISION_EPOCHS` | a [`Base`] |
 //! | `keys/REVISION_GRAPH_POSITION` | some of the keys of the writes before a base |
 //! | `partitions/GRAPH.PARTITION/manifest_DIGEST` | the manifest of a [`Checkpoint`] |
@@ -27,6 +28,7 @@ use shoal_catalog::backups::{Note, Page};
 use shoal_graph::{Epoch, FileEntry, Manifest, PartitionId, Span};
 use shoal_wire::Wire;
 
+pub const HISTORY: &str = "history";
 pub const BASES: &str = "bases";
 pub const KEYS: &str = "keys";
 pub const PARTITIONS: &str = "partitions";
@@ -80,6 +82,10 @@ impl Stretch {
         self.epochs.iter().map(|it| it.0).collect()
     }
 
+    pub fn ends(&self) -> Vec<Epoch> {
+        self.epochs.iter().map(|it| it.1).collect()
+    }
+
     /// Whether each graph has reached its last epoch.
     pub fn is_reached_by(&self, epochs: &[Epoch]) -> bool {
         self.epochs.iter().zip(epochs).all(|(own, &epoch)| own.1 <= epoch)
@@ -87,10 +93,14 @@ impl Stretch {
 }
 
 /// An object in [`BASES`].
+#[derive(Clone)]
 pub struct Base {
     pub graphs: Vec<BaseGraph>,
+    /// The epoch of each graph that the log had reached when the base was stored. Earlier releases left it empty.
+    pub reached: Vec<Epoch>,
 }
 
+#[derive(Clone)]
 pub struct BaseGraph {
     /// The catalog when the base was begun, with a whole note.
     pub page: Page,
@@ -156,7 +166,7 @@ pub struct Step {
 }
 
 shoal_wire::message! {
-    Base { 1: graphs }
+    Base { 1: graphs, 420: reached }
     BaseGraph { 1: page, 2: checkpoints, 3: keys }
     Checkpoint { 1: digest, 2: epoch, 3: horizon, 4: pins, 5: bytes, 6: unsealed_bytes }
     LogPiece { 1: sections, 2: has_base, 3: bytes_since_base }
@@ -215,7 +225,7 @@ impl Checkpoint {
 }
 
 /// One partition's folder in [`PARTITIONS`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Folder {
     /// Its graph's place in the base.
     pub graph: u32,

@@ -24,18 +24,27 @@ const RETRY: Duration = Duration::from_millis(500);
 #[error("{0}")]
 pub struct Refused(pub String);
 
-/// Asks the servers in turn until one answers, or until each has failed and `patience` has passed. Also returns the
-/// servers that were asked earlier, and were still silent.
+/// Something that a majority of the servers that should have it do not.
+#[derive(Debug, thiserror::Error)]
+#[error("the backup fell behind, and the servers no longer have the writes that it lacks ({0})")]
+pub struct Lacking(String);
+
+/// Asks the servers in turn until one answers, or until each has failed and `patience` has passed. The call is [`Refused`] once
+/// `refusals` of them have refused it. Also returns the servers that were asked earlier, and were still silent.
 pub async fn ask_any<T, F: Future<Output = Result<T, Status>>>(
     servers: &[String],
-    patience: Duration,
+    (patience, refusals): (Duration, usize),
     call: impl Fn(&str) -> Result<F>,
 ) -> Result<(T, Vec<String>)> {
     let (began, count) = (Instant::now(), servers.len());
     let mut attempts = Attempts::among(count, HEDGE, began.into_std());
     let (mut calls, mut silent) = (FuturesUnordered::new(), Vec::new());
     let (mut failures, mut problem) = (vec![None; count], anyhow!("no server answers"));
+    let count_of = |all: &[Option<Code>], code| all.iter().filter(|&&it| it == Some(code)).count();
     while failures.contains(&None) || (count > 0 && began.elapsed() < patience) {
+        if count_of(&failures, Code::NotFound) == count && began.elapsed() >= 2 * HEDGE {
+            break;
+        }
         if let Some(at) = attempts.next_in_turn(count, Instant::now().into_std()) {
             let call = timeout(CALL_TIMEOUT, call(&servers[at])?);
             calls.push(async move { (at, call.await) });
@@ -63,13 +72,16 @@ pub async fn ask_any<T, F: Future<Output = Result<T, Status>>>(
             Code::Unimplemented => {
                 Err(Refused("backups need a later release on the servers".into()))?
             }
-            code if code == Code::InvalidArgument || is_denied => {
+            _ if count_of(&failures, Code::InvalidArgument) >= refusals || is_denied => {
                 Err(Refused(status.message().into()))?
             }
             _ => problem = anyhow!("{}: {}", servers[at], status.message()),
         }
     }
-    Err(problem)
+    match count_of(&failures, Code::NotFound) > count / 2 {
+        true => Err(Lacking(problem.to_string()).into()),
+        false => Err(problem),
+    }
 }
 
 /// Repeats a call to a store until it succeeds, or fails after `patience`. If it is `due` within some time, a second
@@ -135,7 +147,7 @@ mod tests {
                     }
                 })
             };
-            let ((), silent) = ask_any(&servers(), PATIENCE, call).await.unwrap();
+            let ((), silent) = ask_any(&servers(), (PATIENCE, 1), call).await.unwrap();
             assert_eq!(silent, ["paused"]);
             assert!(elected.elapsed() <= SECOND, "{tenths}: {:?}", elected.elapsed());
         }
@@ -151,9 +163,9 @@ mod tests {
                 is_slow.then_some(()).ok_or(Status::new(failure, "no"))
             })
         };
-        assert!(ask_any(&servers(), SECOND, call).await.is_ok());
-        assert!(!ask_any(&servers()[1..], SECOND, call).await.unwrap_err().is::<Refused>());
-        assert!(ask_any(&servers()[1..2], SECOND, call).await.unwrap_err().is::<Refused>());
+        assert!(ask_any(&servers(), (SECOND, 1), call).await.is_ok());
+        assert!(!ask_any(&servers()[1..], (SECOND, 1), call).await.unwrap_err().is::<Refused>());
+        assert!(ask_any(&servers()[1..2], (SECOND, 1), call).await.unwrap_err().is::<Refused>());
     }
 
     #[tokio::test(start_paused = true)]

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use shoal_types::{Epoch, PartitionId};
 
-use crate::backups::Saved;
+use crate::backups::{Saved, Stores};
 use crate::histories::Point;
 use crate::{EpochRecord, Layout, Placement, SaveRecord, State, Time};
 
@@ -58,12 +58,13 @@ pub struct Update {
     newest: Epoch,
     saves: (u64, Vec<Arc<SaveRecord>>),
     backup: Option<Saved>,
+    stores: Stores,
 }
 shoal_wire::message! {
     Update {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: base,
         9: last_cut, 10: records, 11: newest, 12: moved, 15: saves, 16: last_change, 80: epochs_digest,
-        250: backup
+        250: backup, 420: stores
     }
 }
 
@@ -148,6 +149,7 @@ impl State {
             saves: self.saves.update_for(cursor.revision),
             newest: self.newest(),
             backup: self.backup,
+            stores: self.stores.clone(),
         })
     }
 
@@ -174,11 +176,12 @@ impl State {
             newest,
             saves,
             backup,
+            stores,
         } = update;
         self.saves.absorb(saves);
         (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
         (self.nodes, self.edges, self.last_change) = (nodes, edges, last_change);
-        (self.epochs_digest, self.backup) = (epochs_digest, backup);
+        (self.epochs_digest, self.backup, self.stores) = (epochs_digest, backup, stores);
         if let Some(mut layout) = layout {
             moved
                 .into_iter()

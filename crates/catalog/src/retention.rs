@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_protocol::ServerId;
+use shoal_protocol::version::Level;
 use shoal_types::{Epoch, PartitionId};
 
-use crate::{EpochRecord, Placement, State, Time};
+use crate::{EpochRecord, Placement, State, Time, backups};
 
 /// The ages of epochs are tracked this coarsely, so one can expire up to this much late.
 const GRAIN: Duration = Duration::from_millis(500);
@@ -15,7 +16,7 @@ const GRAIN: Duration = Duration::from_millis(500);
 /// How long the log keeps an epoch that a majority of the replicas has saved, for a replica that has
 /// not, unless a server [runs out of room](crate::Command::CutLog) for it. After that, the slow replica
 /// must copy a peer's files instead.
-const PATIENCE: Duration = Duration::from_secs(20 * 60);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20 * 60);
 
 /// At most this many log records are removed at a time, so that applying an entry stays quick.
 const MAX_CUT: usize = 1_000;
@@ -89,7 +90,7 @@ impl Checkpoints {
                 placement.keepers().all(holds) || (overdue && placement.is_durable(holds))
             });
             let awaits_backup = stored.is_some_and(|it| record.epoch > it.max(unwanted))
-                && state.now.since(record.at) <= crate::backups::PATIENCE;
+                && may_await_backup(record, state);
             if !needless || awaits_backup {
                 return;
             }
@@ -149,4 +150,22 @@ impl Checkpoints {
 /// Whether a record no longer waits for a minority that has not saved it.
 fn is_overdue(record: &EpochRecord, state: &State, unwanted: Epoch) -> bool {
     record.epoch <= unwanted || state.now.since(record.at) > PATIENCE
+}
+
+/// Whether a record and its parts are kept for a backup that lacks them, if there is room.
+fn may_await_backup(record: &EpochRecord, State { now, layout, .. }: &State) -> bool {
+    let (age, purging) = (now.since(record.at), layout.purging());
+    if !layout.has(Level::BACKUP_STORES) {
+        return age <= backups::PATIENCE;
+    }
+    age <= PATIENCE && (record.epoch > purging.epoch || now.since(purging.at) <= backups::PATIENCE)
+}
+
+impl State {
+    /// The first epoch whose parts the servers keep for a backup, if they have room only for those up to this `age`.
+    pub fn first_for_backups(&self, age: Duration) -> Option<Epoch> {
+        let mut lacked = self.log.after(self.stores.needed_after?);
+        let first = lacked.find(|it| self.now.since(it.at) <= age && may_await_backup(it, self));
+        first.map(|it| it.epoch)
+    }
 }

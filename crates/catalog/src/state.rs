@@ -6,7 +6,7 @@ use shoal_protocol::history::Mark;
 use shoal_protocol::status::BackupStatus;
 use shoal_types::{Epoch, PartitionId, Schema, mix};
 
-use crate::backups::Saved;
+use crate::backups::{Saved, Stores};
 use crate::histories::{Point, Side, Trail};
 use crate::{Layout, Log, Placement, Saves, Time};
 
@@ -42,11 +42,13 @@ pub struct State {
     pub saves: Saves,
     /// The newest backup.
     pub backup: Option<Saved>,
+    /// All backups.
+    pub stores: Stores,
 }
 shoal_wire::message! {
     State {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: log, 15: saves,
-        16: last_change, 80: epochs_digest, 250: backup
+        16: last_change, 80: epochs_digest, 250: backup, 420: stores
     }
 }
 
@@ -147,10 +149,18 @@ impl State {
         epoch < self.horizon && !self.layout.pins.values().any(|&pinned| pinned == epoch)
     }
 
-    /// What the status says of the newest backup.
-    pub fn backup_status(&self) -> Option<BackupStatus> {
-        let Saved { epoch, at, follows } = self.backup?;
-        Some(BackupStatus { epoch, age: self.now.since(at).as_secs_f64(), follows })
+    /// What the status says of the backup in each store, newest first.
+    pub fn backup_statuses(&self) -> Vec<BackupStatus> {
+        let mut all = Vec::from_iter(self.stores.iter());
+        all.extend(self.backup.filter(|_| all.is_empty()).map(|it| ("", it)));
+        all.sort_by_key(|it| std::cmp::Reverse(it.1.at));
+        let status = |(store, Saved { epoch, at, follows }): (&str, _)| BackupStatus {
+            epoch,
+            age: self.now.since(at).as_secs_f64(),
+            follows,
+            store: store.into(),
+        };
+        all.into_iter().map(status).collect()
     }
 
     /// The pinned epochs, ascending and each once.

@@ -11,7 +11,7 @@ use shoal_client::{Call, Client, Options};
 use shoal_protocol::Dialer;
 use shoal_types::Epoch;
 
-use crate::cluster::{Cluster, GraphName};
+use crate::cluster::{Cluster, GraphName, without_strangers};
 use crate::import::{bars::Bars, settle};
 use crate::patience::patiently;
 
@@ -92,8 +92,8 @@ pub fn run(args: Args) -> Result<()> {
         patience: *args.patience,
         dialer: Dialer::from_environment()?,
     };
-    shoal_backup::back_up(&args.cluster.unwrap_or_default(), &store, &options, &|event| match event
-    {
+    let addresses = without_strangers(&args.cluster.unwrap_or_default(), &options.dialer);
+    shoal_backup::back_up(&addresses, &store, &options, &|event| match event {
         Event::Saved(epoch) => {
             println!("Backed up epoch {epoch}, after copying {}.", copied(&store))
         }
@@ -135,6 +135,7 @@ pub fn restore(cluster: &Cluster, from: &str, args: &RestoreArgs) -> Result<()> 
         patience: *args.patience,
         dialer: Dialer::from_environment()?,
     };
+    let cluster = &Cluster { addresses: without_strangers(&cluster.addresses, &options.dialer) };
     let (store, bars) = (Store::open(from, *args.patience)?, Bars::new());
     let restored = shoal_backup::restore(&cluster.addresses, &store, &options, &bars);
     bars.finish();

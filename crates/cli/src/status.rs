@@ -75,11 +75,20 @@ fn describe(status: &ClusterStatus) -> String {
         };
         text += &labelled("readers", &format!("{readers}, shown after a + below{waiting}"));
     }
-    if let Some(backup) = status.backup {
+    // A server of the last release gives only the newest.
+    for backup in
+        status.backups.iter().chain(status.backup.iter().filter(|_| status.backups.is_empty()))
+    {
         let age = humantime::format_duration(std::time::Duration::from_secs(backup.age as u64));
+        let held = match backup.epoch.0 {
+            0 => "nothing can be restored".to_owned(),
+            epoch => format!("epoch {epoch}, {age} old"),
+        };
+        let place =
+            if backup.store.is_empty() { String::new() } else { format!(", in {}", backup.store) };
         let is_stuck = backup.follows && backup.age > 60.0;
         let advice = if is_stuck { ": see the output of `shoal backup --follow`" } else { "" };
-        text += &labelled("backup", &format!("epoch {}, {age} old{advice}", backup.epoch));
+        text += &labelled("backup", &format!("{held}{place}{advice}"));
     }
     if let Some(clock) = &status.clock {
         let unit = status.schema.as_ref().and_then(|schema| schema.timed?.unit);

@@ -46,6 +46,9 @@ pub struct ClusterStatus {
     /// The graph's newest backup, if it has had one.
     #[serde(default)]
     pub backup: Option<BackupStatus>,
+    /// Its backup in each store, newest first.
+    #[serde(default)]
+    pub backups: Vec<BackupStatus>,
     /// The version of the formats that the cluster uses, if the server that was asked knows it.
     pub format_version: Option<u8>,
     /// How many of that version's features it uses.
@@ -146,15 +149,18 @@ pub struct GraphStatus {
     pub healthy: bool,
 }
 
-/// A graph's newest backup.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// A graph's backup in one store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BackupStatus {
-    /// The last epoch that it can restore.
+    /// The last epoch that it can restore, or zero if the store has lost it.
     pub epoch: Epoch,
     /// It has every write that was acknowledged more than this many seconds ago.
     pub age: f64,
     /// Whether it was made with `--follow`, and so should be only seconds old.
     pub follows: bool,
+    /// The folder or the URL. It is empty for a backup that an earlier release has made.
+    #[serde(default)]
+    pub store: String,
 }
 
 /// The clock of a graph with times. Times and their differences are in the graph's unit.

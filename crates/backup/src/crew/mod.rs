@@ -40,6 +40,8 @@ pub struct Crew<'a> {
     /// How many large tasks a worker does at once, if it has room.
     jobs: usize,
     warn: &'a (dyn Fn(anyhow::Error) + Sync),
+    /// The object by which workers prove that they see the store. One that may not delete is left with only this one.
+    probe: String,
     /// By the address of their server.
     members: Mutex<BTreeMap<String, Arc<Member>>>,
     /// Why each server was last left out. The same reason is not reported twice.
@@ -62,7 +64,8 @@ impl<'a> Crew<'a> {
         warn: &'a (dyn Fn(anyhow::Error) + Sync),
     ) -> Self {
         let (members, excuses) = Default::default();
-        Self { cluster, store, jobs: jobs.min(1 << 16), warn, members, excuses }
+        let probe = format!("{PROBES}/{:016x}", rand::random::<u64>());
+        Self { cluster, store, jobs: jobs.min(1 << 16), warn, probe, members, excuses }
     }
 
     /// Starts a worker on each of these servers that has none, if it will. Each must be able to read the object
@@ -79,13 +82,16 @@ impl<'a> Crew<'a> {
         if links.is_empty() {
             return Ok(());
         }
-        let probe =
-            known.map_or_else(|| format!("{PROBES}/{:016x}", rand::random::<u64>()), String::from);
+        let probe = known.unwrap_or(&self.probe);
         if known.is_none() {
-            self.store.put_message(&probe, ()).await?;
+            self.store.put_message(probe, ()).await?;
         }
-        join_all(links.into_iter().map(|(address, link)| self.greet(address, link, &probe))).await;
-        if known.is_none() { self.store.delete(&probe).await } else { Ok(()) }
+        join_all(links.into_iter().map(|(address, link)| self.greet(address, link, probe))).await;
+        if known.is_none() {
+            // A role for backups often may not delete.
+            self.store.within(Duration::ZERO).delete(vec![probe.into()]).await.ok();
+        }
+        Ok(())
     }
 
     async fn greet(&self, address: String, link: Link, probe: &str) {

@@ -16,7 +16,7 @@ use tokio::runtime::{Handle, Runtime};
 use super::tasks::{Reply, Request, Room, Source, Task, frame, unframe};
 use crate::checkpoints::Copier;
 use crate::cluster::Cluster;
-use crate::store::Store;
+use crate::store::{Stalled, Store};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
@@ -50,10 +50,15 @@ pub fn work(scratch: &Path, room: Room, places: &[String], dialer: Dialer) -> Re
             let done = runtime.spawn_blocking(move || worker.carry_out(task, &handle));
             runtime.spawn(async move {
                 let done = done.await.map_err(anyhow::Error::from).flatten();
+                let has_stalled = done.as_ref().is_err_and(|it| it.is::<Stalled>());
                 say(&(
                     number,
                     done.map(|(it, moved)| (it.into(), moved)).map_err(|it| format!("{it:#}")),
                 ));
+                // Each further task would wait as long. The command asks for another worker in a while.
+                if has_stalled {
+                    std::process::exit(1);
+                }
             });
         }
     }
@@ -86,7 +91,7 @@ impl Worker {
         let result = match task {
             Task::Greet { probe, .. } => {
                 runtime
-                    .block_on(copier.store.impatient().get(&probe))
+                    .block_on(copier.store.within(Duration::ZERO).get(&probe))
                     .context("it cannot read what the command can")?;
                 encode(&self.room)
             }

@@ -2,7 +2,8 @@
 //!
 //! A backup reads the log of epochs in [`Page`]s. While one does, the members keep a [`Note`] beside each epoch's
 //! record, with what mirrors never learn, such as the bookmarks that it moved. The log also waits for the backup,
-//! but only for [`PATIENCE`], and not if a server is short of memory. So a backup that falls behind never holds up a
+//! but only for as long as for a slow replica, and not if a server is short of room or an erasure has waited
+//! for [`PATIENCE`]. So a backup that falls behind never holds up a
 //! write. It finds a gap, and starts again from the replicas' files.
 //!
 //! A restore is an import that is also given the sum of the notes, in the steps of [`Resume`].
@@ -11,6 +12,7 @@ mod changes;
 mod followers;
 mod note;
 mod resumption;
+mod stores;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,14 +26,16 @@ pub(crate) use self::note::Counters;
 pub use self::note::Note;
 pub use self::resumption::Resume;
 pub(crate) use self::resumption::Resumption;
+pub use self::stores::Stores;
 pub use crate::keys::{Key, LIFETIME as KEY_LIFETIME};
 use crate::{EpochRecord, Time};
 
-/// How long the log keeps an epoch for a backup, and how long it remembers a backup that has fallen silent.
+/// How long an erasure waits for a backup, and how long the catalog remembers a silent one that does not follow. Below
+/// the level that has [`Stores`], the log waits no longer for any backup.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A backup's request for a [`Page`].
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct PageRequest {
     /// A random number for the process that asks.
     pub follower: u64,
@@ -43,11 +47,23 @@ pub struct PageRequest {
     pub stored: Option<Epoch>,
     /// What can be restored by now.
     pub saved: Option<Saved>,
+    /// The name under which the status shows the backup's store.
+    pub store: String,
+    /// Whether the process is meant to run for ever, so that another will take its place if it falls silent.
+    pub follows: bool,
+    /// The store has been looked at, and can restore no more than this.
+    pub found: Option<Saved>,
+    /// Whether the process has finished, and needs no more of the log.
+    pub is_last: bool,
 }
-shoal_wire::message! { PageRequest { 1: follower, 2: seen, 3: after, 4: stored, 5: saved } }
+shoal_wire::message! {
+    PageRequest {
+        1: follower, 2: seen, 3: after, 4: stored, 5: saved, 420: store, 421: follows, 422: found, 423: is_last
+    }
+}
 
-/// A graph's newest backup.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// What a backup can restore. The default is nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Saved {
     /// The last epoch that it can restore.
     pub epoch: Epoch,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shoal_protocol::version::Level;
 use shoal_types::Position;
 
 use super::{Catalog, invalid};
@@ -58,6 +59,7 @@ impl Catalog {
             log: _,
             saves: _,
             backup: _,
+            stores: _,
         } = state;
         let &Layout {
             format,
@@ -159,6 +161,35 @@ impl Catalog {
     pub(super) fn tend_backups(&mut self) {
         self.note_for_backups();
         self.followers.expire(self.state.now, self.state.log.base);
+        if self.state.layout.has(Level::BACKUP_STORES) {
+            self.state.stores.needed_after = self.followers.stored();
+        }
+    }
+
+    /// Notes what a backup says of itself and of its store.
+    fn hear_backup(&mut self, request: &PageRequest) {
+        let &PageRequest { follower, stored, saved, ref store, follows, found, is_last, .. } =
+            request;
+        let (followers, state) = (&mut self.followers, &mut self.state);
+        followers.make_room();
+        followers.hear(follower, stored, state.newest(), state.now);
+        if !state.layout.has(Level::BACKUP_STORES) {
+            if saved.map(|it| it.at) > state.backup.map(|it| it.at) {
+                state.backup = saved;
+            }
+            return;
+        }
+        // Until it knows what its store holds, it may need all that is kept for the process before it.
+        if follows && stored.is_some() {
+            followers.give_store(follower, store);
+        }
+        if is_last {
+            followers.end(follower);
+        }
+        state.stores.inherit(state.backup);
+        found.into_iter().for_each(|it| state.stores.correct(store, it));
+        saved.into_iter().for_each(|it| state.stores.advance(store, it, state.now));
+        state.backup = state.stores.newest().or(state.backup);
     }
 
     /// Notes what has changed since this was last called, if a backup is running.
@@ -180,11 +211,8 @@ impl Catalog {
         }
         let (newest, now) = (self.state.newest(), self.state.now);
         let after = request.after.unwrap_or(newest).min(newest);
-        self.followers.hear(request.follower, request.stored, newest, now);
+        self.hear_backup(request);
         self.note_for_backups();
-        if request.saved.map(|it| it.at) > self.state.backup.map(|it| it.at) {
-            self.state.backup = request.saved;
-        }
         let state = &self.state;
         let notes = self.followers.notes_from(after).filter(|_| state.log.thinned() <= after);
         let Some(mut later) = notes else { return Ok(Outcome::Done) };

@@ -93,8 +93,7 @@ impl Cluster {
 
     /// `None` stands for a gap.
     fn page(&mut self, after: Option<Epoch>) -> Option<Page> {
-        let request =
-            PageRequest { follower: 1, seen: Vec::new(), after, stored: after, saved: None };
+        let request = PageRequest { follower: 1, after, stored: after, ..Default::default() };
         match self.send(Command::ReadPage(request)).unwrap() {
             Outcome::Page(page) => Some(*page),
             _ => None,

@@ -207,7 +207,8 @@ impl Survey {
             node_types,
             edge_types,
             clock: None,
-            backup: state.backup_status(),
+            backup: state.backup_statuses().into_iter().next(),
+            backups: state.backup_statuses(),
             format_version: state.layout.format,
             format_level: state.layout.level(),
             catalog: CatalogStatus {

@@ -7,8 +7,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use shoal_catalog::State;
-use shoal_protocol::limits::DEFAULT_GRAPH;
+use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH};
 use shoal_protocol::majority;
+use shoal_protocol::status::BackupStatus;
 use shoal_replication::Role;
 use shoal_types::Epoch;
 
@@ -95,13 +96,25 @@ impl Server {
 
     fn register_backups(&self, page: &mut Registry) {
         let ages = Family::<Vec<(&str, String)>, Gauge<f64, AtomicU64>>::default();
+        let counts = Family::<Vec<(&str, String)>, Gauge>::default();
         for (name, _, graph) in self.mirror.graphs() {
-            if let Some(backup) = graph.state().backup_status() {
-                let labels = vec![("graph", name), ("follow", backup.follows.to_string())];
-                ages.get_or_create(&labels).set(backup.age);
+            let state = graph.state();
+            if name.starts_with(COMPANION_PREFIX) || state.newest() < Epoch::IMPORT {
+                continue;
+            }
+            let backups = state.backup_statuses();
+            let sound = backups.iter().filter(|it| it.epoch >= Epoch::IMPORT).count();
+            counts.get_or_create(&vec![("graph", name.clone())]).set(sound as i64);
+            for BackupStatus { age, follows, store, .. } in backups {
+                // The library does not escape the value of a label.
+                let store = store.replace(['"', '\\', '\n'], "_");
+                let labels =
+                    [("graph", name.clone()), ("follow", follows.to_string()), ("store", store)];
+                ages.get_or_create(&labels.into()).set(age);
             }
         }
-        page.register("backup_age_seconds", "The age of the newest backup", ages);
+        page.register("backup_age_seconds", "The age of the backup in each store", ages);
+        page.register("backups", "The stores that have a backup of the graph", counts);
     }
 
     /// Adds the metrics of each replica, leaving out readers, and those that are still being moved to this server.

@@ -34,6 +34,8 @@ const LEAST_BYTES: u64 = 8 << 20;
 const EPOCH_BYTES: usize = 256;
 const WRITE_BYTES: usize = 352;
 const PART_BYTES: usize = 160;
+/// About what the catalog's members keep for each epoch that a backup lacks.
+const NOTE_BYTES: u64 = 1024;
 /// A record is held by the catalog's member, by its snapshot and by the mirror.
 const COPIES: usize = 3;
 
@@ -151,7 +153,11 @@ impl Replicas {
             }
             let least = state.layout.least_memory_bytes().unwrap_or(u64::MAX);
             let share = self.ports.disk.memory().total_bytes.min(least) / SHARE;
-            let allowed = share.min(self.headroom.spare_memory() / 2).max(LEAST_BYTES);
+            let room = share.min(self.headroom.spare_memory() / 2);
+            // The notes go with their records, so cutting the log frees both.
+            let noted =
+                state.stores.needed_after.map_or(0, |it| state.log.after(it).count() as u64);
+            let allowed = (room - (noted * NOTE_BYTES).min(room / 3 * 2)).max(LEAST_BYTES);
             if let Some(through) = backlog.excess(allowed, state.log.thinned()) {
                 let before =
                     backlog.first_affordable(share.max(LEAST_BYTES) / 2, state.log.thinned());

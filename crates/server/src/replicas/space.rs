@@ -7,8 +7,10 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_catalog::backups::PATIENCE;
 use shoal_catalog::{EpochRecord, State, WriteId};
 use shoal_graph::Replica;
+use shoal_protocol::version::Level;
 use shoal_types::{Epoch, PartitionId};
 use tokio::time::Instant;
 
@@ -27,8 +29,10 @@ const TICK: Duration = Duration::from_millis(500);
 /// Parts that are no longer needed are deleted this often while there is room, and at every tick
 /// otherwise.
 const SWEEP_EVERY: Duration = Duration::from_secs(3);
-/// A backup that has not been heard of for this long is taken to have ended.
-const BACKUP_SILENCE: Duration = Duration::from_secs(60);
+/// While the disk is short, the parts that a backup lacks are kept for this long. If it is so full that writes are
+/// refused, they are kept only for as long as a backup that keeps up needs.
+const FOR_BACKUPS_IF_SHORT: Duration = Duration::from_secs(60);
+const FOR_BACKUPS_IF_FULL: Duration = Duration::from_secs(10);
 const READ_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 fn reserve(space: Space, replica_bytes: u64) -> u64 {
@@ -100,7 +104,7 @@ impl Replicas {
     /// removed from its log. It removes an epoch only once the replicas have it in their checkpoints.
     ///
     /// With `early`, it also deletes those that this server has in a checkpoint. They were being kept
-    /// for a peer that is behind, which will now copy the checkpoint instead.
+    /// for a peer that is behind, which will now copy the checkpoint instead. A backup cannot do that without a gap.
     async fn sweep_parts(
         &self,
         state: Arc<State>,
@@ -109,19 +113,27 @@ impl Replicas {
     ) {
         let (slots, parts) = (self.slots(), self.parts.clone());
         let ended: Vec<_> = slots.iter().flat_map(|slot| slot.end_loans()).collect();
-        // Nor are the parts from before an erasure kept for a server that is away, unless a backup may still need them.
+        // Nor are the parts from before an erasure kept for a server that is away.
         let purging = state.layout.purging();
-        let is_backed_up = state
-            .backup
-            .is_none_or(|it| it.epoch >= purging.epoch || state.now.since(it.at) > BACKUP_SILENCE);
         let is_away = state.layout.roster().any(|(_, it)| it.silent_since.is_some());
         let unwanted = if early {
             Epoch(u64::MAX)
-        } else if is_away && is_backed_up {
+        } else if is_away {
             purging.epoch
         } else {
             Epoch(0)
         };
+        let room = match early {
+            true if self.headroom.shortage().is_some() => FOR_BACKUPS_IF_FULL,
+            true => FOR_BACKUPS_IF_SHORT,
+            false => Duration::MAX,
+        };
+        // Below the level at which the catalog says what backups need, only the newest backup tells.
+        let of_newest = state.backup.filter(|it| {
+            !state.layout.has(Level::BACKUP_STORES) && state.now.since(it.at) <= room.min(PATIENCE)
+        });
+        let for_backups = state.first_for_backups(room).or(of_newest.map(|it| it.epoch.next()));
+        let unwanted = for_backups.map_or(unwanted, |first| unwanted.min(Epoch(first.0 - 1)));
         let saved = |slot: &Arc<Slot>| {
             let own = slot.replica().map(|replica| replica.checkpointed().min(unwanted));
             Some((slot.partition, own.max(*slot.given_up.lock())?))

@@ -120,9 +120,7 @@ impl Backup for Server {
         let (parts, checksums): (Vec<_>, _) =
             found.map(|((_, part), _)| part.into_pieces()).unzip();
         if parts.is_empty() {
-            return Err(
-                Error::unavailable(format!("it lacks a write to partition {partition}")).into()
-            );
+            return Err(Status::not_found(format!("it lacks a write to partition {partition}")));
         }
         Ok(Response::new(ReadPartsReply { parts, checksums }))
     }

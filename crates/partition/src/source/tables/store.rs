@@ -26,16 +26,20 @@ const CREDENTIALS: [&str; 5] = [
 ];
 
 /// The store that a location such as `s3://bucket/run#2` names, and the key within it. The environment has the
-/// store's settings.
+/// store's settings, which override the `defaults`.
 ///
 /// All that follows a bucket is the key, as it is for the stores' own tools. Only `http`, `https` and `file`
 /// locations are URLs, in which `#`, `?` and `%` have a meaning.
-pub fn object_store_at(location: &str) -> Result<(Box<dyn ObjectStore>, Key), Cause> {
+pub fn object_store_at(
+    location: &str,
+    defaults: &[(&str, &str)],
+) -> Result<(Box<dyn ObjectStore>, Key), Cause> {
     let settings = std::env::vars_os().filter_map(|(key, value)| {
         let key = key.into_string().ok()?.to_ascii_lowercase();
         let known = ["aws_", "azure_", "google_"].iter().any(|store| key.starts_with(store));
         known.then_some((key, value.into_string().ok()?))
     });
+    let settings = defaults.iter().map(|&(key, value)| (key.into(), value.into())).chain(settings);
     let url = Url::parse(location)?;
     if matches!(url.scheme(), "http" | "https" | "file") {
         return Ok(object_store::parse_url_opts(&url, settings)?);
@@ -78,7 +82,7 @@ impl Medium {
             return Ok((Self::Disk, location.into()));
         }
         let open = || -> Result<_, Cause> {
-            let (objects, key) = object_store_at(location)?;
+            let (objects, key) = object_store_at(location, &[])?;
             let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
             let bucket = Vec::from_iter(location.split('/').take(3)).join("/");
             Ok((Self::Store(Arc::new(Store { objects, runtime, bucket })), key.into()))
