@@ -53,7 +53,8 @@ tests:
   - name: a backup that follows stops, and a daily one is missed
     interval: 1m
     input_series:
-      - { series: 'shoal_backup_age_seconds{job="shoal", graph="live", follow="true"}', values: 3x10 60+60x30 }
+      - { series: 'shoal_backup_age_seconds{job="shoal", graph="live", follow="true", store="a"}', values: 3x10 60+60x30 }
+      - { series: 'shoal_backup_age_seconds{job="shoal", graph="live", follow="true", store="b"}', values: 3x41 }
       - { series: 'shoal_backup_age_seconds{job="shoal", graph="daily", follow="false"}', values: 92400+60x41 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="ShoalBackupBehind"}', eval_time: 10m, exp_samples: [] }
@@ -63,3 +64,14 @@ tests:
       - expr: count(ALERTS{alertname="ShoalBackupBehind", alertstate="firing"})
         eval_time: 40m
         exp_samples: [{ labels: "{}", value: 2 }]
+
+  - name: one graph never gets a backup, and another does
+    interval: 1m
+    input_series:
+      - { series: 'shoal_backups{job="shoal", graph="never"}', values: 0x1600 }
+      - { series: 'shoal_backups{job="shoal", graph="soon"}', values: 0x100 1x1500 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="ShoalNoBackup"}', eval_time: 25h, exp_samples: [] }
+      - expr: count by (graph) (ALERTS{alertname="ShoalNoBackup", alertstate="firing"})
+        eval_time: 26h30m
+        exp_samples: [{ labels: '{graph="never"}', value: 1 }]

@@ -118,13 +118,21 @@ groups:
 
       - alert: ShoalBackupBehind
         expr: >
-          min by (graph) (shoal_backup_age_seconds{job="shoal", follow="true"}) > 60
-          or min by (graph) (shoal_backup_age_seconds{job="shoal"}) > 26 * 3600
-        for: 5m
+          min by (graph, store) (shoal_backup_age_seconds{job="shoal", follow="true"}) > 60
+          or on (graph) min by (graph) (shoal_backup_age_seconds{job="shoal"}) > 26 * 3600
         labels: { severity: warning }
         annotations:
-          summary: "The newest backup of {{ $labels.graph }} is {{ $value | humanizeDuration }} old"
+          summary: "A backup of {{ $labels.graph }} is {{ $value | humanizeDuration }} old"
           action: Read the output of `shoal backup`, and check its store.
+
+      - alert: ShoalNoBackup
+        expr: >
+          max by (graph) (shoal_backups{job="shoal"}) == 0
+          and max by (graph) (shoal_backups{job="shoal"} offset 26h) == 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.graph }} has no backup"
+          action: Run `shoal backup`, or silence this for a graph that needs none.
 
       - alert: ShoalDamage
         expr: increase(shoal_damaged_replicas_total{job="shoal"}[1h]) > 0

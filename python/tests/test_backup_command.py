@@ -172,7 +172,7 @@ def test_a_restore_that_met_damage_is_resumed(
 
 
 def test_writes_go_on_while_the_store_takes_nothing(start_cluster: Any, tmp_path: Path) -> None:
-    """The servers wait a minute for a backup. After that it starts again from their files."""
+    """The servers keep the log for longer than the reboot of a follower's machine takes."""
     cluster, store = start_cluster(1), tmp_path / "store"
     graph = small_graph(cluster)
     with (
@@ -194,7 +194,7 @@ def test_writes_go_on_while_the_store_takes_nothing(start_cluster: Any, tmp_path
         (store / "unfinished").unlink()
         process.send_signal(signal.SIGCONT)
         wait_for_backup(cluster, ack.epoch)
-    assert verify(store)[-1] == (ack.epoch, ack.epoch)
+    assert verify(store) == [(1, ack.epoch)]
     assert restore(cluster, store, "copy").num_edges == graph.num_edges
 
 

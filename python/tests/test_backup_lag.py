@@ -10,6 +10,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 import shoal
 from backups import back_up, following, restore, wait_for_backup
 from cluster import eventually
@@ -17,13 +19,17 @@ from s3_server import running_s3
 
 
 class Relay(socketserver.ThreadingTCPServer):
-    """Passes connections on. One that uploads while `is_dead` is never answered again."""
+    """Passes connections on. One that uploads while `is_dead` is never answered again.
+
+    Unless the client `may_delete`, it is refused that.
+    """
 
     daemon_threads = True
 
     def __init__(self, port: int) -> None:
         super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
         self.port, self.is_dead, self.swallowed_puts = port, False, 0
+        self.may_delete, self.refusals = True, 0
 
     def finish_request(self, request: Any, client_address: Any) -> None:
         with suppress(OSError), socket.create_connection(("127.0.0.1", self.port)) as store:
@@ -36,6 +42,10 @@ class Relay(socketserver.ThreadingTCPServer):
             threading.Thread(target=answer, daemon=True).start()
             is_lost = False
             while data := request.recv(1 << 16):
+                if not self.may_delete and data.startswith((b"POST ", b"DELETE ")):
+                    self.refusals += 1
+                    request.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
+                    is_lost = True
                 is_lost |= self.is_dead and data.startswith(b"PUT ")
                 self.swallowed_puts += is_lost and data.startswith(b"PUT ")
                 if not is_lost:
@@ -58,7 +68,7 @@ def test_the_status_and_the_metrics_give_the_age(start_cluster: Any, tmp_path: P
 
     def ages(follow: str) -> list[float]:
         with urllib.request.urlopen(f"http://{cluster.address}/metrics") as page:
-            line = rf'^shoal_backup_age_seconds{{graph="default",follow="{follow}"}} (\S+)'
+            line = rf'^shoal_backup_age_seconds{{graph="default",follow="{follow}",.*}} (\S+)'
             return [float(it) for it in re.findall(line, page.read().decode(), re.MULTILINE)]
 
     assert (cluster.status()["backup"], ages(".*")) == (None, [])
@@ -90,3 +100,19 @@ def test_uploads_that_are_never_answered_do_not_hold_up_the_log(
                 relay.is_dead = False
                 wait_for_backup(cluster, ack.epoch)
         assert restore(cluster, "s3://bucket", "copy", env=s3.env).degree([0]).item() == 2
+
+
+def test_a_backup_needs_no_right_to_delete(
+    start_cluster: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with running_s3(tmp_path / "s3") as s3:
+        assert s3
+        s3.become_default(monkeypatch)
+        monkeypatch.setenv("SHOAL_BACKUP_TO", "s3://bucket")
+        cluster = start_cluster(1)
+        shoal.import_graph(cluster.address, edges={"src": [0], "dst": [1]})
+        with relaying(s3.port) as relay:
+            relay.may_delete, url = False, f"http://127.0.0.1:{relay.server_address[1]}"
+            said = back_up(cluster, "s3://bucket", env=s3.env | {"AWS_ENDPOINT_URL": url})
+        assert "on the servers" in said
+        assert relay.refusals

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::backups::Page;
 use shoal_catalog::{Command, Outcome};
-use shoal_graph::{Epoch, PartitionId, Position};
+use shoal_graph::{PartitionId, Position};
 use shoal_protocol::history::Mark;
 
 use crate::crew::Task;

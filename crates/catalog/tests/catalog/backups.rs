@@ -93,7 +93,10 @@ impl Cluster {
 
     /// `None` stands for a gap.
     fn page(&mut self, after: Option<Epoch>) -> Option<Page> {
-        let request = PageRequest { follower: 1, after, stored: after, ..Default::default() };
+        self.ask(PageRequest { follower: 1, after, stored: after, ..Default::default() })
+    }
+
+    fn ask(&mut self, request: PageRequest) -> Option<Page> {
         match self.send(Command::ReadPage(request)).unwrap() {
             Outcome::Page(page) => Some(*page),
             _ => None,
@@ -113,12 +116,13 @@ impl Cluster {
 }
 
 #[test]
-fn the_log_waits_a_minute_for_a_backup_but_not_for_a_server_that_is_short_of_memory() {
+fn the_log_waits_twenty_minutes_for_a_silent_follower_but_not_for_a_server_that_is_short_of_memory()
+{
     for is_short in [false, true] {
         let mut cluster = Cluster::imported();
-        cluster.whole_note();
+        cluster.ask(follower(1, Epoch::IMPORT));
         let (_, epoch) = cluster.write("a");
-        cluster.wait(PATIENCE.as_secs() - 1);
+        cluster.wait(20 * 60 - 1);
         assert_eq!(cluster.page(Some(Epoch::IMPORT)).unwrap().through.epoch, epoch);
         match is_short {
             true => drop(cluster.send(Command::CutLog { through: epoch })),
@@ -126,6 +130,34 @@ fn the_log_waits_a_minute_for_a_backup_but_not_for_a_server_that_is_short_of_mem
         }
         assert_eq!(cluster.state().log.base(), epoch);
         assert_eq!(cluster.page(Some(Epoch::IMPORT)), None);
+    }
+}
+
+fn follower(follower: u64, stored: Epoch) -> PageRequest {
+    PageRequest { follower, stored: Some(stored), follows: true, ..Default::default() }
+}
+
+#[test]
+fn the_log_does_not_wait_for_a_backup_that_has_ended_has_been_killed_or_has_been_replaced() {
+    let once = PageRequest { follows: false, ..follower(1, Epoch::IMPORT) };
+    let mut cluster = Cluster::imported();
+    cluster.ask(PageRequest { is_last: true, ..once.clone() });
+    // A request may arrive after the last.
+    cluster.ask(once.clone());
+    let (_, epoch) = cluster.write("a");
+    assert_eq!(cluster.state().log.base(), epoch);
+
+    for replaces in [false, true] {
+        let mut cluster = Cluster::imported();
+        cluster.ask(PageRequest { follows: replaces, ..once.clone() });
+        let (_, epoch) = cluster.write("a");
+        cluster.wait(PATIENCE.as_secs() - 1);
+        assert_eq!(cluster.state().log.base(), Epoch::IMPORT);
+        if replaces {
+            cluster.ask(follower(2, epoch));
+        }
+        cluster.wait(3);
+        assert_eq!(cluster.state().log.base(), epoch);
     }
 }
 
