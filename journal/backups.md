@@ -61,7 +61,6 @@ and the command stands in only for a worker that is silent or behind the others.
 The load differed between the two runs, so they do not prove the cause. On a quiet machine, at 163,000 and 197,000 edges a second, the store then never lacked more than 5.2 s. So the misses (28.9 and 14.5 s) came from starved cores.
 
 Turning the library's retries off would have mended only half of the first, and a short timeout would fail a store that is merely slow.
-A worker whose shared folder hangs still holds up a base, since it goes on saying that it lives.
 
 A share for each server, through the import's workers, is built but not adopted, since it has had no independent test and no measurement. `git diff f45a7461 3580a4a1` is that change.
 
@@ -69,19 +68,35 @@ A share for each server, through the import's workers, is built but not adopted,
 A restore cannot reach four times: with `S` for receiving and opening a copy and `W` for a worker's download, the ratio is at most `8(S + W) / (3S + W)`, and `W` is at most `S`. That allows 4.0 at best, with no fixed cost, and we measured 2.4 to 3.1.
 The same holds for links, since each of eight servers must receive three eighths of the graph. The next steps would be to move a worker's files into its own server's folder instead of uploading them, and to return once a majority has each partition.
 
+## What a follower trusts
+
+At first one loop ran the log and the bases, and any failure restarted both from what a listing of `bases/` showed. Most of the bugs of [an independent review](bugs/README.md) had one of two causes:
+the follower trusted what it had once stored, or it could not tell a gap from a failure that passes.
+
+| option | why, or why not |
+| --- | --- |
+| A check for each bug | The first one, "is any base listed?", had three counterexamples. |
+| Run `--verify` in the follower | It reads every byte, which is days at full size. |
+| **Check the chain's two ends with each piece, and all names in paced rounds** | A swapped folder is noticed before the status advances, and any other loss within a round, for a few requests a second. |
+
+The log and the bases now each repeat their own failures. Only a gap ends both: the catalog lacks the epochs, a majority of the replicas lack their parts, or the store lacks an object.
+The catalog and the servers keep records and parts for a backup by one function, where each had a rule of its own.
+
+A store is known to the catalog by its location. An id inside the store would be lost with its contents, and leave an age behind that nothing renews.
+
 ## The catalog's share
 
 The log that mirrors get has no keys or bookmarks, and adding them would send them to every server. Replaying Raft entries would tie a backup to one release's rules.
 So the members keep a small note for each epoch, and only while a backup is reading. Keys already lie in order of position, and are read from their table.
 
-The catalog cuts its log as soon as all replicas have saved, which can be a moment after a commit. So it waits for a backup, but for a minute at most, and not when a server asks to cut.
+The catalog cuts its log as soon as all replicas have saved, which can be a moment after a commit. So it waits for a backup, but for twenty minutes at most, and not when a server asks to cut. It was one minute at first, which a reboot outlasts.
 
 Checkpoints may be older than the moment at which a backup begins, and those epochs have no notes. We first meant to store them without. But such a piece of the log could join an earlier one that had notes, and hide a gap in the bookmarks.
 Instead a base waits until each checkpoint has that moment. Lending makes a replica save within two seconds.
 
 ## No locks
 
-Each object is named by its contents or by the catalog's revision, and states facts about one history. A base is written last. So a killed process leaves only unused objects, and two may run at once without conditional writes, which not every store has.
+Each object is named by its contents or by the catalog's revision, and states facts about one history. A base is written last. So a killed process leaves only unused objects, and two may run at once without conditional writes, which not every store has. Only the claim of a new place uses one, if it can.
 For the same reason one URL takes one history: with two, `--epoch` would be a guess, and `--keep` on an empty new graph would delete the only copy of the old one.
 
 Pieces of the log are stored in order, and say whether a base led up to them. That tells a piece that was lost from a gap that a slow store caused.
