@@ -14,6 +14,7 @@ use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{DEFAULT_GRAPH, MAX_GRAPHS, check_graph_name};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
+use shoal_protocol::version::Level;
 use shoal_types::names::NameTable;
 use shoal_types::{Addition, GraphId, Schema};
 
@@ -325,7 +326,13 @@ impl Catalogs {
         width: u32,
     ) -> Verdict {
         check_graph_name(&name).or_else(|error| invalid(error.to_string()))?;
-        if self.is_left_over(&name, fingerprint) {
+        // A graph without strings would hide those that an unfinished import has left under its name.
+        let hides_strings = self.root.state.layout.has(Level::CAREFUL_NAMES)
+            && schema.names().is_none()
+            && self.named(&companion(&name)).is_ok()
+            && !self.named(&name).is_ok_and(|graph| graph.require_graph().is_ok());
+        let left_over = self.is_left_over(&name, fingerprint).then(|| name.clone());
+        for name in left_over.into_iter().chain(hides_strings.then(|| companion(&name))) {
             let id = self.root.edit().names.remove(&name);
             self.graphs.retain(|&other, _| Some(other) != id);
         }
@@ -454,9 +461,20 @@ impl Catalogs {
             }
         }
         self.require_histories(conditions)?;
-        // The names may come in either order if that leaves no doubt about which is in service.
-        let service = |name: &str| Ok((!self.named(name)?.is_swapped_out, name == DEFAULT_GRAPH));
-        let order = service(first)?.cmp(&service(second)?);
+        let is_ordered = self.root.state.layout.has(Level::CAREFUL_NAMES);
+        if is_ordered && first == second {
+            return invalid(format!("nothing was changed, since {first:?} is named twice"));
+        }
+        // The names may come in either order if that leaves no doubt about which is in service. The
+        // default name leaves some if it is the newer graph's, since a copy gets that name unless told otherwise.
+        let (one, other) = (self.named(first)?, self.named(second)?);
+        let is_in_doubt = is_ordered
+            && second == DEFAULT_GRAPH
+            && one.is_swapped_out == other.is_swapped_out
+            && one.begun < other.begun;
+        let service =
+            |it: &Catalog, name| (!it.is_swapped_out, name == DEFAULT_GRAPH && !is_in_doubt);
+        let order = service(one, first).cmp(&service(other, second));
         let (live, next) = if order.is_lt() { (second, first) } else { (first, second) };
         let (old, new) = (self.named(live)?, self.named(next)?);
         if !conditions.force {
@@ -467,6 +485,10 @@ impl Catalogs {
                 ));
             }
             old.require_heir(live, [(next.as_str(), new)])?;
+            let parent = Parent::decode(new.bookmarks.get(PARENT)).map(|it| it.0);
+            if is_in_doubt && parent != Some(self.id_of(live)?) {
+                new.require_heir(next, [(live.as_str(), old)])?;
+            }
             if old.state.layout.uses(13) {
                 let ((name, value), id) = (old.bequest(), self.id_of(next)?);
                 self.graphs.entry(id).and_modify(|heir| heir.bookmarks.set(&name, value));
