@@ -114,9 +114,13 @@ fn prices_agree_with_real_memory() {
                 "{what} of {timed:?}: {said} for {taken}"
             );
         };
-        agrees("the footprint", manifest.footprint(dir.path()).unwrap());
+        let (footprint, asleep) = (manifest.footprint(dir.path()).unwrap(), replica.row_memory());
+        agrees("the footprint", footprint);
         agrees("the count without rows", replica.fixed_bytes());
         replica.warm(u64::MAX).unwrap();
+        // All that the rows add besides themselves leaves with them, or writes could be refused for it.
+        let woken = replica.row_memory().woken_bytes - asleep.woken_bytes;
+        agrees("the footprint with rows", footprint + checksums + woken);
         agrees("the plan", counts.resting_bytes(&schema) + checksums - 8 * NODES);
         agrees("the count", replica.fixed_bytes());
 
@@ -138,6 +142,24 @@ fn prices_agree_with_real_memory() {
                 "{seen}"
             );
             assert!(priced <= 3 * peak, "{seen}");
+        }
+
+        // A feed writes a row or an entry for each node ahead of the clock, and then the clock reaches them.
+        for (part, later) in writes[..2].iter().zip(CLOCK + 1..).filter(|_| timed.is_some()) {
+            let mut part = Part { may_wait: true, ..Part::decode(part).unwrap() };
+            part.lists.iter_mut().for_each(|(_, it)| it.edges.times.fill(later));
+            for (_, rows) in part.rows.iter_mut() {
+                rows.row_times.fill(later);
+                rows.given_row_times.clone_from(&rows.row_times);
+            }
+            replica.apply_at(replica.applied().next(), later - 1, [&part]).unwrap();
+            assert_eq!(replica.cost_of_clock(later - 1), Cost::default());
+            let (cost, [before, _]) = (replica.cost_of_clock(later), resident());
+            replica.apply_at(replica.applied().next(), later, []).unwrap();
+            let peak = resident()[1].saturating_sub(before);
+            let seen = format!("the clock at {later} of {timed:?}: {cost:?} for {peak}");
+            println!("{seen}");
+            assert!(peak <= cost.lasting_memory + cost.passing_memory, "{seen}");
         }
     }
 

@@ -58,7 +58,9 @@ fn quiet_nodes_take_a_few_bytes_until_they_are_read_and_still_count_for_a_start(
 
 #[test]
 fn a_squeezed_replica_answers_as_the_model_does_and_writes_the_files_of_its_peer() {
-    for (seed, schema) in (0..).zip(schemas()) {
+    // A replica that has been opened again begins with its nodes asleep, or with all of them awake.
+    let cases = (0..).zip(schemas()).flat_map(|it| [(it.clone(), 0), (it, u64::MAX)]);
+    for ((seed, schema), waking_bytes) in cases {
         let mut pair = Pair::new(schema, &vec![1; 9000], seed);
         let dir = copy(&pair.replica.checkpoint());
         let (peer, pin) = (Replica::open(dir.path()).unwrap(), Epoch(3));
@@ -108,19 +110,23 @@ fn a_squeezed_replica_answers_as_the_model_does_and_writes_the_files_of_its_peer
             }
             if number == 7 {
                 pair.replica = Replica::open(pair.dir.path()).unwrap();
-                pair.replica.wake_all_within(u64::MAX);
-                pair.check(epoch);
+                pair.replica.wake_all_within(waking_bytes);
+                if waking_bytes > 0 {
+                    pair.check(epoch);
+                }
             }
         }
-        assert!(was_out > 16_000 * 12, "{was_out}");
+        assert!(was_out > 199_000, "{was_out}");
     }
 }
 
 #[test]
 fn rows_keep_their_ids_while_their_nodes_fall_asleep_wake_and_move() {
-    for schema in schemas() {
+    for (schema, waking_bytes) in
+        schemas().into_iter().flat_map(|it| [(it.clone(), 0), (it, u64::MAX)])
+    {
         let mut pair = Pair::new(schema, &vec![1; 12_000], 5);
-        pair.replica.wake_all_within(u64::MAX);
+        pair.replica.wake_all_within(waking_bytes);
         for _ in 0..4 {
             pair.write(500, 6000, 0);
         }
@@ -179,4 +185,54 @@ fn rows_keep_their_ids_while_their_nodes_fall_asleep_wake_and_move() {
         // Each row in memory has a checksum too.
         assert!(used_bytes > 0 && index_bytes <= asleep + 10_000 + 8 * used_bytes / 4);
     }
+}
+
+#[test]
+fn quiet_nodes_are_read_and_written_on_the_disk_while_there_is_no_room_to_bring_them_back() {
+    for schema in schemas() {
+        let mut pair = Pair::new(schema, &[], 1);
+        pair.write(60_000, 0, 0);
+        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        squeeze(&pair.replica, 20);
+        pair.replica.limit_waking(0);
+        let (view, out) = (pair.replica.view(Epoch(2)).unwrap(), pair.replica.node_memory()[1]);
+        let scattered = Vec::from_iter(pair.model.handles.iter().copied().step_by(100));
+        view.ids(&scattered, &mut Vec::new()).unwrap();
+        assert!(out > 0 && pair.replica.node_memory()[1] == out);
+
+        pair.write(0, 300, 300);
+        assert!(pair.replica.node_memory()[1] > out * 9 / 10);
+        for room in [0, u64::MAX] {
+            pair.replica.limit_waking(room);
+            pair.check(pair.replica.applied());
+            pair.replica.scrub_memory(&mut |_| ()).unwrap();
+            pair.replica.compact_fully(&mut |_| ()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_index_says_how_much_of_it_leaves_with_the_rows() {
+    const NODES: usize = 400_000;
+    let mut pair = Pair::new(with_step(timed_schema(None, false), 1), &vec![0; NODES], 1);
+    // Nodes with several versions cannot rest, and keep their blocks awake.
+    pair.write(0, 3000, 0);
+    let replica = &pair.replica;
+    replica.save_alone(None, &mut |_| ()).unwrap();
+    replica.warm(u64::MAX).unwrap();
+    let lasting = || {
+        let rows @ RowMemory { index_bytes, used_bytes, woken_bytes, .. } = replica.row_memory();
+        let checksums = rows.with_checksums(used_bytes) - used_bytes;
+        (index_bytes - checksums - woken_bytes, index_bytes)
+    };
+    let (expected, awake) = lasting();
+    for _ in 0..10 {
+        squeeze(replica, 4);
+        replica.tidy(&mut |_| ()).unwrap();
+    }
+    let (_, asleep) = lasting();
+    assert!(
+        asleep < awake / 3 && asleep.abs_diff(expected) < awake / 50,
+        "{awake}, {expected}, {asleep}"
+    );
 }
