@@ -1,5 +1,6 @@
 //! The entry to a read: checking its arguments, and running its steps as the scheduler directs.
 
+use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use super::depot::Role;
 use super::device::DeviceCaches;
 use super::erased::Spares;
 use super::plan::Plan;
-use super::session::{Session, Stop};
+use super::session::{Session, StepAside, Stop};
 use super::shuttle::most_rider_nodes;
 use super::steps::{Given, Scratch, Steps};
 use super::times::{check_request, require_times};
@@ -25,6 +26,7 @@ use crate::buffer::Pool;
 use crate::cluster::{Cluster, Process};
 use crate::focus::Focus;
 use crate::freshness::Dated;
+use crate::net::Ticket;
 use crate::options::Deadline;
 use crate::process::{PerProcess, lock};
 use crate::typed::{TypedBatch, TypedSample};
@@ -84,6 +86,9 @@ pub struct Reader<'a> {
     /// Given the epoch that the request has chosen, returns the one to try first.
     agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
     role: Role,
+    /// Whether it has been admitted as a large batch.
+    has_place: bool,
+    step_aside: Option<StepAside<'a>>,
     /// Which erased nodes it goes on without, and the most that a request may allow.
     pub(super) spares: Spares,
     may_spare: Spares,
@@ -105,6 +110,8 @@ impl<'a> Reader<'a> {
             deadline,
             agree: None,
             role: Role::Alone,
+            has_place: false,
+            step_aside: None,
             spares: Spares::None,
             may_spare: Spares::Seeds,
         }
@@ -113,6 +120,19 @@ impl<'a> Reader<'a> {
     /// Lets a loader adjust the chosen epoch, though never to one older than the client has seen.
     pub fn agreeing(self, agree: &'a dyn Fn(Epoch) -> Epoch) -> Self {
         Self { agree: Some(agree), ..self }
+    }
+
+    /// A reader for one try at a small read, whose caller deals with lost partitions.
+    pub(super) fn stepping_aside<'b>(&self, step_aside: StepAside<'b>) -> Reader<'b>
+    where
+        'a: 'b,
+    {
+        let Self { cluster, workspaces, focus, deadline, spares, .. } = *self;
+        Reader {
+            step_aside: Some(step_aside),
+            spares,
+            ..Reader::new(cluster, workspaces, focus, deadline)
+        }
     }
 
     /// Makes an erased seed fail a batch even with [`TypedSample::allow_erased`], since its place counts.
@@ -187,17 +207,19 @@ impl<'a> Reader<'a> {
         let _first = process.admission.ramp_up(nodes(u32::MAX), &self.deadline)?;
         let mut admitted = process.admission.admit(shape, &self.deadline)?;
         let mut turn = None;
-        let likely = process.admission.likely_nodes(recipe, seeds, nodes(LIKELY_DEGREE));
-        let is_large = process.admission.may_be_large(shape, likely);
+        let size = process.admission.is_large((recipe, shape), seeds, nodes(LIKELY_DEGREE));
+        let is_large = size != Some(false);
         if is_large && process.admission.needs_turn() {
             let look_up = |deadline| {
                 let reader = Reader::new(self.cluster, self.workspaces, self.focus, deadline);
                 reader.handles_of(&sample.seeds, wanted).map(drop)
             };
-            turn = wait_for_turn(self.cluster, &process, &mut admitted, self.deadline, look_up)?;
+            let batch = (&mut admitted, size.is_none());
+            turn = wait_for_turn(self.cluster, &process, batch, self.deadline, look_up)?;
         }
         self.deadline = process.admission.renewed(self.deadline);
-        let timeout = self.deadline.timeout;
+        self.has_place = admitted.has_place() || turn.is_some();
+        let deadline = self.deadline;
         let _trip;
         if (is_large || always) && self.cluster.is_wide() && is_seen {
             let rounds = (!always).then_some((plan.hops, &sample.groups, kind));
@@ -205,7 +227,12 @@ impl<'a> Reader<'a> {
                 FixedState::default().hash_one((rounds, self.focus.dtype.map(|it| it as u8)));
             (_trip, self.role, wanted) = process.depot.join(shape, wanted, &self.deadline)?;
         }
-        let outcome = self.read(&sample.seeds, wanted, |steps| {
+        let keep_turn = || {
+            turn.iter().for_each(Ticket::keep);
+            deadline.check_interrupted().is_err()
+        };
+        let ticking = if turn.is_some() { deadline.ticking(&keep_turn) } else { deadline };
+        let outcome = Reader { deadline: ticking, ..self }.read(&sample.seeds, wanted, |steps| {
             steps.sample_all(sample, &plan, &[(seeds, sample.seed)])
         });
         let verdict = match &outcome {
@@ -213,9 +240,14 @@ impl<'a> Reader<'a> {
                 let nodes = batch.nodes.iter().map(|nodes| nodes.n_id.len()).sum();
                 lock(&process.health).delivered(nodes, admitted.began.elapsed());
                 process.admission.note_size(recipe, seeds, nodes);
-                Some(admitted.delivered(nodes, timeout))
+                Some(admitted.delivered(nodes, deadline.timeout))
             }
-            Err(Error::Unavailable { .. }) => admitted.failed(),
+            Err(Error::Unavailable { .. }) => {
+                if size.is_none() {
+                    process.admission.note_size(recipe, seeds, nodes(LIKELY_DEGREE));
+                }
+                admitted.failed()
+            }
             Err(_) => None,
         };
         turn.into_iter().zip(verdict).for_each(|(turn, verdict)| turn.end(verdict));
@@ -309,18 +341,27 @@ impl<'a> Reader<'a> {
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
     ) -> (Result<T, Error>, Epoch) {
         let mut tried = Tried::default();
-        (self.persist(ids, wanted, fetch, &mut tried), tried.epoch)
+        if let Some(step_aside) = self.step_aside {
+            return (self.persist((ids, step_aside), wanted, fetch, &mut tried), tried.epoch);
+        }
+        let (process, deadline) = (self.process.clone(), self.deadline);
+        let may_sleep = !self.has_place && !deadline.is_patient;
+        let terms = (self.cluster.options.vigil_places.as_deref(), may_sleep);
+        let outcome = process.admission.vigils.keep(terms, &deadline, |vigil| {
+            self.persist((ids, &|lost| vigil.goes_on(lost)), wanted, &fetch, &mut tried)
+        });
+        (outcome, tried.epoch)
     }
 
     fn persist<T>(
         &mut self,
-        ids: &Given,
+        read: (&Given, StepAside),
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
         tried: &mut Tried,
     ) -> Result<T, Error> {
         let allowed = self.deadline.left();
-        let result = self.attempt(ids, wanted, &fetch, tried);
+        let result = self.attempt(read, wanted, &fetch, tried);
         if let (Some(epoch), Ok(_) | Err(Error::UnknownNode { .. })) =
             (tried.doubtful_epoch, &result)
         {
@@ -328,7 +369,7 @@ impl<'a> Reader<'a> {
                 match self.cluster.resolve(None, self.deadline.share(2).within(CATALOG_WAIT)) {
                     Ok(newest) if newest <= epoch => return result,
                     newest => {
-                        newest.and_then(|it| self.attempt(ids, Wanted::Newest(it), &fetch, tried))
+                        newest.and_then(|it| self.attempt(read, Wanted::Newest(it), &fetch, tried))
                     }
                 };
             // Reads do not depend on the catalog, and the first result's lag is true.
@@ -351,7 +392,7 @@ impl<'a> Reader<'a> {
                 break;
             }
             self.deadline = self.deadline.counted_from(Instant::now());
-            result = self.attempt(ids, wanted, &fetch, tried);
+            result = self.attempt(read, wanted, &fetch, tried);
         }
         result
     }
@@ -359,13 +400,20 @@ impl<'a> Reader<'a> {
     /// One try at a read. It notes in `tried` how that went.
     fn attempt<T>(
         &mut self,
-        ids: &Given,
+        (ids, goes_on): (&Given, StepAside),
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
         tried: &mut Tried,
     ) -> Result<T, Error> {
         let named = ids.iter().map(|it| it.0).chain(self.focus.table);
         let wanted = additions::having(named, wanted, &self.cluster.newest_schema.load())?;
+        let (line, servers) = (&self.process.admission.line, self.cluster.map.load().servers.len());
+        let place = (!self.has_place).then(|| line.enter(servers, &self.deadline)).transpose()?;
+        let place = Cell::new(place);
+        let step_aside = |lost| {
+            place.set(None);
+            goes_on(lost)
+        };
         let workspaces = self.workspaces.idle.get();
         let mut scratch = lock(&workspaces).pop().unwrap_or_default();
         scratch.fetcher.buffers = match &self.workspaces.own_buffers {
@@ -376,6 +424,7 @@ impl<'a> Reader<'a> {
             Session::new(self.cluster, &self.process, self.focus, wanted, self.deadline);
         session.role = std::mem::replace(&mut self.role, Role::Alone);
         session.spares = self.spares;
+        session.step_aside = Some(&step_aside);
         scratch.device.caches.clone_from(&self.workspaces.device_caches);
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);
@@ -405,6 +454,9 @@ impl<'a> Reader<'a> {
             };
         };
         let result = result.map_err(|error| steps.name_unknown(error));
+        if let (Some(place), Ok(_)) = (place.take(), &result) {
+            place.succeeded();
+        }
         *tried = Tried {
             waited: steps.session.waited(),
             doubtful_epoch: steps.session.doubtful_epoch(),
