@@ -26,12 +26,11 @@ The seeds mix types, a relation without times, groups, string ids, steps, window
 | Waiting only for nodes that are alive by the clock is not enough. A feed that is over a window ahead must also wait to create a node, which a slower feed may create and leave idle. | Fixed. About one wait in seven is of this kind. |
 | A sequence's record without a time kept a node that would have gone idle between the records. | Fixed. |
 | With a row step, an `import_features` row from just before its node's creation read as zeros until the next step. | [Fixed](bugs/imported_feature_from_just_before_its_node_was_hidden_until_the_next_step.md). |
-| A copy's `ack.superseded` leaves out a waiting row that no read could see. | [Open](bugs/copy_counts_fewer_superseded_rows.md). |
+| A copy's `ack.superseded` leaves out a waiting row that no read could see. | [Fixed](bugs/copy_counts_fewer_superseded_rows.md). |
 | A copy refused a wholly late sequence that its original took. | Fixed. |
 | While rule changes were being built, `keep_rows` replaced rows in a graph without times. The simulation's model showed it. | Fixed before it was merged. |
 
-**One dependence on the cut remains, by the rule's own words.** A plain write decides idleness once, by the time reached before it. So a node that would go idle between two of its records is kept, and is dropped if they are
-written apart. A sequence is refused instead. Plays that must give one graph therefore cut such plain writes, and the others follow the rule.
+**A plain write decided idleness once, and so kept a node that would have gone idle between its records.** It is [now refused](bugs/cut_into_writes_decides_whether_a_row_is_dropped.md), and the model demands that.
 
 The model was wrong four times. `ack.late` goes by `time` even beside a `known_at`. A gateway may ask for a sequence to be split when a node only could go idle. An undated row follows imported rows group by group.
 And of several imported rows that are older than their node, the manual did not say which is its first. It now says the oldest.

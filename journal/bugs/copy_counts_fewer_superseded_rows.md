@@ -1,6 +1,6 @@
 # A copy counts fewer superseded rows than its original
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The seeded model of time.
 
@@ -8,8 +8,8 @@
 
 **Cause.** An export has one row for each time, so the copy never had the hidden one.
 
-**Fix.** None was tried. Either the export keeps such rows, and an import takes several of one time, or a replica stops counting a row that no read could have seen.
+**Fix.** From format level 3 on, a replica does not count a waiting row that another of the same time hides. Keeping such rows in the export would have changed its format, for rows that no read sees.
 
-**Test.** `regressions/test_exports_and_ingests.py::test_a_copy_counts_a_waiting_row_that_another_hides` is an expected failure.
+**Test.** `regressions/test_exports_and_ingests.py::test_neither_a_graph_nor_its_copy_counts_a_waiting_row_that_another_hides`, and the model of time.
 
-**Cost.** None.
+**Cost.** A part has one more field.

@@ -108,6 +108,12 @@ impl Export {
             );
             return Ok(());
         }
+        if self.origin.time.is_some() && self.origin.past_rules.is_none() {
+            eprintln!(
+                "warning: exports from before format 13 lack former row steps, and which records waited for a feed. If \
+                 the graph had either, this copy's past differs. To get all of it, upgrade the graph and export again"
+            );
+        }
         let feeds = self.origin.feeds.clone().map(serde_json::from_value).transpose();
         options.feeds = feeds.context("the export's feeds are damaged")?;
         (options.bookmarks, options.proof) = (self.bookmarks()?.0, self.proof()?);

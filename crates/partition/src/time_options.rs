@@ -8,9 +8,6 @@ use crate::source::{Input, Place, RelationInput, Span};
 use crate::steps::sorting::Findings;
 use crate::{Error, Result};
 
-/// The least default of `--max-jump` for plain integers without a window.
-const LEAST_JUMP: i64 = 1000;
-
 /// The choices that only a graph with times has. They become the graph's [`Timed`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TimeOptions {
@@ -119,7 +116,7 @@ pub(crate) fn complete(
     let last_edge_ahead = last_edge_ahead.max(last_row_ahead);
     refuse_future(&rules, input, last_time.map_or(first_clock, |last| last.max(first_clock)))?;
     let span = first_time.zip(last_time).map_or(0, |(first, last)| last.saturating_sub(first));
-    let max_jump = rules.max_jump.or(Some(span.max(LEAST_JUMP)));
+    let max_jump = rules.max_jump.or(Some(span.max(Timed::LEAST_JUMP)));
     Ok(Timed { first_clock, first_time, last_time, last_edge_ahead, max_jump, ..rules })
 }
 

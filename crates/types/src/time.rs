@@ -69,6 +69,9 @@ impl Timed {
     /// The default of `max_future`. It allows for writers whose clocks are a little fast.
     pub const MAX_FUTURE: Duration = Duration::from_secs(5 * 60);
 
+    /// The least default of `max_jump` for plain integers without a window.
+    pub const LEAST_JUMP: i64 = 1000;
+
     /// The default of `max_jump` for a window, with which one wrong time cannot make all edges expire.
     pub fn max_jump_within(window: i64) -> i64 {
         (window / 2).max(1)

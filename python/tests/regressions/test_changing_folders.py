@@ -533,3 +533,17 @@ def test_a_correction_that_leaves_nothing_of_a_file_is_refused(feed):
     if not feed.run() and feed.written().total() == 20:
         raise WrittenTwice
     assert feed.written() == Counter(range(10))
+
+
+def test_one_old_edge_among_many_late_ones_is_found_by_its_id(feed):
+    feed = feed(KINDS[3])
+    feed.put("1.csv", [(it, it % PAYERS) for it in range(0, 40_000, 2)])
+    assert not feed.run()
+    feed.delete("1.csv")
+    late = [(it, it % PAYERS) for it in range(1, 40_000, 2)]
+    for old in (10_000, 30_000):
+        feed.put("2.csv", [*late[:5000], (old, old % PAYERS), *late[5000:]])
+        assert "2.csv has records" in feed.run()
+    feed.put("2.csv", late)
+    assert not feed.run()
+    assert feed.written() == Counter(range(40_000))

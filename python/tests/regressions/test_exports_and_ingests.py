@@ -206,12 +206,7 @@ def test_zeros_that_may_bar_rows_before_a_node_exists_give_no_proof(servers, tmp
     cluster.must("swap", "default", "next")
 
 
-class CountsFewer(AssertionError):
-    """A copy has not counted a row that its original has left out."""
-
-
-@pytest.mark.xfail(raises=CountsFewer, strict=True, reason="an export has one row for each time")
-def test_a_copy_counts_a_waiting_row_that_another_hides(servers):
+def test_neither_a_graph_nor_its_copy_counts_a_waiting_row_that_another_hides(servers):
     old = original(cluster := servers(1).up())
     old.set_feeds(FEEDS, "1h")
     fast, row = {"bookmark": ("fast", "", "")}, {"ids": [1], "x": [[7]]}
@@ -222,6 +217,4 @@ def test_a_copy_counts_a_waiting_row_that_another_hides(servers):
         ack = graph.write(ids=[1], x=[[9]], row_time=110, bookmark=("slow", "", ""))
         assert graph.features([1, 1], input_time=[119, 120]).x.tolist() == [[9], [8]]
         counts.append(ack.superseded)
-    if counts == [0, 1]:
-        raise CountsFewer
-    assert counts[0] == counts[1]
+    assert counts == [0, 0]

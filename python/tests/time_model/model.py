@@ -6,8 +6,8 @@ answer is computed afresh from the set of records, and the order of commits only
 
 Where the documents leave room, the model chooses:
 
-- Whether a node was idle is decided once for a plain write, and for each record of a sequence. For
-  a writer that is no feed, it is decided by the clock.
+- Whether a node was idle is decided once for a plain write, which is refused if deciding it for
+  each record would differ. For a writer that is no feed, it is decided by the clock.
 - A row without a `row_time` counts as given the time from which it holds.
 - Where such a row follows its node's imported rows, each of its groups follows its own.
 - `ack.superseded` counts a row once for each of its groups, and `ack.late` counts it once.
@@ -158,17 +158,29 @@ class Life:
         self.first: dict[str, int] = {}
         self.versions: dict[str, list[tuple[int, int]]] = defaultdict(list)
         self.backfilled: set[str] = set()
-        self.superseded = 0
+        # Each row that is left out, with its group. Some that are kept are hidden by the next.
+        self.superseded: list[tuple[Dated, str]] = []
+        self.hidden: list[tuple[Dated, str]] = []
+        last: dict[str, Dated] = {}
         latest: dict[str, int] = defaultdict(lambda: ALWAYS)
         # An imported row supersedes others even while it is ahead of the clock.
         for it in rows:
             if it.commit <= IMPORT:
                 latest |= dict.fromkeys(groups_of(it.record), it.known)
-        for row, known, _, commit, *_ in rows:
+        for dated in rows:
+            row, known, _, commit, *_ = dated
             for group in groups_of(row):
                 if commit > IMPORT and (known if row.time is None else row.time) < latest[group]:
-                    self.superseded += 1
+                    self.superseded.append((dated, group))
                     continue
+                before, last[group] = last.get(group), dated
+                is_first = known == self.created and len(self.versions[group]) == 1
+                if (
+                    before
+                    and before.known == known
+                    and not (is_first and before.commit == first.commit)
+                ):
+                    self.hidden.append((before, group))
                 if commit > IMPORT:
                     latest[group] = known if row.time is None else row.time
                 self.versions[group].append((known, row.value))
@@ -218,10 +230,15 @@ class Model:
             for it in write.records
         ]
         late = sum(it is not None and it < self.clock for it in times)
-        clock, superseded = self.clock, self._superseded(write)
+        clock, lives = self.clock, self._lives_with_rows_of(write)
         for records in [(it,) for it in write.records] if write.is_sequence else [write.records]:
             self._commit(write.writer, records)
-        return Ack(clock, late, self._superseded(write) - superseded)
+        superseded = [it for life in self._lives_with_rows_of(write) for it in life.superseded]
+        # A waiting row that another of the same time hides is not counted.
+        hidden = [it for life in lives for it in life.hidden if it in superseded]
+        return Ack(
+            clock, late, len(superseded) - len(hidden) - sum(len(it.superseded) for it in lives)
+        )
 
     def _commit(self, writer: str, records: tuple[Record, ...]) -> None:
         self.commits += 1
@@ -255,9 +272,9 @@ class Model:
             if it.commit <= IMPORT and {*groups_of(it.record)} & {*row.groups}:
                 yield it.known
 
-    def _superseded(self, write: Write) -> int:
+    def _lives_with_rows_of(self, write: Write) -> list[Life]:
         nodes = {it.node for it in write.records if isinstance(it, Row)}
-        return sum(life.superseded for node in nodes for life in self.lives(node))
+        return [life for node in nodes for life in self.lives(node)]
 
     # What an operator does.
 
@@ -319,12 +336,35 @@ class Model:
         return self._is_idle(self._least_activity(write), self.time_of(write.writer))
 
     def may_be_split(self, write: Write) -> bool:
-        """Whether a sequence reaches so far that one of its nodes could be idle before its end."""
-        *others, _ = times = [given_or(it, self.clock) for it in write.records]
+        """Whether a write reaches so far that one of its nodes could be idle before its end."""
+        times = [given_or(it, self.clock) for it in write.records]
+        *others, _ = times if write.is_sequence else sorted(self._times_in_plain(write))
         earliest = min(self._least_activity(write), *times)
         # A removal has no place in the order of a sequence, so it never counts as the last record.
         others += [given_or(it, self.clock) for it in write.records if isinstance(it, Removal)]
         return bool(others) and self._is_idle(earliest, max(self.time_of(write.writer), *others))
+
+    def _times_in_plain(self, write: Write) -> list[int]:
+        times = [given(it) for it in write.records]
+        of_edges = [given(it) for it in write.records if isinstance(it, Edge)]
+        dated = [it for it in of_edges if it is not None] or [it for it in times if it is not None]
+        return [max(self.clock, max(dated, default=ALWAYS) if it is None else it) for it in times]
+
+    def must_be_split(self, write: Write) -> bool:
+        """Whether a plain write would keep a node that goes idle between its records."""
+        if write.is_sequence or (self.reached and write.writer not in self.reached):
+            return False
+        reached, times = self.time_of(write.writer), self._times_in_plain(write)
+        lives = {node: self.life(node) for it in write.records for node in it.nodes}
+        active = {node: it.last_active for node, it in lives.items() if it}
+        for time, record in sorted(zip(times, write.records, strict=True), key=lambda it: it[0]):
+            before = max([reached, *(it for it in times if it < time)])
+            until = active_until(Dated(record, time, 0, 0, 0))
+            for node in record.nodes:
+                if self._is_idle(active.get(node, math.inf), before):
+                    return True
+                active[node] = max(active.get(node, until), until)
+        return False
 
     def _least_activity(self, write: Write) -> float:
         lives = [self.life(node) for it in write.records for node in named(it)]

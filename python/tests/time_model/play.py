@@ -6,10 +6,11 @@ import random
 import uuid
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from dataclasses import dataclass, replace
 from enum import Enum
+from functools import partial
 from pathlib import Path
 from time import monotonic
 from typing import Any
@@ -17,7 +18,19 @@ from typing import Any
 import shoal
 from cluster import PATIENCE
 
-from .model import Ack, Edge, Model, Record, Relation, Removal, Row, Write, groups_of, named
+from .model import (
+    Ack,
+    Edge,
+    Model,
+    Record,
+    Relation,
+    Removal,
+    Row,
+    Write,
+    given_or,
+    groups_of,
+    named,
+)
 from .scenario import (
     ADDED,
     BACKFILLED,
@@ -131,10 +144,7 @@ class Play:
             case ImportFeatures(rows):
                 self.import_features(rows)
             case MoveClock(to) if to > self.model.clock:
-                self.model.move_clock(to)
-                for service in self.services:
-                    service.move_clock(to)
-                    service.graph.bookmark("catches up")
+                self.move_clock(to)
             case SetFeeds(names):
                 self.model.set_feeds(names)
                 for service in self.services:
@@ -172,6 +182,12 @@ class Play:
                         service.graph.add_features(ADDED, dim=1, node_type=of or None)
         return None
 
+    def move_clock(self, to: int) -> None:
+        self.model.move_clock(to)
+        for service in self.services:
+            service.move_clock(to)
+            service.graph.bookmark("catches up")
+
     def try_undated(self) -> None:
         """A graph with feeds refuses a record without a time, alone or beside one that has one."""
         timed, now = self.scenario.relations[0], self.model.clock
@@ -196,19 +212,38 @@ class Play:
         return arguments | {"key": uuid.uuid4().hex, "bookmark": bookmark}
 
     def import_features(self, rows: tuple[Row, ...]) -> None:
-        rows = tuple(it for it in rows if self.model.life(it.node))
-        # For those the command would wait, and this thread is also that of the feeds.
-        rows = tuple(it for it in rows if it.node not in self.model.may_precede(rows))
+        model, clock = self.model, self.model.clock
+        rows = tuple(it for it in rows if model.life(it.node))
+        # For those the command waits, until the operator has moved the clock past their rows.
+        waiting = model.may_precede(rows)
+        until = max((given_or(it, clock) for it in rows if it.node in waiting), default=clock)
+        model.clock = until
+        rows = tuple(it for it in rows if model.life(it.node))
+        model.clock = clock
         tables = {of: [it for it in rows if it.node[0] == of] for of in self.scenario.types}
         if BACKFILLED in self.groups or not all(tables.values()):
             return
+        imports = []
         for service in self.services:
             for of, own in tables.items():
                 options = {"time": "time", "node_type": of or None, "graph": service.name}
                 table = row_columns(self.scenario, own)
-                shoal.import_features(service.address, table, name=BACKFILLED, **options)
+                imports.append(
+                    partial(
+                        shoal.import_features, service.address, table, name=BACKFILLED, **options
+                    )
+                )
+        with ThreadPoolExecutor(1) as pool:
+            started = [pool.submit(it) for it in imports]
+            if until > clock:
+                wait(started, timeout=WAIT)
+                self.move_clock(until)
+                self.counts["backfills that wait"] += 1
+            for it in started:
+                it.result()
+        for service in self.services:
             service.graph.bookmark("catches up")
-        self.model.import_features(rows)
+        model.import_features(rows)
         self.groups = [*self.groups, BACKFILLED]
         self.counts["backfills"] += 1
 
@@ -225,6 +260,7 @@ class Play:
             self.check_refusal(write, first)
             return first
         self.demand(not self.model.must_wait(write), "a write did not wait")
+        self.demand(not self.model.must_be_split(write), "a write kept a node that goes idle")
         if not write.create_missing:
             self.demand(not self.model.missing_ends(write), "an edge to no node was written")
         for it in filter(lambda it: isinstance(it, Removal), write.records):
@@ -276,9 +312,9 @@ class Play:
             is_missing = bool(model.missing_ends(write)) or model.goes_idle_within(write)
             is_allowed = not write.create_missing and is_missing
             self.counts["unknown ends"] += 1
-        elif write.is_sequence and "split it" in self.message:
-            kind, is_allowed = "a sequence had to be split", model.may_be_split(write)
-            self.counts["sequences in doubt"] += 1
+        elif "split it" in self.message:
+            kind, is_allowed = "a write had to be split", model.may_be_split(write)
+            self.counts["sequences in doubt" if write.is_sequence else "plain writes in doubt"] += 1
         else:
             is_allowed = not model.reached and model.has_edge_before_its_node(write)
         self.demand(is_allowed, kind, self.message)
@@ -408,8 +444,6 @@ def write_all(play: Play, rng: random.Random, order: str, chores: list[Chore]) -
         play.demand(bool(ready), "the feeds wait for each other")
         writer, clock = next_writer(rng, order, ready, model), model.clock
         write = cut(rng, writer, left[writer], most)
-        if given.has_one_graph and not write.is_sequence and model.may_be_split(write):
-            write = replace(write, records=write.records[:1])
         if ADDED not in play.groups and any(ADDED in groups_of(it) for it in write.records):
             play.do(Chore.ADD_GROUP)
         while (refusal := play.do(write)) not in (None, Refusal.WAITS):

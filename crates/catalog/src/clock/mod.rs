@@ -121,6 +121,9 @@ impl Clock {
     ) -> Result<(), Refusal> {
         let expected = self.expected_of(name.filter(|_| now.has_floor));
         let WriteTimes { earliest, latest, first_row_after_edge } = times;
+        // Format 10 had no default without a window, and did not record the span of the import, which is at most this.
+        let widest = now.has_floor.then(|| self.latest.saturating_abs().max(Timed::LEAST_JUMP));
+        let rules = &Timed { max_jump: rules.max_jump.or(widest), ..*rules };
         let exceeds = |from: Time, to: Time, limit: i64| to.saturating_sub(from) > limit;
         let (date, span) = (|it| format_time(it, rules.unit), |it| format_span(it, rules.unit));
         let problem = if let Some(row) = first_row_after_edge.filter(|&row| row > self.now) {

@@ -416,3 +416,12 @@ fn removals_wait_once_too_many_are_kept_for_an_idle_feed() {
     feed(&mut rig, "b", [120, 165], 1).unwrap();
     assert_eq!((remove(&mut rig, "a", 170, 1), status(&mut rig).floor), (Ok(()), None));
 }
+
+#[test]
+fn a_graph_from_format_10_without_a_limit_on_jumps_refuses_another_unit() {
+    let mut rig = timed(None, None);
+    for (time, is_accepted) in [(1_101, false), (1_100, true), (2_200, true), (2_200_000, false)] {
+        let write = write(&mut rig, time, time);
+        assert_eq!(rig.commit(&write).is_ok(), is_accepted, "{time}");
+    }
+}

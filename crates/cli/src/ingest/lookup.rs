@@ -19,7 +19,7 @@ use super::tally::FEW_EDGES;
 use super::target::Target;
 use crate::patience::patiently;
 
-/// About the most files and the most edges that one run looks up. Beyond that it takes a sample.
+/// About the most files and the most edges that one run looks for in whole lists. Beyond that it takes a sample.
 const MOST_FILES: usize = 256;
 const MOST_EDGES: usize = 1024;
 /// The most neighbors that are read of one list, and about the most in one run.
@@ -53,13 +53,73 @@ impl Lookup<'_> {
         if pieces.is_empty() {
             return Ok(());
         }
+        let all =
+            pieces.iter().copied().filter(|it| schema.timed.is_some() && it.contents.has_ids());
         let pieces = pieces.iter().step_by(pieces.len().div_ceil(MOST_FILES));
         let share = MOST_EDGES / pieces.len();
         let suspects = pieces.map(|&it| Ok((it, suspects(source, schema, it, latest, share)?)));
         let suspects = suspects.collect::<Result<Vec<_>>>()?;
         let found = self.find(schema, &suspects.iter().flat_map(|it| it.1.clone()).collect())?;
         let old = suspects.iter().find(|(from, edges)| are_old(from, edges, &found, latest));
-        old.and_then(|it| it.0.file.as_ref()).map_or(Ok(()), |file| Err(repeated(file)))
+        let mut old = old.map(|it| it.0);
+        for from in all {
+            if old.is_none() && self.has_any_on_time(source, schema, from, latest)? {
+                old = Some(from);
+            }
+        }
+        old.and_then(|it| it.file.as_ref()).map_or(Ok(()), |file| Err(repeated(file)))
+    }
+
+    /// Whether the graph has any edge of a piece with ids at that edge's own time. Those are cheap to find, so it takes no sample.
+    fn has_any_on_time(
+        &self,
+        source: &Tables,
+        schema: &Target,
+        from: &PieceSource,
+        latest: Latest,
+    ) -> Result<bool> {
+        let (mut edges, mut has_any) = (Edges::new(), Ok(false));
+        let mut look_up = |edges: &Edges| {
+            if has_any == Ok(false) && have_own_ids(edges) {
+                has_any = patiently(self.patience, || self.has_any_of(schema, edges));
+            }
+        };
+        read_piece(source, from, schema, |edge| {
+            if edge.time() <= latest.time {
+                edges.insert(edge.hash(), edge);
+            }
+            if edges.len() == MOST_EDGES {
+                look_up(&std::mem::take(&mut edges));
+            }
+        })?;
+        look_up(&edges);
+        Ok(has_any?)
+    }
+
+    fn has_any_of(&self, schema: &Target, edges: &Edges) -> Result<bool, Error> {
+        let lists = BTreeSet::from_iter(edges.values().filter_map(|edge| match *edge {
+            Record::Edge { dst, .. } => Some((edge.known_at()?, dst)),
+            Record::Row { .. } => None,
+        }));
+        let (mut times, mut ends): (Vec<_>, Vec<_>) = lists.into_iter().unzip();
+        while !ends.is_empty() {
+            let most = MOST_NEIGHBORS.min(MOST_IN_ALL / ends.len());
+            match self.sample(schema, &ends, &times, most as i32) {
+                // The earliest have left the window.
+                Err(Error::TimeExpired(_)) => {
+                    let horizon = self.horizon(schema)?;
+                    let expired = times.partition_point(|&it| Some(it) < horizon).max(1);
+                    (times, ends) = (times.split_off(expired), ends.split_off(expired));
+                }
+                found => return Ok(found?.iter().any(|hash| edges.contains_key(hash))),
+            }
+        }
+        Ok(false)
+    }
+
+    fn horizon(&self, schema: &Target) -> Result<Option<Time>, Error> {
+        let clock = Source::Live(self.client.clone()).clock(&Call::default())?;
+        Ok(schema.timed.map(|_| schema.next_horizon(clock)))
     }
 
     /// The hashes of those `edges` that the graph has.
@@ -94,28 +154,46 @@ impl Lookup<'_> {
         time: Option<Time>,
         most: i32,
     ) -> Result<Vec<u64>, Error> {
-        let (relation, seeds, fanouts) = (schema.relation(), [dst], [most]);
+        match self.sample(schema, &[dst], time.as_slice(), most) {
+            Err(Error::TimeExpired(_)) => Ok(Vec::new()),
+            hashes => hashes,
+        }
+    }
+
+    /// The same for several `seeds`, each at one of the `times` unless there are none.
+    fn sample(
+        &self,
+        schema: &Target,
+        seeds: &[i64],
+        times: &[Time],
+        most: i32,
+    ) -> Result<Vec<u64>, Error> {
+        let (relation, fanouts) = (schema.relation(), [most]);
         let at_its_time = TimeRules { window: Some(0), ..TimeRules::default() };
         let sample = TypedSample {
-            seeds: vec![(relation.target, &seeds)],
+            seeds: vec![(relation.target, seeds)],
             fanouts: vec![(relation.table, &fanouts)],
-            subgraphs: time
-                .map_or(Subgraphs::Shared, |_| Subgraphs::AsOf(time.as_slice(), at_its_time)),
+            subgraphs: if times.is_empty() {
+                Subgraphs::Shared
+            } else {
+                Subgraphs::AsOf(times, at_its_time)
+            },
+            zeros_for_missing: true,
             ..TypedSample::default()
         };
-        let batch = match Source::Live(self.client.clone()).sample_typed(&sample, &Call::default())
-        {
-            Err(Error::UnknownNode { .. } | Error::TimeExpired(_)) => return Ok(Vec::new()),
-            batch => batch?,
-        };
-        let sources = batch.nodes.iter().find(|it| it.table == relation.source);
+        let batch = Source::Live(self.client.clone()).sample_typed(&sample, &Call::default())?;
+        let nodes = |table| batch.nodes.iter().find(|it| it.table == table);
         let edges = batch.edges.iter().find(|it| it.table == relation.table);
-        let (sources, edges) = sources.zip(edges).expect("a batch has every table");
-        let (ends, values) = (&edges.edge_index[..edges.edge_index.len() / 2], &edges.values);
+        let ((sources, targets), edges) = nodes(relation.source)
+            .zip(nodes(relation.target))
+            .zip(edges)
+            .expect("a batch has every table");
+        let ((ends, lists), values) =
+            (edges.edge_index.split_at(edges.edge_index.len() / 2), &edges.values);
         let width = schema.attr_bytes();
         let edges = ends.iter().enumerate().map(|(at, &end)| Record::Edge {
             src: sources.n_id[end as usize],
-            dst,
+            dst: targets.n_id[lists[at] as usize],
             time: schema.timed.and(values.time.as_ref()).map(|it| it[at]),
             known_at: None,
             attr: values
@@ -155,9 +233,7 @@ fn suspects(
 /// Whether enough of a piece's `suspects` were `found` to show that it repeats old edges. With ids, one is enough.
 /// Without them two payments may look alike, so it takes the whole piece, or most of its late edges.
 fn are_old(from: &PieceSource, suspects: &Edges, found: &HashSet<u64>, latest: Latest) -> bool {
-    // A payment may share its id with its fee. Ids that more edges share are only labels.
-    let ids = HashSet::<_>::from_iter(suspects.values().map(Record::e_id));
-    if from.contents.has_ids() && 2 * ids.len() >= suspects.len() {
+    if from.contents.has_ids() && have_own_ids(suspects) {
         return suspects.keys().any(|it| found.contains(it));
     }
     let late = Vec::from_iter(suspects.iter().filter(|it| latest.is_past(it.1)));
@@ -165,4 +241,9 @@ fn are_old(from: &PieceSource, suspects: &Edges, found: &HashSet<u64>, latest: L
     let mut all = suspects.keys().chain(from.contents.samples().map(|it| &it.0));
     (repeats > 0 && all.all(|it| found.contains(it)))
         || (repeats > FEW_EDGES as usize && 4 * repeats >= 3 * late.len())
+}
+
+/// A payment may share its id with its fee. Ids that more edges share are only labels.
+fn have_own_ids(edges: &Edges) -> bool {
+    2 * HashSet::<_>::from_iter(edges.values().map(Record::e_id)).len() >= edges.len()
 }

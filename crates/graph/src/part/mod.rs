@@ -49,6 +49,8 @@ pub struct Part {
     pub lifts_bars: bool,
     /// Whether a row without a time counts as given the one from which it holds, and so supersedes older ones.
     pub undated_rows_bar: bool,
+    /// Whether a waiting row that one of its rows supersedes counts only if no other of the same time hides it.
+    pub skips_hidden_rows: bool,
     /// Whether what it has beyond the clock waits for slower feeds, as from format 13 on. [`Part::date`] sets it.
     pub may_wait: bool,
     /// What [`Part::date`] was given.
@@ -58,7 +60,7 @@ pub struct Part {
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps, 1201: fills_steps_ahead, 1280: erasure, 1430: undated_rows_bar; may_wait, dating, floor, position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill, 5: edges_follow_latest, 80: lifts_bars, 200: fills_first_steps, 1201: fills_steps_ahead, 1280: erasure, 1430: undated_rows_bar, 1431: skips_hidden_rows; may_wait, dating, floor, position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.

@@ -29,6 +29,8 @@ pub(super) struct Arrival<'a> {
     pub role: Role,
     /// See [`RowTraits::FOLLOWS_IMPORTED`].
     pub follows_imported: bool,
+    /// See [`Part::skips_hidden_rows`].
+    pub skips_hidden: bool,
     pub bytes: &'a [u8],
     pub write: Position,
 }
@@ -176,9 +178,19 @@ impl<'a> Births<'a> {
         whole @ &Part { position: write, is_backfill, fills_first_steps, fills_steps_ahead, .. }: &Part,
         rows: &mut Vec<Arrival<'a>>,
     ) {
+        let skips_hidden = whole.skips_hidden_rows;
         let zeros = |slot, time| {
             let (given, role, bytes) = (None, Role::First(time), &group.zeros[..]);
-            let row = Arrival { slot, time, given, role, follows_imported: false, bytes, write };
+            let row = Arrival {
+                slot,
+                time,
+                given,
+                role,
+                follows_imported: false,
+                skips_hidden,
+                bytes,
+                write,
+            };
             (!group.is_sparse()).then_some(row)
         };
         let creation = |&slot: &u32| Some((slot, self.open.get(&slot)?.creates_at?));
@@ -193,8 +205,16 @@ impl<'a> Births<'a> {
                 |time| part.given_time(at).or((bars && time > Time::MIN).then_some(time));
             let given = given_from(time);
             let follows_imported = traits.contains(RowTraits::FOLLOWS_IMPORTED);
-            let row =
-                Arrival { slot, time, given, role: Role::Plain, follows_imported, bytes, write };
+            let row = Arrival {
+                slot,
+                time,
+                given,
+                role: Role::Plain,
+                follows_imported,
+                skips_hidden,
+                bytes,
+                write,
+            };
             let is_for_new = traits.contains(RowTraits::ONLY_IF_NEW);
             let Some((_, created)) = creation(&slot) else {
                 // The past of a new group may have a row that its node had from the first moment.

@@ -145,7 +145,8 @@ impl<'a> Versions<'a, '_> {
 
     /// Puts the rows that are `ahead` on the waitlist. A row there that became known after its `row_time` is
     /// superseded by any before it that was given a later one. If it has been acknowledged already, it is counted
-    /// for the write that supersedes it.
+    /// for the write that supersedes it. But an export has only the last waiting row of each time, so one that
+    /// another hides is not counted, and a copy gives the same count.
     fn enlist(
         &self,
         ahead: Vec<Arrival<'a>>,
@@ -169,18 +170,24 @@ impl<'a> Versions<'a, '_> {
         }
         for mut rows in nodes.into_values() {
             rows.sort_by_key(|it| it.0.time);
-            let mut bar = (Time::MIN, Position::default());
-            for (row, place) in rows {
+            let mut bar = (Time::MIN, Position::default(), false);
+            for (at, &(row, place)) in rows.iter().enumerate() {
+                let next = rows.get(at + 1).filter(|it| it.1.is_err() && !row.role.is_first());
+                let is_hidden = next.is_some_and(|it| it.0.time == row.time);
                 match (row.given, place) {
                     (None, _) => {}
-                    (Some(given), _) if given >= bar.0 => bar = (given, row.write),
+                    (Some(given), _) if given >= bar.0 => {
+                        bar = (given, row.write, row.skips_hidden)
+                    }
                     (_, Ok(at)) => {
                         left_out.insert(at);
                         times.count_superseded(row.write);
                     }
                     (_, Err(key)) => {
                         changes.withdrawn.push(key);
-                        times.count_superseded(bar.1);
+                        if !(is_hidden && bar.2) {
+                            times.count_superseded(bar.1);
+                        }
                     }
                 }
             }
@@ -197,6 +204,15 @@ impl<'a> Arrival<'a> {
     /// A row that has been waiting. Its write has been acknowledged, and is not named.
     fn of(item @ &Item { slot, time, given, role, .. }: &'a Item, group: &'a RowsState) -> Self {
         let bytes = item.row(&group.zeros);
-        Self { slot, time, given, role, follows_imported: false, bytes, write: Position::default() }
+        Self {
+            slot,
+            time,
+            given,
+            role,
+            follows_imported: false,
+            skips_hidden: false,
+            bytes,
+            write: Position::default(),
+        }
     }
 }

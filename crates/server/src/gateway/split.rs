@@ -90,6 +90,7 @@ impl Split {
             fills_first_steps,
             fills_steps_ahead,
             edges_follow_latest,
+            skips_hidden_rows: layout.has(Level::WHOLE_RECORDS) && !write.times.rows.is_empty(),
             undated_rows_bar: layout.has(Level::WHOLE_RECORDS)
                 && !is_backfill
                 && write.times.has_undated_rows()
