@@ -451,6 +451,8 @@ class TimedChecker(Checker):
     def explained(self, call):
         if call["error"] in ("UnknownNode", "TimeExpired"):
             return id(call) in self.justified
+        if "may go idle between this write's records" in call.get("message", ""):
+            return self.spec.idle
         if call["error"] == "InvalidArgument" and "invalid" in self.intents.get(
             call.get("key"), {}
         ):
